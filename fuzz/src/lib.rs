@@ -74,7 +74,7 @@ pub fn segment(is_large: bool) -> Segment {
         generation: 1,
         ranges: run([0, 1, 2]),
         retracts: false,
-        is_pending: false,
+        ..Segment::default()
     }
 }
 

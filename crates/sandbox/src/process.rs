@@ -23,7 +23,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The parent holds a message as it came, decoded, and perhaps encoded for a peer.
 const MESSAGE_COPIES: usize = 3;
 /// What the allocator keeps to itself would count against the task.
-const ALLOCATOR_SETTINGS: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "10"), ("MIMALLOC_ALLOW_THP", "0")];
+const ALLOCATOR_SETTINGS: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "100"), ("MIMALLOC_ALLOW_THP", "0")];
 
 static EXECUTABLE: OnceLock<PathBuf> = OnceLock::new();
 

@@ -110,7 +110,7 @@ impl Fields<'_> {
             ranges: SortedRun::listed_in(self)?,
             generation: self.value()?,
             retracts: self.value()?,
-            is_pending: false,
+            ..Segment::default()
         };
         // Release 0.3 ended the table with one more byte.
         segment.dictionary.unlisted = self.is_at_end().then(Arc::default);

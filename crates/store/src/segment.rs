@@ -57,6 +57,8 @@ pub struct Segment {
     pub retracts: bool,
     /// Whether its quads and ranges are the engine's notes on changes that have not taken effect. No version has such a segment.
     pub is_pending: bool,
+    /// Indexes that queries have made of it.
+    pub derived: crate::Derived,
 }
 
 impl Segment {
@@ -121,7 +123,7 @@ impl Segment {
             ranges,
             generation: segments.last().map_or(0, |newest| newest.generation),
             retracts,
-            is_pending: false,
+            ..Self::default()
         }
     }
 
@@ -230,6 +232,7 @@ impl Segment {
             generation,
             retracts,
             is_pending: directory.take(PENDING, |_| Some(()))?.is_some(),
+            ..Self::default()
         };
         segment.by_subject.predicate_sizes = directory.take(PREDICATE_SIZES, |it| {
             it.coding(0)?;

@@ -18,7 +18,7 @@ use quick_cache::{Equivalent, Weighter};
 use tessera_rdf::{Kind, Terms};
 use tessera_store::{Id, Layout};
 
-use crate::request::counts::Aliases;
+use crate::request::counts::{Aliases, CliqueRanges};
 use crate::request::search::{Prefetched, TERM_BYTES_MAX};
 use crate::{Estimate, Pattern, View};
 
@@ -67,7 +67,7 @@ pub(super) struct VersionCache {
     pub layout: Layout,
     /// The sizes of hubs' cliques, which only all partitions together know.
     pub hub_sizes: OnceLock<BTreeMap<Id, u64>>,
-    pub aliases: OnceLock<Aliases>,
+    pub aliases: OnceLock<(Aliases, CliqueRanges)>,
     pub named_graphs: OnceLock<Vec<Id>>,
     number: u64,
     all: Arc<Entries>,

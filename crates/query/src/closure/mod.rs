@@ -268,6 +268,8 @@ impl Closure {
 
 /// Also removes repeats.
 pub(crate) fn sort_by_owner(ids: &mut Vec<Id>) {
-    ids.sort_unstable_by_key(|id| (id.partition() as u64) << Id::BITS | id.bits());
-    ids.dedup();
+    let mut words = Vec::from_iter(ids.drain(..).map(|id| (id.partition() as u64) << Id::BITS | id.bits()));
+    words.sort_unstable();
+    words.dedup();
+    ids.extend(words.into_iter().map(Id::from_bits));
 }

@@ -24,6 +24,8 @@ pub(crate) const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 pub(super) const REPLIES_BYTES_MAX: usize = 4 << 20;
 /// Added to each owner's share of the bytes, since its terms may be longer than the average.
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
+/// For more keys than this, it pays to learn first where the cliques are.
+const RANGES_KEYS_MIN: usize = 1 << 10;
 
 /// The terms that some keys stand for.
 #[derive(Debug, Default)]
@@ -40,21 +42,34 @@ enum NameList {
     Clique(Arc<Clique>),
 }
 
+impl NameList {
+    #[inline]
+    fn texts(&self) -> &Terms {
+        match self {
+            Self::Fetched(texts) => texts,
+            Self::Clique(clique) => &clique.texts,
+        }
+    }
+}
+
 impl Names {
     /// The terms that `key` stands for: several only for a clique in [`View::Expanded`].
     #[inline]
     pub fn of(&self, key: Id) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
-        let (list, start, end) = self.places[&key];
-        let texts = match &self.lists[list as usize] {
-            NameList::Fetched(texts) => texts,
-            NameList::Clique(clique) => &clique.texts,
-        };
-        (start..end).map(|position| texts.get(position as usize))
+        let (list, positions) = self.place(key);
+        positions.map(move |position| self.lists[list].texts().get(position))
     }
 
-    /// How many keys it names.
-    pub(crate) fn key_count(&self) -> usize {
-        self.places.len()
+    /// Its lists of terms, some of which no key may stand for.
+    pub(crate) fn lists(&self) -> impl Iterator<Item = &Terms> {
+        self.lists.iter().map(NameList::texts)
+    }
+
+    /// Which of those has the terms of `key`, and where.
+    #[inline]
+    pub(crate) fn place(&self, key: Id) -> (usize, Range<usize>) {
+        let (list, start, end) = self.places[&key];
+        (list as usize, start as usize..end as usize)
     }
 
     /// The first term that `key` stands for.
@@ -74,11 +89,7 @@ impl Names {
     }
 
     fn text_bytes(&self) -> usize {
-        let bytes = |list: &NameList| match list {
-            NameList::Fetched(texts) => texts.text_bytes(),
-            NameList::Clique(clique) => clique.texts.text_bytes(),
-        };
-        self.lists.iter().map(bytes).sum()
+        self.lists().map(Terms::text_bytes).sum()
     }
 
     fn append(&mut self, other: Self) {
@@ -251,8 +262,13 @@ impl Closure {
         if view != View::Expanded {
             return Ok(CliqueSizes(HashMap::new()));
         }
+        let mut keys = Vec::from_iter(keys.filter(|key| key.is_resource()));
+        if keys.len() > RANGES_KEYS_MIN || self.cache.aliases.get().is_some() {
+            let (_, ranges) = self.aliases_and_ranges()?;
+            keys.retain(|&key| ranges.may_have(key));
+        }
         let (hubs, mut others): (Vec<_>, Vec<_>) =
-            keys.filter(|key| key.is_resource()).partition(|&key| self.layout().is_hub(key));
+            keys.into_iter().partition(|&key| self.layout().is_hub(key));
         if others.len() <= FEW_TERMS_MAX {
             others.retain(|&key| self.cache.text(view, key).is_none());
         }
@@ -294,5 +310,10 @@ pub(crate) struct CliqueSizes(HashMap<Id, u64>);
 impl CliqueSizes {
     pub fn of(&self, key: Id) -> u64 {
         self.0.get(&key).copied().unwrap_or(1)
+    }
+
+    /// How many solutions there are with a term for each of `keys`, if each such choice comes `count` times.
+    pub fn solutions(&self, count: u64, keys: impl Iterator<Item = Id>) -> u64 {
+        keys.fold(count, |count, key| count.saturating_mul(self.of(key)))
     }
 }

@@ -19,7 +19,7 @@ use tessera_store::{Entry, Id, Order};
 
 use super::pages::Pages;
 use crate::error::Result;
-use crate::request::counts::Aliases;
+use crate::request::counts::{Aliases, CliqueRanges};
 use crate::request::expect_reply;
 use crate::request::totals::{Summand, Total, TotalsFilter, TotalsPage, TotalsRequest};
 use crate::{Closure, Reply, Request, View};
@@ -143,24 +143,26 @@ impl Closure {
 
     /// How many stored triples users see, and how many terms another one represents.
     pub(crate) fn stored_counts(&self) -> Result<(u64, Aliases)> {
-        let (mut triples, mut sum) = (0, Aliases::default());
-        for reply in self.ask_each(self.all_partitions(), &Request::StoredCounts)? {
-            let (visible, aliases) =
-                expect_reply!(reply, Reply::StoredCounts { visible, aliases } => (visible, aliases));
-            triples += visible;
-            sum.all += aliases.all;
-            sum.of_blank_nodes += aliases.of_blank_nodes;
-        }
-        Ok((triples, sum))
+        self.ask_each(self.all_partitions(), &Request::StoredCounts).map(added_up)
     }
 
-    /// How many terms another one represents. It is cached.
+    /// How many terms another one represents.
     pub(crate) fn aliases(&self) -> Result<Aliases> {
-        if let Some(&known) = self.cache.aliases.get() {
+        Ok(self.aliases_and_ranges()?.0)
+    }
+
+    /// The same, and where their representatives are. It is cached.
+    pub(crate) fn aliases_and_ranges(&self) -> Result<&(Aliases, CliqueRanges)> {
+        if let Some(known) = self.cache.aliases.get() {
             return Ok(known);
         }
-        let aliases = self.stored_counts()?.1;
-        Ok(*self.cache.aliases.get_or_init(|| aliases))
+        let of_all =
+            |request: Request| self.all_partitions().into_iter().map(move |it| (it, request.clone()));
+        let mut counts =
+            self.ask(of_all(Request::StoredCounts).chain(of_all(Request::CliqueRanges)).collect())?;
+        let ranges = counts.split_off(self.layout().partitions).into_iter();
+        let ranges = ranges.flat_map(|reply| expect_reply!(reply, Reply::CliqueRanges(ranges) => ranges));
+        Ok(self.cache.aliases.get_or_init(|| (added_up(counts).1, CliqueRanges::new(ranges.collect()))))
     }
 
     fn hubs_with_aliases(&self) -> Result<Arc<[(Id, u64)]>> {
@@ -171,6 +173,18 @@ impl Closure {
         let sizes = self.sizes(View::Expanded, hubs.iter().copied())?;
         Ok(hubs.into_iter().map(|hub| (hub, sizes.of(hub) - 1)).filter(|&(_, aliases)| aliases > 0).collect())
     }
+}
+
+fn added_up(stored_counts: Vec<Reply>) -> (u64, Aliases) {
+    let (mut triples, mut sum) = (0, Aliases::default());
+    for reply in stored_counts {
+        let (visible, aliases) =
+            expect_reply!(reply, Reply::StoredCounts { visible, aliases } => (visible, aliases));
+        triples += visible;
+        sum.all += aliases.all;
+        sum.of_blank_nodes += aliases.of_blank_nodes;
+    }
+    (triples, sum)
 }
 
 /// The keys that may have one of the `largest` counts, if each count is what was `seen` of it and at most `unseen_max`

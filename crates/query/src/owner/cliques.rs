@@ -1,15 +1,38 @@
 //! What one partition knows of the cliques of its terms.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use tessera_rdf::Terms;
+use tessera_rdf::{Kind, Terms};
 use tessera_store::{Id, Layout, Order, Partition, Reader, Span};
 
 use crate::{Texts, View};
 
 /// One of the [`AliasCounts`], with its part of their filter.
 const COUNT_BYTES: u64 = 20;
+/// About so many stretches of a partition's terms are told apart by its [`ranges`].
+const STRETCHES: u32 = 2048;
+
+/// The answer to [`Request::CliqueRanges`](crate::Request::CliqueRanges).
+pub(super) fn ranges(partition: &Partition) -> Vec<Range<u32>> {
+    let (mut reader, mut rest) = (partition.reader(Order::ByObject), Span::predicate(Id::ALIAS_OF));
+    let (length, mut ranges) =
+        ((partition.term_count() / STRETCHES).next_power_of_two(), Vec::<Range<u32>>::new());
+    while let Some(next) = reader.first_from(rest.start).filter(|&next| next < rest.end) {
+        let start = next.key().sequence() / length * length;
+        let first = Id::new(next.key().kind(), 0, start);
+        let beyond = Id::from_bits(first.bits() + Id::new(Kind::Iri, 0, length).bits());
+        let stretch = Span::keys(Id::ALIAS_OF, first..beyond);
+        match ranges.last_mut() {
+            _ if reader.count(stretch) == 0 => {}
+            Some(last) if last.end == start => last.end += length,
+            _ => ranges.push(start..start + length),
+        }
+        rest.start = stretch.end;
+    }
+    ranges
+}
 
 /// The texts of `ids` that fit `bytes_max`.
 pub(super) fn texts(

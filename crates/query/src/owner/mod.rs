@@ -2,11 +2,14 @@
 
 mod cliques;
 mod counts;
+mod few_matches;
 mod literals;
 mod matching;
+mod merger;
 #[cfg(all(test, target_os = "linux"))]
 mod peaks;
 mod quads;
+mod runs;
 mod scanner;
 mod totals;
 
@@ -50,11 +53,11 @@ pub fn answer(
             let known: Vec<Id> = ids.iter().flatten().copied().collect();
             let mut representatives = partition.representatives(&known).into_iter();
             let ids = Vec::from_iter(ids.into_iter().map(|id| Some((id?, representatives.next()?))));
-            let prefetched = matching::prefetched(layout, partition, prefetch, &ids);
+            let prefetched = few_matches::prefetched(layout, partition, prefetch, &ids);
             Reply::Ids(ids, prefetched)
         }
         Request::FewMatches(view, aliases_as, patterns) => {
-            Reply::FewMatches(matching::few_matches(layout, partition, *view, *aliases_as, patterns))
+            Reply::FewMatches(few_matches::few_matches(layout, partition, *view, *aliases_as, patterns))
         }
         Request::Representatives(ids) => Reply::Representatives(partition.representatives(ids)),
         Request::Sizes(ids) => {
@@ -66,6 +69,7 @@ pub fn answer(
             let mut cliques = CliqueCounter::new(partition);
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
         }
+        Request::CliqueRanges => Reply::CliqueRanges(cliques::ranges(partition)),
         Request::TermCount => Reply::TermCount(partition.term_count()),
         Request::HubAliases => {
             let mut cliques = CliqueCounter::new(partition);

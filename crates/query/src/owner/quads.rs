@@ -1,7 +1,7 @@
 //! Answers the requests that go through the quads of a partition.
 
 use tessera_rdf::Kind;
-use tessera_store::{Change, Entry, Id, Order, Partition, Quad, Span};
+use tessera_store::{Change, Entry, Id, Order, Partition, Quad, QuadReader, Span};
 
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
@@ -18,10 +18,17 @@ const COUNTED_QUADS_MAX: usize = 4 << 20;
 /// An owner answers after this many triples.
 const EFFECT_TRIPLES_MAX: usize = 1 << 16;
 
+impl GraphFilter {
+    /// It leaves out other graphs only if these are listed.
+    pub(super) fn reader<'a>(&'a self, partition: &'a Partition) -> QuadReader<'a> {
+        self.listed().map_or_else(|| partition.quads(), |graphs| partition.quads_of(graphs))
+    }
+}
+
 impl QuadRequest {
     pub(crate) fn answer(&self, partition: &Partition) -> QuadPage {
         let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
-        let mut reader = self.graphs.listed().map_or_else(|| partition.quads(), |it| partition.quads_of(it));
+        let mut reader = self.graphs.reader(partition);
         let (mut last, may_part) = (None, !matches!(self.graphs, GraphFilter::Among(_)));
         let wants_plain = !matches!(self.graphs, GraphFilter::WithBlankNodesIn(_));
         for &(position, pattern) in &self.patterns {

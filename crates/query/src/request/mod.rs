@@ -1,5 +1,6 @@
 //! What a reader may ask of a partition, and the replies. This is all that the two sides share.
 
+pub(crate) mod binding;
 pub(crate) mod counts;
 pub(crate) mod literals;
 pub(crate) mod pattern;
@@ -89,6 +90,8 @@ pub enum Request {
     Differing(u64, View, Span),
     /// About one in so many of the triples that give the canonical form a line.
     Sample(std::num::NonZero<u64>),
+    /// A few ranges of sequence numbers that have all the representatives with aliases here.
+    CliqueRanges,
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -188,6 +191,8 @@ pub enum Reply {
     HeldSince(Vec<u64>),
     /// The entries by subject.
     Sample(Vec<Entry>),
+    /// They may overlap.
+    CliqueRanges(Vec<std::ops::Range<u32>>),
 }
 
 impl Reply {
@@ -211,6 +216,7 @@ impl Reply {
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
             Self::Terms(terms) => terms.len(),
+            Self::CliqueRanges(ranges) => ranges.len(),
             Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) | Self::TermCount(_) => 1,
             Self::Literals(page) => page.found.len(),
             Self::LargestCliques(items) | Self::PredicateCounts(items) => items.len(),

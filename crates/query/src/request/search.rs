@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Layout, Order};
 
+use super::binding::Bindings;
+use super::counts::CliqueRanges;
 use super::pattern::route;
+use super::quads::GraphFilter;
 use crate::{Pattern, View};
 
 /// For [`Search::keys`].
@@ -21,8 +24,72 @@ pub(crate) const TERM_BYTES_MAX: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Slot {
     Constant(Id),
-    /// A position in [`Binding::ids`].
     Variable(usize),
+}
+
+/// A triple that an owner has found.
+#[derive(Clone, Copy)]
+pub(crate) struct Found {
+    pub triple: [Id; 3],
+    /// Where it was found, if that matters.
+    pub graph: Id,
+    /// For how many it stands, which differ only in values that are counted.
+    pub times: u64,
+}
+
+impl From<[Id; 3]> for Found {
+    #[inline]
+    fn from(triple: [Id; 3]) -> Self {
+        Self { triple, graph: Id::MIN, times: 1 }
+    }
+}
+
+/// Where a look-up goes on: at an entry, and at one of the graphs of its triple.
+pub(crate) type Position = (Entry, Id);
+
+/// A triple pattern, and where it is matched.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Atom {
+    pub slots: [Slot; 3],
+    pub scope: Scope,
+}
+
+/// Quads are filed by subject alone. So a pattern that goes by its object, or has no predicate, is best matched first in the view
+/// and then once more in the graphs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    View,
+    /// The merge of [`Search::graphs`].
+    Graphs,
+    /// Each of those that has a name, which this variable takes.
+    EachGraph(usize),
+}
+
+impl Atom {
+    pub fn has(&self, variable: usize) -> bool {
+        self.slots.contains(&Slot::Variable(variable)) || self.scope == Scope::EachGraph(variable)
+    }
+
+    /// The pattern in which each variable has its `value`, if it has one.
+    #[inline]
+    pub fn with(&self, value: impl Fn(usize) -> Option<Id>) -> Pattern {
+        let id = |position: usize| match self.slots[position] {
+            Slot::Constant(id) => Some(id),
+            Slot::Variable(variable) => value(variable),
+        };
+        [id(0), id(1), id(2)]
+    }
+
+    /// As [`route`], for a `pattern` that a binding has made of this atom.
+    #[inline]
+    pub fn route(&self, layout: &Layout, pattern: Pattern) -> (Option<usize>, Order) {
+        let end = match pattern {
+            _ if self.scope == Scope::View => return route(layout, pattern),
+            [Some(subject), _, object] if layout.input_hubs.contains(&subject) => object,
+            [subject, ..] => subject,
+        };
+        (end.map(Id::partition), Order::BySubject)
+    }
 }
 
 /// Triple patterns to be joined in the order given.
@@ -31,7 +98,10 @@ pub(crate) struct Search {
     pub view: View,
     /// The predicate under which the records of cliques show, if they do.
     pub aliases_as: Option<Id>,
-    pub patterns: Vec<[Slot; 3]>,
+    pub graphs: GraphFilter,
+    /// The number of variables.
+    pub width: usize,
+    pub patterns: Vec<Atom>,
     /// For each [`Order`], the keys that are worth reading for the first pattern. Matches with others may still be found.
     pub keys: [Range<Id>; 2],
     /// What comes after the patterns. Owners do as many of these as they can by themselves, and leave the rest to the caller.
@@ -41,8 +111,8 @@ pub(crate) struct Search {
     pub aggregated: Vec<usize>,
     /// Whether that number matters. If not, owners unbind every aggregated variable.
     pub counted: bool,
-    /// False if the version is known to have no cliques, so that each value stands for one term.
-    pub has_cliques: bool,
+    /// What is known of which values stand for several terms.
+    pub cliques: CliqueRanges,
     /// If it is known that only so many values are of interest: those with the most matches.
     pub largest: Option<usize>,
     /// How many matches of the last pattern are enough for one binding, in each partition.
@@ -59,7 +129,7 @@ pub(crate) struct Search {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Clause {
     pub kind: ClauseKind,
-    pub branches: Vec<Vec<[Slot; 3]>>,
+    pub branches: Vec<Vec<Atom>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +138,8 @@ pub(crate) enum ClauseKind {
     Optional,
     With,
     Without,
+    /// Two variables must differ. It has no branches.
+    Unequal([usize; 2]),
 }
 
 impl Search {
@@ -80,43 +152,9 @@ impl Search {
         if matches!((depth, pattern), (0, [None, _, None])) {
             self.scan_order
         } else {
-            route(layout, pattern).1
+            self.patterns[depth].route(layout, pattern).1
         }
     }
-}
-
-/// Values for some of a search's variables.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Binding {
-    pub ids: Vec<Option<Id>>,
-    /// The position of the seed that this grew from.
-    pub seed: usize,
-    /// For how many choices of the aggregated variables it stands.
-    pub count: u64,
-}
-
-impl Binding {
-    pub fn apply(&self, pattern: [Slot; 3]) -> Pattern {
-        pattern.map(|slot| match slot {
-            Slot::Constant(id) => Some(id),
-            Slot::Variable(variable) => self.ids[variable],
-        })
-    }
-
-    /// Gives the variables of `pattern` their values in `triple`, unless one would get two.
-    pub fn bind(&mut self, pattern: [Slot; 3], triple: [Id; 3]) -> bool {
-        pattern.into_iter().zip(triple).all(|(slot, id)| match slot {
-            Slot::Constant(_) => true,
-            Slot::Variable(variable) => *self.ids[variable].get_or_insert(id) == id,
-        })
-    }
-}
-
-/// A binding that has passed the first `depth` patterns and clauses.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PartialMatch {
-    pub depth: usize,
-    pub binding: Binding,
 }
 
 /// Asks one partition to extend bindings by the patterns from `depth` on.
@@ -124,21 +162,23 @@ pub(crate) struct PartialMatch {
 pub struct PageRequest {
     pub(crate) search: Arc<Search>,
     pub(crate) depth: usize,
-    pub(crate) bindings: Arc<[Binding]>,
+    pub(crate) bindings: Arc<Bindings>,
     /// Where the first binding's look-up resumes.
-    pub(crate) from: Entry,
+    pub(crate) from: Position,
     pub(crate) found_max: usize,
     pub(crate) texts_max: usize,
+    /// Whether the reader wants only the number of the page's solutions. The page ends at the same place.
+    pub(crate) is_skipped: bool,
 }
 
 /// What one partition found, and how far it got.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    pub(crate) found: Vec<PartialMatch>,
-    /// How many of the bindings are finished.
+    pub(crate) found: Bindings,
+    /// The offset of the first binding that is not finished.
     pub(crate) done: usize,
     /// Where the next one resumes.
-    pub(crate) from: Entry,
+    pub(crate) from: Position,
     /// How many entries were read and look-ups made.
     pub(crate) work: usize,
     /// Of the named variables' values that the partition owns.

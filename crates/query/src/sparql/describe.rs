@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use super::plan::{Aggregate, CompiledQuery, Direction, Match, Place, Plan, Seek, Source, Step};
 use super::row::Var;
-use crate::request::search::ClauseKind;
+use crate::request::search::{ClauseKind, Scope};
 
 #[derive(Default)]
 struct PlanLine {
@@ -73,6 +73,7 @@ impl CompiledQuery {
                         ClauseKind::Optional => "optionally ",
                         ClauseKind::With => "if ",
                         ClauseKind::Without => "unless ",
+                        ClauseKind::Unequal(pair) => &format!("if {} differ", self.list(&pair)),
                     };
                     lines.push(line(
                         depth + 2,
@@ -108,15 +109,16 @@ impl CompiledQuery {
         let (list, place) = (|variables: &[Var]| self.list(variables), |place: &Place| self.place(place));
         let line = match step {
             Step::Scan(_) => unreachable!("a plan is shown before it is cut into stages"),
-            Step::Match(Match { aggregated, .. }) => {
+            Step::Match(Match { aggregated, scope, .. }) => {
+                let graph = match *scope {
+                    Scope::View => "",
+                    Scope::Graphs => ", in the active graph",
+                    Scope::EachGraph(graph) => &format!(", in {}", list(&[graph])),
+                };
                 let counting = if aggregated.is_empty() { "" } else { ", counting " };
-                format!("match at the owners{counting}{}", list(aggregated))
+                format!("match at the owners{graph}{counting}{}", list(aggregated))
             }
             Step::Measure { .. } => unreachable!("it is shown beside the step before it"),
-            Step::MatchQuad(triple, graph) => {
-                let graph = graph.map_or("the active graph".to_owned(), |graph| list(&[graph]));
-                format!("match {} in {graph}", self.triple(triple))
-            }
             Step::Graph(graph) => {
                 let name = graph.name.as_ref().map_or("all named graphs at once".to_owned(), place);
                 let plans = [&graph.plan, &graph.last].into_iter().filter(|plan| !plan.is_empty());
@@ -154,7 +156,9 @@ impl CompiledQuery {
             Step::With(plan) => return ("if".to_owned(), vec![plan]),
             Step::Without(plan) => return ("unless".to_owned(), vec![plan]),
             Step::RowByRow { plan, .. } => return ("for each row by itself".to_owned(), vec![plan]),
-            Step::Filter(test) => return (format!("filter {}", test.text), step.plans()),
+            Step::Filter(test) | Step::Unequal(_, test) => {
+                return (format!("filter {}", test.text), step.plans());
+            }
             Step::Bind(to, value) => {
                 return (format!("bind {} to {}", list(&[*to]), value.text), step.plans());
             }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use oxrdf::TermRef;
+use oxrdf::{BlankNodeRef, LiteralRef, NamedNodeRef, TermRef};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tessera_rdf::Kind;
 use tessera_store::Id;
@@ -52,6 +52,24 @@ impl Term {
     /// As an expression sees it.
     pub fn value(&self) -> tessera_expression::Value<'_> {
         tessera_expression::Value::parse(&self.text)
+    }
+
+    /// The same as [`Term::parsed`] with no copy, unless it has an escape.
+    pub fn borrowed(&self) -> Option<TermRef<'_>> {
+        let text = str::from_utf8(&self.text).ok()?;
+        let (value, suffix) = match Kind::of(&self.text) {
+            Kind::Iri => return Some(NamedNodeRef::new_unchecked(&text[1..text.len() - 1]).into()),
+            Kind::Blank => return Some(BlankNodeRef::new_unchecked(&text[2..]).into()),
+            Kind::Literal => text[1..].rsplit_once('"').filter(|_| !text.contains('\\'))?,
+        };
+        Some(TermRef::Literal(match suffix.as_bytes() {
+            [] => LiteralRef::new_simple_literal(value),
+            [b'@', ..] => LiteralRef::new_language_tagged_literal_unchecked(value, &suffix[1..]),
+            _ => LiteralRef::new_typed_literal(
+                value,
+                NamedNodeRef::new_unchecked(&suffix[3..suffix.len() - 1]),
+            ),
+        }))
     }
 
     pub fn parsed(&self) -> oxrdf::Term {

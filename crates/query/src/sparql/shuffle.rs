@@ -4,7 +4,7 @@
 //! buckets, as a *sorted run*. The node that took the query sees only the indexes of these runs. It gives each later task
 //! a range of buckets, which that task fetches from where they lie.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -109,7 +109,7 @@ pub(super) struct ShuffleWriter<'a> {
     /// How much more may be kept in memory.
     room_bytes: usize,
     /// The records of each, and their number.
-    buckets: BTreeMap<u32, (Vec<u8>, u32)>,
+    buckets: Vec<(Vec<u8>, u32)>,
     /// The size of all those records.
     pub bytes: usize,
     runs: Vec<ShuffleRun>,
@@ -117,11 +117,14 @@ pub(super) struct ShuffleWriter<'a> {
 
 impl<'a> ShuffleWriter<'a> {
     pub fn new(cluster: &'a dyn Cluster, room_bytes: usize) -> Self {
-        Self { cluster, room_bytes, buckets: BTreeMap::new(), bytes: 0, runs: Vec::new() }
+        Self { cluster, room_bytes, buckets: Vec::new(), bytes: 0, runs: Vec::new() }
     }
 
     pub fn push(&mut self, bucket: u32, record: &impl Serialize) {
-        let (bytes, records) = self.buckets.entry(bucket).or_default();
+        if self.buckets.len() <= bucket as usize {
+            self.buckets.resize_with(bucket as usize + 1, Default::default);
+        }
+        let (bytes, records) = &mut self.buckets[bucket as usize];
         let length_before = bytes.len();
         *bytes = postcard::to_extend(record, std::mem::take(bytes)).expect("a record is plain data");
         *records += 1;
@@ -131,7 +134,9 @@ impl<'a> ShuffleWriter<'a> {
     pub fn end_run(&mut self) -> Result<()> {
         let (mut all, mut blocks) =
             (ByteBuf::with_capacity(std::mem::take(&mut self.bytes)), VecDeque::new());
-        for (bucket, (bytes, records)) in std::mem::take(&mut self.buckets) {
+        for (bucket, (bytes, records)) in
+            (0..).zip(std::mem::take(&mut self.buckets)).filter(|(_, it)| it.1 > 0)
+        {
             blocks.push_back(BucketBlock {
                 bucket,
                 records,

@@ -1,7 +1,9 @@
 //! Reads a stack of sorted runs as if it were one.
 
+mod by_key;
 mod layers;
 
+pub use self::by_key::PredicatesByKey;
 use crate::{Entry, Flags, Id, SortedRun, Span, sorted_run::Cursor};
 
 /// How many blocks of each run one [`Reader::read`] takes at most.

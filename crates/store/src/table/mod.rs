@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::room::{limit_tables, with_own_scratch};
+pub use self::room::{limit_tables, scratch_directory, with_own_scratch};
 use self::{room::Lease, stored::Stored};
 pub(crate) use self::{room::spare_bytes, stored::Finger};
 use crate::{blocks::OpenFile, cache::Shelf, gallop};

@@ -57,6 +57,11 @@ pub fn limit_tables(memory_bytes: u64, scratch: &Path) {
     LIMIT.get_or_init(|| Limit { memory_bytes, scratch: scratch.to_owned(), file: Mutex::default() });
 }
 
+/// The directory that [`limit_tables`] was given.
+pub fn scratch_directory() -> Option<&'static Path> {
+    LIMIT.get().map(|limit| &*limit.scratch)
+}
+
 /// What no table has leased.
 pub(crate) fn spare_bytes() -> usize {
     LIMIT.get().map_or(usize::MAX, |limit| limit.memory_bytes.saturating_sub(LEASED.load(Relaxed)))

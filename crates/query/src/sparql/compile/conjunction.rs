@@ -4,14 +4,15 @@ use std::rc::Rc;
 
 use spargebra::algebra::{Expression, GraphPattern};
 
+use super::Compiler;
 use super::atoms::{AtomKind, Nested, QueryAtom};
 use super::builder::{Needed, PlanBuilder};
 use super::cost::{CHEAP, HEAVY, MANY_ROWS};
 use super::order::{JoinMethod, JoinOrder, OrderedAtom};
 use super::rewrite::is_marker;
-use super::{ActiveGraph, Compiler};
 use crate::View;
 use crate::error::Result;
+use crate::request::counts::CliqueRanges;
 use crate::request::search::ALL_KEYS;
 use crate::sparql::algebra::{Subtree, certain, in_scope};
 use crate::sparql::plan::{Match, Place, Step};
@@ -29,8 +30,8 @@ impl Compiler<'_> {
         let order = self.order(plan, &atoms)?;
         // The count of one pattern is read from headers, and an EXISTS stops at its first match.
         self.is_heavy |= order.cost > HEAVY && atoms.len() > 1 && !plan.has_input && !self.wants_first_rows;
-        if order.cost > CHEAP {
-            self.has_cliques = self.statistics.closure.aliases()?.all > 0;
+        if order.cost > CHEAP && self.statistics.view != View::Asserted {
+            self.cliques = Some(self.statistics.closure.aliases_and_ranges()?);
         }
         // Several patterns with few solutions between them may be better joined as one.
         if order.cost > CHEAP
@@ -227,11 +228,10 @@ impl Compiler<'_> {
     }
 
     pub(super) fn match_triple(&mut self, plan: &mut PlanBuilder, triple: [Place; 3]) {
-        if !matches!(self.active, ActiveGraph::View) {
-            return self.match_quad(plan, triple);
-        }
-        let (variables, predicate) =
-            (triple.iter().filter_map(Place::variable).collect(), triple[1].variable());
+        let (variables, predicate) = (
+            triple.iter().filter_map(Place::variable).chain(self.graph_variable()).collect(),
+            triple[1].variable(),
+        );
         let rows = plan.size.solutions() * plan.size.fan_out(&self.statistics.size(&triple));
         match plan.steps.last_mut() {
             Some(Step::Match(last)) if last.then.is_empty() => last.patterns.push((triple, rows)),
@@ -240,14 +240,17 @@ impl Compiler<'_> {
                 keys: ALL_KEYS,
                 then: Vec::new(),
                 aggregated: Vec::new(),
-                has_cliques: self.has_cliques,
+                cliques: self.cliques.map_or_else(CliqueRanges::all, |(_, ranges)| ranges.clone()),
+                scope: self.active,
                 counted: true,
                 largest: None,
             })),
         }
         plan.binds(variables);
         // A predicate's clique may have blank members, whose triples users do not see.
-        if let (Some(predicate), View::Expanded) = (predicate, self.statistics.view) {
+        if let (Some(predicate), View::Expanded) = (predicate, self.statistics.view)
+            && self.cliques.is_none_or(|(aliases, _)| aliases.of_blank_nodes > 0)
+        {
             plan.decode([predicate].into());
             plan.steps.push(Step::RequireIri(predicate));
         }

@@ -8,6 +8,7 @@ use super::Compiler;
 use super::atoms::{AtomKind, Nested, QueryAtom};
 use super::builder::PlanBuilder;
 use super::cardinality::{Cardinality, CostEstimate, SELECTIVITY};
+use super::expression::is_inequality;
 use super::order::{JoinMethod, JoinOrder, Locality};
 use super::proposal::ValueProposal;
 use crate::error::Result;
@@ -38,6 +39,8 @@ pub(super) const MANY_ROWS: f64 = 1000.0;
 const BETWEEN: f64 = 0.02;
 /// That is a mere guess, so it is relied on only where the other ways cost more than this.
 const GUESSING: f64 = 30.0 * CHEAP;
+/// The share of the rows in which two variables are taken to differ.
+const UNEQUAL: f64 = 0.9;
 pub(super) const LABEL_ROWS: f64 = 100.0;
 /// For a table that must fit the memory. Nodes of all sizes must choose the same plan, and the smallest has room for a few of these.
 const TABLE_ROWS_MAX: f64 = 16_384.0;
@@ -190,6 +193,11 @@ impl CostModel<'_> {
                 cost: seek.cost + GUESSING,
                 ..seek
             });
+        }
+        if let (AtomKind::Filter(tests, _), locality @ Some(_)) = (&atom.kind, order.locality)
+            && is_inequality(tests[0])
+        {
+            return Some(StepCost { method: JoinMethod::Local, cost: 0.0, fan_out: UNEQUAL, locality });
         }
         if order.locality.is_some() && order.locality == self.stars[position] {
             let fan_out = relation.map_or(SELECTIVITY, |relation| size.fan_out(&relation.size));

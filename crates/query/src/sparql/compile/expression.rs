@@ -40,7 +40,12 @@ impl Compiler<'_> {
         {
             skip_other_kinds(&mut plan.steps, variable, &computation.formula);
         }
-        plan.steps.push(Step::Filter(computation));
+        let step = match plan.steps.pop_if(|last| is_inequality(test) && matches!(last, Step::DecodeAlike(_)))
+        {
+            Some(Step::DecodeAlike(pair)) => Step::Unequal(pair, computation),
+            _ => Step::Filter(computation),
+        };
+        plan.steps.push(step);
         Ok(())
     }
 
@@ -174,6 +179,11 @@ impl Extracted {
         self.inputs.push(Some(input));
         Variable::new_unchecked(format!("#{}", self.inputs.len() - 1)).into()
     }
+}
+
+/// Whether it is `?a != ?b` or `!sameTerm(?a, ?b)`.
+pub(super) fn is_inequality(test: &Expression) -> bool {
+    matches!(test, Expression::Not(inner) if !matches!(**inner, Expression::Not(_)) && compared(inner).is_some())
 }
 
 /// The variables of `?a = ?b` or `sameTerm(?a, ?b)`, or of the negation of one.

@@ -9,12 +9,13 @@ use spargebra::algebra::GraphPattern;
 use spargebra::term::{NamedNodePattern, TermPattern};
 use tessera_rdf::means_unnamed_graph;
 
+use super::Compiler;
 use super::builder::PlanBuilder;
-use super::{ActiveGraph, Compiler};
 use crate::View;
 use crate::error::Result;
+use crate::request::search::Scope;
 use crate::sparql::algebra::Subtree;
-use crate::sparql::plan::{GraphStep, Place, Step};
+use crate::sparql::plan::{GraphStep, Step};
 use crate::sparql::row::Var;
 
 impl Compiler<'_> {
@@ -39,14 +40,20 @@ impl Compiler<'_> {
 
         let needs_a_triple = always_needs_a_triple(pattern);
         let fourth_place = name.variable().filter(|name| needs_a_triple && !inside.contains(name));
-        let outer = replace(&mut self.active, fourth_place.map_or(ActiveGraph::Given, ActiveGraph::Variable));
+        let outer = replace(&mut self.active, fourth_place.map_or(Scope::Graphs, Scope::EachGraph));
         let mut inner = PlanBuilder { has_input: !plan.is_at_start(), ..plan.branch() };
+        let mut needed = plan.needed.clone();
+        needed
+            .iter_mut()
+            .for_each(|it| it.variables.extend(plan.maybe.iter().copied().chain(name.variable())));
+        inner.needed.clone_from(&needed);
         self.append(&mut inner, pattern, &[])?;
         self.active = outer;
         inner.binds(name.variable().into_iter().collect());
         let mut last = PlanBuilder { steps: Vec::new(), ..inner.branch() };
         if changes_view {
-            last.keep_only(&(&plan.maybe | &crossing), true);
+            let kept = &plan.maybe | &crossing;
+            last.keep_only(&needed.map(|it| &it.variables & &kept).unwrap_or(kept), true);
             last.decode(crossing.clone());
         }
         self.swap_statistics_if(changes_view);
@@ -66,14 +73,8 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    pub(super) fn match_quad(&self, plan: &mut PlanBuilder, triple: [Place; 3]) {
-        let graph = self.graph_variable();
-        plan.binds(triple.iter().filter_map(Place::variable).chain(graph).collect());
-        plan.steps.push(Step::MatchQuad(triple, graph));
-    }
-
     pub(super) fn graph_variable(&self) -> Option<Var> {
-        if let ActiveGraph::Variable(variable) = self.active { Some(variable) } else { None }
+        self.active.variable()
     }
 
     fn swap_statistics_if(&mut self, changes_view: bool) {

@@ -7,14 +7,15 @@ use oxrdf::vocab::rdf;
 use spargebra::algebra::{GraphPattern, PropertyPathExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
+use super::Compiler;
 use super::atoms::{AtomKind, Labels, QueryAtom};
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
 use super::cost::LABEL_ROWS;
-use super::{ActiveGraph, Compiler};
 use crate::Error;
 use crate::error::Result;
 use crate::request::literals::CLOSEST_MAX;
+use crate::request::search::Scope;
 use crate::sparql::algebra::{SEARCH, Subtree, has_predicate, positions};
 use crate::sparql::plan::{LabelSearch, Place, Source, Step};
 
@@ -103,7 +104,7 @@ impl Compiler<'_> {
         if !(1..=WORDS_MAX).contains(&words.len()) || text.len() > WORDS_BYTES_MAX {
             return refuse(format!("takes 1 to {WORDS_MAX} words, of {WORDS_BYTES_MAX} bytes together"));
         }
-        if closest.is_some() && !matches!(self.active, ActiveGraph::View) {
+        if closest.is_some() && !matches!(self.active, Scope::View) {
             return refuse("in named graphs takes no number of labels: use ORDER BY and LIMIT".to_owned());
         }
         let variables = variables.map(|it| self.variable(&it));

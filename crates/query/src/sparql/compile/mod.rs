@@ -45,6 +45,8 @@ use super::dataset::DatasetIds;
 use super::plan::{CompiledQuery, Join, Place, QueryForm, Source, Step};
 use super::row::{Term, Var, Vars};
 use crate::error::Result;
+use crate::request::counts::{Aliases, CliqueRanges};
+use crate::request::search::Scope;
 use crate::{Closure, Error, View};
 
 const VARIABLES_MAX: usize = 2000;
@@ -83,7 +85,7 @@ pub(super) fn compile(
         other_statistics: changes_view
             .then(|| Statistics::gather(pattern, closure, View::Asserted, is_shown))
             .transpose()?,
-        active: if dataset.default.is_some() { ActiveGraph::Given } else { ActiveGraph::View },
+        active: if dataset.default.is_some() { Scope::Graphs } else { Scope::View },
         budget,
         base_iri: base_iri.clone(),
         now: oxsdatatypes::DateTime::now(),
@@ -91,7 +93,7 @@ pub(super) fn compile(
         numbers: HashMap::new(),
         joins: 0,
         is_shown,
-        has_cliques: true,
+        cliques: None,
         is_heavy: false,
         relations: HashMap::new(),
         wants_first_rows: matches!(query, Query::Ask { .. }),
@@ -133,7 +135,8 @@ struct Compiler<'a> {
     statistics: Statistics<'a>,
     /// Those of the other side of `GRAPH`, if the two sides read different views.
     other_statistics: Option<Statistics<'a>>,
-    active: ActiveGraph,
+    /// What the triple patterns that are being compiled match.
+    active: Scope,
     budget: &'a Budget<'a>,
     base_iri: Option<Iri<String>>,
     now: oxsdatatypes::DateTime,
@@ -147,8 +150,8 @@ struct Compiler<'a> {
     wants_first_rows: bool,
     /// Whether that has ruled out a hash join.
     has_refused_table: Cell<bool>,
-    /// Whether the closure may have cliques. Only for a large query is it worth asking.
-    has_cliques: bool,
+    /// What is known of the closure's cliques. Only for a large query is it worth asking.
+    cliques: Option<&'a (Aliases, CliqueRanges)>,
     /// Whether some join is expected to cost much, and no LIMIT will cut it short.
     is_heavy: bool,
 }
@@ -265,15 +268,4 @@ impl<'a> Compiler<'a> {
         self.match_triple(plan, triple.map(Place::Variable));
         QueryForm::Construct { template: vec![triple.map(Place::Variable)], fresh: Vec::new() }
     }
-}
-
-/// What the triple patterns that are being compiled match.
-#[derive(Clone, Copy)]
-enum ActiveGraph {
-    /// The whole view.
-    View,
-    /// The graphs that the evaluator has been given.
-    Given,
-    /// Any named graph, which this variable holds.
-    Variable(Var),
 }

@@ -179,11 +179,7 @@ impl Compiler<'_> {
             }
             GraphPattern::Slice { inner, start: offset, length } => {
                 // Which rows it takes follows from its plan, so nothing around it may have a say in that.
-                let outer = (
-                    take(&mut self.relations),
-                    replace(&mut self.has_cliques, true),
-                    self.has_refused_table.get(),
-                );
+                let outer = (take(&mut self.relations), self.cliques.take(), self.has_refused_table.get());
                 self.wants_first_rows = true;
                 plan = self.window(
                     inner,
@@ -192,7 +188,7 @@ impl Compiler<'_> {
                     tests,
                     true,
                 )?;
-                (self.relations, self.has_cliques, *self.has_refused_table.get_mut()) = outer;
+                (self.relations, self.cliques, *self.has_refused_table.get_mut()) = outer;
                 plan.slice(None, *offset, *length);
             }
             GraphPattern::Group { inner, variables, aggregates } => {

@@ -43,7 +43,9 @@ impl<'a> Statistics<'a> {
                 Subtree::Pattern(GraphPattern::Path { subject, object, .. }) => {
                     others.extend([subject.clone(), object.clone()])
                 }
-                Subtree::Pattern(GraphPattern::OrderBy { .. }) => may_skip = true,
+                Subtree::Pattern(GraphPattern::OrderBy { .. } | GraphPattern::Group { .. }) => {
+                    may_skip = true
+                }
                 Subtree::Pattern(GraphPattern::Join { .. }) => choices += 1,
                 Subtree::Expression(Expression::Literal(literal)) => {
                     may_skip |= literal.datatype() != xsd::STRING
@@ -73,7 +75,8 @@ impl<'a> Statistics<'a> {
         let triples = Vec::from_iter(triples.into_iter().map(|triple| triple.map(position)));
         let keys = closure.keys_for(view, &Vec::from_iter(texts.iter().map(|text| &**text)), &triples)?;
 
-        // One pattern alone leaves nothing to choose, unless a range or an ordering may skip most of its matches.
+        // One pattern alone leaves nothing to choose, unless a range or an ordering may skip most of its matches, or they
+        // are to be grouped on one thread or on all.
         let has_choice = is_shown || triples.len() + choices + usize::from(may_skip) > 1;
         let steps = steps.into_iter().map(|predicate| [None, position(predicate), None]);
         let wanted = triples.into_iter().chain(steps).filter(|_| has_choice);

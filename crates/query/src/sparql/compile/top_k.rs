@@ -6,12 +6,13 @@
 
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 
+use super::Compiler;
 use super::atoms::AtomKind;
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
 use super::cost::CHEAP;
-use super::{ActiveGraph, Compiler};
 use crate::error::Result;
+use crate::request::search::Scope;
 use crate::sparql::algebra::{Subtree, restrictable};
 use crate::sparql::plan::{Direction, Place, Source, Step};
 use crate::sparql::row::Vars;
@@ -43,7 +44,7 @@ impl Compiler<'_> {
         else {
             return Ok(None);
         };
-        if !matches!(self.active, ActiveGraph::View)
+        if !matches!(self.active, Scope::View)
             || !start.substituted.is_empty()
             || !restrictable(pattern).contains(name)
             || Subtree::Pattern(pattern).descendants().any(|(part, _)| concatenates(part))

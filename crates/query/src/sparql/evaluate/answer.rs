@@ -7,14 +7,13 @@
 use hashbrown::HashMap;
 use tessera_expression::Aggregate as Function;
 
-use super::sources::Window;
 use super::stages::contains;
+use super::window::{Window, listed_match, without_decoding};
 use super::{Evaluator, TakeRow};
 use crate::Error;
-use crate::closure::pages::FIRST_FETCH_ROWS;
 use crate::error::Result;
-use crate::sparql::plan::{Plan, Source, Step};
-use crate::sparql::row::{Row, Value};
+use crate::sparql::plan::{Place, Plan, Source, Step, is_sorted};
+use crate::sparql::row::{Row, Value, Var};
 
 /// Writing a term takes as long as so much reading. A query that reads no more than that is held up by its client, and stays on its
 /// one thread.
@@ -67,39 +66,48 @@ impl Evaluator<'_> {
             }
             _ => (plan, None, 0, None),
         };
-        let (mut window, mut has_all) = (Window::new(offset, limit), limit == Some(0));
+        let (window, mut has_all) = (Window::new(offset, limit), limit == Some(0));
         if has_all {
             return Ok(());
         }
-        let ended =
-            self.first_rows(plan, quick, limit.map(|limit| limit.saturating_add(offset)), &mut |mut row| {
+        let ended = self.first_rows(
+            plan,
+            quick,
+            &window,
+            limit.map(|limit| limit.saturating_add(offset)),
+            &mut |mut row| {
                 if window.admits(&mut row) {
                     take(row)?;
                 }
                 has_all = window.is_full();
                 if has_all { Err(Error::Cancelled) } else { Ok(()) }
-            });
+            },
+        );
         if has_all { Ok(()) } else { ended }
     }
 
-    /// Hands `take` the rows of `plan`, until it fails. It must fail once it has the `wanted` solutions.
+    /// Hands `take` the rows of `plan`, until it fails. It must show each to `window`, which may have hidden others before it, and fail
+    /// once it has the `wanted` solutions.
     fn first_rows(
         &self,
         plan: &Plan,
         quick: Option<&Plan>,
+        window: &Window,
         wanted: Option<usize>,
         take: TakeRow,
     ) -> Result<()> {
         let (repeatability, has_cluster) = (Repeatability::of(plan), self.closure.shards.cluster().is_some());
-        if repeatability == Repeatability::Never || !has_cluster && quick.is_none() {
-            return self.stream(quick.filter(|_| wanted.is_some()).unwrap_or(plan), wanted, take);
+        if repeatability == Repeatability::Never || quick.is_none() && (!has_cluster || is_scan(plan)) {
+            return self.stream(quick.filter(|_| wanted.is_some()).unwrap_or(plan), window, wanted, take);
         }
         let (mut head, mut head_bytes, mut solutions, mut is_final) = (Vec::new(), 0, 0_u64, false);
         let may_stream = quick.is_none() && !grows_as_it_streams(plan);
+        // Nothing is hidden from the trial until it is known to be final.
+        let own = Window::new(0, None);
         let tried = self.trial(quick.unwrap_or(plan), false, |evaluator| {
-            evaluator.stream(quick.unwrap_or(plan), wanted, &mut |row| {
+            evaluator.stream(quick.unwrap_or(plan), &own, wanted, &mut |mut row| {
                 if is_final {
-                    return take(row);
+                    return if own.admits(&mut row) { take(row) } else { Ok(()) };
                 }
                 evaluator.allow(WORK_PER_TERM_WRITTEN * self.context.written.len());
                 (head_bytes, solutions) = (head_bytes + row.bytes(), solutions.saturating_add(row.count));
@@ -110,7 +118,7 @@ impl Evaluator<'_> {
                 match is_final {
                     true => {
                         evaluator.allow(usize::MAX);
-                        head.drain(..).try_for_each(&mut *take)
+                        head.drain(..).try_for_each(&mut *take).map(|()| own.hidden.swap(&window.hidden))
                     }
                     false if head_bytes > HEAD_BYTES_MAX => {
                         Err(Error::OverLimit("the head is full".to_owned()))
@@ -121,6 +129,12 @@ impl Evaluator<'_> {
         })?;
         if tried.is_some() {
             return head.into_iter().try_for_each(take);
+        }
+        if has_cluster && is_sorted(plan) && window.hidden.get() > 0 {
+            let (steps, variables) = without_decoding(plan);
+            let mut decode = self.decoder(variables, window, wanted, take);
+            let sink = &mut |rows| decode(self.past(window, variables, rows)?);
+            return self.batched(sink, |out| self.spread(steps.to_vec(), wanted, |row| out.push(row)));
         }
         let mut given = HashMap::<Vec<Value>, u64>::new();
         for row in head.into_iter().filter(|_| repeatability == Repeatability::Same) {
@@ -137,27 +151,34 @@ impl Evaluator<'_> {
         };
         match has_cluster {
             true => self.spread(plan.clone(), wanted, take_new),
-            false => self.stream(plan, wanted, &mut take_new),
+            false => self.stream(plan, &own, wanted, &mut take_new),
         }
     }
 
-    /// The rows of `plan`, on this thread. Their last terms are fetched only for about as many as are `wanted`.
-    fn stream(&self, plan: &[Step], wanted: Option<usize>, take: TakeRow) -> Result<()> {
-        let (steps, variables) = match plan.split_last() {
-            Some((Step::Decode(variables), steps)) => (steps, &variables[..]),
-            _ => (plan, &[][..]),
-        };
-        let mut portion = wanted.unwrap_or(usize::MAX);
-        let mut decode = |mut rows: Vec<Row>| {
+    /// The rows of `plan`, on this thread.
+    fn stream(&self, plan: &[Step], window: &Window, wanted: Option<usize>, take: TakeRow) -> Result<()> {
+        let (steps, variables) = without_decoding(plan);
+        self.run_past(window, steps, variables, &mut self.decoder(variables, window, wanted, take))
+    }
+
+    /// Fetches the last terms of rows, at first only for about as many as are `wanted` and not hidden.
+    fn decoder(
+        &self,
+        variables: &[Var],
+        window: &Window,
+        wanted: Option<usize>,
+        take: TakeRow,
+    ) -> impl FnMut(Vec<Row>) -> Result<()> {
+        let mut portion = wanted.unwrap_or(usize::MAX).saturating_sub(window.hidden.get() as usize).max(1);
+        move |mut rows| {
             self.charge_for_terms(variables, &rows);
             while !rows.is_empty() {
                 let later = rows.split_off(portion.min(rows.len()));
-                self.decode_into(variables, std::mem::replace(&mut rows, later), take)?;
+                self.decode_into(variables, None, std::mem::replace(&mut rows, later), take)?;
                 portion = portion.saturating_mul(if rows.is_empty() { 1 } else { 4 });
             }
             Ok(())
-        };
-        self.wanting(FIRST_FETCH_ROWS, || self.run(steps, vec![self.unit()], &mut decode))
+        }
     }
 
     /// Whether the query's whole plan has a row.
@@ -181,4 +202,13 @@ impl Evaluator<'_> {
 /// Whether its memory grows with the rows that it has passed on.
 fn grows_as_it_streams(plan: &[Step]) -> bool {
     matches!(plan.first(), Some(Step::Source(Source::Distinct { .. })))
+}
+
+/// Whether it writes every match of one pattern, so that other threads could only wait for this one.
+fn is_scan(plan: &[Step]) -> bool {
+    listed_match(plan).is_some_and(|only| {
+        let variables =
+            only.patterns[0].0.iter().filter_map(Place::variable).chain(only.scope.variable()).count();
+        only.patterns.len() + only.then.len() == 1 && variables == only.variables().len()
+    })
 }

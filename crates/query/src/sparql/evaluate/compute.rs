@@ -71,3 +71,10 @@ impl Evaluator<'_> {
         Ok(results)
     }
 }
+
+/// Whether `test` depends on nothing but the one of `variables`, for which all `rows` have keys.
+pub(super) fn tests_only_keys(test: &Computation, variables: &[Var], rows: &[Row]) -> bool {
+    matches!(test.inputs[..], [Input::Read(read)] if [read] == variables)
+        && test.formula.volatile_function().is_none()
+        && rows.iter().all(|row| bare_key(&row.values[variables[0]]).is_some())
+}

@@ -1,75 +1,27 @@
-//! Matches triple patterns in particular graphs, and runs the inside of `GRAPH`.
+//! Runs the inside of `GRAPH`.
 
 use std::collections::BTreeMap;
 
 use tessera_store::Id;
 
-use super::{Evaluator, OrderedMap, Sink};
+use super::{Evaluator, Sink};
+use crate::closure::pages::FETCH_ROWS;
 use crate::error::Result;
 use crate::request::quads::{GraphFilter, QuadMatch};
-use crate::sparql::plan::{GraphStep, Place};
+use crate::sparql::plan::GraphStep;
 use crate::sparql::row::{Row, Value, Var};
 use crate::{Pattern, View};
 
 impl Evaluator<'_> {
-    /// Without a `graph` variable, the triple is matched in the merge of the active graphs.
-    pub(super) fn match_quad(
-        &self,
-        triple: &[Place; 3],
-        graph: Option<Var>,
-        only: Option<usize>,
-        mut rows: Vec<Row>,
-        sink: Sink,
-    ) -> Result<()> {
-        let variables = Vec::from_iter(triple.iter().filter_map(Place::variable).chain(graph));
-        self.look_up(&variables, &mut rows)?;
-        let mut rows_for = OrderedMap::<Pattern, Vec<Row>>::default();
-        for row in rows {
-            let [subject, predicate, object] = triple.each_ref().map(|place| key(&place.value(&row)));
-            let is_known = graph.is_none_or(|graph| key(&row.values[graph]).is_some());
-            if let (Some(subject), Some(predicate), Some(object), true) =
-                (subject, predicate, object, is_known)
-            {
-                rows_for.entry([subject, predicate, object]).or_default().push(row);
-            }
-        }
-        let (patterns, rows_for): (Vec<_>, Vec<_>) = rows_for.into_iter().unzip();
-        let mut extend = |matches: Vec<QuadMatch>| {
-            self.budget.proceed()?;
-            self.batched(sink, |out| {
-                for (position, ids, graph_id) in matches {
-                    for mut row in rows_for[position].iter().cloned() {
-                        let places = triple.iter().map(Place::variable).chain([graph]);
-                        let mut cells = places.zip(ids.into_iter().chain([graph_id]));
-                        if cells.all(|(at, id)| at.is_none_or(|at| row.values[at].narrow(&Value::Key(id)))) {
-                            out.push(row)?;
-                        }
-                    }
-                }
-                Ok(())
-            })
-        };
-        let Some(graph) = graph else {
-            return self.match_in_active_graphs(&patterns, only, self.wanted_rows.get(), &mut extend);
-        };
-        let bound: Option<Vec<Id>> = rows_for.iter().flatten().map(|row| row.values[graph].key()).collect();
-        let named = &self.context.dataset.named;
-        let graphs = bound
-            .map_or(named.clone(), |it| GraphFilter::among(it.into_iter().filter(|&it| named.contains(it))));
-        self.closure.quads(&patterns, &graphs, only, self.wanted_rows.get(), &mut extend)
-    }
-
     /// Hands `take` each triple that matches once, however many of the active graphs hold it.
     pub(super) fn match_in_active_graphs(
         &self,
         patterns: &[Pattern],
-        only: Option<usize>,
-        fetch_rows: usize,
         take: &mut dyn FnMut(Vec<QuadMatch>) -> Result<()>,
     ) -> Result<()> {
         let graphs =
             self.context.dataset.default.as_ref().expect("only a plan for given graphs matches in them");
-        self.closure.quads(patterns, graphs, only, fetch_rows, &mut |mut matches| {
+        self.closure.quads(patterns, graphs, None, FETCH_ROWS, &mut |mut matches| {
             matches.dedup_by_key(|&mut (position, triple, _)| (position, triple));
             take(matches)
         })

@@ -49,15 +49,18 @@ impl PartialGroup {
     }
 }
 
+/// Most often there is one, which a table then holds in place.
+type Values = smallvec::SmallVec<[Value; 1]>;
+
 /// Groups, so far.
 pub(super) struct Groups<'g, 'a> {
     evaluator: &'g Evaluator<'a>,
     aggregates: &'g [Aggregate],
     /// The position of each group's first accumulator.
-    positions: OrderedMap<Vec<Value>, usize>,
+    positions: OrderedMap<Values, usize>,
     accumulators: Vec<Accumulator>,
     /// The arguments of DISTINCT aggregates, each with the position of its accumulator.
-    seen: OrderedSet<(usize, Vec<Value>)>,
+    seen: OrderedSet<(usize, Values)>,
     /// Whether other tasks may see the same arguments. If so, those of DISTINCT aggregates are only collected.
     is_partial: bool,
     held: Reservation<'a>,
@@ -96,12 +99,12 @@ impl<'g, 'a> Groups<'g, 'a> {
         };
         for row in rows {
             let keys_counted = counted.iter().filter_map(|&at| bare_key(&row.values[at]));
-            let solutions = keys_counted.fold(row.count, |count, key| count.saturating_mul(sizes.of(key)));
+            let solutions = sizes.solutions(row.count, keys_counted);
             pick(&mut values, row, keys);
             for (position, aggregate) in (self.position(&values)?..).zip(self.aggregates) {
                 pick(&mut values, row, &aggregate.arguments);
                 match aggregate.distinct {
-                    true => self.add_distinct(position, values.clone(), &sizes)?,
+                    true => self.add_distinct(position, values.drain(..).collect(), &sizes)?,
                     false => self.accumulate(position, &values, solutions)?,
                 }
             }
@@ -123,7 +126,7 @@ impl<'g, 'a> Groups<'g, 'a> {
                 }
                 PartialGroup::Distinct { keys, aggregate, arguments } => {
                     let position = self.position(&keys)? + aggregate;
-                    self.add_distinct(position, arguments, &sizes)?;
+                    self.add_distinct(position, arguments.into_iter().collect(), &sizes)?;
                 }
             }
         }
@@ -137,13 +140,13 @@ impl<'g, 'a> Groups<'g, 'a> {
         let (width, is_partial) = (self.aggregates.len(), self.is_partial);
         let unseen =
             self.seen.drain(..).filter(|_| is_partial).map(|(position, arguments)| PartialGroup::Distinct {
-                keys: groups[position / width].0.clone(),
+                keys: groups[position / width].0.to_vec(),
                 aggregate: position % width,
-                arguments,
+                arguments: arguments.into_vec(),
             });
         let (distinct, mut accumulators) = (Vec::from_iter(unseen), self.accumulators.drain(..));
         let accumulated = groups.into_iter().map(move |(keys, _)| PartialGroup::Accumulators {
-            keys,
+            keys: keys.into_vec(),
             accumulators: accumulators.by_ref().take(width).collect(),
         });
         accumulated.chain(distinct)
@@ -178,7 +181,7 @@ impl<'g, 'a> Groups<'g, 'a> {
         self.held.grow(
             bytes_of(keys) + self.accumulators[position..].iter().map(Accumulator::bytes).sum::<usize>(),
         )?;
-        self.positions.insert(keys.to_vec(), position);
+        self.positions.insert(keys.into(), position);
         Ok(position)
     }
 
@@ -186,22 +189,13 @@ impl<'g, 'a> Groups<'g, 'a> {
         self.evaluator.sizes(values.filter_map(bare_key))
     }
 
-    fn add_distinct(&mut self, position: usize, arguments: Vec<Value>, sizes: &CliqueSizes) -> Result<()> {
-        let entry = (position, arguments);
-        if self.seen.contains(&entry) {
+    fn add_distinct(&mut self, position: usize, arguments: Values, sizes: &CliqueSizes) -> Result<()> {
+        if !self.seen.insert((position, arguments.clone())) {
             return Ok(());
         }
-        self.held.grow(bytes_of(&entry.1))?;
-        if !self.is_partial {
-            let keys = entry.1.iter().filter_map(bare_key);
-            self.accumulate(
-                position,
-                &entry.1,
-                keys.fold(1, |times, key| times.saturating_mul(sizes.of(key))),
-            )?;
-        }
-        self.seen.insert(entry);
-        Ok(())
+        self.held.grow(bytes_of(&arguments))?;
+        let times = sizes.solutions(1, arguments.iter().filter_map(bare_key));
+        if self.is_partial { Ok(()) } else { self.accumulate(position, &arguments, times) }
     }
 
     fn accumulate(&mut self, position: usize, arguments: &[Value], times: u64) -> Result<()> {

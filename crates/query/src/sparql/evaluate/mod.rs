@@ -20,6 +20,7 @@ mod service;
 mod sources;
 mod stages;
 mod terms;
+mod window;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -71,6 +72,8 @@ pub(super) struct Evaluator<'a> {
     tested: Option<Row>,
     /// Which rows it is for, if it runs a task.
     share: Rc<TaskShare>,
+    /// If its plan only lists the solutions of one match: how many of the next ones an OFFSET hides.
+    hidden: Option<Rc<Cell<u64>>>,
     /// What bounds its work, if anything does.
     trial: Option<&'a Trial<'a>>,
 }
@@ -106,6 +109,7 @@ impl<'a> Evaluator<'a> {
             seeds,
             tested: None,
             share,
+            hidden: None,
             trial: None,
         }
     }
@@ -171,7 +175,6 @@ impl<'a> Evaluator<'a> {
         match step {
             Step::Scan(_) => unreachable!("no scan is of a scan"),
             Step::Match(matching) => self.matching(matching, rest, only, None, rows, next),
-            Step::MatchQuad(triple, graph) => self.match_quad(triple, *graph, only, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),
             Step::Seek(target, seek) => self.seek(*target, seek, only, rows, next),
@@ -187,9 +190,18 @@ impl<'a> Evaluator<'a> {
                 next(self.row_by_row(plan, reads.as_deref(), joins, rows)?)
             }
             Step::Filter(test) => next(self.filter(test, rows)?),
+            Step::Unequal(pair, test) => {
+                self.decode_alike(pair, rows, &mut |rows| next(self.filter(test, rows)?))
+            }
             Step::Bind(variable, value) => next(self.bind(*variable, value, rows)?),
             Step::DecodeAlike(pair) => self.decode_alike(pair, rows, next),
-            Step::Decode(variables) => self.decode(variables, rows, next),
+            Step::Decode(variables) => match rest {
+                [Step::Filter(test), rest @ ..] if compute::tests_only_keys(test, variables, &rows) => self
+                    .decode_passing(variables, Some(&test.formula), rows, &mut |rows| {
+                        self.run(rest, rows, sink)
+                    }),
+                _ => self.decode(variables, rows, next),
+            },
             Step::RequireIri(variable) => {
                 rows.retain(|row| {
                     row.values[*variable].term().is_some_and(|term| Kind::of(&term.text) == Kind::Iri)

@@ -8,7 +8,6 @@ use hashbrown::{HashMap, HashSet};
 use tessera_store::Id;
 
 use super::{Batcher, Evaluator, OrderedSet, Sink};
-use crate::closure::pages::FETCH_ROWS;
 use crate::closure::search::SearchBounds;
 use crate::error::Result;
 use crate::sparql::budget::Reservation;
@@ -178,7 +177,7 @@ impl Evaluator<'_> {
             self.budget.proceed()
         };
         if self.context.dataset.default.is_some() {
-            return self.match_in_active_graphs(&patterns, None, FETCH_ROWS, &mut |matches| {
+            return self.match_in_active_graphs(&patterns, &mut |matches| {
                 take_all(&mut matches.into_iter().map(|(_, triple, _)| triple))
             });
         }

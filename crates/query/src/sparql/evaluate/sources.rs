@@ -9,7 +9,7 @@ use tessera_expression::OrderKey;
 use super::answer::Repeatability;
 use super::{Evaluator, Sink};
 use crate::Error;
-use crate::closure::pages::{FETCH_ROWS, FIRST_FETCH_ROWS};
+use crate::closure::pages::FETCH_ROWS;
 use crate::error::Result;
 use crate::sparql::plan::{Direction, LabelSearch, Plan, Source};
 use crate::sparql::row::{Row, Term, Value, Var, bytes_of};
@@ -155,48 +155,6 @@ impl Evaluator<'_> {
             if has_enough { Err(Error::Cancelled) } else { Ok(()) }
         });
         if has_enough { Ok(()) } else { ended.and_then(|()| run(seeds)) }
-    }
-
-    fn slice(&self, input: &Plan, offset: usize, limit: Option<usize>, sink: Sink) -> Result<()> {
-        let (mut window, outer) = (Window::new(offset, limit), self.wanted_rows.get());
-        if window.is_full() {
-            return Ok(());
-        }
-        let mut has_all = false;
-        let mut cut = |mut rows: Vec<Row>| {
-            rows.retain_mut(|row| window.admits(row));
-            self.wanting(outer, || sink(rows))?;
-            has_all = window.is_full();
-            if has_all { Err(Error::Cancelled) } else { Ok(()) }
-        };
-        let ended = self.wanting(FIRST_FETCH_ROWS, || self.run_from_start(input, &mut cut));
-        if has_all { Ok(()) } else { ended }
-    }
-}
-
-/// What is left of an OFFSET and a LIMIT.
-#[derive(Clone, Copy)]
-pub(super) struct Window {
-    to_skip: u64,
-    room: Option<u64>,
-}
-
-impl Window {
-    pub fn new(offset: usize, limit: Option<usize>) -> Self {
-        Self { to_skip: offset as u64, room: limit.map(|limit| limit as u64) }
-    }
-
-    /// Leaves the next `row` those of its solutions that are within, and says whether there are any.
-    pub fn admits(&mut self, row: &mut Row) -> bool {
-        let skipped = self.to_skip.min(row.count);
-        self.to_skip -= skipped;
-        row.count = (row.count - skipped).min(self.room.unwrap_or(u64::MAX));
-        self.room = self.room.map(|room| room - row.count);
-        row.count > 0
-    }
-
-    pub fn is_full(self) -> bool {
-        self.room == Some(0)
     }
 }
 

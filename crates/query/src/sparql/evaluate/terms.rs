@@ -3,13 +3,12 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
+use tessera_expression::{Formula, Value as Argument};
 use tessera_store::Id;
 
 use super::{Evaluator, Sink, TakeRow};
 use crate::View;
-use crate::closure::names::CliqueSizes;
+use crate::closure::names::{CliqueSizes, Names};
 use crate::error::Result;
 use crate::sparql::row::{Row, Term, Value, Var};
 
@@ -42,8 +41,19 @@ impl Evaluator<'_> {
 
     /// Passes on one row for each choice of terms for the keys that `variables` hold, in order.
     pub(super) fn decode(&self, variables: &[Var], rows: Vec<Row>, sink: Sink) -> Result<()> {
+        self.decode_passing(variables, None, rows, sink)
+    }
+
+    /// The same, but only with the terms that pass a `test`. It is applied once to each.
+    pub(super) fn decode_passing(
+        &self,
+        variables: &[Var],
+        test: Option<&Formula>,
+        rows: Vec<Row>,
+        sink: Sink,
+    ) -> Result<()> {
         self.charge_for_terms(variables, &rows);
-        self.batched(sink, |out| self.decode_into(variables, rows, &mut |row| out.push(row)))
+        self.batched(sink, |out| self.decode_into(variables, test, rows, &mut |row| out.push(row)))
     }
 
     pub(super) fn charge_for_terms(&self, variables: &[Var], rows: &[Row]) {
@@ -51,7 +61,13 @@ impl Evaluator<'_> {
     }
 
     /// The same as [`Self::decode`], a row at a time and at no cost to a trial.
-    pub(super) fn decode_into(&self, variables: &[Var], rows: Vec<Row>, take: TakeRow) -> Result<()> {
+    pub(super) fn decode_into(
+        &self,
+        variables: &[Var],
+        test: Option<&Formula>,
+        rows: Vec<Row>,
+        take: TakeRow,
+    ) -> Result<()> {
         let keys: Vec<Option<Id>> = cells(variables, &rows).map(bare_key).collect();
         let keys_of = |range: Range<usize>| {
             keys[range.start * variables.len()..range.end * variables.len()].iter().flatten().copied()
@@ -59,17 +75,15 @@ impl Evaluator<'_> {
         let (count, mut rows) = (rows.len(), rows.into_iter());
         let listed = |range| keys_of(range).collect();
         self.closure.for_each_names(self.context.view, count, NAMES_BYTES_MAX, listed, |range, names| {
-            let (mut decoded, mut held) = (Decoded::default(), self.budget.hold(0)?);
-            decoded.places.reserve(names.key_count());
-            for key in keys_of(range.clone()) {
-                if let Entry::Vacant(place) = decoded.places.entry(key) {
-                    let (texts, start) = (names.of(key), decoded.terms.len());
-                    held.grow(texts.clone().map(|text| text.len() + 64).sum())?;
-                    decoded.terms.extend(texts.map(|text| Term { text: text.into(), key: Some(Some(key)) }));
-                    place.insert(start..decoded.terms.len());
-                }
-            }
-            drop(names);
+            let mut held = self.budget.hold(0)?;
+            let mut shared = |text: &[u8]| {
+                held.grow(text.len() + 64)?;
+                let passes = test.map_or(Ok(true), |test| test.holds(&[Some(Argument::parse(text))]))?;
+                self.budget.tick().map(|()| passes.then(|| Rc::from(text)))
+            };
+            let texts =
+                names.lists().map(|list| list.iter().map(&mut shared).collect()).collect::<Result<_>>()?;
+            let decoded = Decoded { names, texts };
             rows.by_ref().take(range.len()).try_for_each(|row| decoded.choose(row, variables, take))
         })
     }
@@ -96,23 +110,25 @@ impl Evaluator<'_> {
 }
 
 /// The terms that some keys stand for.
-#[derive(Default)]
 struct Decoded {
-    terms: Vec<Term>,
-    places: HashMap<Id, Range<usize>>,
+    names: Names,
+    /// Those of each of its lists, unless they are not wanted.
+    texts: Vec<Vec<Option<Rc<[u8]>>>>,
 }
 
 impl Decoded {
     fn choose(&self, mut row: Row, variables: &[Var], take: TakeRow) -> Result<()> {
         for (position, &variable) in variables.iter().enumerate() {
             let Value::Key(key) = row.values[variable] else { continue };
-            let terms = &self.terms[self.places[&key].clone()];
-            let (last, others) = terms.split_last().expect("a key stands for some term");
-            for term in others {
-                row.values[variable] = Value::Term(term.clone());
+            let (list, positions) = self.names.place(key);
+            let term = |text: &Rc<[u8]>| Value::Term(Term { text: text.clone(), key: Some(Some(key)) });
+            let mut texts = self.texts[list][positions].iter().flatten();
+            let Some(last) = texts.next_back() else { return Ok(()) };
+            for text in texts {
+                row.values[variable] = term(text);
                 self.choose(row.clone(), &variables[position + 1..], take)?;
             }
-            row.values[variable] = Value::Term(last.clone());
+            row.values[variable] = term(last);
         }
         take(row)
     }

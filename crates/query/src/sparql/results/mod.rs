@@ -3,10 +3,10 @@
 mod xml;
 
 use std::cell::Cell;
-use std::io::Write;
+use std::io::{BufWriter, Write};
 
 use hashbrown::HashSet;
-use oxrdf::{BlankNode, Triple, Variable};
+use oxrdf::{BlankNode, LiteralRef, TermRef, Triple, Variable};
 use oxrdfio::{RdfFormat, RdfSerializer};
 use sparesults::{QueryResultsFormat, QueryResultsSerializer};
 use spargebra::Query;
@@ -113,30 +113,34 @@ fn select(
     rows: &Cell<u64>,
 ) -> Result<()> {
     let names = columns.iter().map(|(name, _)| name.clone()).collect();
+    // The library writes a few bytes at a time.
+    let out = BufWriter::new(out);
     let mut writer = QueryResultsSerializer::from_format(format).serialize_solutions_to_writer(out, names)?;
     evaluator.solutions(plan, |row| {
-        let cell = |&(ref name, variable): &(Variable, Var)| {
-            let term = match row.values[variable].term()?.parsed() {
-                // The library quotes only literals, and CSV writes an IRI just as it does a string.
-                oxrdf::Term::NamedNode(iri) if format == QueryResultsFormat::Csv => {
-                    oxrdf::Literal::from(iri.into_string()).into()
-                }
-                other => other,
-            };
-            Some((name.clone(), term))
-        };
-        let cells: Vec<_> = columns.iter().filter_map(cell).collect();
+        let (mut unescaped, mut cells) = (vec![None; columns.len()], Vec::with_capacity(columns.len()));
+        for ((name, variable), unescaped) in columns.iter().zip(&mut unescaped) {
+            let Some(term) = row.values[*variable].term() else { continue };
+            cells.push(
+                match term.borrowed().unwrap_or_else(|| oxrdf::Term::as_ref(unescaped.insert(term.parsed())))
+                {
+                    // The library quotes only literals, and CSV writes an IRI just as it does a string.
+                    TermRef::NamedNode(iri) if format == QueryResultsFormat::Csv => {
+                        (name, LiteralRef::from(iri.as_str()).into())
+                    }
+                    other => (name, other),
+                },
+            );
+        }
         if format == QueryResultsFormat::Xml {
-            cells.iter().try_for_each(|(_, term)| check_characters(term))?;
+            cells.iter().try_for_each(|(_, term)| check_characters(*term))?;
         }
         (0..row.count).try_for_each(|_| {
             rows.update(|it| it + 1);
-            writer.serialize(cells.iter().map(|(name, term)| (name, term)))?;
+            writer.serialize(cells.iter().copied())?;
             evaluator.budget.tick()
         })
     })?;
-    writer.finish()?;
-    Ok(())
+    Ok(writer.finish()?.flush()?)
 }
 
 /// Hands `take` each triple once. Those that could come again are remembered, by 128 bits of their hash.
@@ -186,9 +190,7 @@ fn construct(
 /// or it would forget some.
 fn has_distinct_rows(plan: &Plan) -> bool {
     plan.iter().all(|step| match step {
-        Step::Match(_) | Step::MatchQuad(..) | Step::Decode(_) | Step::RequireIri(_) | Step::Filter(_) => {
-            true
-        }
+        Step::Match(_) | Step::Decode(_) | Step::RequireIri(_) | Step::Filter(_) => true,
         Step::Source(Source::Distinct { .. }) => true,
         Step::Source(Source::Slice { input, .. }) => has_distinct_rows(input),
         _ => false,

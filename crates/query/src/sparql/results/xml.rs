@@ -8,7 +8,7 @@ use std::io::Write;
 use std::sync::LazyLock;
 
 use oxrdf::vocab::xsd;
-use oxrdf::{BlankNode, NamedNode, NamedOrBlankNode, Term, Triple};
+use oxrdf::{BlankNode, NamedNode, NamedOrBlankNode, Term, TermRef, Triple};
 use quick_xml::escape::escape;
 use regex::Regex;
 use tessera_rdf::IdentityHash;
@@ -33,8 +33,8 @@ static LAST_NAME: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// Only a literal can have a character that XML lacks.
-pub(super) fn check_characters(term: &Term) -> Result<()> {
-    let Term::Literal(literal) = term else { return Ok(()) };
+pub(super) fn check_characters(term: TermRef) -> Result<()> {
+    let TermRef::Literal(literal) = term else { return Ok(()) };
     let is_lacking = |it: &char| matches!(it, ..' ' | '\u{FFFE}' | '\u{FFFF}') && !"\t\n\r".contains(*it);
     literal.value().chars().find(is_lacking).map_or(Ok(()), |lacking| {
         Err(Error::Unwritable(format!(
@@ -71,7 +71,7 @@ impl<W: Write> RdfXmlWriter<W> {
     }
 
     pub fn triple(&mut self, Triple { subject, predicate, object }: &Triple) -> Result<()> {
-        check_characters(object)?;
+        check_characters(object.as_ref())?;
         let (namespace, name) = split(predicate)?;
         let subject = match subject {
             NamedOrBlankNode::NamedNode(iri) => attribute("rdf:about", iri.as_str()),

@@ -30,7 +30,8 @@ pub(super) fn take_narrow_start(layout: &Layout, step: &mut Match) -> Option<Mat
         then: Vec::new(),
         aggregated: Vec::new(),
         keys: std::mem::replace(&mut step.keys, ALL_KEYS),
-        has_cliques: step.has_cliques,
+        cliques: step.cliques.clone(),
+        scope: step.scope,
         counted: true,
         largest: None,
     })
@@ -45,7 +46,7 @@ pub(super) fn by_partition(step: &Step) -> Option<Step> {
     match step {
         // The largest groups of a partition need not be the largest of all.
         Step::Match(whole) => Some(Step::Scan(Step::Match(Match { largest: None, ..whole.clone() }).into())),
-        Step::MatchQuad(..) | Step::Seek(..) => Some(Step::Scan(step.clone().into())),
+        Step::Seek(..) => Some(Step::Scan(step.clone().into())),
         Step::Graph(graph) => {
             Some(Step::Graph(GraphStep { plan: branch(&graph.plan)?, ..(**graph).clone() }.into()))
         }

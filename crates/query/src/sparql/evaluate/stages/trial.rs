@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use hashbrown::HashSet;
 use tessera_store::Id;
 
-use super::split;
 use crate::error::Result;
 use crate::sparql::evaluate::Evaluator;
 use crate::sparql::plan::{Match, Plan, Source, Step};
@@ -18,6 +17,10 @@ use crate::{Closure, Cluster, Error, Reply, Request, Shards, Thresholds, Upstrea
 
 /// Half of what the smallest node has for a query.
 const MEMORY_BYTES: usize = 16 << 20;
+/// Up to so many times a trial's work, one thread is about as quick as the stages.
+const NEARLY: usize = 3;
+/// So many rows are expected only of a pattern that has not been measured.
+const GUESSED_ROWS: f64 = 1e9;
 
 /// A trial that is under way.
 pub(in crate::sparql::evaluate) struct Trial<'a> {
@@ -104,9 +107,12 @@ impl<'a> Evaluator<'a> {
     ) -> Result<Option<T>> {
         let work_max =
             self.closure.shards.cluster().map_or(Thresholds::USUAL, Cluster::thresholds).trial_work;
-        if work_max == 0 || self.is_hopeless(plan, needs_all, work_max)? {
-            return Ok(None);
-        }
+        // A join that is expected to come near the bound is given room to end, since the stages would find all its rows again.
+        let work_max = match outlook(plan, needs_all, work_max) {
+            Outlook::Near(work) if work_max > 0 => work_max + 3 * work,
+            Outlook::Unknown if work_max > 0 => work_max,
+            _ => return Ok(None),
+        };
         let shards = self.closure.shards.clone();
         let meter = Arc::new(LimitedShards { shards, work: 0.into(), work_max: work_max.into() });
         let (closure, trial) =
@@ -125,37 +131,54 @@ impl<'a> Evaluator<'a> {
             outcome => outcome.map(Some),
         }
     }
+}
 
-    /// Whether `plan` must go through all the matches of a first pattern that has too many for a trial.
-    fn is_hopeless(&self, mut plan: &[Step], mut needs_all: bool, work_max: usize) -> Result<bool> {
-        loop {
-            plan = match plan.first() {
-                Some(Step::Source(Source::Group { input, .. } | Source::Sort { input, .. })) => {
-                    needs_all = true;
-                    input
-                }
-                Some(Step::Source(Source::Slice { input, .. })) => {
-                    needs_all = false;
-                    input
-                }
-                Some(Step::Source(Source::Distinct { input, .. })) => input,
-                Some(Step::Match(first)) if needs_all && !is_only_counted(first, &plan[1..]) => {
-                    let triple = &first.patterns[0].0;
-                    let pattern = split::constants(triple);
-                    let is_known = (0..3).all(|at| pattern[at].is_some() == triple[at].variable().is_none());
-                    let is_measured =
-                        is_known && pattern[1].is_some() && split::is_spread(self.closure.layout(), triple);
-                    let triples = || {
-                        Ok::<_, Error>(
-                            self.closure.fetch_estimates(self.context.view, &[pattern])?[0].triples,
-                        )
-                    };
-                    return Ok(is_measured && triples()? > (work_max / 2) as f64);
-                }
-                _ => return Ok(false),
-            };
-        }
+/// What the estimates say of a trial.
+enum Outlook {
+    /// It takes about so much work, for which the stages would hardly be quicker.
+    Near(usize),
+    /// It must go through far more matches than it may.
+    Hopeless,
+    Unknown,
+}
+
+fn outlook(mut plan: &[Step], mut needs_all: bool, work_max: usize) -> Outlook {
+    loop {
+        plan = match plan.first() {
+            Some(Step::Source(Source::Group { input, .. } | Source::Sort { input, .. })) => {
+                needs_all = true;
+                input
+            }
+            Some(Step::Source(Source::Slice { input, .. })) => {
+                needs_all = false;
+                input
+            }
+            Some(Step::Source(Source::Distinct { input, .. })) => input,
+            Some(Step::Graph(graph)) if plan[1..].iter().all(|step| step.plans().is_empty()) => &graph.plan,
+            Some(Step::Match(first)) if is_only_counted(first, &plan[1..]) => return Outlook::Unknown,
+            _ => break,
+        };
     }
+    // Tasks share the reading of one large pattern well.
+    let begins_large = matches!(plan, [Step::Match(it), ..] if ((work_max / 2) as f64..GUESSED_ROWS).contains(&it.patterns[0].1));
+    match expected_work(plan) as usize {
+        work if work <= NEARLY * work_max && !begins_large => Outlook::Near(work),
+        _ if needs_all => Outlook::Hopeless,
+        _ => Outlook::Unknown,
+    }
+}
+
+/// A look-up and an entry for each solution of each pattern, as far as there are estimates.
+fn expected_work(plan: &[Step]) -> f64 {
+    let of_step = |step: &Step| {
+        let own = if let Step::Match(it) = step {
+            it.patterns.iter().filter(|it| it.1 < GUESSED_ROWS).map(|it| 2.0 * it.1).sum()
+        } else {
+            0.0
+        };
+        own + step.plans().into_iter().map(|inner| expected_work(inner)).sum::<f64>()
+    };
+    plan.iter().map(of_step).sum()
 }
 
 /// Whether `step` and `rest` do no more than count one pattern, for which its matches need not be read.

@@ -3,17 +3,21 @@
 //! Most steps extend or test the rows that reach them, so whatever comes first drives the look-ups of what
 //! follows. The others are *sources*: they run a plan of their own and only ever come first.
 
+mod path;
+
 use std::cell::Cell;
 
 use serde::{Deserialize, Serialize};
 use tessera_expression::{Formula, ValueRange};
 use tessera_store::Id;
 
+pub(super) use self::path::{Automaton, Edge, EdgeLabel, Path};
 use super::dataset::DatasetIds;
 use super::row::{Row, Term, Value, Var};
 use super::shuffle::TaskShare;
 use crate::View;
-use crate::request::search::ClauseKind;
+use crate::request::counts::CliqueRanges;
+use crate::request::search::{ClauseKind, Scope};
 
 pub(super) type Plan = Vec<Step>;
 
@@ -75,8 +79,6 @@ pub(super) enum Step {
     Match(Match),
     /// A step that looks in partitions, but only for what it first finds in that of the task.
     Scan(Box<Step>),
-    /// A triple pattern in any named graph, which the variable holds, or else in the active graphs.
-    MatchQuad([Place; 3], Option<Var>),
     Graph(Box<GraphStep>),
     Path(Box<Path>),
     /// Binds the variable, where it is not bound, to each term of the closure that may pass the filter which follows.
@@ -100,6 +102,8 @@ pub(super) enum Step {
         joins: Vec<usize>,
     },
     Filter(Computation),
+    /// A [`Step::DecodeAlike`], and then a filter that the two differ.
+    Unequal([Var; 2], Computation),
     Bind(Var, Computation),
     /// Replaces the keys of these variables by each of their terms.
     Decode(Vec<Var>),
@@ -136,6 +140,7 @@ impl Step {
         }
         Some(match self {
             Self::Optional(plan) => (ClauseKind::Optional, branches(plan)?),
+            Self::Unequal(pair, _) => (ClauseKind::Unequal(*pair), Vec::new()),
             Self::With(plan) => (ClauseKind::With, branches(plan)?),
             Self::Without(plan) => (ClauseKind::Without, branches(plan)?),
             _ => (ClauseKind::Join, branches(std::slice::from_ref(self))?),
@@ -167,7 +172,7 @@ impl Step {
         };
         match self {
             Self::Decode(variables) => Some(variables.clone()),
-            Self::DecodeAlike(pair) => Some(pair.to_vec()),
+            Self::DecodeAlike(pair) | Self::Unequal(pair, _) => Some(pair.to_vec()),
             Self::Measure { .. } => Some(Vec::new()),
             Self::RequireIri(variable) => Some(vec![*variable]),
             Self::Filter(test) => test.inputs.iter().map(read).collect(),
@@ -281,8 +286,9 @@ pub(super) struct Match {
     pub aggregated: Vec<Var>,
     /// Whether their number matters.
     pub counted: bool,
-    /// Whether the closure may have cliques.
-    pub has_cliques: bool,
+    pub cliques: CliqueRanges,
+    /// Where all its patterns are matched. The graphs are the active ones, or else the named ones.
+    pub scope: Scope,
     /// If the query sorts groups of these matches by their size, and keeps so many of the largest.
     pub largest: Option<usize>,
 }
@@ -302,7 +308,10 @@ impl Match {
         let clauses =
             self.then.iter().filter_map(Step::as_clause).flat_map(|it| it.1).flat_map(|it| &it.patterns);
         let places = self.patterns.iter().chain(clauses).flat_map(|(places, _)| places);
-        let mut variables = Vec::from_iter(places.filter_map(Place::variable));
+        let mut variables = Vec::from_iter(places.filter_map(Place::variable).chain(self.scope.variable()));
+        for step in &self.then {
+            variables.extend(step.only_reads().into_iter().flatten());
+        }
         variables.sort_unstable();
         variables.dedup();
         variables
@@ -353,43 +362,6 @@ pub(super) struct Service {
     pub columns: Vec<(String, Var)>,
     /// Those that each solution must bind. The values that a row has for them go with the pattern.
     pub certain: Vec<Var>,
-}
-
-/// A property path that repeats or may be skipped, between two ends.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Path {
-    pub ends: [Place; 2],
-    /// For walking away from each end.
-    pub automata: [Automaton; 2],
-    /// The ends that have a value only from the row that an `EXISTS` tests. Those count as constants.
-    pub tested: Vec<Var>,
-    /// The ends that count as constants if the row of the [`Step::RowByRow`] binds them.
-    pub perhaps_tested: Vec<Var>,
-    pub text: String,
-}
-
-/// A Glushkov automaton: being in a state means having just crossed that edge.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Automaton {
-    pub edges: Vec<Edge>,
-    pub first: Vec<usize>,
-    pub follow: Vec<Vec<usize>>,
-    pub last: Vec<usize>,
-    /// Whether the path of no edges matches.
-    pub nullable: bool,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Edge {
-    pub backwards: bool,
-    pub predicate: EdgeLabel,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) enum EdgeLabel {
-    /// `None` if the closure does not have it.
-    Only(Option<Id>),
-    Except(Vec<Id>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
