@@ -2,7 +2,11 @@
 //!
 //! An estimate depends on nothing but the version and its pattern, so a query has one plan, whatever was asked before it.
 
+use std::collections::BTreeMap;
+
 use tessera_expression::ValueRange;
+use tessera_store::Id;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Result;
 use crate::request::expect_reply;
@@ -11,6 +15,8 @@ use crate::{Closure, Estimate, Pattern, Reply, Request, View};
 
 /// Subjects are spread by hash, so a few partitions speak for all.
 const PARTITIONS_SAMPLED: usize = 4;
+/// They do not if they have fewer subjects of a predicate than this, since the few others may have any number of triples.
+const SUBJECTS_SAMPLED_MIN: f64 = 8.0;
 
 impl Closure {
     /// An estimate for each of `patterns`, which is exact where they have few matches.
@@ -26,37 +32,73 @@ impl Closure {
     pub fn fetch_estimates(&self, view: View, patterns: &[Pattern]) -> Result<Vec<Estimate>> {
         let known = |&pattern: &Pattern| self.guess(pattern).or_else(|| self.cache.estimate(pattern));
         let mut estimates: Vec<_> = patterns.iter().map(known).collect();
-        if let Some(upstream) = self.shards.upstream().filter(|_| estimates.iter().any(Option::is_none)) {
-            let unknown = Vec::from_iter((0..patterns.len()).filter(|&at| estimates[at].is_none()));
-            let measured = upstream.fetch_estimates(view, unknown.iter().map(|&at| patterns[at]).collect());
-            for (position, estimate) in unknown.into_iter().zip(measured) {
-                self.cache.note_estimate(patterns[position], *estimates[position].insert(estimate));
-            }
+        let unknown = Vec::from_iter((0..patterns.len()).filter(|&at| estimates[at].is_none()));
+        let asked = Vec::from_iter(unknown.iter().map(|&at| patterns[at]));
+        let measured = match self.shards.upstream().filter(|_| !asked.is_empty()) {
+            Some(upstream) => upstream.fetch_estimates(view, asked),
+            None => self.measure(&asked, PARTITIONS_SAMPLED)?,
+        };
+        for (position, estimate) in unknown.into_iter().zip(measured) {
+            self.cache.note_estimate(patterns[position], *estimates[position].insert(estimate));
         }
+        Ok(estimates.into_iter().flatten().collect())
+    }
+
+    /// Asks the partitions, of which so many are `sampled` for a whole predicate.
+    fn measure(&self, patterns: &[Pattern], sampled: usize) -> Result<Vec<Estimate>> {
         let partitions = self.layout().partitions;
-        let (mut requests, mut askers) = (Vec::new(), Vec::new());
-        for (position, &pattern) in patterns.iter().enumerate().filter(|&(at, _)| estimates[at].is_none()) {
-            let sampled = PARTITIONS_SAMPLED.min(partitions);
-            let (owners, scale) = match route(self.layout(), pattern).0 {
-                Some(owner) => (owner..owner + 1, 1.0),
-                None => (0..sampled, partitions as f64 / sampled as f64),
+        let (sampled, mut requests, mut askers) = (sampled.min(partitions), Vec::new(), Vec::new());
+        let scale = partitions as f64 / sampled as f64;
+        let is_whole = |pattern: Pattern| matches!(pattern, [None, _, None]);
+        for (position, &pattern) in patterns.iter().enumerate() {
+            // The entries that a term had before it became a hub have stayed in one partition, which a sample would miss.
+            let (owners, scale) = match is_whole(pattern) {
+                true => ((0..sampled).collect(), scale),
+                false => (self.partitions(route(self.layout(), pattern).0), 1.0),
             };
-            askers.extend(owners.clone().map(|_| (position, scale)));
-            requests.extend(owners.map(|owner| (owner, Request::Estimate(pattern))));
+            askers.extend(owners.iter().map(|_| (position, scale)));
+            requests.extend(owners.into_iter().map(|owner| (owner, Request::Estimate(pattern))));
         }
-        for (&(position, scale), reply) in askers.iter().zip(self.ask(requests)?) {
-            let part = expect_reply!(reply, Reply::Estimate(estimate) => estimate);
-            let whole = estimates[position].get_or_insert_default();
+        let mut estimates = vec![Estimate::default(); patterns.len()];
+        for ((position, scale), reply) in askers.into_iter().zip(self.ask(requests)?) {
+            let (part, whole) =
+                (expect_reply!(reply, Reply::Estimate(part) => part), &mut estimates[position]);
             // A sample that saw nothing does not show that there is nothing.
             whole.triples += part.triples.max(0.1) * scale;
             whole.subjects += part.subjects.max(0.1) * scale;
             whole.objects += part.objects.max(0.1) * scale;
         }
-        let estimates: Vec<Estimate> = estimates.into_iter().flatten().collect();
-        for (position, _) in askers {
-            self.cache.note_estimate(patterns[position], estimates[position]);
+        if sampled < partitions {
+            let is_unsure =
+                |&at: &usize| is_whole(patterns[at]) && estimates[at].subjects < SUBJECTS_SAMPLED_MIN * scale;
+            let unsure = Vec::from_iter((0..patterns.len()).filter(is_unsure));
+            let exact = self.measure(&Vec::from_iter(unsure.iter().map(|&at| patterns[at])), partitions)?;
+            unsure.into_iter().zip(exact).for_each(|(position, estimate)| estimates[position] = estimate);
         }
         Ok(estimates)
+    }
+
+    /// For each of `patterns` that is found to have matches: its position, a guess at their number that is right on average, and one
+    /// of them. The same `seed` draws the same.
+    pub(crate) fn draw(&self, patterns: &[Pattern], seed: u64) -> Result<Vec<(usize, f64, [Id; 3])>> {
+        let (partitions, mut asked) = (self.layout().partitions, BTreeMap::<usize, Vec<_>>::new());
+        for (position, &pattern) in patterns.iter().enumerate() {
+            let any = (position * partitions / patterns.len(), partitions as f64);
+            let (owner, scale) = route(self.layout(), pattern).0.map_or(any, |owner| (owner, 1.0));
+            asked.entry(owner).or_default().push((position, scale));
+        }
+        let choice =
+            |&(at, _): &(usize, f64)| (patterns[at], xxh3_64_with_seed(&(at as u64).to_le_bytes(), seed));
+        let requests =
+            asked.iter().map(|(&owner, own)| (owner, Request::Draw(own.iter().map(choice).collect())));
+        let replies = self.ask(requests.collect())?.into_iter();
+        let drawn = replies.flat_map(|reply| expect_reply!(reply, Reply::Draw(drawn) => drawn));
+        let found = asked.into_values().flatten().zip(drawn);
+        Ok(found
+            .filter_map(|((at, scale), drawn)| {
+                drawn.map(|(count, triple)| (at, count as f64 * scale, triple))
+            })
+            .collect())
     }
 
     /// About how many literals are within `range`, whichever predicates they are used with.

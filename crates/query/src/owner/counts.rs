@@ -3,15 +3,17 @@
 use std::cmp::Reverse;
 
 use tessera_rdf::Kind;
-use tessera_store::{Id, Layout, Order, Partition, Span};
+use tessera_store::{Entry, Id, Layout, Order, Partition, Span};
 
 use super::cliques::for_each_clique;
 use crate::request::counts::{Aliases, CountedPredicates, OBJECTS_COUNTED_MAX};
-use crate::request::pattern::visible;
+use crate::request::pattern::{route, span, visible};
 use crate::{Estimate, Pattern};
 
 const STRATA: u32 = 8;
 const KEYS_SAMPLED: usize = 32;
+/// To draw one of so many matches, they are read.
+const READ_TO_DRAW_MAX: u64 = 1 << 10;
 
 pub(super) fn stored_counts(partition: &Partition) -> (u64, Aliases) {
     let count = |order, span| partition.reader(order).count(span);
@@ -68,6 +70,33 @@ pub(super) fn estimate(partition: &Partition, pattern: Pattern) -> Estimate {
         }
     };
     Estimate::distinct(triples)
+}
+
+/// The answer to [`Request::Draw`](crate::Request::Draw).
+pub(super) fn draw(
+    layout: &Layout,
+    partition: &Partition,
+    patterns: &[(Pattern, u64)],
+) -> Vec<Option<(u64, [Id; 3])>> {
+    let mut readers = [Order::BySubject, Order::ByObject].map(|order| partition.reader(order));
+    let draw = |&(pattern, choice): &(Pattern, u64)| {
+        let order = route(layout, pattern).1;
+        let (reader, mut span) = (&mut readers[order as usize], span(order, pattern));
+        let all = reader.count(span);
+        let (mut count, mut position) = (all, choice.checked_rem(all)?);
+        while count > READ_TO_DRAW_MAX {
+            span.start = reader.first_from(span.start)?;
+            let middle = Entry::from_bits(span.start.bits().midpoint(span.end.bits())).bare();
+            match reader.count(Span { end: middle, ..span }) {
+                before if before > position => (span.end, count) = (middle, before),
+                before => (span.start, count, position) = (middle, count - before, position - before),
+            }
+        }
+        let mut live = Vec::new();
+        reader.for_each(span, |entry| live.extend(entry.is_live().then_some(entry)));
+        Some((all, live.get(position as usize)?.triple(order)))
+    };
+    patterns.iter().map(draw).collect()
 }
 
 /// About how many terms of `partition` are keys of `predicate`. Terms that came together are alike, so it samples those of

@@ -70,6 +70,7 @@ pub fn answer(
             Reply::Sizes(ids.iter().map(|&id| cliques.of(id)).collect())
         }
         Request::CliqueRanges => Reply::CliqueRanges(cliques::ranges(partition)),
+        Request::Draw(patterns) => Reply::Draw(counts::draw(layout, partition, patterns)),
         Request::TermCount => Reply::TermCount(partition.term_count()),
         Request::HubAliases => {
             let mut cliques = CliqueCounter::new(partition);

@@ -92,6 +92,8 @@ pub enum Request {
     Sample(std::num::NonZero<u64>),
     /// A few ranges of sequence numbers that have all the representatives with aliases here.
     CliqueRanges,
+    /// For some patterns with a predicate, how many live matches each has here, and the one that the number beside it chooses.
+    Draw(Vec<(Pattern, u64)>),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -191,6 +193,8 @@ pub enum Reply {
     HeldSince(Vec<u64>),
     /// The entries by subject.
     Sample(Vec<Entry>),
+    /// One for each pattern that has a match.
+    Draw(Vec<Option<(u64, [Id; 3])>>),
     /// They may overlap.
     CliqueRanges(Vec<std::ops::Range<u32>>),
 }
@@ -215,6 +219,7 @@ impl Reply {
             Self::Scan(items, _) | Self::Lacking(items) | Self::Sample(items) => items.len(),
             Self::Values(counts, values) => counts.len() + values.len(),
             Self::GraphSizes(counted, _) => counted.sizes.values().sum::<u64>() as usize,
+            Self::Draw(drawn) => drawn.len(),
             Self::Terms(terms) => terms.len(),
             Self::CliqueRanges(ranges) => ranges.len(),
             Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) | Self::TermCount(_) => 1,

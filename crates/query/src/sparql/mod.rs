@@ -24,6 +24,7 @@ mod update;
 
 use std::io::Write;
 
+use self::compile::Purpose;
 use crate::error::Result;
 use crate::{Closure, Error, View};
 pub use budget::Limits;
@@ -71,8 +72,10 @@ impl Query<'_> {
         let parse::Parsed { query, appearances } = parse::parse(self.text, self.base_iri)?;
         let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
         let format = choose(ResultKind::of(&query))?;
-        let mut program =
-            compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget, false)?;
+        let given = self.dataset.given();
+        let compile =
+            |purpose: Purpose| compile::compile(&query, closure, self.view, given.as_ref(), &budget, purpose);
+        let mut program = compile(Purpose::Run)?;
         if let plan::QueryForm::Select(columns) = &mut program.output {
             for (column, _) in columns.iter_mut() {
                 *column = oxrdf::Variable::new_unchecked(parse::decode_name(column.as_str()));
@@ -82,7 +85,17 @@ impl Query<'_> {
                     .sort_by_cached_key(|(column, _)| names.iter().position(|name| name == column.as_str()));
             }
         }
-        let evaluator = evaluate::Evaluator::new(closure, &budget, &program);
+        let plan_again = || {
+            // A subquery's slice at the top has been taken for the query's own.
+            let is_alike = |other: &plan::CompiledQuery| {
+                !matches!(other.plan[..], [plan::Step::Source(plan::Source::Slice { .. })])
+                    && other.output.variables() == program.output.variables()
+                    && other.sorted_as_terms == program.sorted_as_terms
+            };
+            Ok(Some(compile(Purpose::Replace(&program))?).filter(is_alike))
+        };
+        let mut evaluator = evaluate::Evaluator::new(closure, &budget, &program);
+        evaluator.plan_again = &plan_again;
         Ok(results::write(&evaluator, &program, format, out)?)
     }
 
@@ -90,8 +103,14 @@ impl Query<'_> {
     pub fn plan(self, closure: &Closure, limits: Limits, detail: PlanDetail) -> Result<String> {
         let query = parse::parse(self.text, self.base_iri)?.query;
         let (budget, closure) = (budget::Budget::new(limits), &closure.within(limits.memory_bytes));
-        let program =
-            compile::compile(&query, closure, self.view, self.dataset.given().as_ref(), &budget, true)?;
+        let program = compile::compile(
+            &query,
+            closure,
+            self.view,
+            self.dataset.given().as_ref(),
+            &budget,
+            Purpose::Show,
+        )?;
         if detail == PlanDetail::Expected {
             return Ok(program.describe(false));
         }

@@ -19,7 +19,7 @@ use tessera_rdf::{
 };
 
 use super::budget::{Budget, Limits};
-use super::compile::compile;
+use super::compile::{Purpose, compile};
 use super::dataset::Dataset;
 use super::evaluate::Evaluator;
 use super::parse::{UpdateStatement, parse_update};
@@ -318,7 +318,7 @@ impl BatchBuilder<'_> {
         view: View,
         dataset: Option<&QueryDataset>,
     ) -> Result<()> {
-        let program = compile(query, self.closure, view, dataset, self.budget, false)?;
+        let program = compile(query, self.closure, view, dataset, self.budget, Purpose::Run)?;
         let QueryForm::Select(columns) = &program.output else { unreachable!("the query is a SELECT") };
         let columns = HashMap::<_, _>::from_iter(columns.iter().map(|(name, variable)| (name, *variable)));
         let makes_nodes = insert

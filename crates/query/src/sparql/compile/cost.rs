@@ -11,6 +11,7 @@ use super::cardinality::{Cardinality, CostEstimate, SELECTIVITY};
 use super::expression::is_inequality;
 use super::order::{JoinMethod, JoinOrder, Locality};
 use super::proposal::ValueProposal;
+use super::sample::Correction;
 use crate::error::Result;
 use crate::sparql::algebra::{Subtree, as_exists};
 use crate::sparql::plan::Place;
@@ -157,6 +158,7 @@ pub(super) struct CostModel<'a> {
     pub relations: Vec<Option<Rc<CostEstimate>>>,
     /// For each atom that owners can do as a clause, the subject of its patterns.
     pub stars: &'a [Option<Locality>],
+    pub corrections: Vec<Correction>,
 }
 
 impl CostModel<'_> {
@@ -223,7 +225,7 @@ impl CostModel<'_> {
                 _ => nested_loop(COMPUTE, 1.0),
             });
         };
-        let fan_out = size.fan_out(&relation.size);
+        let fan_out = size.fan_out(&relation.size) * self.correction(&order.applied, position);
         // A part of a pattern's rows is taken to cost that part of the whole.
         let share = LOOK_UP + relation.cost * fan_out / relation.size.rows.max(1.0);
         let is_key = |variable: &Var| order.certain.contains(variable) && atom.certain.contains(variable);

@@ -76,7 +76,9 @@ impl Compiler<'_> {
             _ => {
                 let start = PlanBuilder::default();
                 let atoms = self.atoms(&start, pattern, tests);
+                let is_sampling = std::mem::take(&mut self.is_sampling);
                 let order = self.order(&start, &atoms)?;
+                self.is_sampling = is_sampling;
                 return Ok(CostEstimate {
                     size: order.size().cloned().unwrap_or_default(),
                     cost: order.cost,

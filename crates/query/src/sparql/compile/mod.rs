@@ -20,6 +20,7 @@ mod order;
 mod path;
 mod proposal;
 mod rewrite;
+mod sample;
 mod search;
 mod service;
 mod statistics;
@@ -53,15 +54,28 @@ const VARIABLES_MAX: usize = 2000;
 /// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
 pub(super) const STORED_BLANK: &str = "urn:tessera:blank:";
 
-/// A dataset that is `given` overrides that of the query. A plan that `is_shown` counts its solutions.
+/// What a plan is for.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose<'a> {
+    Run,
+    /// It counts its solutions.
+    Show,
+    /// To find the solutions of one that has outgrown its trial, before its LIMIT and OFFSET.
+    /// Its joins are [checked](sample) against the data.
+    Replace(&'a CompiledQuery),
+}
+
+/// A dataset that is `given` overrides that of the query.
 pub(super) fn compile(
     query: &Query,
     closure: &Closure,
     view: View,
     given: Option<&QueryDataset>,
     budget: &Budget,
-    is_shown: bool,
+    purpose: Purpose,
 ) -> Result<CompiledQuery> {
+    let is_shown = matches!(purpose, Purpose::Show);
+    let earlier = if let Purpose::Replace(earlier) = purpose { Some(earlier) } else { None };
     let (Query::Select { pattern, base_iri, dataset }
     | Query::Construct { pattern, base_iri, dataset, .. }
     | Query::Describe { pattern, base_iri, dataset }
@@ -88,7 +102,9 @@ pub(super) fn compile(
         active: if dataset.default.is_some() { Scope::Graphs } else { Scope::View },
         budget,
         base_iri: base_iri.clone(),
-        now: oxsdatatypes::DateTime::now(),
+        now: earlier.map_or_else(oxsdatatypes::DateTime::now, |earlier| earlier.now),
+        is_sampling: earlier.is_some(),
+        sorted_as_terms: Vars::new(),
         names: Vec::new(),
         numbers: HashMap::new(),
         joins: 0,
@@ -128,7 +144,8 @@ pub(super) fn compile(
     if let Some(cluster) = closure.shards.cluster().filter(|_| compiler.is_heavy && !is_shown) {
         cluster.expect_heavy()?;
     }
-    Ok(CompiledQuery { view, dataset, plan: plan.steps, output, names: compiler.names })
+    let Compiler { names, now, sorted_as_terms, .. } = compiler;
+    Ok(CompiledQuery { view, dataset, plan: plan.steps, output, names, now, sorted_as_terms })
 }
 
 struct Compiler<'a> {
@@ -144,6 +161,8 @@ struct Compiler<'a> {
     numbers: HashMap<String, Var>,
     joins: usize,
     is_shown: bool,
+    is_sampling: bool,
+    sorted_as_terms: Vars,
     /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
     relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
     /// Whether a LIMIT may stop what is being compiled. Its size has no say, since the order of rows follows from the plan.

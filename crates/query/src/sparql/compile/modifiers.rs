@@ -37,7 +37,7 @@ impl Compiler<'_> {
         };
         let needed = limit.map(|limit| limit.saturating_add(offset));
         let before = (self.names.clone(), self.numbers.clone(), self.joins);
-        self.wants_first_rows = true;
+        self.wants_first_rows = !self.is_sampling;
         let (mut plan, mut quick) = (self.window(inner, needed, PlanBuilder::default(), &[], false)?, None);
         // A small LIMIT never gets to the other plan, so it is shown the one that it runs.
         let is_only_head = self.is_shown && needed.is_some_and(|needed| needed as f64 <= MANY_ROWS);
@@ -52,7 +52,7 @@ impl Compiler<'_> {
             (self.names.len()..width).for_each(|_| _ = self.fresh());
             quick = Some(replace(&mut plan, for_all).steps).filter(|quick| !is_same(quick, &plan.steps));
         }
-        if offset > 0 || limit.is_some() || quick.is_some() && !self.is_shown {
+        if (offset > 0 || limit.is_some()) && !self.is_sampling || quick.is_some() && !self.is_shown {
             plan.slice(quick, offset, limit);
             self.measure(&mut plan);
         }
@@ -141,6 +141,7 @@ impl Compiler<'_> {
             });
         }
         plan.sort(keys, &selected);
+        self.sorted_as_terms = &plan.maybe_decoded & &selected;
         Ok(plan)
     }
 
@@ -179,7 +180,12 @@ impl Compiler<'_> {
             }
             GraphPattern::Slice { inner, start: offset, length } => {
                 // Which rows it takes follows from its plan, so nothing around it may have a say in that.
-                let outer = (take(&mut self.relations), self.cliques.take(), self.has_refused_table.get());
+                let outer = (
+                    take(&mut self.relations),
+                    self.cliques.take(),
+                    take(&mut self.is_sampling),
+                    self.has_refused_table.get(),
+                );
                 self.wants_first_rows = true;
                 plan = self.window(
                     inner,
@@ -188,7 +194,7 @@ impl Compiler<'_> {
                     tests,
                     true,
                 )?;
-                (self.relations, self.cliques, *self.has_refused_table.get_mut()) = outer;
+                (self.relations, self.cliques, self.is_sampling, *self.has_refused_table.get_mut()) = outer;
                 plan.slice(None, *offset, *length);
             }
             GraphPattern::Group { inner, variables, aggregates } => {

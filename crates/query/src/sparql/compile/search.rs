@@ -13,7 +13,7 @@ use super::Compiler;
 use super::atoms::{AtomKind, QueryAtom};
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
-use super::cost::{CHEAP, CostModel, LOOK_UP, MANY_ROWS, StepCost};
+use super::cost::{CHEAP, CostModel, HEAVY, LOOK_UP, MANY_ROWS, StepCost};
 use super::order::{JoinMethod, JoinOrder, OrderedAtom};
 use super::proposal::ValueProposal;
 use crate::error::Result;
@@ -23,30 +23,58 @@ const WIDTH_MAX: usize = 256;
 /// How many steps one search may cost out, and how much of the first order's cost justifies one more.
 const STEPS_COSTED_MAX: f64 = 1e6;
 const COSTING: f64 = 20.0;
+/// So many orders at most are [checked](super::sample) against the data.
+const SAMPLED_ORDERS_MAX: usize = 5;
 
 impl Compiler<'_> {
     /// The best order for `atoms` after the rows of `plan`.
     pub(super) fn order(&mut self, plan: &PlanBuilder, atoms: &[QueryAtom]) -> Result<JoinOrder> {
         let relations = self.relations_of(atoms, false)?;
         let stars = &Vec::from_iter(atoms.iter().map(|atom| self.star(atom)));
-        let first = CostModel { compiler: self, plan, atoms, relations, stars }.run(1)?;
-        if first.cost < CHEAP || atoms.len() == 1 {
+        let first =
+            CostModel { compiler: self, plan, atoms, relations, stars, corrections: Vec::new() }.run(1)?;
+        let is_sampled = self.is_sampling && plan.is_at_start() && atoms.len() > 2;
+        if first.cost < CHEAP && !is_sampled || atoms.len() == 1 {
             return Ok(first);
         }
-        let width = (first.cost / COSTING).min(STEPS_COSTED_MAX) / atoms.len().pow(2) as f64;
+        let width = (first.cost.max(if is_sampled { HEAVY / 100.0 } else { 0.0 }) / COSTING)
+            .min(STEPS_COSTED_MAX)
+            / atoms.len().pow(2) as f64;
         let relations = self.relations_of(atoms, true)?;
-        let second = CostModel { compiler: self, plan, atoms, relations, stars }
-            .run((width as usize).clamp(1, WIDTH_MAX))?;
-        Ok(if second.cost < first.cost { second } else { first })
+        let model = CostModel { compiler: self, plan, atoms, relations, stars, corrections: Vec::new() };
+        let width = (width as usize).clamp(1, WIDTH_MAX);
+        let second = model.run(width)?;
+        let best = if second.cost < first.cost { second } else { first };
+        if is_sampled { model.best_by_samples(best, width) } else { Ok(best) }
     }
 }
 
 impl CostModel<'_> {
-    fn run(&self, width: usize) -> Result<JoinOrder> {
+    /// Checks an `order` and searches again, until the best is one that has been checked.
+    fn best_by_samples(mut self, mut order: JoinOrder, width: usize) -> Result<JoinOrder> {
+        let atoms_of = |order: &JoinOrder| Vec::from_iter(order.choices.iter().map(|choice| choice.atom));
+        let mut checked = Vec::new();
+        while !checked.contains(&atoms_of(&order)) && checked.len() < SAMPLED_ORDERS_MAX {
+            let known = self.corrections.len();
+            self.correct(&order)?;
+            checked.push(atoms_of(&order));
+            if self.corrections.len() > known {
+                order = self.run(width)?;
+            }
+        }
+        let step = |order: JoinOrder, atom| Some(self.extended(&order, atom, self.try_atom(&order, atom)?));
+        let checked = checked.into_iter().filter_map(|atoms| atoms.into_iter().try_fold(self.start(), step));
+        Ok(checked.min_by(|one, other| one.cost.total_cmp(&other.cost)).unwrap_or(order))
+    }
+
+    fn start(&self) -> JoinOrder {
         let (maybe, certain) = (self.plan.maybe.clone(), self.plan.certain.clone());
         let applied = vec![false; self.atoms.len()];
-        let mut orders =
-            vec![JoinOrder { choices: Vec::new(), cost: 0.0, applied, maybe, certain, locality: None }];
+        JoinOrder { choices: Vec::new(), cost: 0.0, applied, maybe, certain, locality: None }
+    }
+
+    fn run(&self, width: usize) -> Result<JoinOrder> {
+        let mut orders = vec![self.start()];
         for left in (0..self.atoms.len()).rev() {
             self.compiler.budget.proceed()?;
             let mut steps = Vec::new();

@@ -130,13 +130,7 @@ impl Evaluator<'_> {
         if tried.is_some() {
             return head.into_iter().try_for_each(take);
         }
-        if has_cluster && is_sorted(plan) && window.hidden.get() > 0 {
-            let (steps, variables) = without_decoding(plan);
-            let mut decode = self.decoder(variables, window, wanted, take);
-            let sink = &mut |rows| decode(self.past(window, variables, rows)?);
-            return self.batched(sink, |out| self.spread(steps.to_vec(), wanted, |row| out.push(row)));
-        }
-        let mut given = HashMap::<Vec<Value>, u64>::new();
+        let (mut given, has_head) = (HashMap::<Vec<Value>, u64>::new(), !head.is_empty());
         for row in head.into_iter().filter(|_| repeatability == Repeatability::Same) {
             let count = given.entry_ref(&row.values[..]).or_default();
             *count = count.saturating_add(row.count);
@@ -150,9 +144,29 @@ impl Evaluator<'_> {
             take(row)
         };
         match has_cluster {
-            true => self.spread(plan.clone(), wanted, take_new),
+            true => self.spread_whole(plan, if has_head { &own } else { window }, wanted, &mut take_new),
             false => self.stream(plan, &own, wanted, &mut take_new),
         }
+    }
+
+    /// The rows of the query's whole `plan`, or of a better one, from the cluster.
+    fn spread_whole(&self, plan: &Plan, window: &Window, wanted: Option<usize>, take: TakeRow) -> Result<()> {
+        self.cluster().expect_heavy()?;
+        let better = (self.plan_again)()?;
+        let evaluator =
+            better.as_ref().map_or_else(|| self.clone(), |it| Evaluator::new(self.closure, self.budget, it));
+        let plan = better.as_ref().map_or(plan, |it| &it.plan);
+        let take = &mut |mut row: Row| {
+            row.values.resize(self.context.width, Value::Unbound);
+            take(row)
+        };
+        if !is_sorted(plan) || window.hidden.get() == 0 {
+            return evaluator.spread(plan.to_vec(), wanted, take);
+        }
+        let (steps, variables) = without_decoding(plan);
+        let mut decode = self.decoder(variables, window, wanted, take);
+        let sink = &mut |rows| decode(self.past(window, variables, rows)?);
+        self.batched(sink, |out| evaluator.spread(steps.to_vec(), wanted, |row| out.push(row)))
     }
 
     /// The rows of `plan`, on this thread.
@@ -191,7 +205,7 @@ impl Evaluator<'_> {
             return Ok(found);
         }
         let mut found = false;
-        self.spread(plan.clone(), Some(1), |_| {
+        self.spread_whole(plan, &Window::new(0, None), Some(1), &mut |_| {
             found = true;
             Ok(())
         })?;

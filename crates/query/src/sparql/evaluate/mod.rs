@@ -63,6 +63,8 @@ pub(super) struct Evaluator<'a> {
     /// The one graph for which the inside of a `GRAPH` is being run.
     graph: Option<Id>,
     pub budget: &'a Budget<'a>,
+    /// Gives a better plan for the whole query, if it can, once the first has outgrown its trial.
+    pub plan_again: &'a dyn Fn() -> Result<Option<CompiledQuery>>,
     /// The size of a step's first fetch or batch. It starts small where a LIMIT or an EXISTS may stop early, and grows with the batches.
     wanted_rows: Cell<usize>,
     tables: Rc<RefCell<JoinTables<'a>>>,
@@ -109,6 +111,7 @@ impl<'a> Evaluator<'a> {
             seeds,
             tested: None,
             share,
+            plan_again: &|| Ok(None),
             hidden: None,
             trial: None,
         }

@@ -13,7 +13,7 @@ use tessera_store::Id;
 
 pub(super) use self::path::{Automaton, Edge, EdgeLabel, Path};
 use super::dataset::DatasetIds;
-use super::row::{Row, Term, Value, Var};
+use super::row::{Row, Term, Value, Var, Vars};
 use super::shuffle::TaskShare;
 use crate::View;
 use crate::request::counts::CliqueRanges;
@@ -28,6 +28,9 @@ pub(super) struct CompiledQuery {
     pub output: QueryForm,
     /// What each variable is called.
     pub names: Vec<String>,
+    pub now: oxsdatatypes::DateTime,
+    /// The variables that break the ties of its last sort by their terms. The others do by their keys, and so in another order.
+    pub sorted_as_terms: Vars,
 }
 
 /// What becomes of the rows.

@@ -16,7 +16,7 @@ use spargebra::term::GroundTerm;
 pub use self::reads::Chain;
 use super::algebra::{SEARCH, Subtree, has_predicate};
 use super::budget::{Budget, Limits};
-use super::compile::{STORED_BLANK, compile, parts_mut};
+use super::compile::{Purpose, STORED_BLANK, compile, parts_mut};
 use super::evaluate::Evaluator;
 use super::parse::{has_nested_star, parse};
 use super::plan::QueryForm;
@@ -128,7 +128,7 @@ impl PreboundQuery {
             let mut pattern = self.pattern.clone();
             self.insert(&GraphPattern::Values { variables: self.prebound.clone(), bindings }, &mut pattern);
             let query = Query::Select { pattern, base_iri: self.base_iri.clone(), dataset: None };
-            let program = compile(&query, closure, view, None, &budget, false)?;
+            let program = compile(&query, closure, view, None, &budget, Purpose::Run)?;
             let QueryForm::Select(columns) = &program.output else { unreachable!("it is a SELECT") };
             Evaluator::new(closure, &budget, &program).for_each(&program.plan, |row| {
                 let cell =

@@ -59,7 +59,7 @@ fn encode(value: &impl Serialize) -> ByteBuf {
 }
 
 impl<'a> Evaluator<'a> {
-    pub(super) fn cluster(&self) -> &'a dyn Cluster {
+    pub(in crate::sparql::evaluate) fn cluster(&self) -> &'a dyn Cluster {
         self.closure.shards.cluster().expect("a query is spread only if there is a cluster")
     }
 
