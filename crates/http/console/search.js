@@ -6,13 +6,15 @@ import { DEFINITIONS, expand, labelOf, learnNames, literal } from "./names.js";
 import { id, pageOf, term } from "./terms.js";
 
 const [SUGGESTIONS_MAX, RESULTS_MAX, NAMESAKES_MAX] = [8, 50, 20];
-const PAUSE_MS = 250;
+const PAUSE_MS = 100;
 
 /** Each thing once, with the closest of its labels and synonyms that match. A million may share a label, so those are found first. */
 export async function search(words, limit, signal) {
-  const matching = `SELECT DISTINCT ?name ?p ?rank { ?it tessera:search (${JSON.stringify(words)} ?name ?p ?rank 1000) }`;
-  const labels = await select(`SELECT ?name ?p { ${matching} } ORDER BY ?rank STRLEN(?name) (?p != rdfs:label) ?name LIMIT ${3 * limit}`, CANONICAL, signal);
-  const bearers = labels.map(([name, p], rank) => `{ SELECT ?it (${rank} AS ?rank) { ?it ${p} ${inFull(name)} } LIMIT ${NAMESAKES_MAX} }`);
+  const matching = `?it tessera:search (${JSON.stringify(words)} ?name ?p ?distance ${6 * limit})`;
+  const labels = await select(`SELECT ?name ?p ?identified { SELECT DISTINCT ?name ?p ?distance ((?distance < 0) AS ?identified) { ${matching} } }
+    ORDER BY ?distance STRLEN(?name) (?p != rdfs:label) ?name LIMIT ${3 * limit}`, CANONICAL, signal);
+  const bearing = (name, p, identified) => (identified === "true" ? `${matching} FILTER(?distance < 0)` : `?it ${p} ${inFull(name)}`);
+  const bearers = labels.map((label, rank) => `{ SELECT ?it (${rank} AS ?rank) { ${bearing(...label)} } LIMIT ${NAMESAKES_MAX} }`);
   const rows = labels.length ? await select(`SELECT ?it ?rank { ${bearers.join(" UNION ")} } ORDER BY ?rank ?it`, CANONICAL, signal) : [];
   const found = [...Map.groupBy(rows.map(([it, rank]) => [it, labels[rank][0]]), ([it]) => it).values()].slice(0, limit);
   await learnNames(found.map(([[it]]) => it));

@@ -8,11 +8,12 @@ use super::query::{TSV, show_timed_from};
 use crate::connection::ReadConnection;
 use crate::which_version::WhichVersion;
 
-const CLOSEST_LABELS: u32 = 1000;
+/// The most labels that a search can be limited to.
+const CLOSEST_MAX: u32 = 10_000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Words, or parts of words, that a label or a synonym must all contain, in any case
+    /// Words, or parts of words, that a label or a synonym must all contain, in any case and with any accents; or an id such as OBI_0000655
     #[arg(required = true)]
     words: Vec<String>,
     /// How many to show, the closest first
@@ -31,11 +32,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         |query, version| Query { query, version, same_as: Some(Form::Canonical), ..Query::default() };
     // A string of JSON is one of SPARQL too.
     let (words, limit) = (serde_json::to_string(&args.words.join(" "))?, args.limit);
-    // Labels that are as close as one another are shown in the order of their texts, so more are taken than shown.
-    let closest = if limit <= CLOSEST_LABELS { format!(" {CLOSEST_LABELS}") } else { String::new() };
+    // The search breaks ties between labels a little differently, so more are taken than shown.
+    let closest = if limit < CLOSEST_MAX / 2 { format!(" {}", 2 * limit + 1) } else { String::new() };
+    let search = format!("?thing <urn:tessera:search> ({words} ?name ?p ?rank{closest})");
     let labels = format!(
         "SELECT ?name ?rank (GROUP_CONCAT(CONCAT('<', STR(?p), '>')) AS ?properties) \
-         {{ SELECT DISTINCT ?name ?p ?rank {{ ?thing <urn:tessera:search> ({words} ?name ?p ?rank{closest}) }} }} \
+         {{ SELECT DISTINCT ?name ?p ?rank {{ {search} }} }} \
          GROUP BY ?name ?rank ORDER BY ?rank STRLEN(?name) ?name LIMIT {limit}"
     );
     let labels = client.query(&canonical(labels, args.version.number(&client)?), TSV)?;
@@ -45,6 +47,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let [name, rank, properties] = Vec::from_iter(line.split('\t'))[..] else {
             anyhow::bail!("an answer without its three columns");
         };
+        if rank == "-1" {
+            things = vec![format!("{{ {search} FILTER(?rank < 0) }}")];
+            continue;
+        }
         let properties = properties.trim_matches('"');
         things.push(format!(
             "{{ SELECT ?thing ({name} AS ?name) ({rank} AS ?rank) ?p {{ VALUES ?p {{ {properties} }} ?thing ?p {name} }} LIMIT {} }}",

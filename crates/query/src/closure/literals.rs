@@ -1,19 +1,18 @@
 //! Finds literals by their values, and labels and synonyms by some of their words. Any partition may have some.
 //!
-//! Words have no index, so a run does nothing for them. A literal's partition has both its text and the triples that have
-//! it as object. So each partition can tell by itself which of its terms are labels, and reads only those.
+//! A literal's partition has both its text and the triples that have it as object. So each partition can tell by itself which of
+//! its terms are labels, and indexes only those.
 
 use std::sync::Arc;
 
 use tessera_expression::ValueRange;
-use tessera_store::Id;
+use tessera_store::{Id, Order};
 
 use super::pages::Pages;
 use crate::error::Result;
 use crate::request::expect_reply;
-use crate::request::literals::{
-    Distance, FoundLabel, IndexCursor, LabelsRequest, LiteralsRequest, keep_closest,
-};
+use crate::request::literals::{Distance, FoundLabel, IndexCursor, LabelsRequest, LiteralsRequest};
+use crate::request::words::{WordMatcher, as_id, fold_term};
 use crate::{Closure, Reply, Request, View};
 
 /// The properties that give a label or a synonym.
@@ -69,7 +68,8 @@ impl Closure {
         Ok(())
     }
 
-    /// Hands `take` the labels that contain all the `words`, in any case: all of them, or only so many of the `closest`.
+    /// Hands `take` the labels that contain all the folded `words`, and those of the things that have the one word as their id: all
+    /// of them, or only so many of the `closest`.
     pub(crate) fn find_labels(
         &self,
         view: View,
@@ -78,33 +78,87 @@ impl Closure {
         closest: Option<usize>,
         take: &mut dyn FnMut(Vec<FoundLabel>) -> Result<()>,
     ) -> Result<()> {
+        let mut best = Vec::new();
+        let mut keep = |mut found: Vec<FoundLabel>| {
+            if let Some(closest) = closest {
+                best.append(&mut found);
+                best.sort_unstable();
+                best.truncate(closest);
+            }
+            // Also with none, so that `take` can stop the search.
+            take(found)
+        };
+        let (properties, order) = (properties.iter().map(|it| it.0).collect(), Order::ByObject);
+        let request =
+            LabelsRequest { view, words: words.to_vec(), order, properties, from: 0, closest, found_max: 0 };
+        if let [word] = words
+            && let Some(id) = as_id(word)
+        {
+            let (mut things, order) = (Vec::new(), Order::BySubject);
+            self.page_through_labels(
+                &LabelsRequest { words: vec![id], order, closest: None, ..request.clone() },
+                |found| {
+                    things.extend(found.iter().map(|thing| thing.id));
+                    keep(Vec::new())
+                },
+            )?;
+            keep(self.labels_of(things, &request)?)?;
+        }
+        self.page_through_labels(&request, keep)?;
+        take(best)
+    }
+
+    fn page_through_labels(
+        &self,
+        request: &LabelsRequest,
+        mut take: impl FnMut(Vec<FoundLabel>) -> Result<()>,
+    ) -> Result<()> {
         let cursors = self.all_partitions().into_iter().map(|partition| (partition, 0));
-        let (mut pages, mut found) = (Pages::growing(cursors, usize::MAX, FETCH_LITERALS_MAX), Vec::new());
+        let mut pages = Pages::growing(cursors, usize::MAX, FETCH_LITERALS_MAX);
         while pages.remain() {
-            let last = found.last().filter(|_| Some(found.len()) == closest);
-            let distance_max = last.map_or(Distance::MAX, |last: &FoundLabel| last.distance);
+            let mut found = Vec::new();
             let request = |&from: &u32, found_max| {
-                let (words, properties) = (words.to_vec(), properties.iter().map(|it| it.0).collect());
-                Request::Labels(LabelsRequest {
-                    view,
-                    words,
-                    properties,
-                    from,
-                    distance_max,
-                    closest,
-                    found_max,
-                })
+                Request::Labels(LabelsRequest { from, found_max, ..request.clone() })
             };
             pages.fetch(self, request, |_, reply| {
                 let page = expect_reply!(reply, Reply::Labels(page) => page);
                 found.extend(page.found);
                 Ok(page.next)
             })?;
-            closest.into_iter().for_each(|closest| keep_closest(&mut found, closest));
-            // Also with none, so that `take` can stop the search.
-            take(if closest.is_some() { Vec::new() } else { std::mem::take(&mut found) })?;
+            take(found)?;
         }
-        take(found)
+        Ok(())
+    }
+
+    /// The labels that each of `things` has under the first property that gives it any, but for those that `request` finds itself.
+    fn labels_of(&self, mut things: Vec<Id>, request: &LabelsRequest) -> Result<Vec<FoundLabel>> {
+        things.sort_unstable();
+        things.dedup();
+        let properties = request.properties.iter().enumerate().filter(|(_, key)| key.is_some());
+        let asked = things
+            .iter()
+            .flat_map(|&thing| properties.clone().map(move |(bit, &key)| (bit, [Some(thing), key, None])));
+        let (bits, patterns): (Vec<_>, Vec<_>) = asked.unzip();
+        let mut found = Vec::<FoundLabel>::new();
+        for (bit, mut triples) in bits.into_iter().zip(self.triples(request.view, &patterns, None)?) {
+            triples.retain(|&[thing, _, id]| {
+                !id.is_resource() && found.last().is_none_or(|last| last.thing != Some(thing))
+            });
+            let (distance, properties) = (Distance::new(-1, ""), 1 << bit);
+            found.extend(triples.iter().map(|&[thing, _, id]| FoundLabel {
+                distance,
+                id,
+                properties,
+                thing: Some(thing),
+            }));
+        }
+        let names = self.names(request.view, found.iter().map(|label| label.id).collect())?;
+        let words = WordMatcher::new(&request.words);
+        found.retain(|label| {
+            let mut folded = String::new();
+            fold_term(names.one(label.id), &mut folded).is_some_and(|()| !words.are_in(folded.as_bytes()))
+        });
+        Ok(found)
     }
 
     pub(crate) fn label_properties(&self, view: View) -> Result<LabelProperties> {

@@ -238,9 +238,19 @@ impl Closure {
         Ok(ids.iter().map(|id| found[id]).collect())
     }
 
-    /// As [`Shards::ask`].
+    /// As [`Shards::ask`], but it asks again until each owner is ready.
     pub fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>> {
-        if requests.is_empty() { Ok(Vec::new()) } else { self.shards.ask(requests) }
+        let searches = requests.iter().enumerate().filter(|(_, it)| matches!(it.1, Request::Labels(_)));
+        let mut open = Vec::from_iter(searches.map(|(position, request)| (position, request.clone())));
+        let mut replies = if requests.is_empty() { Vec::new() } else { self.shards.ask(requests)? };
+        loop {
+            open.retain(|(position, _)| matches!(replies[*position], Reply::Unready));
+            if open.is_empty() {
+                return Ok(replies);
+            }
+            let later = self.shards.ask(open.iter().map(|(_, request)| request.clone()).collect())?;
+            open.iter().zip(later).for_each(|((position, _), reply)| replies[*position] = reply);
+        }
     }
 
     pub(crate) fn ask_one(&self, partition: usize, request: Request) -> Result<Reply> {

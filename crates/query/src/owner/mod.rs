@@ -3,6 +3,7 @@
 mod cliques;
 mod counts;
 mod few_matches;
+mod labels;
 mod literals;
 mod matching;
 mod merger;
@@ -138,7 +139,7 @@ pub fn answer(
         Request::HeldSince(held) => Reply::HeldSince(quads::held_since(partition, held)),
         Request::Effect(request) => Reply::Effect(request.answer(partition)),
         Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),
-        Request::Labels(request) => Reply::Labels(request.answer(layout, partition)),
+        Request::Labels(request) => request.answer(layout, partition).map_or(Reply::Unready, Reply::Labels),
         Request::Search(request) => Reply::Search(matching::page(layout, partition, request)),
     })
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_expression::ValueRange;
-use tessera_store::{Entry, Id};
+use tessera_store::{Entry, Id, Order};
 
 use crate::View;
 
@@ -33,20 +33,21 @@ pub struct LiteralsPage {
     pub(crate) next: Option<IndexCursor>,
 }
 
-/// Asks one partition for the matches among a page of its terms.
+/// Asks one partition for a page of the terms that have some words.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LabelsRequest {
     pub(crate) view: View,
+    /// They are [folded](super::words).
     pub(crate) words: Vec<String>,
+    /// By object it finds labels. By subject it finds the keys of things that may have labels, and whose IRIs end in the one word.
+    pub(crate) order: Order,
     /// The key of each property that gives labels.
     pub(crate) properties: Vec<Option<Id>>,
     /// The sequence number of the first term.
     pub(crate) from: u32,
-    /// Labels that are further off are no longer of interest.
-    pub(crate) distance_max: Distance,
     /// If only so many are wanted: the closest.
     pub(crate) closest: Option<usize>,
-    /// If all are wanted, the page ends soon after it has so many.
+    /// If all are wanted, the page ends when it has so many.
     pub(crate) found_max: usize,
 }
 
@@ -55,20 +56,24 @@ pub struct LabelsRequest {
 pub struct LabelsPage {
     pub(crate) found: Vec<FoundLabel>,
     pub(crate) next: Option<u32>,
-    /// How many labels were read.
-    pub(crate) work: usize,
 }
 
 /// How far a label is from what was sought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Distance {
-    /// From 0, if it is just the phrase, to 4.
-    pub rank: usize,
-    pub length: usize,
+    /// From 0, if it is just the phrase, to 4. For the label of a thing whose id was sought it is -1.
+    pub rank: i8,
+    pub length: u32,
+    /// Its first bytes, folded.
+    pub start: u128,
 }
 
 impl Distance {
-    pub const MAX: Self = Self { rank: usize::MAX, length: usize::MAX };
+    pub fn new(rank: i8, folded: &str) -> Self {
+        let mut start = [0; 16];
+        start.iter_mut().zip(folded.bytes()).for_each(|(place, byte)| *place = byte);
+        Self { rank, length: super::words::length(folded), start: u128::from_be_bytes(start) }
+    }
 }
 
 /// Sorts the closest first.
@@ -78,9 +83,6 @@ pub(crate) struct FoundLabel {
     pub id: Id,
     /// A bit for each of the request's properties that it may be a value of.
     pub properties: u16,
-}
-
-pub(crate) fn keep_closest(labels: &mut Vec<FoundLabel>, count: usize) {
-    labels.sort_unstable();
-    labels.truncate(count);
+    /// If it was found as the label of one thing.
+    pub thing: Option<Id>,
 }

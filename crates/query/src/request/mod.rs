@@ -7,6 +7,7 @@ pub(crate) mod pattern;
 pub(crate) mod quads;
 pub(crate) mod search;
 pub(crate) mod totals;
+pub(crate) mod words;
 
 use std::cell::Cell;
 
@@ -70,7 +71,7 @@ pub enum Request {
     Effect(EffectRequest),
     /// A page of one of the sums that make up a count.
     Totals(TotalsRequest),
-    /// The labels with some words, among a page of the terms.
+    /// A page of the labels with some words, or of the things with some id.
     Labels(LabelsRequest),
     /// Another request, to be answered from the lower layer alone.
     Lower(#[serde(deserialize_with = "deserialize_lower")] Box<Request>),
@@ -195,6 +196,8 @@ pub enum Reply {
     Sample(Vec<Entry>),
     /// One for each pattern that has a match.
     Draw(Vec<Option<(u64, [Id; 3])>>),
+    /// The owner has done some of what it must do first, and is to be asked again.
+    Unready,
     /// They may overlap.
     CliqueRanges(Vec<std::ops::Range<u32>>),
 }
@@ -222,14 +225,18 @@ impl Reply {
             Self::Draw(drawn) => drawn.len(),
             Self::Terms(terms) => terms.len(),
             Self::CliqueRanges(ranges) => ranges.len(),
-            Self::StoredCounts { .. } | Self::Estimate(_) | Self::CountLiterals(_) | Self::TermCount(_) => 1,
+            Self::StoredCounts { .. }
+            | Self::Estimate(_)
+            | Self::CountLiterals(_)
+            | Self::TermCount(_)
+            | Self::Unready => 1,
             Self::Literals(page) => page.found.len(),
             Self::LargestCliques(items) | Self::PredicateCounts(items) => items.len(),
             Self::Search(page) => page.work,
             Self::Quads(page) => page.work,
             Self::Effect(page) => page.work,
             Self::Totals(page) => page.work,
-            Self::Labels(page) => page.work,
+            Self::Labels(page) => page.found.len(),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod alias_counts;
 mod base;
 mod changes;
+mod cliffs;
 mod cost;
 mod diff;
 mod exists;
@@ -11,6 +12,7 @@ mod fixture;
 mod hostile;
 mod ignored;
 mod influence;
+mod labels;
 mod paging;
 mod planning;
 mod random;

@@ -270,6 +270,7 @@ pub(super) struct Labels {
     /// The words, and how many labels if not all. `None` if the search is written wrongly.
     pub sought: Option<(String, Option<usize>)>,
     pub variables: [oxrdf::Variable; 3],
+    pub thing: Place,
 }
 
 /// Has each atom with a `SERVICE` wait for all before it, and the patterns after it wait for that one.

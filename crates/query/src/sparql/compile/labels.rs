@@ -16,8 +16,10 @@ use crate::Error;
 use crate::error::Result;
 use crate::request::literals::CLOSEST_MAX;
 use crate::request::search::Scope;
+use crate::request::words::{as_id, fold};
 use crate::sparql::algebra::{SEARCH, Subtree, has_predicate, positions};
 use crate::sparql::plan::{LabelSearch, Place, Source, Step};
+use crate::sparql::row::Var;
 
 const WORDS_BYTES_MAX: usize = 256;
 const WORDS_MAX: usize = 16;
@@ -80,7 +82,12 @@ impl Compiler<'_> {
             let [property, label] = [property, label].map(|it| Place::Variable(self.variable(it)));
             let triple = [self.place(&search.subject), property, label];
             let found = variables.each_ref().map(|it| Place::Variable(self.variable(it)));
-            atoms.push(QueryAtom::binding(AtomKind::Labels(Labels { sought, variables }), &found));
+            let labels = Labels { sought, variables, thing: triple[0].clone() };
+            let (thing, mut atom) =
+                (labels.bound_by_id(), QueryAtom::binding(AtomKind::Labels(labels), &found));
+            atom.maybe.extend(thing);
+            atom.uses.extend(thing);
+            atoms.push(atom);
             atoms.push(QueryAtom::triple(triple));
         }
         atoms.extend(
@@ -89,18 +96,15 @@ impl Compiler<'_> {
         atoms
     }
 
-    pub(super) fn join_labels(
-        &mut self,
-        plan: &mut PlanBuilder,
-        Labels { sought, variables }: Labels,
-    ) -> Result<()> {
+    pub(super) fn join_labels(&mut self, plan: &mut PlanBuilder, labels: Labels) -> Result<()> {
+        let (bound_by_id, Labels { sought, variables, thing }) = (labels.bound_by_id(), labels);
         let refuse = |why: String| Err(Error::BadQuery(format!("a search {why}")));
         let Some((text, closest)) = sought else {
             return refuse(format!(
                 r#"is written ?thing <{SEARCH}> "words", or ("words" ?label ?property ?rank), which may end in a number up to {CLOSEST_MAX}"#
             ));
         };
-        let words = Vec::from_iter(text.split_whitespace().map(str::to_owned));
+        let words = folded_words(&text);
         if !(1..=WORDS_MAX).contains(&words.len()) || text.len() > WORDS_BYTES_MAX {
             return refuse(format!("takes 1 to {WORDS_MAX} words, of {WORDS_BYTES_MAX} bytes together"));
         }
@@ -109,16 +113,31 @@ impl Compiler<'_> {
         }
         let variables = variables.map(|it| self.variable(&it));
         let mut labels = PlanBuilder {
-            steps: vec![Step::Source(Source::Labels(LabelSearch { words, closest, variables }))],
+            steps: vec![Step::Source(Source::Labels(LabelSearch { words, closest, variables, thing }))],
             size: Cardinality::of(LABEL_ROWS, variables),
             ..PlanBuilder::default()
         };
         labels.binds(variables.into());
+        labels.maybe.extend(bound_by_id);
         labels.decoded.extend(&variables[1..]);
         labels.maybe_decoded.extend(&variables[1..]);
         self.join(plan, labels, None);
         Ok(())
     }
+}
+
+impl Labels {
+    /// The variable for the thing, if what is sought may be an id.
+    fn bound_by_id(&self) -> Option<Var> {
+        let words = folded_words(&self.sought.as_ref()?.0);
+        self.thing.variable().filter(|_| matches!(&words[..], [word] if as_id(word).is_some()))
+    }
+}
+
+fn folded_words(text: &str) -> Vec<String> {
+    let mut folded = String::new();
+    fold(text, &mut folded);
+    folded.split_whitespace().map(str::to_owned).collect()
 }
 
 /// The items of the list at `head`, whose triples are taken out of `triples`. What is no list is its only item.

@@ -11,7 +11,7 @@ use super::{Evaluator, Sink};
 use crate::Error;
 use crate::closure::pages::FETCH_ROWS;
 use crate::error::Result;
-use crate::sparql::plan::{Direction, LabelSearch, Plan, Source};
+use crate::sparql::plan::{Direction, LabelSearch, Place, Plan, Source};
 use crate::sparql::row::{Row, Term, Value, Var, bytes_of};
 
 impl Evaluator<'_> {
@@ -44,11 +44,16 @@ impl Evaluator<'_> {
         }
     }
 
-    fn labels(&self, LabelSearch { words, closest, variables }: &LabelSearch, sink: Sink) -> Result<()> {
+    fn labels(
+        &self,
+        LabelSearch { words, closest, variables, thing }: &LabelSearch,
+        sink: Sink,
+    ) -> Result<()> {
         let properties = self.closure.label_properties(self.context.view)?;
         let term = |text: &[u8], key| Value::Term(Term { text: text.into(), key });
         let names = Vec::from_iter(properties.iter().map(|(key, name)| term(name, Some(*key))));
-        let ranks = [0, 1, 2, 3, 4].map(|rank| Value::Term(Term::new(&oxrdf::Literal::from(rank as i64))));
+        let ranks =
+            [-1, 0, 1, 2, 3, 4].map(|rank| Value::Term(Term::new(&oxrdf::Literal::from(rank as i64))));
         self.closure.find_labels(self.context.view, words, &properties, *closest, &mut |labels| {
             self.budget.proceed()?;
             self.batched(sink, |out| {
@@ -56,9 +61,21 @@ impl Evaluator<'_> {
                     for (_, name) in
                         names.iter().enumerate().filter(|(bit, _)| label.properties >> bit & 1 == 1)
                     {
-                        let values = [Value::Key(label.id), name.clone(), ranks[label.distance.rank].clone()];
+                        let values = [
+                            Value::Key(label.id),
+                            name.clone(),
+                            ranks[(label.distance.rank + 1) as usize].clone(),
+                        ];
                         let mut row = self.unit();
                         variables.iter().zip(values).for_each(|(&at, value)| row.values[at] = value);
+                        match (label.thing, thing) {
+                            (Some(key), &Place::Variable(at)) if !row.values[at].is_bound() => {
+                                row.values[at] = Value::Key(key)
+                            }
+                            (Some(_), Place::Constant(term)) if term.key == Some(label.thing) => {}
+                            (Some(_), _) => continue,
+                            (None, _) => {}
+                        }
                         out.push(row)?;
                     }
                 }

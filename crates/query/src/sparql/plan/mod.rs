@@ -235,6 +235,8 @@ pub(super) struct LabelSearch {
     pub closest: Option<usize>,
     /// For the label, a property that may have it as a value, and its rank.
     pub variables: [Var; 3],
+    /// It is bound for the labels of things that are found by their ids.
+    pub thing: Place,
 }
 
 /// How a sort takes one of its keys.

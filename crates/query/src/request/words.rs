@@ -1,0 +1,127 @@
+//! What it means for a label to have some words. Both are *folded* first, so that case, accents and Unicode's forms make no difference.
+
+use std::borrow::Cow;
+
+use icu_normalizer::DecomposingNormalizerBorrowed;
+use memchr::memmem::Finder;
+
+/// Within a phrase, these stand between the words, and so many at most.
+const SEPARATORS: [char; 3] = [' ', '_', '-'];
+const SEPARATORS_MAX: usize = 8;
+/// One ligature can stand for a sentence. What would make a text more than so many times as long is left out.
+const GROWTH_MAX: usize = 4;
+
+/// Appends `text` to `folded`, in lower case and without accents.
+pub(crate) fn fold(text: &str, folded: &mut String) {
+    let start = folded.len();
+    if text.is_ascii() {
+        folded.push_str(text);
+        return folded[start..].make_ascii_lowercase();
+    }
+    let decomposed = DecomposingNormalizerBorrowed::new_nfkd().normalize_iter(text.chars());
+    for letter in decomposed.flat_map(char::to_lowercase) {
+        match letter {
+            _ if folded.len() - start > GROWTH_MAX * text.len().max(256) => return,
+            '\u{300}'..='\u{36f}' | '\u{ad}' => {}
+            '\u{2010}'..='\u{2015}' | '\u{2212}' => folded.push('-'),
+            // Unicode does not take these apart.
+            'ß' => folded.push_str("ss"),
+            'æ' => folded.push_str("ae"),
+            'œ' => folded.push_str("oe"),
+            'ø' => folded.push('o'),
+            'ł' => folded.push('l'),
+            'đ' => folded.push('d'),
+            'ı' => folded.push('i'),
+            'ς' => folded.push('σ'),
+            '’' => folded.push('\''),
+            other => folded.push(other),
+        }
+    }
+}
+
+/// The folded form of a word that may be an id, such as `OBI_0000655` or `GO:0005634`: it has a digit, and something more.
+pub(crate) fn as_id(word: &str) -> Option<String> {
+    (word.len() > 1 && word.bytes().any(|byte| byte.is_ascii_digit())).then(|| {
+        let mut id = String::new();
+        fold(word, &mut id);
+        if id.contains(':') { id.replace(':', "_") } else { id }
+    })
+}
+
+/// Appends to `folded` the value of a literal, or the id at the end of an IRI that has one.
+pub(crate) fn fold_term(term: &[u8], folded: &mut String) -> Option<()> {
+    let text = str::from_utf8(term).ok()?;
+    if let Some(iri) = text.strip_prefix('<') {
+        let (_, name) = iri.rsplit_once(['/', '#']).or_else(|| iri.rsplit_once(':'))?;
+        folded.push_str(&as_id(name.strip_suffix('>')?)?);
+        return Some(());
+    }
+    let value = match text.contains('\\').then(|| tessera_rdf::from_text(term)) {
+        Some(Ok(oxrdf::Term::Literal(literal))) => Cow::Owned(literal.destruct().0),
+        _ => Cow::Borrowed(text[1..].rsplit_once('"')?.0),
+    };
+    fold(&value, folded);
+    Some(())
+}
+
+fn is_in_word(letter: char) -> bool {
+    letter.is_alphanumeric() || letter == '_'
+}
+
+/// The whole words of a text.
+pub(crate) fn tokens(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|letter| !is_in_word(letter)).filter(|token| !token.is_empty())
+}
+
+/// How many characters a folded text has, if separators in a row count as one.
+pub(crate) fn length(text: &str) -> u32 {
+    let is_separator = |byte: u8| SEPARATORS.contains(&byte.into());
+    let repeats = text.as_bytes().windows(2).filter(|pair| is_separator(pair[0]) && is_separator(pair[1]));
+    (text.chars().count() - repeats.count()) as u32
+}
+
+/// The folded words of a search.
+pub(crate) struct WordMatcher<'a> {
+    pub words: &'a [String],
+    finders: Vec<Finder<'a>>,
+}
+
+impl<'a> WordMatcher<'a> {
+    pub fn new(words: &'a [String]) -> Self {
+        Self { words, finders: words.iter().map(Finder::new).collect() }
+    }
+
+    /// Whether `bytes` contain all the words.
+    pub fn are_in(&self, bytes: &[u8]) -> bool {
+        self.finders.iter().all(|word| word.find(bytes).is_some())
+    }
+
+    /// For a folded `label` that contains all the words. It is 0 if it is just the phrase, 1 if it has the phrase as whole words,
+    /// 2 if it has each word whole, 3 if it has the phrase with the last word unfinished, and otherwise 4.
+    pub fn rank(&self, label: &str) -> i8 {
+        let of_phrase = |(start, rest): (usize, &str)| {
+            Some(match self.words[1..].iter().try_fold(rest, after_next_word)? {
+                "" if start == 0 => 0,
+                rest if rest.starts_with(is_in_word) => 3,
+                _ => 1,
+            })
+        };
+        let is_whole = |word: &String| beginnings(label, word).any(|(_, rest)| !rest.starts_with(is_in_word));
+        match beginnings(label, &self.words[0]).filter_map(of_phrase).min() {
+            Some(rank @ ..=1) => rank,
+            _ if self.words.iter().all(is_whole) => 2,
+            rank => rank.unwrap_or(4),
+        }
+    }
+}
+
+/// Where `word` is in `label` with no letter before it, and what follows it there.
+fn beginnings<'a>(label: &'a str, word: &str) -> impl Iterator<Item = (usize, &'a str)> {
+    let later = label.match_indices(|letter| !is_in_word(letter)).map(|(start, gap)| start + gap.len());
+    [0].into_iter().chain(later).filter_map(move |start| Some((start, label[start..].strip_prefix(word)?)))
+}
+
+fn after_next_word<'a>(text: &'a str, word: &String) -> Option<&'a str> {
+    let rests = std::iter::successors(Some(text), |rest| rest.strip_prefix(SEPARATORS));
+    rests.skip(1).take(SEPARATORS_MAX).find_map(|rest| rest.strip_prefix(word))
+}
