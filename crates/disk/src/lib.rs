@@ -5,6 +5,7 @@
 //! seconds, so that a process that was paused does not blame its disk.
 
 mod direct;
+mod hurry;
 
 use std::{
     fs::{self, File, OpenOptions},
@@ -26,6 +27,7 @@ use std::{
 use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fcntl_setfl, linkat};
 
 pub use self::direct::{read_around_cache, write_around_cache};
+pub use self::hurry::without_waiting;
 
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -76,6 +78,7 @@ pub fn sync_folder(path: &Path) -> io::Result<()> {
 }
 
 fn watched_for<T>(looks_max: u32, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    hurry::before_waiting();
     LOOKS.with(|looks| {
         looks.store(looks_max + 1, Relaxed);
         let outcome = call();
@@ -152,6 +155,9 @@ pub fn read(file: &File, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
 
 /// Fills `buffer` from `offset` on.
 pub fn read_into(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    if hurry::read_at_once(file, offset, buffer) {
+        return Ok(());
+    }
     let mut pieces = buffer.chunks_mut(CALL_BYTES_MAX).zip((offset..).step_by(CALL_BYTES_MAX));
     pieces.try_for_each(|(piece, offset)| watched(|| file.read_exact_at(piece, offset)))
 }

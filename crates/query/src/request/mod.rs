@@ -23,6 +23,9 @@ use self::search::{Page, PageRequest, Prefetch, Prefetched, Texts};
 use self::totals::{TotalsPage, TotalsRequest};
 use crate::{Estimate, Pattern, View};
 
+/// For more cliques' sizes than this, it pays to have the [`AliasCounts`](crate::AliasCounts).
+pub(crate) const SIZES_LOOKED_UP_MAX: usize = 16;
+
 /// A bounded piece of work for one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -122,6 +125,17 @@ impl Request {
         match self {
             Self::Lower(request) => request.wants_more_text_than(bytes),
             _ => matches!(*self, Self::Texts(_, _, bytes_max) if bytes_max > bytes),
+        }
+    }
+
+    /// Whether its owner only reads segments for it, and never waits for what another thread is working out.
+    pub fn needs_only_segments(&self) -> bool {
+        match self {
+            Self::Lower(request) => request.needs_only_segments(),
+            Self::Sizes(ids) => ids.len() <= SIZES_LOOKED_UP_MAX,
+            Self::Ids(..) | Self::Texts(..) | Self::Representatives(_) | Self::FewMatches(..) => true,
+            Self::Search(_) | Self::Quads(_) | Self::Values(..) | Self::Lacking(_) => true,
+            _ => false,
         }
     }
 

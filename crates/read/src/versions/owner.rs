@@ -41,6 +41,27 @@ pub(super) fn answer_one(
     }
 }
 
+/// The replies to `requests`, if this node has all that they need open and in memory. That takes less time than handing them to
+/// another thread, and a disk that hangs cannot hold this one up.
+pub(super) fn answer_at_once(
+    versions: &Versions,
+    version: &CachedVersion,
+    requests: &[(usize, Request)],
+) -> Option<Vec<Reply>> {
+    let catalog = versions.node.consensus.local();
+    let closure = catalog.kept_closure(version.number).filter(|_| versions.node.consensus.is_ready())?;
+    let partition = |(index, request): &(usize, Request)| {
+        let open = request.needs_only_segments().then(|| versions.segments.read())?;
+        let segments = closure.partitions[*index].iter().map(|id| open.get(id).cloned());
+        Some(Partition::new(*index, segments.collect::<Option<_>>()?))
+    };
+    let partitions: Vec<_> = requests.iter().map(partition).collect::<Option<_>>()?;
+    let reply = |(partition, (_, request)): (&Partition, &(usize, Request))| {
+        tessera_query::answer(version.closure.layout(), partition, None, &Default::default(), request).ok()
+    };
+    tessera_disk::without_waiting(|| partitions.iter().zip(requests).map(reply).collect())?
+}
+
 fn work_out(
     versions: &Versions,
     catalog: &Catalog,

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, NodeId, Slot};
 use tessera_consensus::addressee;
-use tessera_failpoints::failpoint;
+use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::priority::spawn_in_background;
 use tessera_peer::{Addressee, Call};
 use tessera_query::{Error, Reply, Request, Shards};
@@ -31,7 +31,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{CachedVersion, Routes, Versions};
 use super::counts::KnownCounts;
-use super::owner::{answer_one, catch_up};
+use super::owner::{answer_at_once, answer_one, catch_up};
 use super::reader::in_words;
 use crate::admission::{Weight, heavy_permits};
 
@@ -121,6 +121,24 @@ struct PendingRequest {
 
 impl Shards for Replicas {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
+        // Other reads must wait for their owners' permits, or have their requests answered at a lower priority than their own.
+        let may_answer = matches!(*self.weight.lock(), Weight::Light | Weight::Audit)
+            && requests.len() <= LIGHT_REQUESTS_MAX
+            && !(self.cancelled.is_cancelled()
+                || self.yields_to_runs.load(Relaxed)
+                || is_armed("owner-before-answer"));
+        let replies =
+            match may_answer.then(|| answer_at_once(&self.versions, &self.version, &requests)).flatten() {
+                Some(replies) => replies,
+                None => self.wait_for(requests)?,
+            };
+        self.work.fetch_add(replies.iter().map(|reply| REQUEST_WORK + reply.work()).sum(), Relaxed);
+        Ok(replies)
+    }
+}
+
+impl Replicas {
+    fn wait_for(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
         let gather = async {
             if self.yields_to_runs.load(Relaxed) {
                 let mut catalogs = self.versions.node.consensus.watch();
@@ -132,14 +150,9 @@ impl Shards for Replicas {
             let Some((deadline, limit)) = *self.deadline.lock() else { return self.gather(requests).await };
             timeout_at(deadline, self.gather(requests)).await.map_err(|_| too_late(limit))?
         };
-        let replies =
-            self.runtime.block_on(self.cancelled.run_until_cancelled(gather)).ok_or(Error::Cancelled)??;
-        self.work.fetch_add(replies.iter().map(|reply| REQUEST_WORK + reply.work()).sum(), Relaxed);
-        Ok(replies)
+        self.runtime.block_on(self.cancelled.run_until_cancelled(gather)).ok_or(Error::Cancelled)?
     }
-}
 
-impl Replicas {
     pub fn new(versions: Arc<Versions>, version: Arc<CachedVersion>) -> Self {
         let (weight, work, cancelled) = (Weight::Light.into(), 0.into(), versions.node.stopped.child_token());
         Self {
