@@ -4,7 +4,20 @@ The data and the method are those of [packed-bindings.md](packed-bindings.md), w
 
 | | 0.3 | now | Virtuoso |
 |---|--:|--:|--:|
-@TABLE@
+| The properties of all classes | 5,220 | 236 | 77 |
+| Two hops by any predicates | 4,449 | 261 | 67 |
+| The predicates that lead to many things | 315 | 12 | 3.5 |
+| The properties of all taxa | 18,133 | 296 | 239 |
+| A negated path | 399 | 33 | 6.3 |
+| `?s ?p ?o` with `OFFSET 2000000` | 17,239 | 220 | 60 |
+| Labels, with a large `OFFSET` | 1,579 | 36 | 38 |
+| A large `OFFSET` in `GRAPH` | 5,862 | 105 | 69 |
+| Counting a graph | 1,093 | 183 | 32 |
+| Counting a join in `GRAPH` | 310 | 48 | 13 |
+| A snowflake in `GRAPH` (138 outside) | 589 | 144 | 29 |
+| Classes, with `FROM` | 170 | 27 | 13 |
+| The sizes of all graphs | 4,738 | 387 | 13,428 |
+| Pairs that are cited together, with `!=` | 7,124 | 558 | 511 |
 
 ## A variable predicate
 Entries are sorted by predicate first, so `<s> ?p ?o` made a seek under each of the store's predicates, for each key. With 10,000 unrelated predicates a query took 38 times as long.

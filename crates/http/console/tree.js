@@ -1,6 +1,6 @@
 // The hierarchy of classes or properties, as it is inferred or asserted. Branches are fetched when they are opened.
 
-import { ASSERTED, select, values } from "./api.js";
+import { ASSERTED, inFull, select, values } from "./api.js";
 import { html, later, note } from "./dom.js";
 import { byName, isIri, learnNames } from "./names.js";
 import { term } from "./terms.js";
@@ -9,6 +9,13 @@ const CHILDREN_MAX = 300;
 const ANCESTORS_MAX = 200;
 /** The whole tree starts with so many levels open, where a level has few branches. */
 const [LEVELS_OPEN, FEW] = [3, 4];
+/**
+ * To find a class's inferred children, all its descendants must be tested. If they are many, the children that are asserted too are
+ * shown first. If they are very many, the others are sought only on request.
+ */
+const [MANY, VERY_MANY] = [3000, 100_000];
+/** To find the roots takes as long as to test one descendant for so many triples of the hierarchy. */
+const TRIPLES_PER_TEST = 20;
 
 const UNDER = "rdfs:subClassOf|rdfs:subPropertyOf";
 
@@ -56,8 +63,13 @@ export async function treeAround(it, version) {
 
 /** The classes and the properties that have children and no parent. */
 async function fromRoots(version) {
-  const roots = (under) => `{ SELECT DISTINCT ?it { [] ${under} ?it FILTER isIRI(?it) } } FILTER NOT EXISTS { ${below("?it", "?parent")} } FILTER EXISTS { ${below("?child", "?it")} }`;
-  const [classes, properties] = await Promise.all(["rdfs:subClassOf", "rdfs:subPropertyOf"].map((under) => branches(roots(under), version, [], LEVELS_OPEN)));
+  function roots(under) {
+    const parents = `{ SELECT DISTINCT ?it { [] ${under} ?it } }`;
+    const isRoot = `FILTER NOT EXISTS { ${below("?it", "?parent")} } FILTER EXISTS { ${below("?child", "?it")} }`;
+    const asserted = `${parents} FILTER NOT EXISTS { ?it ${under} ?parent FILTER(isIRI(?parent) && ?parent != ?it && ?parent != owl:Thing) }`;
+    return level({ all: `${parents} ${isRoot}`, test: isRoot, asserted, triples: `[] ${under} []`, triplesPerTest: TRIPLES_PER_TEST }, version, [], LEVELS_OPEN);
+  }
+  const [classes, properties] = await Promise.all(["rdfs:subClassOf", "rdfs:subPropertyOf"].map(roots));
   return html("div", {}, classes, html("h2", {}, "Properties"), properties);
 }
 
@@ -90,16 +102,38 @@ async function waysTo(it, version) {
   return html("div", { class: "tree" }, (roots.length ? roots : [it]).map(way));
 }
 
-const childrenOf = (parent, version, ...rest) => branches(`${values("?up", [parent])} ${childOf("?it", "?up")}`, version, ...rest);
+function childrenOf(parent, version, ...rest) {
+  const [up, isChild] = [inFull(parent), childOf("?it", inFull(parent))];
+  return level({ all: isChild, test: isChild, asserted: `?it ${UNDER} ${up}`, triples: `[] rdfs:subClassOf ${up}`, triplesPerTest: 1 }, version, ...rest);
+}
 
-async function branches(pattern, version, except = [], levelsOpen = 0) {
+/** The solutions of `all`, which take as long to find as there are `triples`. Most of them match `asserted`, and pass `test`. */
+async function level({ all, test, asserted, triples, triplesPerTest }, version, except = [], levelsOpen = 0) {
+  const [[count]] = chosen() === "inferred" ? await ask(`SELECT (COUNT(*) AS ?count) { ${triples} }`, version) : [[0]];
+  if (count / triplesPerTest <= MANY) {
+    const rows = await found(all, version);
+    return html("div", { class: "tree" }, branches(rows, version, except, levelsOpen), rows.length === 0 && levelsOpen === LEVELS_OPEN && note("None has a parent."));
+  }
+  const likely = await select(`SELECT DISTINCT ?it { ${asserted} FILTER isIRI(?it) } LIMIT ${CHILDREN_MAX + 1}`, { ...ASSERTED, version });
+  const first = await found(`${values("?it", likely.flat())} ${test}`, version);
+  const others = () => later(found(all, version).then((rows) => branches(rows, version, [...except, ...first.map(([node]) => node)], 0)));
+  const onclick = ({ target }) => target.replaceWith(others());
+  const rest = () => (count / triplesPerTest <= VERY_MANY ? others() : html("button", { class: "link", onclick }, "Look for more that are only inferred"));
+  return html("div", { class: "tree" }, branches(first, version, except, levelsOpen), first.length <= CHILDREN_MAX && rest());
+}
+
+/** Each with whether it has children. */
+async function found(pattern, version) {
   const query = `SELECT ?it (EXISTS { ${below("?child", "?it")} } AS ?more) { { SELECT DISTINCT ?it { ${pattern} } LIMIT ${CHILDREN_MAX + 1} } }`;
   const rows = await ask(query, version);
   await learnNames(rows.map(([node]) => node), version);
+  return rows;
+}
+
+function branches(rows, version, except, levelsOpen) {
   const shown = rows.slice(0, CHILDREN_MAX).filter(([node]) => !except.includes(node)).sort(([one], [other]) => byName(one, other));
-  return html("div", { class: "tree" },
+  return html("div", {},
     shown.map(([node, hasChildren]) => branch(node, hasChildren === "true", version, shown.length > FEW ? 0 : levelsOpen)),
-    rows.length === 0 && levelsOpen > 0 && note("None has a parent."),
     rows.length > CHILDREN_MAX && note("There are more, which a search can find."));
 }
 

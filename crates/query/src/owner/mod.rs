@@ -21,6 +21,7 @@ use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, gu
 
 pub use self::cliques::AliasCounts;
 use self::cliques::{CliqueCounter, texts};
+use crate::request::SIZES_LOOKED_UP_MAX;
 use crate::request::pattern::{route, span, visible};
 use crate::{Pattern, Reply, Request, View};
 
@@ -30,8 +31,6 @@ const SCAN_ENTRIES_MAX: usize = 1 << 17;
 const SMALL_PAGE_ENTRIES_MAX: usize = 1 << 13;
 const TERMS_MAX: u32 = 1 << 17;
 const TERMS_BYTES_MAX: usize = 16 << 20;
-/// For more cliques' sizes than this, it pays to have the [`AliasCounts`].
-const SIZES_LOOKED_UP_MAX: usize = 16;
 
 /// Answers `request` from `partition`. Every copy of the partition gives an equivalent reply. For the pages and estimates
 /// of a query it is the very same, however the segments have been merged, since the order of its rows follows from them.

@@ -268,7 +268,7 @@ impl Scope {
 #[test]
 fn bindings_survive_a_message_and_a_wrong_one_is_refused() {
     let (mut all, mut binding) = (Bindings::default(), Binding::unbound(2000));
-    all.push_seed(7, [None, Some(Id::MIN)]);
+    all.push_seed(7, [None, Some(Id::MIN)], None);
     binding.set(1999, Some(Id::MAX));
     all.pack(3000, &Binding { seed: u32::MAX as usize, count: u64::MAX, ..binding }, false);
     let all: Bindings = postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()).unwrap();

@@ -10,6 +10,8 @@ const SEPARATORS: [char; 3] = [' ', '_', '-'];
 const SEPARATORS_MAX: usize = 8;
 /// One ligature can stand for a sentence. What would make a text more than so many times as long is left out.
 const GROWTH_MAX: usize = 4;
+/// No search has so many, and a label with more is taken to contain anything until it has been read.
+pub(crate) const LONG_BYTES: usize = 1 << 14;
 
 /// Appends `text` to `folded`, in lower case and without accents.
 pub(crate) fn fold(text: &str, folded: &mut String) {
@@ -73,8 +75,11 @@ pub(crate) fn tokens(text: &str) -> impl Iterator<Item = &str> {
     text.split(|letter| !is_in_word(letter)).filter(|token| !token.is_empty())
 }
 
-/// How many characters a folded text has, if separators in a row count as one.
+/// How many characters a folded text has, if separators in a row count as one. For a long text it is its bytes.
 pub(crate) fn length(text: &str) -> u32 {
+    if text.len() > LONG_BYTES {
+        return text.len() as u32;
+    }
     let is_separator = |byte: u8| SEPARATORS.contains(&byte.into());
     let repeats = text.as_bytes().windows(2).filter(|pair| is_separator(pair[0]) && is_separator(pair[1]));
     (text.chars().count() - repeats.count()) as u32
@@ -106,19 +111,25 @@ impl<'a> WordMatcher<'a> {
                 _ => 1,
             })
         };
-        let is_whole = |word: &String| beginnings(label, word).any(|(_, rest)| !rest.starts_with(is_in_word));
-        match beginnings(label, &self.words[0]).filter_map(of_phrase).min() {
+        let is_whole = |word: &Finder| beginnings(label, word).any(|(_, rest)| !rest.starts_with(is_in_word));
+        match beginnings(label, &self.finders[0]).filter_map(of_phrase).min() {
             Some(rank @ ..=1) => rank,
-            _ if self.words.iter().all(is_whole) => 2,
+            _ if self.finders.iter().all(is_whole) => 2,
             rank => rank.unwrap_or(4),
         }
     }
 }
 
 /// Where `word` is in `label` with no letter before it, and what follows it there.
-fn beginnings<'a>(label: &'a str, word: &str) -> impl Iterator<Item = (usize, &'a str)> {
-    let later = label.match_indices(|letter| !is_in_word(letter)).map(|(start, gap)| start + gap.len());
-    [0].into_iter().chain(later).filter_map(move |start| Some((start, label[start..].strip_prefix(word)?)))
+fn beginnings<'a>(label: &'a str, word: &Finder) -> impl Iterator<Item = (usize, &'a str)> {
+    let mut from = Some(0);
+    let found = std::iter::from_fn(move || {
+        let start = from? + word.find(&label.as_bytes()[from?..])?;
+        let mut gaps = label[start..].match_indices(|letter| !is_in_word(letter));
+        from = gaps.next().map(|(offset, gap)| start + offset + gap.len());
+        Some((start, &label[start + word.needle().len()..]))
+    });
+    found.filter(|&(start, _)| !label[..start].ends_with(is_in_word))
 }
 
 fn after_next_word<'a>(text: &'a str, word: &String) -> Option<&'a str> {

@@ -104,20 +104,22 @@ impl CompiledQuery {
         places.each_ref().map(|place| self.place(place)).join(" ")
     }
 
+    fn describe_match(&self, Match { aggregated, scope, .. }: &Match) -> String {
+        let graph = match *scope {
+            Scope::View => "",
+            Scope::Graphs => ", in the active graph",
+            Scope::EachGraph(graph) => &format!(", in {}", self.names[graph]),
+        };
+        let counting = if aggregated.is_empty() { "" } else { ", counting " };
+        format!("match at the owners{graph}{counting}{}", self.list(aggregated))
+    }
+
     /// Its line, and the plans that are shown under that.
     fn describe_step<'a>(&self, step: &'a Step) -> (String, Vec<&'a Plan>) {
         let (list, place) = (|variables: &[Var]| self.list(variables), |place: &Place| self.place(place));
         let line = match step {
             Step::Scan(_) => unreachable!("a plan is shown before it is cut into stages"),
-            Step::Match(Match { aggregated, scope, .. }) => {
-                let graph = match *scope {
-                    Scope::View => "",
-                    Scope::Graphs => ", in the active graph",
-                    Scope::EachGraph(graph) => &format!(", in {}", list(&[graph])),
-                };
-                let counting = if aggregated.is_empty() { "" } else { ", counting " };
-                format!("match at the owners{graph}{counting}{}", list(aggregated))
-            }
+            Step::Match(step) => self.describe_match(step),
             Step::Measure { .. } => unreachable!("it is shown beside the step before it"),
             Step::Graph(graph) => {
                 let name = graph.name.as_ref().map_or("all named graphs at once".to_owned(), place);

@@ -103,3 +103,14 @@ fn a_join_that_outgrows_its_estimate_is_planned_again() {
         assert!(work < 500_000, "{query}: {work}");
     }
 }
+
+#[test]
+fn an_exists_finds_few_of_the_solutions_of_each_row() {
+    let shards = things();
+    let (answer, work, _) = measured(
+        &shards,
+        "SELECT ?c { VALUES ?c { :Node :group1 } BIND(EXISTS { ?s a ?c FILTER(STR(?s) != '') } AS ?has) FILTER(?has) }",
+    );
+    assert_eq!(answer, ["<http://e/Node>"]);
+    assert!(work < 5000, "{work}");
+}

@@ -34,11 +34,13 @@ impl Default for KeyRanges {
     }
 }
 
+/// A run, its ranges, and the one that was last looked at.
+type RunInUse<'a> = (&'a SortedRun, Arc<KeyRanges>, Option<Arc<KeyRange>>);
+
 /// Lists the predicates of one key after another. Keys that lie close together are cheapest.
 pub struct PredicatesByKey<'a> {
     order: Order,
-    /// Each with the range that was last looked at.
-    runs: Vec<(&'a SortedRun, Arc<KeyRanges>, Option<Arc<KeyRange>>)>,
+    runs: Vec<RunInUse<'a>>,
 }
 
 impl<'a> PredicatesByKey<'a> {

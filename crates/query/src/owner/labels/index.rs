@@ -89,14 +89,21 @@ impl Index {
             ids.sort();
             ids.dedup();
             terms_read += ids.len();
-            partition.texts(&ids, |position, term| {
-                let (sequence, place) = (ids[position].sequence(), text.len() as u32);
-                if text.len() >= PIECE_BYTES {
-                    end = end.min(sequence);
-                } else if fold_term(term, &mut text).is_some() {
-                    labels.push((sequence, place..text.len() as u32));
-                }
-            });
+            // Texts may be so long that only the first few fit.
+            let (mut unread, mut count) = (&ids[..], 1);
+            while !unread.is_empty() && text.len() < PIECE_BYTES {
+                let ids = unread.split_off(..count.min(unread.len())).expect("so many are left");
+                partition.texts(ids, |position, term| {
+                    let (sequence, place) = (ids[position].sequence(), text.len() as u32);
+                    if text.len() >= PIECE_BYTES {
+                        end = end.min(sequence);
+                    } else if fold_term(term, &mut text).is_some() {
+                        labels.push((sequence, place..text.len() as u32));
+                    }
+                });
+                count *= 4;
+            }
+            end = unread.first().map_or(end, |id| end.min(id.sequence()));
         }
         Piece::new(start..end, &text, labels)
     }

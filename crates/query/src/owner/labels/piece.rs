@@ -10,7 +10,7 @@ use tessera_store::{Blocks, scratch_directory};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::request::literals::Distance;
-use crate::request::words::{WordMatcher, tokens};
+use crate::request::words::{LONG_BYTES, WordMatcher, tokens};
 
 /// About a fifth of the signature's bits are then set.
 const GROUP_BYTES: usize = 1 << 10;
@@ -78,8 +78,10 @@ impl Piece {
             let (label, column, bit) =
                 (text_at(start, end), &mut columns[blocks.len() / 8], 1 << (blocks.len() % 8));
             let mut set = |row: usize| column[row] |= bit;
-            rows_of_part(label, &mut set);
-            tokens(label)
+            let signed = if label.len() > LONG_BYTES { "" } else { label };
+            (0..1 << ROW_BITS).take_while(|_| label.len() > LONG_BYTES).for_each(&mut set);
+            rows_of_part(signed, &mut set);
+            tokens(signed)
                 .for_each(|token| rows_of_start(token).chain(rows_of_token(token)).for_each(&mut set));
             group = postcard::to_io(&(sequence, label), group).expect("a vector takes any label");
             if group.len() >= GROUP_BYTES || position + 1 == labels.len() {

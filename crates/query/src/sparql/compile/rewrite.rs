@@ -1,4 +1,5 @@
-//! Two changes to the algebra, after which it means what the query does.
+//! Changes to the algebra. A path that only lists alternatives becomes a union of triple patterns, for which there are better
+//! estimates, and which owners can join. After two more, it means what the query does.
 //!
 //! A variable that is neither grouped nor aggregated stands for its `SAMPLE` (18.2.4.1 of the standard).
 //!
@@ -11,18 +12,27 @@ use std::mem::take;
 use oxrdf::{Literal, Variable};
 use spargebra::algebra::{
     AggregateExpression, AggregateFunction, Expression, Function, GraphPattern, OrderExpression,
+    PropertyPathExpression as Path,
 };
+use spargebra::term::{TermPattern, TriplePattern};
 
 use crate::sparql::algebra::{certain, in_scope, operands_mut};
 
 /// No query can write these.
 const MARKER_PREFIX: &str = "binds#";
 const SAMPLE_PREFIX: &str = "sample#";
+/// More stay a path, since a query may have only so many patterns.
+const ALTERNATIVES_MAX: usize = 16;
 
 pub(super) fn rewritten(pattern: &GraphPattern) -> GraphPattern {
     let (mut pattern, mut markers) = (pattern.clone(), Markers(0));
     let mut waiting = vec![(&mut pattern, false)];
     while let Some((part, is_in_exists)) = waiting.pop() {
+        if let GraphPattern::Path { subject, path, object } = part
+            && let Some(union) = as_union([subject, object], path, ALTERNATIVES_MAX)
+        {
+            *part = union;
+        }
         match part {
             GraphPattern::Project { inner, .. } => sample_ungrouped(inner),
             GraphPattern::Minus { left, right } if is_in_exists => markers.add(left, right),
@@ -38,6 +48,29 @@ pub(super) fn rewritten(pattern: &GraphPattern) -> GraphPattern {
         }
     }
     pattern
+}
+
+fn as_union([from, to]: [&TermPattern; 2], path: &Path, depth_max: usize) -> Option<GraphPattern> {
+    let inner = |ends, path| as_union(ends, path, depth_max.checked_sub(1)?);
+    Some(match path {
+        // A search within a path has been refused.
+        Path::NamedNode(iri) => {
+            let triple =
+                TriplePattern { subject: from.clone(), predicate: iri.clone().into(), object: to.clone() };
+            GraphPattern::Bgp { patterns: vec![triple] }
+        }
+        Path::Reverse(path) => inner([to, from], path)?,
+        // A blank node does not join a union with what is around it.
+        Path::Alternative(left, right)
+            if ![from, to].iter().any(|end| matches!(end, TermPattern::BlankNode(_))) =>
+        {
+            GraphPattern::Union {
+                left: inner([from, to], left)?.into(),
+                right: inner([from, to], right)?.into(),
+            }
+        }
+        _ => return None,
+    })
 }
 
 pub(super) fn is_marker(variable: &Variable) -> bool {

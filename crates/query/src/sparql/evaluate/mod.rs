@@ -8,6 +8,7 @@
 
 mod answer;
 mod compute;
+mod exists;
 mod graph;
 mod group;
 mod join;
@@ -25,7 +26,7 @@ mod window;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use hashbrown::{DefaultHashBuilder, HashMap, hash_map::Entry};
+use hashbrown::{DefaultHashBuilder, HashMap};
 use indexmap::{IndexMap, IndexSet};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
@@ -41,7 +42,7 @@ use super::row::{Row, Var};
 use super::shuffle::TaskShare;
 use crate::closure::pages::FETCH_ROWS;
 use crate::error::Result;
-use crate::{Closure, Error, View};
+use crate::{Closure, View};
 
 const BATCH_BYTES: usize = 2 << 20;
 
@@ -136,25 +137,6 @@ impl<'a> Evaluator<'a> {
         self.wanting(FETCH_ROWS, || self.run_from_start(plan, sink))
     }
 
-    /// For each of `rows`, whether `plan` makes anything of it. Stops once that is so for all.
-    pub fn extensible(&self, plan: &Plan, rows: &[Row]) -> Result<Vec<bool>> {
-        let (mut found, mut missing) = (vec![false; rows.len()], rows.len());
-        let mut note = |extended: Vec<Row>| {
-            missing -= extended.iter().filter(|row| !std::mem::replace(&mut found[row.origin], true)).count();
-            if missing == 0 { Err(Error::Cancelled) } else { Ok(()) }
-        };
-        let ended = self.wanting(rows.len() * 4, || match &plan[..] {
-            [Step::Match(only)] if only.then.is_empty() => {
-                self.matching(only, &[], None, Some(1), numbered(rows), &mut note)
-            }
-            _ => self.run(plan, numbered(rows), &mut note),
-        });
-        if missing > 0 {
-            ended?;
-        }
-        Ok(found)
-    }
-
     fn wanting<T>(&self, rows: usize, work: impl FnOnce() -> T) -> T {
         let outer = self.wanted_rows.replace(rows);
         let result = work();
@@ -224,29 +206,6 @@ impl<'a> Evaluator<'a> {
             Step::Service(service) => self.service(service, rows, next),
             Step::Source(source) => self.source(source, next),
         }
-    }
-
-    fn row_by_row(
-        &self,
-        plan: &Plan,
-        reads: Option<&[Var]>,
-        joins: &[usize],
-        rows: Vec<Row>,
-    ) -> Result<Vec<Row>> {
-        let (mut evaluator, mut known, mut kept) = (self.clone(), HashMap::new(), Vec::new());
-        for (position, row) in rows.into_iter().enumerate() {
-            let has_solution = match known.entry(reads.map(|reads| row.pick(reads)).ok_or(position)) {
-                Entry::Occupied(outcome) => *outcome.get(),
-                Entry::Vacant(place) => {
-                    evaluator.tested = Some(row.clone());
-                    let found = evaluator.extensible(plan, std::slice::from_ref(&row));
-                    self.tables.borrow_mut().retain(|(number, _), _| !joins.contains(number));
-                    *place.insert(found?[0])
-                }
-            };
-            kept.extend(has_solution.then_some(row));
-        }
-        Ok(kept)
     }
 
     fn optional(&self, plan: &Plan, rows: Vec<Row>, sink: Sink) -> Result<()> {

@@ -24,7 +24,13 @@ pub(super) fn scan_order(step: &Match, rest: &[Step]) -> Order {
             _ => None,
         }),
     };
-    later_patterns.or_else(|| step.then.iter().chain(rest).find_map(in_step)).unwrap_or(Order::BySubject)
+    // Matches that differ only in a counted end are added up if they come together.
+    let is_counted = ends.map(|end| end.is_some_and(|end| step.aggregated.contains(&end)));
+    let by_kept_end = (is_counted == [true, false] && step.then.is_empty()).then_some(Order::ByObject);
+    later_patterns
+        .or(by_kept_end)
+        .or_else(|| step.then.iter().chain(rest).find_map(in_step))
+        .unwrap_or(Order::BySubject)
 }
 
 fn order_of(ends: [Option<Var>; 2], needed: &[Var]) -> Option<Order> {
