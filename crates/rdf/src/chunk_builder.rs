@@ -13,10 +13,11 @@ pub struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    /// One that seldom has to grow for what so many `bytes` of N-Triples hold.
+    /// One that seldom has to grow for what so many `bytes` of N-Triples hold. Room that is never touched costs nothing, but a list
+    /// that grows touches twice its size.
     pub(crate) fn for_text(bytes: usize) -> Self {
-        let terms = TermTable::with_capacity(bytes / 300, bytes / 4);
-        Self { terms, triples: Vec::with_capacity(bytes / 128), operations: Vec::new() }
+        let terms = TermTable::with_capacity(bytes / 300, bytes / 4 * 3);
+        Self { terms, triples: Vec::with_capacity(bytes / 64), operations: Vec::new() }
     }
 
     /// Adds a triple to `graph`, or deletes it there.

@@ -50,7 +50,10 @@ impl Interner {
     /// One that need not grow for so many `terms`.
     pub(crate) fn with_capacity(terms: usize, text_bytes: usize) -> Self {
         let slots = vec![Slot::default(); (2 * terms).next_power_of_two().max(SLOTS_MIN)];
-        Self { terms: Terms { text: Vec::with_capacity(text_bytes), ends: Vec::with_capacity(terms) }, slots }
+        Self {
+            terms: Terms { text: Vec::with_capacity(text_bytes), ends: Vec::with_capacity(4 * terms) },
+            slots,
+        }
     }
 
     /// The position of `term`, which is added if it is new.

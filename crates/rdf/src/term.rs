@@ -15,6 +15,7 @@ pub enum Kind {
 
 impl Kind {
     /// The kind of a term in canonical text.
+    #[inline]
     pub fn of(term: &[u8]) -> Self {
         match term.first() {
             Some(b'<') => Self::Iri,
@@ -54,21 +55,25 @@ impl Terms {
     }
 
     /// The terms in order.
+    #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
         (0..self.len()).map(|position| self.get(position))
     }
 
     /// The number of terms.
+    #[inline]
     pub fn len(&self) -> usize {
         self.ends.len()
     }
 
     /// Whether there is no term.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
     }
 
     /// The length of all the terms together.
+    #[inline]
     pub fn text_bytes(&self) -> usize {
         self.text.len()
     }

@@ -50,6 +50,7 @@ impl Listed {
 pub(crate) struct Key(u64);
 
 impl Key {
+    #[inline]
     fn new(term: &[u8], position: usize) -> Self {
         Self(term_hash(term) << 32 | position as u64)
     }

@@ -68,7 +68,7 @@ impl Requests {
     }
 
     /// Sends a `term` of that chunk. Returns the number that its frame has in the message.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, partition: usize, term: &PackedTerm, exchange: &mut Exchange) -> u32 {
         let (List { terms, numbers }, known) = (&mut self.lists[partition], self.frames.terms());
         let frame = self.of_chunk[term.record.frame as usize] as usize;

@@ -119,9 +119,9 @@ pub(super) fn read_whole(
     let bytes_max = bytes_max.min(UNPACKED_BYTES_MAX);
     let PackedChunk { terms: packed, triples, operations, position } = read(bytes, bytes_max)?;
     let (mut term_count, mut text_bytes) = (0, 0_usize);
-    let is_sound = packed.for_each(|term| {
+    let is_sound = packed.for_each(|_, bytes| {
         term_count += 1;
-        text_bytes = text_bytes.saturating_add(term.text_bytes()).min(UNPACKED_BYTES_MAX + 1);
+        text_bytes = text_bytes.saturating_add(bytes).min(UNPACKED_BYTES_MAX + 1);
     });
     check(is_sound.is_some(), "its terms do not match their heads")?;
     let counts = [term_count, triples.len(), text_bytes, operations.len()];

@@ -24,6 +24,7 @@ pub enum Alphabet {
     Text,
 }
 
+use super::put;
 use Alphabet::{Base32, Base36, Bases, Capitals, Hex, Numeric, Text, Uuid};
 
 const ALPHABETS: [Alphabet; 8] = [Bases, Numeric, Hex, Capitals, Base32, Base36, Uuid, Text];
@@ -153,57 +154,65 @@ impl Alphabet {
         push(rest);
     }
 
-    /// Appends the text of a body of so many `letters`. `packed` begins with it, and is read sooner if it goes on.
+    /// Writes the text of a body of so many `letters` at the start of `text`, which must have [`SLACK_BYTES`](super::SLACK_BYTES) more. `packed` begins with
+    /// the body, and is read sooner if it goes on.
     #[inline(always)]
-    pub(super) fn unpack(self, letters: usize, packed: &[u8], text: &mut Vec<u8>) {
+    pub(super) fn unpack(self, letters: usize, packed: &[u8], text: &mut [u8]) {
         match self {
-            Text => super::append::<64>(packed, letters, text),
-            Uuid => {
-                let mut digits = [[0; 2]; 16];
-                digits
-                    .iter_mut()
-                    .zip(packed)
-                    .for_each(|(to, &byte)| *to = TABLES.pairs[Hex as usize][usize::from(byte)]);
-                let mut uuid = [b'-'; UUID_BYTES];
-                for (dashes, (start, end)) in UUID_GROUPS.into_iter().enumerate() {
-                    uuid[start..end].copy_from_slice(&digits.as_flattened()[start - dashes..end - dashes]);
-                }
-                text.extend_from_slice(&uuid);
-            }
+            Text => put(packed, letters, text),
+            Uuid => unpack_uuid(packed, text),
             _ => self.unpack_letters(letters, packed, text),
         }
     }
 
     #[inline(always)]
-    fn unpack_letters(self, count: usize, mut packed: &[u8], text: &mut Vec<u8>) {
-        let (pairs, bits, end) = (&TABLES.pairs[self as usize], BITS[self as usize], text.len() + count);
-        let mask = ((1 << (2 * bits)) - 1) & (pairs.len() - 1);
+    fn unpack_letters(self, count: usize, mut packed: &[u8], text: &mut [u8]) {
+        let (pairs, bits) = (&TABLES.pairs[self as usize], BITS[self as usize]);
+        let (mask, mut done, mut last) = (((1 << (2 * bits)) - 1) & (pairs.len() - 1), 0, None);
         // Most bodies take one turn, so that the processor can foresee the end of the loop.
         loop {
-            let bytes = packed.first_chunk::<16>().copied().unwrap_or_else(|| padded(packed));
-            let words =
-                [0, bits % 8].map(|at| u64::from_le_bytes(*bytes[at..].first_chunk().expect("eight bytes")));
-            let mut letters = [[0; 2]; 8];
-            for (half, mut word) in letters.as_chunks_mut::<4>().0.iter_mut().zip(words) {
-                for pair in half {
+            let bytes = packed.first_chunk::<16>().unwrap_or_else(|| last.insert(padded(packed)));
+            let letters: &mut [u8; 16] = text[done..].first_chunk_mut().expect("there is slack");
+            for (half, at) in letters.as_chunks_mut::<8>().0.iter_mut().zip([0, bits % 8]) {
+                let mut word = u64::from_le_bytes(*bytes[at..].first_chunk().expect("eight bytes"));
+                for pair in half.as_chunks_mut().0 {
                     (*pair, word) = (pairs[word as usize & mask], word >> (2 * bits));
                 }
             }
-            text.extend_from_slice(letters.as_flattened());
-            if text.len() >= end {
-                return text.truncate(end);
+            done += letters.len();
+            if done >= count {
+                return;
             }
             packed = packed.get(2 * bits..).unwrap_or_default();
         }
     }
 
     /// Appends all of a record but its body.
-    #[inline]
+    #[inline(always)]
     pub fn write_head(self, frame: u32, letters: usize, packed: &mut Vec<u8>) {
+        if (frame < 0x80) & (letters < LONG) {
+            packed.extend_from_slice(&[frame as u8, (self as u8) << 5 | letters as u8]);
+        } else {
+            self.write_long_head(frame, letters, packed);
+        }
+    }
+
+    fn write_long_head(self, frame: u32, letters: usize, packed: &mut Vec<u8>) {
         write_number(frame as usize, packed);
         packed.push((self as u8) << 5 | letters.min(LONG) as u8);
         if letters >= LONG {
             write_number(letters - LONG, packed);
+        }
+    }
+}
+
+#[inline]
+fn unpack_uuid(packed: &[u8], text: &mut [u8]) {
+    let (mut bytes, text) = (packed.iter(), &mut text[..UUID_BYTES]);
+    text.fill(b'-');
+    for (start, end) in UUID_GROUPS {
+        for (pair, &byte) in text[start..end].as_chunks_mut().0.iter_mut().zip(&mut bytes) {
+            *pair = TABLES.pairs[Hex as usize][usize::from(byte)];
         }
     }
 }
@@ -238,7 +247,7 @@ pub struct Record {
 
 impl Record {
     /// Takes it off the start of `packed`.
-    #[inline]
+    #[inline(always)]
     pub fn read(packed: &mut &[u8]) -> Option<Self> {
         let frame = read_number(packed)?;
         let head = *packed.split_off_first()?;
@@ -279,10 +288,14 @@ pub(crate) fn write_number(mut number: usize, bytes: &mut Vec<u8>) {
     bytes.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn read_number(bytes: &mut &[u8]) -> Option<u32> {
-    let mut number = 0;
-    for shift in [0, 7, 14, 21, 28] {
+    let mut number = u32::from(*bytes.split_off_first()?);
+    if number < 0x80 {
+        return Some(number);
+    }
+    number -= 0x80;
+    for shift in (7..32).step_by(7) {
         let byte = *bytes.split_off_first()?;
         number |= u32::from(byte & 0x7f) << shift;
         if byte < 0x80 {

@@ -1,6 +1,9 @@
 //! What many terms have in common.
 
-use super::alphabet::{Alphabet, code_at_end};
+use super::{
+    SLACK_BYTES,
+    alphabet::{Alphabet, code_at_end},
+};
 
 /// Of a beginning without its stem, and of an end.
 pub(super) const PART_BYTES_MAX: usize = 160;
@@ -46,14 +49,17 @@ impl<'a> Frame<'a> {
         if alphabet == Alphabet::Text && self.bytes() == 0 {
             return &packed[..letters];
         }
-        buffer.clear();
-        buffer.extend_from_slice(self.start);
-        alphabet.unpack(letters, packed, buffer);
-        match self.end {
-            &[byte] => buffer.push(byte),
-            end => buffer.extend_from_slice(end),
+        let (start, end) = (self.start.len(), self.start.len() + alphabet.text_bytes(letters));
+        if buffer.len() < end + self.end.len() + SLACK_BYTES {
+            buffer.resize(end + self.end.len() + SLACK_BYTES, 0);
         }
-        buffer
+        buffer[..start].copy_from_slice(self.start);
+        alphabet.unpack(letters, packed, &mut buffer[start..]);
+        match self.end {
+            &[byte] => buffer[end] = byte,
+            bytes => buffer[end..][..bytes.len()].copy_from_slice(bytes),
+        }
+        &buffer[..end + self.end.len()]
     }
 
     /// The frames that a term with this one also fits: this one, and those that end before its code, with its namespace

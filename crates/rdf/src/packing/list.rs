@@ -1,13 +1,14 @@
 //! Lists of packed terms, which bring their frames with them.
 
+use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 
-use super::{Alphabet, Frame, Record, append, cutter::Cutter};
+use super::{Alphabet, Frame, Record, SLACK_BYTES, append, cutter::Cutter, put};
 use crate::{Terms, padded::WINDOW_BYTES};
 
-const PADDING: usize = 64;
 /// Text that has just been written in pieces is slow to read, so some more is written first.
-const TERMS_AT_ONCE: usize = 32;
+const TERMS_AT_ONCE: usize = 64;
+const TEXT_AT_ONCE_BYTES: usize = 8 << 10;
 
 /// Packed terms, in order. The parts of their [records](Record) lie apart, as each is best compressed by itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,7 +33,6 @@ pub struct PackedTerm<'a> {
     pub record: Record,
     /// The list's text or codes, from this body on.
     pub rest: &'a [u8],
-    frame: &'a PaddedFrame<'a>,
 }
 
 /// A frame whose parts go on beyond their lengths, so that they can be copied in fixed amounts.
@@ -42,20 +42,11 @@ struct PaddedFrame<'a> {
     bytes: usize,
 }
 
-impl PackedTerm<'_> {
-    /// How long the term is.
-    #[inline]
-    pub(crate) fn text_bytes(&self) -> usize {
-        self.frame.bytes + self.record.alphabet.text_bytes(self.record.letters as usize)
-    }
-
-    #[inline(always)]
-    fn append_to(&self, text: &mut Vec<u8>) {
-        let [(start, start_bytes), (end, end_bytes)] = self.frame.parts;
-        append::<PADDING>(start, start_bytes, text);
-        self.record.alphabet.unpack(self.record.letters as usize, self.rest, text);
-        append::<PADDING>(end, end_bytes, text);
-    }
+/// A few terms, each with the end of its text, and all that text.
+#[derive(Default)]
+struct Unpacked<'a> {
+    terms: Vec<(PackedTerm<'a>, usize)>,
+    text: Vec<u8>,
 }
 
 impl PackedTerms {
@@ -92,7 +83,7 @@ impl PackedTerms {
     }
 
     /// Appends a `term` of another list, whose `frame` has that number here.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, frame: u32, term: &PackedTerm) {
         let Record { alphabet, letters, .. } = term.record;
         alphabet.write_head(frame, letters as usize, &mut self.heads);
@@ -104,49 +95,55 @@ impl PackedTerms {
     #[inline]
     pub fn for_each_text(&self, mut take: impl FnMut(&PackedTerm, &[u8])) -> Option<()> {
         if self.frames.text_bytes() == 0 && self.codes.is_empty() {
-            return self.for_each(|term| take(&term, &term.rest[..term.record.body_bytes()]));
+            return self.for_each(|term, bytes| take(&term, &term.rest[..bytes]));
         }
-        let (mut terms, mut text) = (Vec::with_capacity(TERMS_AT_ONCE), Vec::new());
+        self.for_each_few(|Unpacked { terms, text }| {
+            let mut start = 0;
+            for (term, end) in terms {
+                take(term, &text[std::mem::replace(&mut start, *end)..*end]);
+            }
+        })
+    }
+
+    /// The same with only the length of the text.
+    #[inline]
+    pub(crate) fn for_each(&self, mut take: impl FnMut(PackedTerm, usize)) -> Option<()> {
         let padded = self.padded_frames();
         let frames = self.frames_in(&padded);
         let mut reader = self.reader(&frames);
         while !reader.heads.is_empty() {
-            while !reader.heads.is_empty() && terms.len() < TERMS_AT_ONCE {
-                let (term, start) = (reader.next()?, text.len());
-                term.append_to(&mut text);
-                terms.push((term, start..text.len()));
-            }
-            terms.drain(..).for_each(|(term, range)| take(&term, &text[range]));
-            text.clear();
+            let (term, _, bytes) = reader.next()?;
+            take(term, bytes);
         }
         reader.finish()
     }
 
-    /// The same without the text.
-    #[inline]
-    pub(crate) fn for_each(&self, mut take: impl FnMut(PackedTerm)) -> Option<()> {
+    #[inline(always)]
+    fn for_each_few(&self, mut take: impl FnMut(&Unpacked)) -> Option<()> {
         let padded = self.padded_frames();
         let frames = self.frames_in(&padded);
-        let mut reader = self.reader(&frames);
+        let (mut reader, mut unpacked) = (self.reader(&frames), Unpacked::default());
         while !reader.heads.is_empty() {
-            take(reader.next()?);
+            reader = reader.unpack_few(&mut unpacked)?;
+            take(&unpacked);
         }
         reader.finish()
     }
 
     /// The terms of a list that makes sense, and has so many with so much text.
     pub(crate) fn unpack(&self, count: usize, text_bytes: usize) -> Terms {
-        let mut terms =
+        let mut all =
             Terms { text: Vec::with_capacity(text_bytes + WINDOW_BYTES), ends: Vec::with_capacity(count) };
-        self.for_each(|term| {
-            term.append_to(&mut terms.text);
-            terms.ends.push(terms.text.len());
+        self.for_each_few(|Unpacked { terms, text }| {
+            let start = all.text.len();
+            all.ends.extend(terms.iter().map(|(_, end)| start + end));
+            all.text.extend_from_slice(&text[..terms[terms.len() - 1].1]);
         });
-        terms
+        all
     }
 
     fn padded_frames(&self) -> Vec<u8> {
-        [&self.frames.text[..], &[0; PADDING]].concat()
+        [&self.frames.text[..], &[0; SLACK_BYTES]].concat()
     }
 
     fn frames_in<'a>(&self, padded: &'a [u8]) -> Vec<PaddedFrame<'a>> {
@@ -162,7 +159,7 @@ impl PackedTerms {
     }
 
     fn reader<'a>(&'a self, frames: &'a [PaddedFrame<'a>]) -> Reader<'a> {
-        Reader { frames, heads: &self.heads, bodies: [&self.codes, &self.text] }
+        Reader { frames, heads: &self.heads, codes: &self.codes, text: &self.text }
     }
 
     /// How much memory they take.
@@ -177,20 +174,49 @@ impl PackedTerms {
 struct Reader<'a> {
     frames: &'a [PaddedFrame<'a>],
     heads: &'a [u8],
-    /// The codes and the text.
-    bodies: [&'a [u8]; 2],
+    codes: &'a [u8],
+    text: &'a [u8],
 }
 
 impl<'a> Reader<'a> {
+    /// A term, its frame and its length.
     #[inline(always)]
-    fn next(&mut self) -> Option<PackedTerm<'a>> {
+    fn next(&mut self) -> Option<(PackedTerm<'a>, &'a PaddedFrame<'a>, usize)> {
         let record = Record::read(&mut self.heads)?;
-        let bodies = &mut self.bodies[usize::from(record.alphabet == Alphabet::Text)];
-        let rest = std::mem::replace(bodies, bodies.get(record.body_bytes()..)?);
-        Some(PackedTerm { record, rest, frame: self.frames.get(record.frame as usize)? })
+        let (is_text, bytes) = (record.alphabet == Alphabet::Text, record.body_bytes());
+        let (rest, of_text) = if is_text { (self.text, bytes) } else { (self.codes, 0) };
+        (self.text, self.codes) = (self.text.get(of_text..)?, self.codes.get(bytes - of_text..)?);
+        let frame = self.frames.get(record.frame as usize)?;
+        Some((
+            PackedTerm { record, rest },
+            frame,
+            frame.bytes + record.alphabet.text_bytes(record.letters as usize),
+        ))
+    }
+
+    /// Replaces what is `unpacked` with the next terms, and returns what is left.
+    fn unpack_few(self, Unpacked { terms, text }: &mut Unpacked<'a>) -> Option<Self> {
+        terms.clear();
+        dispatch!(Level::new(), _ => {
+            let (mut reader, mut end) = (self, 0);
+            while !reader.heads.is_empty() && terms.len() < TERMS_AT_ONCE && end < TEXT_AT_ONCE_BYTES {
+                let (term @ PackedTerm { record, rest }, frame, bytes) = reader.next()?;
+                let [(before, before_bytes), (after, after_bytes)] = frame.parts;
+                if text.len() < end + bytes + SLACK_BYTES {
+                    text.resize(end + bytes + SLACK_BYTES, 0);
+                }
+                let room = &mut text[end..];
+                put(before, before_bytes, room);
+                record.alphabet.unpack(record.letters as usize, rest, &mut room[before_bytes..]);
+                put(after, after_bytes, &mut room[bytes - after_bytes..]);
+                end += bytes;
+                terms.push((term, end));
+            }
+            Some(reader)
+        })
     }
 
     fn finish(self) -> Option<()> {
-        self.bodies.iter().all(|rest| rest.is_empty()).then_some(())
+        (self.codes.is_empty() && self.text.is_empty()).then_some(())
     }
 }

@@ -30,3 +30,21 @@ pub fn append<const USUAL: usize>(from: &[u8], bytes: usize, to: &mut Vec<u8>) {
         _ => to.extend_from_slice(&from[..bytes]),
     }
 }
+
+/// Terms are written in fixed amounts, so there must be this much room after them.
+const SLACK_BYTES: usize = 64;
+
+/// The same as [`append`], but to the start of some room that has [`SLACK_BYTES`] more.
+#[inline(always)]
+fn put(from: &[u8], bytes: usize, to: &mut [u8]) {
+    match from.first_chunk::<SLACK_BYTES>() {
+        Some(start) if bytes <= SLACK_BYTES => *to.first_chunk_mut().expect("there is slack") = *start,
+        _ => put_exactly(&from[..bytes], to),
+    }
+}
+
+/// Apart, or the compiler would make one call of both copies.
+#[inline(never)]
+fn put_exactly(from: &[u8], to: &mut [u8]) {
+    to[..from.len()].copy_from_slice(from);
+}
