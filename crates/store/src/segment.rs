@@ -13,12 +13,10 @@ use std::{
 use tessera_disk as disk;
 
 use crate::{
-    Dictionary, Error, Flags, Order, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter, Span, Table,
+    Dictionary, Error, Order, QuadRun, Reader, SharedScratch, SortedRun, SortedRunWriter, Span, Table,
     blocks::{Blocks, OpenFile},
     contents::{Contents, Directory, FORMAT, Footer, SectionWriter},
-    format_9, guarded, scratch,
-    sorted_run::births,
-    with_own_scratch,
+    format_9, guarded, scratch, with_own_scratch,
 };
 
 /// The names of the sections.
@@ -36,7 +34,6 @@ const PENDING: &str = "pending";
 
 /// With more blocks than this, a run's predicates are counted once, and not by everyone who opens it.
 const UNCOUNTED_BLOCKS_MAX: usize = 16;
-const ITEMS_BETWEEN_PAUSES: usize = 1 << 16;
 
 /// What one step of reasoning added to one partition, or several such steps merged.
 #[derive(Clone, Debug, Default)]
@@ -88,7 +85,6 @@ impl Segment {
 
     fn merged(segments: &[Arc<Self>], memory_bytes: u64, scratch: &Path, pause: &dyn Fn()) -> Self {
         assert!(segments.iter().all(|segment| !segment.is_pending), "pending changes are not merged");
-        let pause_after = |items: usize| items.is_multiple_of(ITEMS_BETWEEN_PAUSES).then(pause);
         let bytes: u64 = segments.iter().map(|segment| segment.bytes()).sum();
         let scratch = (bytes > memory_bytes).then_some(scratch);
         let retracts = segments.iter().any(|segment| segment.retracts);
@@ -96,17 +92,8 @@ impl Segment {
         let is_oldest = segments.first().is_some_and(|first| first.dictionary.sequences().contains(&0));
         let retracts = retracts && !is_oldest;
         let merged = |order| {
-            let (mut writer, mut entries) = (SortedRunWriter::new(scratch), 0);
-            births::merge(segments.iter().map(|it| (it.run(order), it.generation)), |entry, birth| {
-                entries += 1;
-                pause_after(entries);
-                // A retired triple is worth keeping only as input, or to override an older entry.
-                let overrides = retracts || entry.flags().has(Flags::AMENDS);
-                if entry.is_live() || entry.flags().has(Flags::ASSERTED) || overrides {
-                    writer.push_born(entry, birth);
-                }
-            });
-            writer.finish()
+            let runs = segments.iter().map(|it| (it.run(order), it.generation));
+            SortedRun::merged(runs, retracts, scratch, pause)
         };
         let mut ranges =
             SortedRunWriter::new(scratch.filter(|_| segments.iter().any(|it| !it.ranges.is_empty())));

@@ -47,14 +47,24 @@ impl Packer {
         self.finish(0, (rows.len(), varying), kind, out);
     }
 
+    /// Takes `rows` apart into three columns, for [`Packer::finish`]. Returns the bits in which the `numbers` of each differ.
+    #[inline]
+    pub fn split_rows<T>(&mut self, rows: &[T], numbers: impl Fn(&T) -> [u64; 3]) -> [u64; 3] {
+        self.numbers.iter_mut().for_each(|numbers| numbers.resize(rows.len(), 0));
+        let ([a, b, c], first) = (self.numbers.each_mut().map(|it| &mut it[..]), numbers(&rows[0]));
+        dispatch!(level(), _ => {
+            let mut varying = [0; 3];
+            for (((row, a), b), c) in rows.iter().zip(a).zip(b).zip(c) {
+                let own = numbers(row);
+                varying = [0, 1, 2].map(|column| varying[column] | own[column] ^ first[column]);
+                [*a, *b, *c] = own;
+            }
+            varying
+        })
+    }
+
     /// Appends the column of the numbers at `place`, of which so many count, and which differ in the `varying` bits.
-    pub(super) fn finish(
-        &mut self,
-        place: usize,
-        (rows, varying): (usize, u64),
-        kind: Numbers,
-        out: &mut Vec<u8>,
-    ) {
+    pub fn finish(&mut self, place: usize, (rows, varying): (usize, u64), kind: Numbers, out: &mut Vec<u8>) {
         let numbers = &mut self.numbers[place];
         debug_assert!((numbers[0] | varying) >> NUMBER_BITS == 0);
         if varying == 0 {

@@ -5,6 +5,7 @@ pub(crate) mod births;
 mod block;
 mod cursor;
 mod format_9;
+mod merge;
 mod scan;
 mod writer;
 

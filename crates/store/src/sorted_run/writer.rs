@@ -8,9 +8,9 @@ use super::{
     block::{BIRTHS, BLOCK_ENTRIES, BlockHeader},
 };
 use crate::{
-    Entry, Flags, Strip, Table, Tuples,
+    Entry, Flags, Id, Strip, Table, Tuples,
     blocks::Blocks,
-    columns::{Numbers, Packer, Stretches},
+    columns::{Numbers, Packer, Stretches, id_of},
     tuples::rising,
 };
 
@@ -128,6 +128,33 @@ impl SortedRunWriter {
         self.run.has_births = !self.births.is_empty();
         self.births.clear();
         self.add_packed([first, last], (entries.len(), possible_flags), entries.iter().copied());
+    }
+
+    /// Adds a block of rising `rows`, each of which has the `numbers` of a key, a value and a birth.
+    #[inline]
+    pub(super) fn write_born<T>(
+        &mut self,
+        predicate: Id,
+        rows: &[T],
+        numbers: impl Fn(&T) -> [u64; 3] + Copy,
+    ) {
+        let entry = move |row: &T| {
+            let [key, value, _] = numbers(row);
+            Entry::new(predicate, id_of(key), id_of(value)).with(Flags::of_word(value))
+        };
+        let (first, last) = (entry(&rows[0]), entry(&rows[rows.len() - 1]));
+        assert!(first >= self.floor, "a run must be sorted and free of duplicates");
+        (self.floor, self.run.has_births) = (last.successor(), true);
+        let varying = self.packer.split_rows(rows, numbers);
+        self.packed.clear();
+        self.packer.finish(0, (rows.len(), varying[0]), Numbers::Rising, &mut self.packed);
+        self.packer.finish(1, (rows.len(), varying[1]), Numbers::Any, &mut self.packed);
+        if varying[2] != 0 || numbers(&rows[0])[2] != u64::from(NONE) {
+            self.packed.push(BIRTHS);
+            self.packer.finish(2, (rows.len(), varying[2]), Numbers::Labels, &mut self.packed);
+        }
+        let possible_flags = first.flags() | Flags::of_word(varying[1]);
+        self.add_packed([first, last], (rows.len(), possible_flags), rows.iter().map(entry));
     }
 
     fn write_words(&mut self, stretches: &[Strip]) {
