@@ -51,4 +51,4 @@ pub use segment::Segment;
 pub use sorted_run::{SortedRun, SortedRunWriter, gallop};
 pub use table::{Table, TableItem, limit_tables, scratch_directory, with_own_scratch};
 pub use term_list::{DistinctTerms, TermList};
-pub use tuples::{Strip, TupleLists, Tuples, WORD_BITS, sort_words};
+pub use tuples::{Strip, StripLists, TupleLists, Tuples, WORD_BITS, sort_words};

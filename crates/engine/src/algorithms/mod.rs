@@ -2,6 +2,7 @@
 
 mod bloom;
 mod hashing;
+mod id_set;
 mod leapfrog;
 mod sets;
 mod sort;
@@ -11,6 +12,7 @@ mod union;
 pub(crate) use self::{
     bloom::BloomFilter,
     hashing::hash_words,
+    id_set::IdSet,
     leapfrog::{for_each_key, for_each_live},
     sets::{Set, Sets, hash},
     sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits, sort_numbers},

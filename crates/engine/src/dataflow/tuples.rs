@@ -1,6 +1,6 @@
 //! Collects entries into messages of [`Tuples`], one for each partition.
 
-use tessera_store::{Entry, TupleLists, Tuples};
+use tessera_store::{Entry, StripLists, TupleLists, Tuples};
 
 use super::{Address, Arrivals, Channel, Exchange, Inbox, Payload, Port};
 
@@ -29,8 +29,9 @@ impl Payload for Tuples {
 /// What an [`Outbox`](super::Outbox) is for other items.
 pub(crate) struct TupleOutbox {
     channel: Channel<Tuples>,
-    /// From the first entry on.
+    /// For the entries that come singly, and for those that come in strips. Each is there from its first entry on.
     lists: Option<TupleLists>,
+    strips: Option<StripLists>,
     partitions: usize,
     share: usize,
 }
@@ -41,6 +42,7 @@ impl TupleOutbox {
         Self {
             channel,
             lists: None,
+            strips: None,
             partitions,
             share: exchange.budget.wave_bytes / size_of::<Entry>() / partitions,
         }
@@ -60,21 +62,16 @@ impl TupleOutbox {
     }
 
     /// Pushes entries that have one `base`. Each is given as its partition and its word.
-    #[inline]
+    #[inline(always)]
     pub fn extend(
         &mut self,
         exchange: &mut Exchange,
         base: Entry,
         mut entries: impl Iterator<Item = (usize, u64)>,
     ) {
-        loop {
-            let (share, lists) = (self.share, self.lists());
-            let (number, share) = (lists.number(base), if lists.bases() > BASES_MAX { 0 } else { share });
-            let Some((full, _)) = entries.find(|&(list, word)| lists.push_word(list, number, word) >= share)
-            else {
-                return;
-            };
-            self.send_full(exchange, full);
+        let strips = self.strips.get_or_insert_with(|| StripLists::new(self.partitions));
+        while let Some(full) = strips.extend(base, &mut entries, self.share) {
+            exchange.send(self.channel, Address::Partition(full), strips.take(full, self.share));
         }
     }
 
@@ -89,11 +86,18 @@ impl TupleOutbox {
     }
 
     pub fn flush(&mut self, exchange: &mut Exchange) {
-        let Some(mut lists) = self.lists.take() else { return };
-        for (partition, tuples) in
-            (0..self.partitions).map(|it| (it, lists.take(it))).filter(|it| !it.1.is_empty())
-        {
-            exchange.send(self.channel, Address::Partition(partition), tuples);
+        let (mut lists, mut strips) = (self.lists.take(), self.strips.take());
+        if lists.is_none() && strips.is_none() {
+            return;
+        }
+        for partition in 0..self.partitions {
+            let both = [
+                lists.as_mut().map(|it| it.take(partition)),
+                strips.as_mut().map(|it| it.take(partition, 0)),
+            ];
+            for tuples in both.into_iter().flatten().filter(|tuples| !tuples.is_empty()) {
+                exchange.send(self.channel, Address::Partition(partition), tuples);
+            }
         }
     }
 }
@@ -112,7 +116,10 @@ impl Port for TupleOutbox {
 
 impl Drop for TupleOutbox {
     fn drop(&mut self) {
-        assert!(self.lists.is_none() || std::thread::panicking(), "entries were left unsent");
+        assert!(
+            self.lists.is_none() && self.strips.is_none() || std::thread::panicking(),
+            "entries were left unsent"
+        );
     }
 }
 
@@ -128,9 +135,6 @@ impl Arrivals<Tuples> {
         if deliveries.is_empty() {
             return Tuples::default();
         }
-        let mut lists = TupleLists::new(1);
-        lists.reserve(0, deliveries.iter().map(|delivery| delivery.items).sum());
-        deliveries.into_iter().for_each(|delivery| lists.push_flipped(0, &delivery.open()));
-        Tuples::union(vec![lists.take(0)])
+        Tuples::flipped(&Vec::from_iter(deliveries.into_iter().map(|delivery| delivery.open())))
     }
 }

@@ -210,15 +210,16 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
     fn send_twins(&mut self, entries: &mut Tuples, here: usize) {
         let (is_own, hubs) = (|base: Entry| base.key().partition() == here, &self.store.hub_objects);
         entries.rewrite(|base, words| {
-            let twins = words.iter_mut().map(|word| {
-                let object = base.with_word(*word).value();
-                let is_apart = is_own(base) && !hubs.contains(&object);
-                *word &= !(Flags::KEPT.bits() * u64::from(is_apart));
-                (
-                    select_unpredictable(Flags::of_word(*word).has(Flags::KEPT), here, object.partition()),
-                    *word,
-                )
-            });
+            let if_apart = Flags::KEPT.bits() * u64::from(is_own(base));
+            let twins = words.iter_mut().map(
+                #[inline(always)]
+                move |word| {
+                    let object = Id::from_bits(*word >> Flags::BITS);
+                    *word &= !select_unpredictable(hubs.contains(object), 0, if_apart);
+                    let is_kept = Flags::of_word(*word).has(Flags::KEPT);
+                    (select_unpredictable(is_kept, here, object.partition()), *word)
+                },
+            );
             self.by_object.extend(self.exchange, base, twins);
             words.len()
         });

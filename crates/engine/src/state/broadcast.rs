@@ -15,7 +15,7 @@ use tessera_store::{Births, Entry, Id, Order, Span};
 
 use super::{cardinalities::Cardinalities, store::Store};
 use crate::{
-    algorithms::{consolidate, for_each_key},
+    algorithms::{IdSet, consolidate, for_each_key},
     dataflow::{Exchange, Item},
     execution::Execution,
 };
@@ -72,8 +72,8 @@ pub(crate) struct Broadcast {
     tables: Vec<BroadcastTable>,
     by_predicate: HashMap<Id, Vec<usize>>,
     /// The keys of [`Keys::Hubs`] and [`Keys::HubSubjects`].
-    hubs: HashSet<Id>,
-    hub_subjects: HashSet<Id>,
+    hubs: IdSet,
+    hub_subjects: IdSet,
     /// Those among `hubs` that are yet to be fetched.
     unfetched_hubs: Vec<Id>,
     /// How many hubs the layout had at the last fetch.
@@ -140,8 +140,8 @@ impl Broadcast {
         match table.selection.keys {
             Keys::All => table.dropped.is_empty(),
             Keys::One(only) => key == only && table.dropped.is_empty(),
-            Keys::Hubs => self.hubs.contains(&key) && !table.dropped.contains(&Some(key)),
-            Keys::HubSubjects => self.hub_subjects.contains(&key) && !table.dropped.contains(&Some(key)),
+            Keys::Hubs => self.hubs.contains(key) && !table.dropped.contains(&Some(key)),
+            Keys::HubSubjects => self.hub_subjects.contains(key) && !table.dropped.contains(&Some(key)),
         }
     }
 
@@ -180,8 +180,8 @@ impl Broadcast {
                     continue;
                 }
                 Keys::All | Keys::One(_) => continue,
-                Keys::Hubs if is_new => self.hubs.iter().copied().collect(),
-                Keys::HubSubjects if is_new => self.hub_subjects.iter().copied().collect(),
+                Keys::Hubs if is_new => self.hubs.iter().collect(),
+                Keys::HubSubjects if is_new => self.hub_subjects.iter().collect(),
                 Keys::Hubs => new_hubs.clone(),
                 Keys::HubSubjects => new_subjects.clone(),
             };
@@ -255,9 +255,8 @@ impl Broadcast {
             Selection { order: Order::ByObject, keys: Keys::One(object), .. } => Some(object),
             _ => None,
         };
-        let objects = Vec::from_iter(numbers.iter().filter_map(|&number| object_of(number)));
-        let scan = || Vec::from_iter(changes.clone().filter(|it| objects.contains(&it.value())));
-        let with_objects = if objects.is_empty() { Vec::new() } else { scan() };
+        let objects = IdSet::from_iter(numbers.iter().filter_map(|&number| object_of(number)));
+        let with_objects = with_keys(changes.clone(), Order::ByObject, &objects);
         for number in numbers {
             let table = &self.tables[number];
             let Selection { order, keys, .. } = table.selection;
@@ -270,6 +269,8 @@ impl Broadcast {
             let if_held = |entry: Entry| Some(keyed(entry)).filter(|entry| self.holds(table, entry.key()));
             let mut held = if order == Order::ByObject && matches!(keys, Keys::One(_)) {
                 Vec::from_iter(with_objects.iter().copied().filter_map(if_held))
+            } else if is_by_key {
+                Vec::from_iter(with_keys(changes.clone(), order, hubs).into_iter().filter_map(if_held))
             } else {
                 Vec::from_iter(changes.clone().filter_map(if_held))
             };
@@ -290,7 +291,7 @@ impl Broadcast {
     fn afford(&mut self, table: usize, key: Option<Id>, count: usize, updates: &mut Vec<Update>) -> bool {
         let BroadcastTable { selection, purpose, .. } = self.tables[table];
         let is_about_hub =
-            selection.order == Order::BySubject && key.is_some_and(|key| !self.hub_subjects.contains(&key));
+            selection.order == Order::BySubject && key.is_some_and(|key| !self.hub_subjects.contains(key));
         let allowance =
             &mut self.allowances[if is_about_hub { Purpose::AboutHubs } else { purpose } as usize];
         // A large table may not use it up, since the small ones are the most worth having.
@@ -331,6 +332,19 @@ impl Broadcast {
         }
         updates.len() as u64
     }
+}
+
+/// Those of the `entries` by subject that have one of the `keys` in `order`.
+fn with_keys(entries: impl Iterator<Item = Entry>, order: Order, keys: &IdSet) -> Vec<Entry> {
+    let mut found = Vec::new();
+    if !keys.is_empty() {
+        entries.for_each(|entry| {
+            if keys.contains(if order == Order::BySubject { entry.key() } else { entry.value() }) {
+                found.push(entry);
+            }
+        });
+    }
+    found
 }
 
 fn by_subject(entry: Entry, order: Order) -> Entry {

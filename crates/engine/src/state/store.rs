@@ -10,7 +10,6 @@ use std::{
     sync::Arc,
 };
 
-use hashbrown::HashSet;
 use tessera_rdf::Terms;
 use tessera_store::{
     Dictionary, Entry, Flags, Id, Layout, Order, Partition, Reader, Segment, SharedScratch, SortedRun,
@@ -22,7 +21,7 @@ use super::{
     new_quads::NewQuads,
 };
 use crate::{
-    algorithms::BloomFilter,
+    algorithms::{BloomFilter, IdSet},
     execution::{Error, Execution, Host},
 };
 
@@ -176,7 +175,7 @@ pub(crate) struct Store<'a> {
     /// Whether the upper layer is looking for other reasons, among facts that it may yet retire.
     pub seeks_reasons: bool,
     /// The layout's hub objects, for asking quickly, and those that this worker has just declared.
-    pub hub_objects: HashSet<Id>,
+    pub hub_objects: IdSet,
     /// In the order of their indexes.
     pub partitions: Vec<OwnedPartition>,
     /// As in the budget, for asking quickly.
@@ -294,7 +293,7 @@ impl<'a> Store<'a> {
     pub fn is_spread(&self, order: Order, key: Id) -> bool {
         match order {
             Order::BySubject => self.layout.is_hub_subject(key),
-            Order::ByObject => self.hub_objects.contains(&key),
+            Order::ByObject => self.hub_objects.contains(key),
         }
     }
 

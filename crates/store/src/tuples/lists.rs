@@ -38,6 +38,7 @@ impl TupleLists {
     }
 
     /// How many bases it has numbered. It never forgets one.
+    #[inline]
     pub fn bases(&self) -> usize {
         self.bases.len()
     }
@@ -47,9 +48,8 @@ impl TupleLists {
         self.lists[list].reserve_exact(entries);
     }
 
-    /// The number of a `base`, for [`TupleLists::push_word`].
     #[inline]
-    pub fn number(&mut self, base: Entry) -> u32 {
+    fn number(&mut self, base: Entry) -> u32 {
         let folded = (base.bits() >> 64) as u64 ^ (base.bits() as u64 >> KEY_SHIFT);
         let slot = (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - RECENT_BITS)) as usize;
         if self.bases.get(self.recent[slot] as usize) != Some(&base) {
@@ -66,31 +66,15 @@ impl TupleLists {
         })
     }
 
-    /// Adds an entry to a `list`, and returns its length.
-    #[inline]
-    pub fn push_word(&mut self, list: usize, base: u32, word: u64) -> usize {
-        let list = &mut self.lists[list];
-        list.push(Numbered { word, base });
-        list.len()
-    }
-
-    /// The same. It is quickest if the list's number is the partition of the entry's key.
-    #[inline]
+    /// Adds an entry to a `list`, and returns its length. It is quickest if the list's number is the partition of the entry's key.
+    #[inline(always)]
     pub fn push(&mut self, list: usize, entry: Entry) -> usize {
         let relative =
             if entry.key().partition() == list { (list as u128) << KEY_SHIFT | OF_LIST } else { 0 };
         let base = self.number(Entry::from_bits(entry.base().bits() ^ relative));
-        self.push_word(list, base, entry.word())
-    }
-
-    /// Adds all `tuples` to a `list`, as entries of the other order.
-    pub fn push_flipped(&mut self, list: usize, tuples: &Tuples) {
-        let mut entries = mem::take(&mut self.lists[list]);
-        for strip in tuples.strips() {
-            let flipped = strip.entries().map(Entry::flipped);
-            entries.extend(flipped.map(|it| Numbered { word: it.word(), base: self.number(it.base()) }));
-        }
-        self.lists[list] = entries;
+        let list = &mut self.lists[list];
+        list.push(Numbered { word: entry.word(), base });
+        list.len()
     }
 
     /// Empties a `list`. The entries of each base keep their order.
@@ -133,5 +117,53 @@ impl FromIterator<Entry> for Tuples {
         lists.reserve(0, entries.size_hint().0);
         entries.for_each(|entry| _ = lists.push(0, entry));
         lists.take(0)
+    }
+}
+
+/// Lists of entries that come a strip at a time. Those need no numbers, and no dealing when a list is taken.
+#[derive(Debug)]
+pub struct StripLists {
+    /// Each with the last turn in which it began a strip.
+    lists: Vec<(Tuples, usize)>,
+    /// The base of the latest entries, and how often that has changed.
+    base: Entry,
+    turn: usize,
+}
+
+impl StripLists {
+    /// So many empty `lists`.
+    pub fn new(lists: usize) -> Self {
+        Self { lists: vec![Default::default(); lists], base: Entry::END, turn: 0 }
+    }
+
+    /// Adds `entries` that have one `base`, each given as its list and its word, until it returns a list that has `words_max`.
+    #[inline(always)]
+    pub fn extend(
+        &mut self,
+        base: Entry,
+        entries: &mut impl Iterator<Item = (usize, u64)>,
+        words_max: usize,
+    ) -> Option<usize> {
+        self.turn += usize::from(mem::replace(&mut self.base, base) != base);
+        let (lists, turn) = (&mut self.lists[..], self.turn);
+        for (list, word) in entries {
+            let (tuples, last_turn) = &mut lists[list];
+            tuples.words.push(word);
+            if *last_turn != turn {
+                *last_turn = turn;
+                tuples.starts.push((base, tuples.words.len() - 1));
+                if tuples.memory_bytes() >= words_max * size_of::<u64>() {
+                    return Some(list);
+                }
+            } else if tuples.words.len() >= words_max {
+                return Some(list);
+            }
+        }
+        None
+    }
+
+    /// Empties a `list`, and leaves it with room for so many `entries`.
+    pub fn take(&mut self, list: usize, entries: usize) -> Tuples {
+        mem::replace(&mut self.lists[list], (Tuples::with_capacity(entries), 0)).0
     }
 }

@@ -5,6 +5,7 @@
 //! the flags, and sorts in that order. The words of one base are a *strip*, which nearly always fits a core's own cache.
 //! Every entry has this form, in a closure of any size. See journal/tuples-as-words.md.
 
+mod flip;
 mod lists;
 mod sort;
 #[cfg(test)]
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::sort::{bias, least, rising};
 pub use self::{
-    lists::TupleLists,
+    lists::{StripLists, TupleLists},
     sort::{WORD_BITS, sort_words},
 };
 use crate::{Entry, Flags, Id, PARTITIONS_MAX, gallop};
@@ -103,6 +104,7 @@ impl Tuples {
     }
 
     /// The number of entries.
+    #[inline]
     pub fn len(&self) -> usize {
         self.words.len()
     }
@@ -113,6 +115,7 @@ impl Tuples {
     }
 
     /// How much memory they take.
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.starts[..]) + size_of_val(&self.words[..])
     }

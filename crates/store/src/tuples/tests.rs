@@ -65,10 +65,13 @@ fn entries_come_through_lists_messages_and_blocks_as_a_set() {
             let entries = entries(rng, masks);
             entries.iter().for_each(|&entry| _ = lists.push(rng.usize(..3), entry));
             let sent = Tuples::unpack(&lists.take(1).pack()).unwrap();
-            let all = Tuples::union(vec![lists.take(0), sent, lists.take(2)]);
+            let parts = vec![lists.take(0), sent, lists.take(2)];
+            let all = Tuples::union(parts.clone());
             let (expected, mut stored) = (consolidated(entries), Vec::new());
             Reader::new([&SortedRun::of_tuples(&all)]).for_each(Span::ALL, |entry| stored.push(entry));
             assert!(all.to_entries() == expected && stored == expected, "{masks:x?}");
+            let flipped = consolidated(expected.iter().map(|entry| entry.flipped()));
+            assert!(Tuples::flipped(&parts).to_entries() == flipped, "{masks:x?}");
             assert!(all.sample(7).eq(all.strips().flat_map(|strip| strip.entries()).step_by(7)));
         }
     });

@@ -2,41 +2,18 @@
 
 use tessera_store::{Entry, Id};
 
-use super::{Candidates, outbox::CandidateOutbox, products::ProductOutbox};
+use super::{Candidates, SentFilter, outbox::CandidateOutbox, products::ProductOutbox};
 use crate::{
     dataflow::{Exchange, Port},
     execution::{Host, Statistics},
-    state::{DIRECT, Store},
+    state::Store,
 };
 
-/// With this many bits for a slot's number, the filter stays in a core's own cache.
-const FILTER_BITS: u32 = 16;
 /// Candidates meet the filter this many at a time, so that its cache misses overlap.
 const UNFILTERED_MAX: usize = 512;
 
 /// [`Host::derived`] hears of a rule's triples in multiples of this.
 const TOLD_TRIPLES: u64 = 1 << 14;
-
-/// Remembers some of the triples that this worker has sent, so that they need not be sent again. It holds whole triples, so
-/// it has no false positives. A deletion starts a new one, since a triple that was retired may have to be sent again.
-#[derive(Debug)]
-pub(crate) struct SentFilter(Box<[Entry; 1 << FILTER_BITS]>);
-
-impl Default for SentFilter {
-    fn default() -> Self {
-        let never_sent = Entry::new(Id::MAX, Id::MAX, Id::MAX);
-        Self(vec![never_sent; 1 << FILTER_BITS].try_into().expect("the length just given"))
-    }
-}
-
-impl SentFilter {
-    /// Whether `triple` may not have been sent before.
-    #[inline]
-    fn admit(&mut self, triple: Entry) -> bool {
-        std::mem::replace(&mut self.0[(triple.triple_hash() >> (64 - FILTER_BITS)) as usize], triple)
-            != triple
-    }
-}
 
 pub(crate) struct Derivations<'a> {
     host: &'a dyn Host,
@@ -76,7 +53,17 @@ impl<'a> Derivations<'a> {
     pub fn derive(&mut self, exchange: &mut Exchange, rule: usize, candidate: Entry) {
         self.count(rule, candidate.predicate(), 1);
         self.unfiltered.push(candidate);
-        if self.unfiltered.len() == UNFILTERED_MAX {
+        if self.unfiltered.len() >= UNFILTERED_MAX {
+            self.filter(exchange);
+        }
+    }
+
+    /// Derives some `candidates`, which have one predicate.
+    pub fn derive_each(&mut self, exchange: &mut Exchange, rule: usize, candidates: &[Entry]) {
+        let Some(first) = candidates.first() else { return };
+        self.count(rule, first.predicate(), candidates.len() as u64);
+        self.unfiltered.extend_from_slice(candidates);
+        if self.unfiltered.len() >= UNFILTERED_MAX {
             self.filter(exchange);
         }
     }
@@ -91,13 +78,17 @@ impl<'a> Derivations<'a> {
         subjects: &[Id],
         objects: &[Id],
     ) {
+        self.count(rule, like.predicate(), (subjects.len() * objects.len()) as u64);
         if objects.len() >= self.set_members_min && !self.triples.may_flood(subjects, objects) {
-            self.count(rule, like.predicate(), (subjects.len() * objects.len()) as u64);
             return self.products.push(exchange, like, subjects, objects);
         }
         for &subject in subjects {
+            let like = Entry::new(like.predicate(), subject, Id::MIN).with(like.flags()).bits();
             for &object in objects {
-                self.derive(exchange, rule, Entry::new(like.predicate(), subject, object).with(like.flags()));
+                self.unfiltered.push(Entry::from_bits(like | Entry::new(Id::MIN, Id::MIN, object).bits()));
+                if self.unfiltered.len() >= UNFILTERED_MAX {
+                    self.filter(exchange);
+                }
             }
         }
     }
@@ -120,15 +111,10 @@ impl<'a> Derivations<'a> {
 
     #[inline(never)]
     fn filter(&mut self, exchange: &mut Exchange) {
-        // This loop has no branch, since each would have to wait for a cache miss.
-        let mut admitted = 0;
-        for position in 0..self.unfiltered.len() {
-            let candidate = self.unfiltered[position];
-            self.unfiltered[admitted] = candidate;
-            admitted += usize::from(self.sent.admit(candidate.without(DIRECT)));
-        }
-        self.triples_shipped += admitted as u64;
-        self.unfiltered.drain(..).take(admitted).for_each(|candidate| self.triples.push(exchange, candidate));
+        self.sent.drop_repeats(&mut self.unfiltered);
+        self.triples_shipped += self.unfiltered.len() as u64;
+        self.triples.extend(exchange, &self.unfiltered);
+        self.unfiltered.clear();
     }
 
     /// Sends all that has been derived, and returns the port that brings it.

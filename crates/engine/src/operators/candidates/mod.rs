@@ -4,6 +4,7 @@
 //! there, unopened, until `insert` takes them.
 
 mod derivations;
+mod filter;
 mod outbox;
 mod products;
 
@@ -13,7 +14,8 @@ use tessera_store::{Entry, Flags, Tuples};
 
 use self::products::Products;
 pub(crate) use self::{
-    derivations::{Derivations, SentFilter},
+    derivations::Derivations,
+    filter::SentFilter,
     outbox::{CANDIDATES, CandidateOutbox},
     products::PRODUCTS,
 };

@@ -15,6 +15,8 @@ use crate::dataflow::{Address, Channel, Exchange, TupleOutbox};
 const SHARE_MAX: i64 = 2;
 /// The first allowances of this many senders are together enough to get a subject declared a hub.
 const SENDERS_TO_DECLARE: usize = 8;
+/// Fewer candidates with one base are not worth a strip of their own.
+const STRETCH_MIN: usize = 32;
 
 /// For the deciding partition. Those that a worker withholds it sends to itself, addressed to everyone.
 pub(crate) const CANDIDATES: Channel<Tuples> = Channel::new("candidates");
@@ -69,7 +71,7 @@ impl<'a> CandidateOutbox<'a> {
         let owner = candidate.key().partition();
         let partition = if self.owns_hub[owner] { self.layout.decider(candidate) } else { owner };
         self.total += 1;
-        if self.sent[partition] * self.layout.partitions as i64 <= SHARE_MAX * self.total {
+        if self.is_fair(self.sent[partition], self.total) {
             self.sent[partition] += 1;
             self.outbox.push(exchange, partition, candidate);
         } else {
@@ -78,6 +80,31 @@ impl<'a> CandidateOutbox<'a> {
                 self.put_aside(exchange);
             }
         }
+    }
+
+    /// The same for many. Joins derive long stretches with one base, and those go as a whole.
+    pub fn extend(&mut self, exchange: &mut Exchange, mut candidates: &[Entry]) {
+        while let Some(&first) = candidates.first() {
+            let (base, owner) = (first.base(), first.key().partition());
+            let may_be_long = candidates.get(STRETCH_MIN - 1).is_some_and(|it| it.base() == base);
+            let alike =
+                if may_be_long { candidates.iter().take_while(|it| it.base() == base).count() } else { 0 };
+            let stretch;
+            (stretch, candidates) = candidates.split_at(alike.max(STRETCH_MIN).min(candidates.len()));
+            let (sent, total) = (self.sent[owner] + alike as i64, self.total + alike as i64);
+            if alike >= STRETCH_MIN && !self.owns_hub[owner] && self.is_fair(sent, total) {
+                (self.sent[owner], self.total) = (sent, total);
+                self.outbox.extend(exchange, base, stretch.iter().map(|it| (owner, it.word())));
+            } else {
+                stretch.iter().for_each(|&candidate| self.push(exchange, candidate));
+            }
+        }
+    }
+
+    /// Whether a partition may be `sent` so many of a `total`.
+    #[inline(always)]
+    fn is_fair(&self, sent: i64, total: i64) -> bool {
+        sent * self.layout.partitions as i64 <= SHARE_MAX * total
     }
 
     /// Whether a set of `objects` for these `subjects` could overload an owner, so that the triples should go one by one. It

@@ -3,7 +3,7 @@
 //! Triggers and shipped rows come sorted by the key that the next atom is looked up by, so the look-ups only move forward
 //! and amount to a merge join.
 
-use tessera_store::{Births, Entry, Id, Order, Reader, Span, gallop};
+use tessera_store::{Births, Entry, Flags, Id, Order, Reader, Span, gallop};
 
 use super::{
     head::Conclusions,
@@ -57,6 +57,9 @@ impl<'a> Matcher<'a> {
     pub fn trigger(&mut self, mut entries: &[Entry], sink: &mut impl Sink) {
         let plan = self.partial.plan;
         let trigger = plan.trigger.as_ref().expect("only plans with a trigger are triggered");
+        if self.partial.project(trigger, entries, sink) {
+            return;
+        }
         let has_flags = |entry: &&Entry| entry.flags().has(trigger.probe.flags);
         while let Some(&entry) = entries.first() {
             let (key, mut taken) = (Span::key(entry.predicate(), entry.key()), 1);
@@ -74,8 +77,11 @@ impl<'a> Matcher<'a> {
                     Grouping::Once => self.done_before = Span::predicate(entry.predicate()).end,
                     Grouping::SetPerKey(side) => {
                         taken = gallop(1, entries.len(), |it| entries[it] < key.end);
-                        let values = entries[..taken].iter().filter(has_flags).map(|entry| entry.value());
-                        is_due = self.partial.replace_set(side, values, sink);
+                        let (same, value) = (entries[..taken].iter(), |entry: &Entry| entry.value());
+                        is_due = match trigger.probe.flags {
+                            Flags::NONE => self.partial.replace_set(side, same.map(value), sink),
+                            _ => self.partial.replace_set(side, same.filter(has_flags).map(value), sink),
+                        };
                     }
                 }
                 // Skip the rest of the key if one match was enough, or if the steps found that nothing under it can match.

@@ -27,6 +27,7 @@ mod lookup;
 mod matcher;
 mod partial;
 mod prefetch;
+mod projection;
 mod seek;
 mod sink;
 mod texts;
@@ -292,6 +293,11 @@ impl Sink for Join<'_, '_, '_> {
     #[inline]
     fn derive(&mut self, rule: usize, triple: Entry) {
         self.derivations.derive(self.exchange, rule, triple);
+        self.pause_if_flooding();
+    }
+
+    fn derive_each(&mut self, rule: usize, triples: &[Entry]) {
+        self.derivations.derive_each(self.exchange, rule, triples);
         self.pause_if_flooding();
     }
 

@@ -198,7 +198,7 @@ impl<'a> PartialMatch<'a> {
     }
 
     #[inline(always)]
-    fn set(&mut self, registers: &[usize], values: &[Id]) {
+    pub(super) fn set(&mut self, registers: &[usize], values: &[Id]) {
         registers.iter().zip(values).for_each(|(&register, &id)| self.registers[register] = id);
     }
 

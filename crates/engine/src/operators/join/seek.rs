@@ -112,7 +112,7 @@ fn literals(
         Some(next.key())
     });
     // A hub's triples may lie anywhere, and its look-up finds them all. So its owner gives it, even if it has none of them.
-    let literals = objects.chain(site.store.hub_objects.iter().copied());
+    let literals = objects.chain(site.store.hub_objects.iter());
     literals.filter(|literal| literal.partition() == site.partition.index).for_each(take);
 }
 

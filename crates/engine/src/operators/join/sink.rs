@@ -38,6 +38,11 @@ impl Payload for Rows<StepId> {
 pub(super) trait Sink {
     fn derive(&mut self, rule: usize, triple: Entry);
 
+    /// The same for some `triples` that have one predicate.
+    fn derive_each(&mut self, rule: usize, triples: &[Entry]) {
+        triples.iter().for_each(|&triple| self.derive(rule, triple));
+    }
+
     /// Derives each of `subjects` with each of the sorted `objects`, and the predicate and flags of `like`.
     fn derive_all(&mut self, rule: usize, like: Entry, subjects: &[Id], objects: &[Id]);
 
