@@ -111,7 +111,7 @@ impl Client {
                 body.flush()?;
                 on_progress(source.fraction_read().or(Some(0.0)))
             };
-            let sent = source.for_each_in_order(threads, |chunk| chunk.encode_to_send(), send);
+            let sent = source.for_each_to_send(threads, send);
             on_progress(None).and(sent)
         });
         match saved {

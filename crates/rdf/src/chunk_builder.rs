@@ -1,5 +1,8 @@
 //! Puts a chunk together.
 
+use std::mem;
+
+use crate::packing::PackedTerms;
 use crate::term_table::TermTable;
 use crate::unnamed::named_graph;
 use crate::{Action, Chunk, Operation};
@@ -10,6 +13,8 @@ pub struct ChunkBuilder {
     pub(crate) terms: TermTable,
     pub(crate) triples: Vec<[u32; 3]>,
     operations: Vec<Operation>,
+    /// Room for [`ChunkBuilder::take_to_send`].
+    packed: PackedTerms,
 }
 
 impl ChunkBuilder {
@@ -17,7 +22,12 @@ impl ChunkBuilder {
     /// that grows touches twice its size.
     pub(crate) fn for_text(bytes: usize) -> Self {
         let terms = TermTable::with_capacity(bytes / 300, bytes / 4 * 3);
-        Self { terms, triples: Vec::with_capacity(bytes / 64), operations: Vec::new() }
+        Self {
+            terms,
+            triples: Vec::with_capacity(bytes / 64),
+            operations: Vec::new(),
+            packed: PackedTerms::default(),
+        }
     }
 
     /// Adds a triple to `graph`, or deletes it there.
@@ -69,13 +79,28 @@ impl ChunkBuilder {
 
     /// The chunk.
     pub fn finish(mut self) -> Chunk {
+        self.take()
+    }
+
+    /// The chunk [as it is sent](Chunk::encode_to_send), unless it is empty. The builder then begins the next in the same memory.
+    /// The allocator would find other places for lists of this size, and fresh memory costs as much as parsing does.
+    pub(crate) fn take_to_send(&mut self) -> Option<Vec<u8>> {
+        let chunk = self.take();
+        let bytes = (!chunk.is_empty()).then(|| chunk.encode_to_send_with(&mut self.packed));
+        (*self.terms.interner.terms_mut(), self.triples) = (chunk.terms, chunk.triples);
+        self.terms.interner.clear();
+        self.triples.clear();
+        bytes
+    }
+
+    fn take(&mut self) -> Chunk {
         if let [Operation { action: Action::Add, graph: None, .. }] = self.operations[..] {
             self.operations.clear();
         }
         Chunk {
-            terms: self.terms.into_terms(),
-            triples: self.triples,
-            operations: self.operations,
+            terms: mem::take(self.terms.interner.terms_mut()),
+            triples: mem::take(&mut self.triples),
+            operations: mem::take(&mut self.operations),
             position: 0,
         }
     }

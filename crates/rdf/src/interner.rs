@@ -168,6 +168,11 @@ impl Interner {
         self.slots.fill(Slot::default());
     }
 
+    /// Lends out the terms, which must then be [cleared](Self::clear).
+    pub(crate) fn terms_mut(&mut self) -> &mut Terms {
+        &mut self.terms
+    }
+
     /// The terms so far.
     pub fn terms(&self) -> &Terms {
         &self.terms

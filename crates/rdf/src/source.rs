@@ -13,7 +13,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, mpsc};
 
 use crate::compression::Counted;
 use crate::line_ends::LineFeeds;
-use crate::{Budget, Chunk, Compression, Error, Format, Piece, Pieces, Scope, lines};
+use crate::{Budget, Chunk, ChunkBuilder, Compression, Error, Format, Piece, Pieces, Scope, lines};
 
 /// The text behind one chunk. The choice is measured in `journal/parsing.md`.
 const PIECE_BYTES: usize = 8 << 20;
@@ -157,20 +157,34 @@ impl Source {
     /// Parses some of the input on this thread. `None` says that the rest is with other threads, which may
     /// yet fail. Once any call has failed, every later one gives that error.
     pub fn next_chunk(&self) -> Result<Option<Chunk>, Error> {
-        Ok(self.next_in_turn()?.map(|(chunk, _)| chunk))
+        let parse = |input: &Input, part| {
+            let chunk = match part {
+                Part::Piece(piece) => piece.parse_with(|error| self.on_bad_line(input, error))?,
+                Part::Offsets(offsets) => self.parse(input, offsets, None)?.finish(),
+            };
+            Ok(Some(chunk).filter(|chunk| !chunk.triples.is_empty()))
+        };
+        Ok(self.next_in_turn(parse)?.map(|(chunk, _)| chunk))
     }
 
-    /// Parses all of the input on so many `threads`, which also `prepare` the chunks. This thread gets them in order, until `take` fails.
-    pub fn for_each_in_order<T: Send>(
+    /// Parses all of the input on so many `threads`, which also [encode](Chunk::encode_to_send) the chunks. This thread gets them in
+    /// order, until `take` fails.
+    pub fn for_each_to_send(
         &self,
         threads: usize,
-        prepare: impl Fn(Chunk) -> T + Sync,
-        take: impl FnMut(T) -> io::Result<()>,
+        take: impl FnMut(Vec<u8>) -> io::Result<()>,
     ) -> io::Result<()> {
         let (prepared, in_order) = mpsc::sync_channel(threads);
-        let work = |prepared: mpsc::SyncSender<T>| {
-            while let Ok(Some((chunk, turn))) = self.next_in_turn() {
-                let item = prepare(chunk);
+        let work = |prepared: mpsc::SyncSender<Vec<u8>>| {
+            let mut builder = None;
+            let mut parse = |input: &Input, part| match part {
+                Part::Piece(piece) => Ok(Some(piece.parse()?.encode_to_send())),
+                Part::Offsets(offsets) => {
+                    let filled = self.parse(input, offsets, builder.take())?;
+                    Ok(builder.insert(filled).take_to_send())
+                }
+            };
+            while let Ok(Some((item, turn))) = self.next_in_turn(&mut parse) {
                 turn.await_earlier();
                 if prepared.send(item).is_err() {
                     break;
@@ -184,7 +198,11 @@ impl Source {
         self.failure.get().map_or(Ok(()), |error| Err(error.clone().into()))
     }
 
-    fn next_in_turn(&self) -> Result<Option<(Chunk, Turn<'_>)>, Error> {
+    /// What `parse` makes of the next part of which it makes anything.
+    fn next_in_turn<T>(
+        &self,
+        mut parse: impl FnMut(&Input, Part) -> Result<Option<T>, Error>,
+    ) -> Result<Option<(T, Turn<'_>)>, Error> {
         loop {
             if let Some(error) = self.failure.get() {
                 return Err(error.clone());
@@ -193,9 +211,9 @@ impl Source {
             let part = self.claim(input, &mut unclaimed);
             let turn = Turn::last_of(self);
             drop(unclaimed);
-            match part.and_then(|part| part.map(|part| self.parse(input, part)).transpose()) {
-                Ok(Some(chunk)) if !chunk.triples.is_empty() => return Ok(Some((chunk, turn))),
-                Ok(_) => {}
+            match part.and_then(|part| part.map_or(Ok(None), |part| parse(input, part))) {
+                Ok(Some(chunk)) => return Ok(Some((chunk, turn))),
+                Ok(None) => {}
                 Err(error) => {
                     turn.await_earlier();
                     drop(self.failure.set(error.in_file(&name(&input.path)).with_advice(input.format)))
@@ -280,27 +298,30 @@ impl Source {
         Ok(Unclaimed::Stream(Box::new(pieces.with_piece_bytes(self.piece_bytes))))
     }
 
-    fn parse(&self, input: &Input, part: Part) -> Result<Chunk, Error> {
-        let on_bad_line = |error: Error| match self.bad_lines {
+    fn on_bad_line(&self, input: &Input, error: Error) -> Result<(), Error> {
+        match self.bad_lines {
             BadLines::Refuse => Err(error),
             BadLines::Skip => {
                 lock(&input.skipped).add(error.in_file(&name(&input.path)));
                 Ok(())
             }
-        };
-        let offsets = match part {
-            Part::Piece(piece) => return piece.parse_with(on_bad_line),
-            Part::Offsets(offsets) => offsets,
-        };
-        self.bytes_read.fetch_add(offsets.end - offsets.start, Relaxed);
+        }
+    }
+
+    /// Parses the lines at some `offsets`, into an empty `builder` if there is one.
+    fn parse(
+        &self,
+        input: &Input,
+        offsets: Range<u64>,
+        builder: Option<ChunkBuilder>,
+    ) -> Result<ChunkBuilder, Error> {
+        let bytes = offsets.end - offsets.start;
+        self.bytes_read.fetch_add(bytes, Relaxed);
+        let builder = builder.unwrap_or_else(|| ChunkBuilder::for_text(self.piece_bytes.min(bytes as usize)));
         let text = BufReader::with_capacity(BUFFER_BYTES, input.read(offsets.clone())?);
-        lines::parse(
-            text,
-            self.piece_bytes.min((offsets.end - offsets.start) as usize),
-            input.format,
-            &input.scope,
-            |error| on_bad_line(error.after_lines(input.count_lines_before(offsets.start)?)),
-        )
+        lines::parse_into(builder, text, input.format, &input.scope, |error| {
+            self.on_bad_line(input, error.after_lines(input.count_lines_before(offsets.start)?))
+        })
     }
 }
 

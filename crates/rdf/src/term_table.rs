@@ -24,7 +24,7 @@ struct Key {
 
 #[derive(Debug)]
 pub struct TermTable {
-    interner: Interner,
+    pub interner: Interner,
     key: &'static Key,
     scratch: Vec<u8>,
 }
@@ -131,10 +131,6 @@ impl TermTable {
     #[inline(always)]
     pub fn terms(&self) -> &Terms {
         self.interner.terms()
-    }
-
-    pub fn into_terms(self) -> Terms {
-        self.interner.into_terms()
     }
 }
 

@@ -42,7 +42,7 @@ fn a_file_gives_the_same_quads_in_the_same_order_as_chunks_and_as_text() {
         let (source, mut sent) =
             (Source::of_batch(file.path(), scope()).unwrap().with_piece_bytes(3000), Vec::new());
         let take = |bytes: Vec<u8>| std::io::Write::write_all(&mut sent, &bytes);
-        source.for_each_in_order(4, |chunk| chunk.encode_to_send(), take).map(|()| sent).map_err(Error::from)
+        source.for_each_to_send(4, take).map(|()| sent).map_err(Error::from)
     };
     let pieces =
         Pieces::new(text.as_bytes(), Format::NQuads, Compression::None, scope(), &Budget::unlimited());

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::sent::{SentChunk, room_bytes};
 pub use self::{packed::PackedChunk, triples::PackedTriples};
-use crate::{Action, Kind, Operation, Terms};
+use crate::{Action, Kind, Operation, Terms, packing::PackedTerms};
 
 const FORMAT_VERSION: u32 = 3;
 /// Bounds what hostile bytes can make a reader allocate. Real chunks are a hundredth of this.
@@ -69,10 +69,14 @@ impl Chunk {
 
     /// The chunk as compact, checksummed bytes.
     pub fn encode(&self) -> Vec<u8> {
+        self.encode_with(&mut PackedTerms::default())
+    }
+
+    fn encode_with(&self, room: &mut PackedTerms) -> Vec<u8> {
         assert!(unpacked_bytes(self.counts()) <= UNPACKED_BYTES_MAX, "a readable size");
 
         let mut bytes = [Self::MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &[0; 8]].concat();
-        packed::write(self, &mut bytes);
+        packed::write(self, room, &mut bytes);
         let checksum = xxh3_64(&bytes[16..]);
         bytes[8..16].copy_from_slice(&checksum.to_le_bytes());
         bytes

@@ -87,8 +87,9 @@ impl PackedTerms {
 }
 
 /// Appends what follows the checksum.
-pub(super) fn write(chunk: &Chunk, bytes: &mut Vec<u8>) {
-    PackedTerms::new(chunk.terms.iter(), true).write(true, bytes);
+pub(super) fn write(chunk: &Chunk, room: &mut PackedTerms, bytes: &mut Vec<u8>) {
+    room.replace(chunk.terms.iter());
+    room.write(true, bytes);
     sections::write(4, &[(chunk.triples.len() as u32).to_le_bytes()], false, bytes);
     sections::write(5, &triples::write(&chunk.triples), true, bytes);
     sections::write(6, &triples::sample(&chunk.triples), true, bytes);

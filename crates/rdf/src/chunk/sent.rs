@@ -12,6 +12,7 @@ use super::{Chunk, Corrupt, FORMAT_VERSION, check, open, packed};
 use crate::{
     Action, Error, Format, Kind, Room, Scope, TERM_BYTES_MAX, Terms,
     lines::{self, plain},
+    packing::PackedTerms,
     padded::Padded,
     term_table::TermTable,
     unnamed::named_graph,
@@ -43,7 +44,12 @@ impl Chunk {
 
     /// The chunk as a part of a stream for [`Pieces::of_chunks`](crate::Pieces::of_chunks).
     pub fn encode_to_send(&self) -> Vec<u8> {
-        let bytes = self.encode();
+        self.encode_to_send_with(&mut PackedTerms::default())
+    }
+
+    /// The same, with some `room` to pack the terms in.
+    pub(crate) fn encode_to_send_with(&self, room: &mut PackedTerms) -> Vec<u8> {
+        let bytes = self.encode_with(room);
         let sizes = [bytes.len(), working_bytes(self.counts())];
         let head = sizes.map(|size| u32::try_from(size).unwrap_or(u32::MAX).to_le_bytes());
         [head.as_flattened(), &bytes].concat()
@@ -81,11 +87,10 @@ impl SentChunk {
         let (version, content) = open(&self.bytes)?;
         check(version == FORMAT_VERSION, "it is of an earlier format")?;
         let mut chunk = packed::read_whole(content, self.working_bytes, working_bytes)?;
-        let tags = tags_if_canonical(&mut chunk.terms, scope)
+        let (tags, kinds) = tags_if_canonical(&mut chunk.terms, scope)
             .ok_or(Corrupt("a term is not valid, or not canonical"))?;
         check(are_distinct(&chunk.terms, &tags), "it has a term twice")?;
 
-        let kinds = Vec::from_iter(chunk.terms.iter().map(Kind::of));
         let is_triple = |&[subject, predicate, _]: &[u32; 3]| {
             (kinds[subject as usize] != Kind::Literal) & (kinds[predicate as usize] == Kind::Iri)
         };
@@ -98,10 +103,11 @@ impl SentChunk {
     }
 }
 
-/// A hash of each term, under a key that the client does not know.
-fn tags_if_canonical(Terms { text, ends }: &mut Terms, scope: &Scope) -> Option<Vec<u32>> {
+/// A hash of each term, under a key that the client does not know, and its kind.
+fn tags_if_canonical(Terms { text, ends }: &mut Terms, scope: &Scope) -> Option<(Vec<u32>, Vec<Kind>)> {
     let (text_bytes, table, mut start) = (text.len(), TermTable::default(), 0);
     let (all, mut tags) = (Padded::by_extending(text), Vec::with_capacity(ends.len()));
+    let mut kinds = Vec::with_capacity(ends.len());
     dispatch!(Level::new(), simd => for &end in &*ends {
         let term = all.until(end).after(std::mem::replace(&mut start, end));
         if !(1..=TERM_BYTES_MAX).contains(&term.len())
@@ -110,9 +116,10 @@ fn tags_if_canonical(Terms { text, ends }: &mut Terms, scope: &Scope) -> Option<
             break;
         }
         tags.push(table.word(simd, term).tag);
+        kinds.push(Kind::of(term.text()));
     });
     text.truncate(text_bytes);
-    (tags.len() == ends.len()).then_some(tags)
+    (tags.len() == ends.len()).then_some((tags, kinds))
 }
 
 fn are_distinct(terms: &Terms, tags: &[u32]) -> bool {

@@ -36,7 +36,7 @@ impl LineEncoder {
     /// For a batch with this `scope`.
     pub fn new(format: Format, scope: Scope) -> Self {
         assert!(matches!(format, Format::NTriples | Format::NQuads), "lines that only add");
-        let (chunk, begun_at) = (ChunkBuilder::default(), Instant::now());
+        let (chunk, begun_at) = (ChunkBuilder::for_text(EXPECTED_BYTES), Instant::now());
         Self { format, scope, chunk, begun_at, lines_before: 0, rest: Vec::new(), is_after_return: false }
     }
 
@@ -57,7 +57,7 @@ impl LineEncoder {
             }
             if room_bytes(self.chunk.counts()) >= ROOM_BYTES_MAX || self.begun_at.elapsed() >= CHUNK_TIME_MAX
             {
-                self.end_chunk(ChunkBuilder::for_text(EXPECTED_BYTES), out);
+                self.end_chunk(out);
             }
         }
         Ok(())
@@ -65,14 +65,11 @@ impl LineEncoder {
 
     /// Appends the last chunk, at the end of the text.
     pub fn finish(mut self, out: &mut Vec<u8>) -> Result<(), Error> {
-        self.parse_last_line().map(|()| self.end_chunk(ChunkBuilder::default(), out))
+        self.parse_last_line().map(|()| self.end_chunk(out))
     }
 
-    fn end_chunk(&mut self, next: ChunkBuilder, out: &mut Vec<u8>) {
-        let chunk = mem::replace(&mut self.chunk, next).finish();
-        if !chunk.is_empty() {
-            out.extend(chunk.encode_to_send());
-        }
+    fn end_chunk(&mut self, out: &mut Vec<u8>) {
+        out.extend(self.chunk.take_to_send().unwrap_or_default());
         self.begun_at = Instant::now();
     }
 

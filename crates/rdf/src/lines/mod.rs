@@ -42,13 +42,25 @@ pub fn line_bytes_max(format: Format) -> usize {
 /// `on_bad_line`, which may return it to stop there. The text must have passed through
 /// [`LineFeeds`](crate::line_ends::LineFeeds).
 pub fn parse(
-    mut text: impl BufRead,
+    text: impl BufRead,
     expected_bytes: usize,
     format: Format,
     scope: &Scope,
-    mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
+    on_bad_line: impl FnMut(Error) -> Result<(), Error>,
 ) -> Result<Chunk, Error> {
-    let (chunk, graph, scratch) = (ChunkBuilder::for_text(expected_bytes), Vec::new(), Vec::new());
+    parse_into(ChunkBuilder::for_text(expected_bytes), text, format, scope, on_bad_line)
+        .map(ChunkBuilder::finish)
+}
+
+/// The same, but it adds the lines to a `chunk`.
+pub fn parse_into(
+    chunk: ChunkBuilder,
+    mut text: impl BufRead,
+    format: Format,
+    scope: &Scope,
+    mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
+) -> Result<ChunkBuilder, Error> {
+    let (graph, scratch) = (Vec::new(), Vec::new());
     let mut parser = LineParser { format, scope, chunk, graph, scratch, lines_before: 0 };
     let mut straddling = Vec::new();
     loop {
@@ -58,7 +70,7 @@ pub fn parse(
         text.consume(taken);
         straddling.clear();
         if finish_line(&mut text, &mut straddling, line_bytes_max(format))? == 0 {
-            return Ok(parser.chunk.finish());
+            return Ok(parser.chunk);
         }
         straddling.extend((!straddling.ends_with(b"\n")).then_some(b'\n'));
         parser.whole_lines(Padded::by_extending(&mut straddling), &mut on_bad_line)?;

@@ -139,7 +139,7 @@ impl Alphabet {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn pack_letters(self, body: &[u8], packed: &mut Vec<u8>) {
         let (codes, bits) = (&TABLES.codes[self as usize], BITS[self as usize]);
         let mut push = |letters: &[u8]| {

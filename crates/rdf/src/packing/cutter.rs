@@ -41,13 +41,22 @@ pub(super) struct Cutter {
     /// By the hash of a beginning and an end. A frame is compared before it is used.
     numbers: HashMap<u64, u32>,
     sightings: Vec<Sighting>,
+    /// Files describe one thing after another in the same way. So for each frame, this has the last one with a code that came next.
+    followers: Vec<u32>,
+    last: u32,
 }
 
 impl Default for Cutter {
     fn default() -> Self {
         let mut frames = Terms::default();
         frames.push(&[]);
-        Self { frames, numbers: HashMap::new(), sightings: vec![Sighting::default(); SIGHTINGS] }
+        Self {
+            frames,
+            numbers: HashMap::new(),
+            sightings: vec![Sighting::default(); SIGHTINGS],
+            followers: vec![0],
+            last: 0,
+        }
     }
 }
 
@@ -55,8 +64,22 @@ impl Cutter {
     /// The number of a frame, and the body with its alphabet. Any bytes can be cut.
     #[inline]
     pub fn cut<'a>(&mut self, term: &'a [u8]) -> (u32, Alphabet, &'a [u8]) {
+        let follower = self.followers[self.last as usize];
+        let expected = Frame::read(self.frames.get(follower as usize));
+        if follower != 0
+            && let Some(body) =
+                term.strip_prefix(expected.start).and_then(|rest| without_end(rest, expected.end))
+            && let alphabet = Alphabet::of(body)
+            && alphabet != Alphabet::Text
+        {
+            self.last = follower;
+            return (follower, alphabet, body);
+        }
         let (frame, body) = self.find(term);
-        (frame, Alphabet::of(body), body)
+        let alphabet = Alphabet::of(body);
+        self.followers[std::mem::replace(&mut self.last, frame) as usize] =
+            if alphabet == Alphabet::Text { 0 } else { frame };
+        (frame, alphabet, body)
     }
 
     #[inline]
@@ -88,13 +111,7 @@ impl Cutter {
         let key = xxh3_64(&inner[..start]) ^ seed;
         let Some(&number) = self.numbers.get(&key) else { return self.sight(key, term, start, end) };
         let frame = Frame::read(self.frames.get(number as usize));
-        // Most ends are one byte or none, for which a call to compare them would be dear.
-        if frame.end.len() != tail.len()
-            || frame.end.first() != tail.first()
-            || tail.len() > 1 && frame.end != tail
-        {
-            return None;
-        }
+        without_end(tail, frame.end).filter(|rest| rest.is_empty())?;
         if let Some(body) = inner.strip_prefix(frame.start) {
             return Some((number, body));
         }
@@ -127,7 +144,18 @@ impl Cutter {
         let frame = (self.frames.len() < PackedTerms::FRAMES_MAX).then_some(self.frames.len() as u32)?;
         self.frames.push(&Frame { start: &term[..start], end: &term[end..] }.to_bytes());
         self.numbers.insert(key, frame);
+        self.followers.push(0);
         Some((frame, &term[start..end]))
+    }
+}
+
+/// Most ends are one byte or none, for which a call to compare them would be dear.
+#[inline(always)]
+fn without_end<'a>(text: &'a [u8], end: &[u8]) -> Option<&'a [u8]> {
+    match (text, end) {
+        (_, []) => Some(text),
+        ([rest @ .., last], [only]) => (last == only).then_some(rest),
+        _ => text.strip_suffix(end),
     }
 }
 

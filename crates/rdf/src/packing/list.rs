@@ -56,17 +56,24 @@ impl PackedTerms {
     /// These `terms`, which are left as they are unless it is worth the time to `compress` them.
     pub fn new<'a>(terms: impl IntoIterator<Item = &'a [u8]>, compress: bool) -> Self {
         let mut list = Self::default();
-        if !compress {
+        if compress {
+            list.replace(terms);
+        } else {
             list.frames.push(&[]);
             terms.into_iter().for_each(|term| list.pack(0, Alphabet::Text, term));
-            return list;
         }
+        list
+    }
+
+    /// Becomes these `terms`, compressed.
+    pub(crate) fn replace<'a>(&mut self, terms: impl IntoIterator<Item = &'a [u8]>) {
+        [&mut self.heads, &mut self.text, &mut self.codes].into_iter().for_each(Vec::clear);
         let mut cutter = Cutter::default();
         for term in terms {
             let (frame, alphabet, body) = cutter.cut(term);
-            list.pack(frame, alphabet, body);
+            self.pack(frame, alphabet, body);
         }
-        Self { frames: cutter.frames, ..list }
+        self.frames = cutter.frames;
     }
 
     /// The same for terms that stay as they are, without a copy of their text.

@@ -11,7 +11,7 @@ use super::{BUFFER_BYTES, Ingest, Metered, Upload, file_bytes};
 /// A node parses a smaller file sooner than it would check the chunk.
 const FILE_BYTES_MIN: u64 = 8 << 20;
 /// A thread's memory costs as much as parsing some megabytes, so each should make several chunks.
-const BYTES_PER_THREAD: u64 = 96 << 20;
+const BYTES_PER_THREAD: u64 = 128 << 20;
 const THREADS_MAX: usize = 16;
 /// A stream that is still short after so long is sent as text, which the node has time to parse.
 const START_TIME_MAX: Duration = Duration::from_secs(2);
