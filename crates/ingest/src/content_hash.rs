@@ -8,7 +8,8 @@
 
 use tessera_api::{BatchKind, Source};
 use tessera_rdf::{Action, Chunk, Scope};
-use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
+use twox_hash::XxHash3_128;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::comparison::KeyedSum;
 
@@ -36,8 +37,9 @@ impl ContentHash {
     }
 
     pub fn of(chunk: &Chunk, kind: BatchKind, keyed: KeyedSum) -> Self {
-        let hash =
-            |term| xxh3_128(Scope::without_stored_prefix(term).as_deref().unwrap_or(term)).to_le_bytes();
+        let hash = |term| {
+            XxHash3_128::oneshot(Scope::without_stored_prefix(term).as_deref().unwrap_or(term)).to_le_bytes()
+        };
         let terms: Vec<_> = chunk.terms.iter().map(hash).collect();
         let (mut sum, mut weight) = (0_u128, 1_u128);
         let mut add_row = |row: u128| {
@@ -55,7 +57,10 @@ impl ContentHash {
                 add_row(operation);
             }
             for triple in triples {
-                add_row(xxh3_128_with_seed(triple.map(|term| terms[term as usize]).as_flattened(), seed));
+                add_row(XxHash3_128::oneshot_with_seed(
+                    seed,
+                    triple.map(|term| terms[term as usize]).as_flattened(),
+                ));
             }
         }
         Self { sum, weight, triples: chunk.triples.len() as u64, keyed }
