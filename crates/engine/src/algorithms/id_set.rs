@@ -58,7 +58,7 @@ impl IdSet {
     }
 
     /// In no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = Id> + Clone {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Id> + Clone {
         self.all.iter().copied()
     }
 }

@@ -77,12 +77,11 @@ impl TupleOutbox {
 
     #[cold]
     fn send_full(&mut self, exchange: &mut Exchange, partition: usize) {
-        let (channel, share, lists) = (self.channel, self.share, self.lists());
+        let (channel, lists) = (self.channel, self.lists());
         if lists.bases() > BASES_MAX {
             return self.flush(exchange);
         }
-        exchange.send(channel, Address::Partition(partition), lists.take(partition));
-        lists.reserve(partition, share);
+        exchange.send(channel, Address::Partition(partition), lists.take_keeping_room(partition));
     }
 
     pub fn flush(&mut self, exchange: &mut Exchange) {

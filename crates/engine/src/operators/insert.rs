@@ -194,10 +194,9 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         self.changed |= !entries.is_empty();
         for (predicate, strips) in entries.by_predicate() {
             self.replicated.cardinalities.count(predicate, strips.clone().map(|it| it.words.len()).sum());
-            let entries = strips.flat_map(Strip::entries);
-            self.replicated.broadcast.send_changes(predicate, entries.clone(), &mut self.updates);
+            self.replicated.broadcast.send_changes(predicate, strips.clone(), &mut self.updates);
             if Some(predicate) == self.same_as {
-                entries.filter_map(link).for_each(|link| self.links.push(link));
+                strips.flat_map(Strip::entries).filter_map(link).for_each(|link| self.links.push(link));
             }
         }
         self.send_twins(&mut entries, self.store.partitions[place].stored.index);

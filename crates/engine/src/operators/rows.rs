@@ -10,12 +10,12 @@
 use std::{hash::Hash, mem, sync::Arc};
 
 use hashbrown::HashMap;
-use serde::{Deserialize, Serialize};
-use tessera_store::Id;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tessera_store::{Entry, Flags, Id};
 
 use crate::{
     algorithms::{Set, Sets, hash, sort_numbers},
-    dataflow::Address,
+    dataflow::{Address, Item, decode, encode},
     plan::{Merge, RowLayout},
 };
 
@@ -35,6 +35,27 @@ impl<P> Rows<P> {
     /// How much memory they take.
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.cells[..]) + self.sets.iter().map(Set::bytes).sum::<usize>()
+    }
+}
+
+impl<P: Serialize + DeserializeOwned> Rows<P> {
+    /// Them as a message: what `pack` makes of the cells, the compressed rest, and the length of the first.
+    pub fn encode_with(&self, pack: impl FnOnce(&mut Vec<Entry>) -> Vec<u8>) -> Vec<u8> {
+        let cells = pack(&mut self.cells.iter().map(|cell| Entry::from_bits(cell << Flags::BITS)).collect());
+        [&cells[..], &encode(&(&self.purpose, &self.sets)), &(cells.len() as u64).to_le_bytes()].concat()
+    }
+
+    pub fn from_encoded(bytes: &[u8]) -> Self {
+        let parts = bytes
+            .split_last_chunk()
+            .and_then(|(all, at)| all.split_at_checked(u64::from_le_bytes(*at) as usize));
+        let (cells, rest) = parts.expect("rows as they were encoded");
+        let (purpose, sets) = decode(rest);
+        Self {
+            purpose,
+            cells: Entry::decode(cells).into_iter().map(|it| it.bits() >> Flags::BITS).collect(),
+            sets,
+        }
     }
 }
 

@@ -133,6 +133,8 @@ pub(crate) struct Index {
     pub(super) rows: usize,
     /// The rows that have the same inputs, by a hash of those.
     groups: HashTable<Range<usize>>,
+    /// A bit for each of those hashes. Most matches find no row, and a search that finds none ends in a branch that is guessed wrong.
+    filter: Vec<u64>,
 }
 
 impl Index {
@@ -151,15 +153,32 @@ impl Index {
             start = group.end;
             groups.insert_unique(hash_of(&group), group, hash_of);
         }
-        Self { rows: rows.len(), cells: rows.concat(), inputs, outputs, groups }
+        let mut filter = vec![0; (groups.len() / 2).next_power_of_two()];
+        for hash in groups.iter().map(hash_of) {
+            let (word, bit) = place_in(&filter, hash);
+            filter[word] |= bit;
+        }
+        Self { rows: rows.len(), cells: rows.concat(), inputs, outputs, groups, filter }
     }
 
     /// The rows that agree with `registers` on the inputs.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, registers: &[Id]) -> Range<usize> {
+        let bits = |register: usize| registers[register].bits();
+        let hash = match self.inputs[..] {
+            [only] => hash_words(0, [bits(only)]),
+            [first, second] => hash_words(0, [bits(first), bits(second)]),
+            _ => hash_words(0, self.inputs.iter().copied().map(bits)),
+        };
+        let (word, bit) = place_in(&self.filter, hash);
+        if self.filter[word] & bit == 0 { 0..0 } else { self.search(hash, registers) }
+    }
+
+    #[inline(never)]
+    fn search(&self, hash: u64, registers: &[Id]) -> Range<usize> {
         let key = || self.inputs.iter().map(|&register| registers[register]);
-        let is_same = |group: &Range<usize>| key().zip(self.row(group.start)).all(|(id, &cell)| id == cell);
-        self.groups.find(hash_words(0, key().map(Id::bits)), is_same).cloned().unwrap_or_default()
+        let is_same = |group: &&Range<usize>| key().zip(self.row(group.start)).all(|(id, &cell)| id == cell);
+        self.groups.iter_hash(hash).find(is_same).cloned().unwrap_or_default()
     }
 
     #[inline]
@@ -172,4 +191,10 @@ impl Index {
         let width = self.inputs.len() + self.outputs.len();
         &self.cells[row * width..][..width]
     }
+}
+
+/// The word and the bit that a `hash` has in the `filter` of an [`Index`].
+#[inline(always)]
+fn place_in(filter: &[u64], hash: u64) -> (usize, u64) {
+    ((hash >> 32) as usize & (filter.len() - 1), 1 << (hash >> 58))
 }

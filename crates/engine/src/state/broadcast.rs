@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, mem};
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tessera_store::{Births, Entry, Id, Order, Span};
+use tessera_store::{Births, Entry, Flags, Id, Order, Span, Strip};
 
 use super::{cardinalities::Cardinalities, store::Store};
 use crate::{
@@ -243,10 +243,10 @@ impl Broadcast {
     }
 
     /// Sends those of one predicate's sorted `changes`, which are by subject, that belong in a table.
-    pub fn send_changes(
+    pub fn send_changes<'s>(
         &mut self,
         predicate: Id,
-        changes: impl Iterator<Item = Entry> + Clone,
+        changes: impl Iterator<Item = Strip<'s>> + Clone,
         updates: &mut Vec<Update>,
     ) {
         let numbers = self.tables_of(predicate).to_vec();
@@ -272,7 +272,7 @@ impl Broadcast {
             } else if is_by_key {
                 Vec::from_iter(with_keys(changes.clone(), order, hubs).into_iter().filter_map(if_held))
             } else {
-                Vec::from_iter(changes.clone().filter_map(if_held))
+                Vec::from_iter(changes.clone().flat_map(Strip::entries).filter_map(if_held))
             };
             held.sort_unstable();
             for changes in held.chunk_by(|a, b| !is_by_key || a.key() == b.key()) {
@@ -335,14 +335,18 @@ impl Broadcast {
 }
 
 /// Those of the `entries` by subject that have one of the `keys` in `order`.
-fn with_keys(entries: impl Iterator<Item = Entry>, order: Order, keys: &IdSet) -> Vec<Entry> {
+fn with_keys<'s>(entries: impl Iterator<Item = Strip<'s>>, order: Order, keys: &IdSet) -> Vec<Entry> {
     let mut found = Vec::new();
-    if !keys.is_empty() {
-        entries.for_each(|entry| {
-            if keys.contains(if order == Order::BySubject { entry.key() } else { entry.value() }) {
-                found.push(entry);
-            }
-        });
+    for strip @ Strip { base, words } in entries.filter(|_| !keys.is_empty()) {
+        if order == Order::ByObject {
+            let has_key = |word: &&u64| keys.contains(Id::from_bits(**word >> Flags::BITS));
+            words.iter().filter(has_key).for_each(|&word| found.push(base.with_word(word)));
+            continue;
+        }
+        let may_be_here = |key: Id| Entry::new(base.predicate(), key, Id::MIN).base() == base;
+        if words.len() < keys.iter().len() || keys.iter().any(may_be_here) {
+            found.extend(strip.entries().filter(|entry| keys.contains(entry.key())));
+        }
     }
     found
 }
@@ -405,7 +409,11 @@ mod tests {
         let of_subject = (10..30).map(|object| Entry::new(predicate, subject, Id::from_bits(object)));
         for change in of_subject.chain([of_class]) {
             let mut updates = Vec::new();
-            broadcast.send_changes(change.predicate(), [change].into_iter(), &mut updates);
+            broadcast.send_changes(
+                change.predicate(),
+                tessera_store::Tuples::from(&[change][..]).strips(),
+                &mut updates,
+            );
             broadcast.receive(updates);
         }
         assert_eq!(broadcast.get(&[0], Order::BySubject, subject), None);

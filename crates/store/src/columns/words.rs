@@ -20,12 +20,20 @@ fn word_of((key, value): (&u64, &u64)) -> u64 {
 impl Tuples {
     /// Them as a message. Each strip is first sorted by itself.
     pub fn pack(&mut self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(4 * self.len());
+        self.pack_into(&mut out, |_, _| {});
+        out.shrink_to_fit();
+        out
+    }
+
+    /// The same, but `begin` may write something before each block, given its number of rows.
+    pub(crate) fn pack_into(&mut self, out: &mut Vec<u8>, mut begin: impl FnMut(usize, &mut Vec<u8>)) {
         self.sort_strips();
-        let (mut packer, mut block, mut out) =
-            (Packer::default(), Stretches::default(), Vec::with_capacity(4 * self.len()));
+        let (mut packer, mut block) = (Packer::default(), Stretches::default());
         let mut write = |stretches: &[Strip]| {
             let (rows, varying) = packer.split_words(stretches, true);
-            packer.finish_message(rows, varying, &mut out);
+            begin(rows, out);
+            packer.finish_message(rows, varying, out);
         };
         let strips = Vec::from_iter(self.strips());
         let kind = |strip: &Strip| (strip.base.predicate(), strip.base.key().partition());
@@ -36,8 +44,6 @@ impl Tuples {
             are_many.then(|| block.end(&mut write));
         }
         block.end(&mut write);
-        out.shrink_to_fit();
-        out
     }
 
     /// What [`Tuples::pack`] wrote, unless the bytes are plainly something else.

@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 
 use super::{Quad, Stamp};
 use crate::{
-    Entry, Id,
+    Entry, Id, Tuples,
     columns::{Column, Numbers, Packer, ROWS_MAX, id_of, number_of, read_entries, take_count},
     gallop,
     sorted_run::Lender,
@@ -45,6 +45,17 @@ impl QuadPacker {
     pub fn pack_borrowing(&mut self, quads: &[Quad], lender: u32, out: &mut Vec<u8>) {
         out.extend(BORROWS.into_iter().chain(lender.to_le_bytes()));
         self.pack_labels(quads, out);
+    }
+
+    /// Appends the blocks of `triples` that all have the label of the quad `like`.
+    pub fn pack_alike(&mut self, triples: &mut Tuples, like: Quad, out: &mut Vec<u8>) {
+        // With one label, nothing but the count depends on how many quads there are.
+        let mut labels = Vec::new();
+        self.pack_labels(&[like], &mut labels);
+        triples.pack_into(out, |quads, out| {
+            labels[..size_of::<u16>()].copy_from_slice(&(quads as u16).to_le_bytes());
+            out.extend_from_slice(&labels);
+        });
     }
 
     fn pack_labels(&mut self, quads: &[Quad], out: &mut Vec<u8>) {

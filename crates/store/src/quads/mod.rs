@@ -15,7 +15,7 @@ use std::{io, path::Path};
 use self::block::{BLOCK_QUADS, QuadPacker, QuadUnpacker};
 pub use self::{reader::QuadReader, writer::QuadWriter};
 use crate::{
-    Entry, Error, Id, SortedRun, Table,
+    Entry, Error, Id, SortedRun, Table, Tuples,
     blocks::Blocks,
     contents::{Contents, SectionWriter},
 };
@@ -98,6 +98,11 @@ impl Quad {
         }
         bytes.shrink_to_fit();
         bytes
+    }
+
+    /// Appends to such a message the quads of some bare `triples` that have one graph and stamp. Drops the repeats among them.
+    pub fn pack_alike(triples: &mut Tuples, (graph, stamp): (Id, Stamp), message: &mut Vec<u8>) {
+        QuadPacker::default().pack_alike(triples, Self { triple: Entry::default(), graph, stamp }, message);
     }
 
     /// Hands over what [`Quad::pack`] wrote, a block at a time, unless the bytes are plainly something else.

@@ -44,7 +44,7 @@ impl TupleLists {
     }
 
     /// Makes room for so many more `entries` in a `list`.
-    pub fn reserve(&mut self, list: usize, entries: usize) {
+    fn reserve(&mut self, list: usize, entries: usize) {
         self.lists[list].reserve_exact(entries);
     }
 
@@ -79,7 +79,14 @@ impl TupleLists {
 
     /// Empties a `list`. The entries of each base keep their order.
     pub fn take(&mut self, list: usize) -> Tuples {
-        let entries = mem::take(&mut self.lists[list]);
+        let tuples = self.take_keeping_room(list);
+        self.lists[list] = Vec::new();
+        tuples
+    }
+
+    /// The same for a list that will be filled again.
+    pub fn take_keeping_room(&mut self, list: usize) -> Tuples {
+        let entries = &self.lists[list][..];
         assert!(u32::try_from(entries.len()).is_ok(), "a list of entries is too long");
         let base_of = |number: u32| match self.bases[number as usize].bits() {
             bits if bits & OF_LIST == 0 => Entry::from_bits(bits),
@@ -87,7 +94,7 @@ impl TupleLists {
         };
         self.counts.resize(self.bases.len(), 0);
         let (counts, mut used) = (&mut self.counts[..], Vec::new());
-        for entry in &entries {
+        for entry in entries {
             let count = &mut counts[entry.base as usize];
             if *count == 0 {
                 used.push((base_of(entry.base), entry.base as usize));
@@ -101,12 +108,13 @@ impl TupleLists {
             (base, counts[number] as usize)
         }));
         let mut words = vec![0; entries.len()];
-        for entry in &entries {
+        for entry in entries {
             let place = &mut counts[entry.base as usize];
             words[*place as usize] = entry.word;
             *place += 1;
         }
         used.iter().for_each(|&(_, number)| counts[number] = 0);
+        self.lists[list].clear();
         Tuples { starts, words }
     }
 }

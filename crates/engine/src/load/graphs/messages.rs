@@ -14,7 +14,7 @@ pub(crate) const ALIASES: Channel<Vec<Entry>> = Channel::new("aliases");
 pub(super) const CLEARINGS: Channel<Vec<(Id, u64)>> = Channel::new("cleared graphs");
 
 /// Additions to graphs and deletions from them, as [`Quad::pack`](tessera_store::Quad::pack) writes them.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
     pub count: usize,
     #[serde(with = "serde_bytes")]

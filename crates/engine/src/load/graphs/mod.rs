@@ -12,6 +12,7 @@
 //!   [`Changeset`](crate::Changeset).
 //! - A deletion from every graph is stored only for the graphs that are known to have had the triple.
 
+mod alike;
 mod messages;
 mod net;
 mod outbox;

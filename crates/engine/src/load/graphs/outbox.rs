@@ -7,6 +7,7 @@ use tessera_store::{Change, Entry, Id, Layout, Order, Quad, QuadReader, QuadWrit
 
 use super::{
     Pending, Received,
+    alike::AlikeOutbox,
     messages::{ALIASES, CHANGES, CLEARINGS, Changes, MOVED},
     short::{Abbreviations, ShortQuad},
 };
@@ -20,6 +21,7 @@ use crate::{
 /// Changes on their way out.
 pub(crate) struct ChangeOutbox<'a> {
     quads: QuadOutbox<'a>,
+    alike: AlikeOutbox,
     /// A partition needs the representatives of the terms that it is sent, to pass the new triples on.
     aliases: Outbox<Entry>,
     clearings: Vec<(Id, u64)>,
@@ -29,12 +31,14 @@ impl<'a> ChangeOutbox<'a> {
     pub fn new(layout: &'a Layout, exchange: &Exchange) -> Self {
         Self {
             quads: QuadOutbox::new(CHANGES, layout, exchange),
+            alike: AlikeOutbox::new(layout.partitions),
             aliases: Outbox::new(ALIASES, exchange),
             clearings: Vec::new(),
         }
     }
 
     pub fn push(&mut self, exchange: &mut Exchange, NumberedChunk { ids, chunk }: &NumberedChunk) {
+        let has_aliases = ids.iter().any(|(id, representative)| id != representative);
         for (time, (action, graph, triples)) in
             (Changeset::start_of_chunk(chunk.position)..).zip(chunk.changes())
         {
@@ -50,8 +54,18 @@ impl<'a> ChangeOutbox<'a> {
                 }
             };
             let stamp = Stamp::new(time, change);
-            for positions in triples {
-                self.push_one(exchange, positions.map(|position| ids[position as usize]), (graph, stamp));
+            let terms = |&[s, p, o]: &[u32; 3]| [ids[s as usize], ids[p as usize], ids[o as usize]];
+            for triples in triples.chunks((exchange.budget.wave_bytes / size_of::<Quad>()).max(1)) {
+                let (triples, layout) = (triples.iter().map(terms), self.quads.layout);
+                if !self.alike.suits(triples.len()) {
+                    triples.for_each(|terms| self.push_one(exchange, terms, (graph, stamp)));
+                    continue;
+                }
+                let placed = |terms| (layout.graphs_partition(as_written(terms)), as_written(terms));
+                if has_aliases {
+                    triples.clone().for_each(|terms| self.push_aliases(exchange, terms, placed(terms).0));
+                }
+                self.alike.push(exchange, triples.map(placed), (graph, stamp));
             }
         }
     }
@@ -87,9 +101,13 @@ impl<'a> ChangeOutbox<'a> {
 
     #[inline(always)]
     fn push_one(&mut self, exchange: &mut Exchange, terms: [Numbered; 3], (graph, stamp): (Id, Stamp)) {
+        let partition = self.quads.push(exchange, Quad { triple: as_written(terms), graph, stamp });
+        self.push_aliases(exchange, terms, partition);
+    }
+
+    #[inline(always)]
+    fn push_aliases(&mut self, exchange: &mut Exchange, terms: [Numbered; 3], partition: usize) {
         let [subject, predicate, object] = terms;
-        let triple = Entry::new(predicate.0, subject.0, object.0);
-        let partition = self.quads.push(exchange, Quad { triple, graph, stamp });
         if (subject.0 != subject.1) | (predicate.0 != predicate.1) | (object.0 != object.1) {
             for (id, other) in terms.into_iter().filter(|(id, other)| id != other) {
                 self.aliases.push(exchange, partition, Entry::new(Id::ALIAS_OF, id, other));
@@ -100,6 +118,7 @@ impl<'a> ChangeOutbox<'a> {
     /// Ends the exchange, and returns what all workers have sent this one.
     pub fn finish<'e>(mut self, exchange: &mut Exchange<'e>) -> Received<'e> {
         self.quads.flush(exchange);
+        self.alike.finish(exchange);
         exchange.broadcast(CLEARINGS, self.clearings);
         let (changes, moved, aliases, clearings) =
             exchange.complete((CHANGES, MOVED, self.aliases, CLEARINGS));
@@ -109,6 +128,11 @@ impl<'a> ChangeOutbox<'a> {
         let clearings = by_graph.map(|same| (same[0].0, same.iter().map(|it| it.1).collect())).collect();
         Received { execution, changes, moved, aliases, clearings }
     }
+}
+
+#[inline(always)]
+fn as_written([subject, predicate, object]: [Numbered; 3]) -> Entry {
+    Entry::new(predicate.0, subject.0, object.0)
 }
 
 /// Records the new hubs of the input that this worker owns, and sends the quads that it has of them to their new places.

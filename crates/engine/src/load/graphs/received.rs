@@ -115,7 +115,7 @@ impl<'a> Received<'a> {
                 let free = room.checked_sub(portion.len() + next.items).map(|it| it * size_of::<ShortQuad>());
                 portion.is_empty() || free.is_some_and(|free| abbreviations.have_room(next.items, free))
             }) {
-                let take = |quads: &[Quad]| portion.extend(quads.iter().map(|&it| abbreviations.shorten(it)));
+                let take = |quads: &[Quad]| abbreviations.shorten_all(quads, &mut portion);
                 Quad::unpack(&next.open().packed, take).expect("changes as they were packed");
             }
             left -= portion.len();

@@ -66,6 +66,19 @@ impl Abbreviations {
         ShortQuad::new(predicate, [triple.key(), triple.value()], label)
     }
 
+    /// Appends many `quads` to a `list`. Most lists of them have one predicate and one label.
+    pub fn shorten_all(&mut self, quads: &[Quad], list: &mut Vec<ShortQuad>) {
+        let are_alike = |a: &Quad, b: &Quad| {
+            (a.triple.predicate(), a.graph, a.stamp) == (b.triple.predicate(), b.graph, b.stamp)
+        };
+        for alike in quads.chunk_by(are_alike) {
+            let (predicate, _, label) = self.shorten(alike[0]).parts();
+            list.extend(
+                alike.iter().map(|it| ShortQuad::new(predicate, [it.triple.key(), it.triple.value()], label)),
+            );
+        }
+    }
+
     #[inline]
     pub fn expand(&self, quad: ShortQuad) -> Quad {
         let (predicate, [subject, object], label) = quad.parts();

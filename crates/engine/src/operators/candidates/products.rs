@@ -6,12 +6,11 @@
 
 use std::sync::LazyLock;
 
-use serde_bytes::ByteBuf;
 use tessera_store::{Entry, Flags, Id, Tuples};
 
 use crate::{
     algorithms::{UNCONSOLIDATED_ENTRIES_MAX, Union},
-    dataflow::{Address, Channel, Exchange, Item, Payload, decode, encode},
+    dataflow::{Address, Channel, Exchange, Item, Payload},
     operators::rows::{self, RowOutbox, Rows},
     plan::{Merge, RowLayout},
 };
@@ -37,17 +36,11 @@ impl Payload for Products {
     }
 
     fn encode(&mut self) -> Vec<u8> {
-        let mut entries = self.cells.iter().map(|cell| Entry::from_bits(cell << Flags::BITS)).collect();
-        encode(&(self.purpose, ByteBuf::from(Entry::encode(&mut entries)), &self.sets))
+        self.encode_with(Entry::encode)
     }
 
     fn decode(bytes: &[u8]) -> Self {
-        let (purpose, entries, sets): (_, ByteBuf, _) = decode(bytes);
-        Self {
-            purpose,
-            cells: Entry::decode(&entries).into_iter().map(|it| it.bits() >> Flags::BITS).collect(),
-            sets,
-        }
+        Self::from_encoded(bytes)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Extends one partial match through the steps of a plan, depth first.
 
+use std::ops::Range;
+
 use tessera_store::{Entry, Id};
 
 use super::{
@@ -13,7 +15,7 @@ use super::{
 };
 use crate::{
     dataflow::Address,
-    plan::{Comparison, IndexKey, Operator, Plan, Probe, Side, Step, Take},
+    plan::{Comparison, Index, IndexKey, Operator, Plan, Probe, Side, Step, Take},
     state::DIRECT,
 };
 
@@ -93,7 +95,44 @@ impl<'a> PartialMatch<'a> {
             self.head.conclude(&self.registers, sink);
             return position;
         }
-        self.step(Position { step: position, visit: 0, has_arrived: false }, lookups, sink)
+        let at = Position { step: position, visit: 0, has_arrived: false };
+        match &self.plan.steps[position].operator {
+            Operator::Table(table) => self.consult(at, table, lookups, sink),
+            _ => self.step(at, lookups, sink),
+        }
+    }
+
+    /// Goes on with each row of a `table`. Most matches end here, so it spares them the call of [`PartialMatch::step`].
+    #[inline(always)]
+    fn consult(
+        &mut self,
+        at: Position,
+        table: &Index,
+        lookups: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Reached {
+        let rows = table.find(&self.registers);
+        if rows.is_empty() {
+            self.nothing_at(at)
+        } else {
+            self.take_rows(at.step, (table, rows), &mut lookups[1..], sink)
+        }
+    }
+
+    #[inline(never)]
+    fn take_rows(
+        &mut self,
+        position: usize,
+        (table, rows): (&Index, Range<usize>),
+        later: &mut [Lookup<'a>],
+        sink: &mut impl Sink,
+    ) -> Reached {
+        let step = &self.plan.steps[position];
+        let try_row = |row: usize| {
+            self.set(&table.outputs, table.outputs_of(row));
+            self.extend(position + 1, later, sink)
+        };
+        until_enough(step, position, rows.map(try_row))
     }
 
     pub(super) fn step<S: Sink>(
@@ -108,15 +147,7 @@ impl<'a> PartialMatch<'a> {
         match &step.operator {
             Operator::Lookup(probe, take) => self.look_up(at, (probe, take), lookup, sink, go_on),
             Operator::Intersect(intersection) => self.intersect(at, intersection, lookup, later, sink),
-            Operator::Table(index) => {
-                let rows = index.find(&self.registers);
-                let try_row = |row: usize| {
-                    self.set(&index.outputs, index.outputs_of(row));
-                    go_on(self, sink)
-                };
-
-                if rows.is_empty() { nothing } else { until_enough(step, at.step, rows.map(try_row)) }
-            }
+            Operator::Table(table) => self.consult(at, table, lookups, sink),
             Operator::Filter(condition) if condition.holds(&self.registers) => go_on(self, sink),
             Operator::Filter(_) => nothing,
             Operator::Compare { comparison, rule } => match self.compare(comparison, *rule, lookup, sink) {

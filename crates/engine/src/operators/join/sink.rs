@@ -33,6 +33,15 @@ impl Payload for Rows<StepId> {
     fn bytes(&self) -> usize {
         self.memory_bytes()
     }
+
+    /// A cell has three ids, and so is packed as an entry is, though these are in no order.
+    fn encode(&mut self) -> Vec<u8> {
+        self.encode_with(|cells| Entry::pack(cells))
+    }
+
+    fn decode(bytes: &[u8]) -> Self {
+        Self::from_encoded(bytes)
+    }
 }
 
 pub(super) trait Sink {
