@@ -27,6 +27,7 @@ mod reader;
 mod sampling;
 mod scratch;
 mod segment;
+mod sorted_lists;
 mod sorted_run;
 mod symbols;
 mod table;

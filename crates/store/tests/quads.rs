@@ -164,3 +164,22 @@ fn messages_keep_quads_and_damaged_ones_do_no_harm() {
         _ = Quad::unpack(&bytes, |_| {});
     }
 }
+
+#[test]
+fn quads_that_are_packed_alike_come_out_of_a_message_once_each() {
+    let (mut message, mut expected) = (Vec::new(), std::collections::BTreeSet::new());
+    for (time, count) in [0, 1, 23, 513, 20_000].into_iter().enumerate() {
+        let (graph, stamp) = (Id::from_bits(count), Stamp::new((time as u64) << 31, Change::Added));
+        let triple = |number: u64| {
+            let [p, s, o] = [number.isqrt(), (number % 97) << 25, number / 2 % 5].map(Id::from_bits);
+            Entry::new(p, s, o)
+        };
+        let mut triples = tessera_store::Tuples::from_iter((0..count).chain(0..count / 2).map(triple));
+        Quad::pack_alike(&mut triples, (graph, stamp), &mut message);
+        expected.extend((0..count).map(|number| Quad { triple: triple(number), graph, stamp }));
+    }
+    let mut found = Vec::new();
+    Quad::unpack(&message, |quads| found.extend_from_slice(quads)).unwrap();
+    found.sort_unstable();
+    assert!(found.into_iter().eq(expected));
+}

@@ -4,12 +4,18 @@ mod by_key;
 mod layers;
 
 pub use self::by_key::PredicatesByKey;
-use crate::{Entry, Flags, Id, SortedRun, Span, sorted_run::Cursor};
+use crate::{
+    Entry, Flags, Id, SortedRun, Span,
+    sorted_lists::{SortedLists, Triple},
+    sorted_run::Cursor,
+};
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
 const BLOCKS_PER_READ: usize = 8;
 /// So many triples are looked for in one run after another. They stay in the core's own cache meanwhile.
 const WANTED_MAX: usize = 1 << 11;
+/// Fewer entries are quicker to sort.
+const MERGED_ENTRIES_MIN: usize = 128;
 
 /// Takes the place of the position of a wanted triple.
 const FOUND: usize = usize::MAX;
@@ -196,7 +202,14 @@ fn drop_found(wanted: &mut Vec<Entry>, positions: &mut Vec<usize>, first: usize)
 
 /// Merges sorted stretches, oldest first, into one entry for each triple.
 fn keep_newest(entries: &mut Vec<Entry>) {
-    entries.sort_by_key(|entry| entry.bare());
+    if entries.len() < MERGED_ENTRIES_MIN {
+        entries.sort_by_key(|entry| entry.bare());
+    } else {
+        let (mut lists, all) = (SortedLists::default(), &*entries);
+        (1..all.len()).filter(|&next| all[next].is_before(all[next - 1])).for_each(|end| lists.end_at(end));
+        lists.end_at(all.len());
+        lists.merge(entries);
+    }
     entries.dedup_by(|newer, older| {
         let same = newer.bare() == older.bare();
         if same {
