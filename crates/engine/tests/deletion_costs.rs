@@ -251,3 +251,15 @@ fn a_deletion_does_not_try_every_spelling_of_a_triple_in_a_large_clique() {
         );
     }
 }
+
+/// One student in twenty makes a course advanced, and each course loses such a student.
+#[test]
+fn a_reason_about_a_hub_is_found_without_trying_all_its_triples() {
+    let schema = ":Doctoral owl:allValuesFrom :Advanced ; owl:onProperty :takes .";
+    let takes = (0..60_000).map(|it| (format!(":s{it} :takes :c{}", it / 1500), it % 1500 == 19));
+    let doctoral = (0..3000).map(|it| (format!(":s{} a :Doctoral", 20 * it + 19), false));
+    // So many further suspects make a first, quick search worth its exchanges.
+    let others =
+        (0..600).flat_map(|it| [(format!(":d :takes :e{it}"), true), (":d a :Doctoral".into(), false)]);
+    assert_at_most(0.16, &delete_among(&owl_horst(), schema, takes.chain(doctoral).chain(others)));
+}

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, Span};
+use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, SortedRunWriter, Span};
 
 use super::context::Context;
 use crate::{
     dataflow::{Arrivals, Exchange},
     operators::Waiting,
-    state::{Cardinalities, Store, keep_briefly, made_in},
+    state::{Cardinalities, SPILLED_BYTES_MIN, Store, keep_briefly, made_in},
 };
 
 /// Some of the store's entries, in sorted runs that may overlap, and that go to scratch files if they are large.
@@ -77,6 +77,23 @@ impl Triples {
             let both = self.partitions.iter_mut().zip(other.partitions);
             both.for_each(|(own, other)| own.segments.extend(other.segments));
         }
+    }
+
+    /// The same triples in one run for each partition, which is quicker to read again and again. They lose their births.
+    pub(super) fn compacted(mut self, store: &Store) -> Self {
+        for partition in self.partitions.iter_mut().filter(|it| it.segments.len() > 1) {
+            let entries = partition.segments.iter().map(|it| it.by_subject.len()).sum::<u64>();
+            let is_large = entries > SPILLED_BYTES_MIN.max(store.execution.budget().sorted_entries as u64);
+            let mut writer = SortedRunWriter::new(is_large.then_some(&*store.execution.tuning.scratch));
+            let (mut reader, mut span, mut some) =
+                (partition.stored_reader(Order::BySubject), Span::ALL, Vec::new());
+            while reader.read(&mut span, &mut some) {
+                some.iter().for_each(|&entry| writer.push(entry));
+            }
+            let by_subject = keep_briefly(writer.finish(), store.execution);
+            partition.segments = vec![Arc::new(Segment { by_subject, ..Segment::default() })];
+        }
+        self
     }
 
     /// Takes an exchange.

@@ -436,6 +436,21 @@ impl<'a> Store<'a> {
         }
     }
 
+    /// Makes one of the segments in which a deletion has retired triples, since all later rounds search each of them. It leaves those
+    /// with terms or quads, and partitions that have lost much.
+    pub fn merge_retirements(&mut self) {
+        for place in 0..self.partitions.len() {
+            let OwnedPartition { stored, inherited, .. } = &self.partitions[place];
+            let (older, _) = self.split(stored);
+            let is_plain = |it: &&Arc<Segment>| it.quads.bytes() == 0 && it.dictionary.sequences().is_empty();
+            let start = older.len() - older.iter().skip(*inherited).rev().take_while(is_plain).count();
+            let bytes = Vec::from_iter(older.iter().map(|segment| segment.bytes()));
+            if start + 2 < older.len() && start >= bulk_of(&bytes) {
+                self.merge(place, start..older.len());
+            }
+        }
+    }
+
     fn merge(&mut self, place: usize, range: std::ops::Range<usize>) {
         let parts = &self.partitions[place].stored.segments[range.clone()];
         self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();

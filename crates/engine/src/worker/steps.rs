@@ -21,6 +21,7 @@ impl Worker<'_> {
     pub(super) fn forget_retired(&mut self) -> Result<(), Error> {
         (self.store.deleted_from, self.sent) = (self.store.deleting_from.take(), Default::default());
         self.replicated.broadcast.forget_births();
+        self.store.merge_retirements();
         let Self { program, store, exchange, statistics, .. } = self;
         drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
         self.program.forget_schema();

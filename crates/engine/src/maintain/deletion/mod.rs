@@ -160,13 +160,14 @@ impl<'a> Deletion<'a> {
     pub fn rederive(self, gained: Option<Candidates>, worker: &mut Context) -> Result<Candidates, Error> {
         let (retired, mut candidates) = (self.retired(worker), Candidates::none(worker.store));
         let Self { doubtful, unsupported: mut both, support, before, .. } = self;
+        let doubtful = doubtful.compacted(worker.store);
         both.extend([doubtful.share()]);
         worker.allowance.top_up();
         for (asked, is_left_out) in [(doubtful, false), (both, true)] {
             if !is_left_out || !support.left_out.is_empty() {
                 let joins =
                     Joins::rederiving(worker.program, |it| support.left_out.contains(&it) == is_left_out);
-                let asked = asked.counted(worker.exchange);
+                let asked = asked.compacted(worker.store).counted(worker.exchange);
                 let plans = worker.plan(&joins, &asked, None);
                 candidates.append(worker.join(&plans, &asked, None)?);
             }
