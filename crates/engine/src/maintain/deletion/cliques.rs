@@ -102,6 +102,37 @@ fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
     by_subject.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live)
 }
 
+/// Hands over, by subject, those of the `retired` facts whose object was a clique `before`. Takes an exchange if there are hubs.
+pub(super) fn for_each_with_clique_as_object(
+    (retired, before): (&Triples, &Store),
+    same_as: Id,
+    exchange: &mut Exchange,
+    mut take: impl FnMut(Entry, &mut Exchange),
+) {
+    let mut hubs = Vec::new();
+    if !before.layout.hubs.is_empty() {
+        for stored in before.stored() {
+            let mut reader = stored.stored_reader(Order::BySubject);
+            let own = before.layout.hubs.keys().filter(|hub| hub.partition() == stored.index);
+            hubs.extend(own.filter(|&&hub| is_clique(hub, same_as, &mut reader)));
+        }
+        hubs = exchange.all_gather(hubs);
+    }
+    let hubs = HashSet::<Id>::from_iter(hubs);
+    for (stored, retired) in before.stored().zip(&retired.partitions) {
+        let mut reader = stored.stored_reader(Order::BySubject);
+        retired.stored_reader(Order::ByObject).for_each(Span::FACTS, |entry| {
+            let was_clique = match entry.key().partition() == stored.index {
+                true => is_clique(entry.key(), same_as, &mut reader),
+                false => hubs.contains(&entry.key()),
+            };
+            if was_clique {
+                take(entry.flipped(), exchange);
+            }
+        });
+    }
+}
+
 /// Sends the triples that mention one of the `terms`, of which each worker has its own, to the partitions that decide on them.
 fn send_mentions(mut terms: Vec<Id>, before: &Store, worker: &mut Context) -> Outbox<Entry> {
     let Context { replicated, exchange, .. } = worker;

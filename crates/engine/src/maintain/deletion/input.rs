@@ -2,12 +2,14 @@
 //!
 //! An asserted triple that mentions an alias is stored twice: as it was written, marked as retired, and with
 //! representatives in place of the aliases, as a live triple. When a deletion retires the live one, the written one has
-//! to be loaded again. It is found under the same subject and predicate, or under their aliases.
+//! to be loaded again. So if a retired triple has a clique among its terms, the input is searched under its subject and
+//! predicate, and under their aliases.
 
 use hashbrown::HashSet;
 use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
 
 use super::{
+    cliques,
     retirements::{LOST, Retirements, UNSPARED},
     terms,
 };
@@ -82,12 +84,13 @@ pub(super) fn reassert(
             }
             written.finish()
         };
-        let mut runs = match &mut arrivals {
-            None => vec![hidden(since, &mut [Span::FACTS].into_iter())],
-            Some(arrivals) => Vec::from_iter(take_pairs(arrivals, stored, &everywhere, store).map(|pairs| {
-                hidden(stored, &mut pairs.into_iter().map(|(predicate, key)| Span::key(predicate, key)))
-            })),
-        };
+        let mut runs = vec![hidden(since, &mut [Span::FACTS].into_iter())];
+        for pairs in arrivals.iter_mut().flat_map(|it| take_pairs(it, stored, &everywhere, store)) {
+            runs.push(hidden(
+                stored,
+                &mut pairs.into_iter().map(|(predicate, key)| Span::key(predicate, key)),
+            ));
+        }
         if gained.is_none() {
             let mut added = writer();
             let (mut quads, mut last) = (since.quads(), None);
@@ -112,13 +115,14 @@ pub(super) fn reassert(
     Ok(gained.unwrap_or_else(|| Candidates::none(worker.store)).with(outbox.deliver(worker.exchange)))
 }
 
-/// Sends the predicate and the subject of each retired triple, under all their aliases, to the partitions that hold such triples.
-/// Those spellings can be the square of a clique's size, so it fails if they are more than the allowance.
+/// Sends the predicate and the subject of each retired triple that mentions a clique, under all their aliases, to the partitions
+/// that hold such triples. Those spellings can be the square of a clique's size, so it fails if they are more than the allowance.
 fn find_written_terms(
     retired: &Triples,
     before: &Store,
     worker: &mut Context,
 ) -> Result<Arrivals<Vec<(Id, Id)>>, Error> {
+    let same_as = worker.program.constants.same_as().expect("there are aliases");
     let Context { exchange, allowance, statistics, .. } = worker;
     let holders = |order, term: Id| match before.is_spread(order, term) {
         true => Address::Everyone,
@@ -149,15 +153,28 @@ fn find_written_terms(
     let mut arrivals = exchange.complete(outbox);
 
     let (mut outbox, everywhere) = (Outbox::new(WRITTEN, exchange), arrivals.take_items(Address::Everyone));
+    let mut sent_to_all = HashSet::new();
+    cliques::for_each_with_clique_as_object((retired, before), same_as, exchange, |triple, exchange| {
+        let (pair, holders) = ((triple.predicate(), triple.key()), holders(Order::BySubject, triple.key()));
+        if holders != Address::Everyone || sent_to_all.insert(pair) {
+            outbox.push_to(exchange, holders, pair);
+        }
+    });
+    let aliases = HashSet::<Id>::from_iter(aliases.iter().map(|it| it.1));
     let mut send = |predicate, subject| {
         outbox.push_to(exchange, holders(Order::BySubject, subject), (predicate, subject))
     };
     for stored in before.stored() {
         for pairs in take_pairs(&mut arrivals, stored, &everywhere, before) {
-            pairs.iter().filter(|it| it.0.partition() == stored.index).for_each(|it| send(it.1, it.0));
+            let own = pairs.iter().filter(|it| it.0.partition() == stored.index);
+            own.filter(|it| aliases.contains(&it.1)).for_each(|it| send(it.1, it.0));
             let by_subject = Vec::from_iter(pairs.chunk_by(|a, b| a.0 == b.0));
             let subjects = Vec::from_iter(by_subject.iter().map(|pairs| pairs[0].0));
+            let mut last = None;
             for_each_alias(stored, &subjects, |at, alias| {
+                if last.replace(at) != Some(at) {
+                    by_subject[at].iter().for_each(|it| send(it.1, it.0));
+                }
                 if can_afford(by_subject[at].len()) {
                     by_subject[at].iter().for_each(|it| send(it.1, alias));
                 }

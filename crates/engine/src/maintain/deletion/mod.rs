@@ -172,6 +172,12 @@ impl<'a> Deletion<'a> {
                 candidates.append(worker.join(&plans, &asked, None)?);
             }
         }
+        // A chain gives a subject all its objects again. Those that were not retired are live, and need not be looked up.
+        candidates.sift(worker.exchange, &mut worker.statistics.work, |place, tuples| {
+            let retired = &retired.partitions[place.expect("a deletion withholds nothing")];
+            let mut found = retired.find_tuples(tuples, |entries| retired.find_stored(entries)).into_iter();
+            tuples.retain(|_| true, |_| found.next().flatten().is_some());
+        });
         Ok(input::reassert(&retired, &before.store, gained, worker)?.with(candidates))
     }
 }
