@@ -139,8 +139,11 @@ pub enum Command {
     /// Names the [`Outcome::Run`] that makes a closure of the first so many `changes` of a draft, or of all. It may have ended, or be
     /// waiting for its turn. With `rebase`, the latest version first becomes the draft's base.
     StartDraftRun { draft: String, rebase: bool, changes: Option<usize>, at_ms: u64 },
+    /// Makes the latest version the base of a draft, whose next run takes in only the live changes if it can. If not, the
+    /// draft loses its closure, and the next one will be able to.
+    CatchUpDraft { draft: String },
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
-    PublishDraft { job: JobId, draft: PublishedDraft, preview: u64, at_ms: u64 },
+    PublishDraft { job: Option<JobId>, draft: PublishedDraft, preview: u64, at_ms: u64 },
     /// Forgets the draft of this name and id, unless it has had more than so many `changes`.
     DiscardDraft {
         draft: String,

@@ -33,6 +33,7 @@ mod nodes;
 mod partition_count;
 pub mod policy;
 mod protection;
+mod publication;
 mod purge;
 mod quotes;
 mod refill;

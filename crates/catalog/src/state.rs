@@ -174,6 +174,7 @@ impl Catalog {
             | C::WithdrawInDraft { .. }
             | C::SetRulesInDraft { .. }
             | C::StartDraftRun { .. }
+            | C::CatchUpDraft { .. }
             | C::PublishDraft { .. }
             | C::DiscardDraft { .. }
             | C::RestoreInDraft { .. }
@@ -237,6 +238,7 @@ impl Catalog {
             C::StartDraftRun { draft, rebase, changes, at_ms } => {
                 return self.start_draft_run(draft, (*rebase, *changes), *at_ms).map(Outcome::Run);
             }
+            C::CatchUpDraft { draft } => self.catch_up_draft(draft)?,
             C::PublishDraft { job, draft, preview, at_ms } => {
                 return self.publish_draft(*job, draft, *preview, *at_ms).map(Outcome::Version);
             }

@@ -1,19 +1,14 @@
-//! Closures, where they belong, and their publication as versions.
-//!
-//! Invariant: a version is published only by the open attempt, at a fixpoint of exactly the live batches
-//! under the current rules, with every partition whole on enough machines that are up.
+//! Closures, the versions that have them, and where their partitions belong.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::refusal::require;
-use crate::runs::FIXPOINT;
 use crate::{
-    Batch, Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, Outcome,
-    PublishedDraft, Purpose, Refusal, Rules, RulesId, RunState, Sequences, Slot, planted,
+    Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, PublishedDraft,
+    Purpose, Refusal, Rules, RulesId, Sequences,
 };
 
 /// How many of the latest versions keep their files in a new cluster.
@@ -63,6 +58,10 @@ pub struct ClosureFiles {
     pub rules: Rules,
     /// Whether nothing is left to derive.
     pub fixpoint: bool,
+    /// The last preview among its ancestors that went on to take in live changes, or 0. Its ids are those of that preview, and not of
+    /// the versions that had those changes.
+    #[serde(default)]
+    pub lineage: u64,
 }
 
 /// Where the partitions of a layout belong.
@@ -136,8 +135,10 @@ impl Catalog {
             .get(&one.max(other))
             .is_none_or(|it| it.dataset.is_some() || it.base == one.min(other));
         let closures = self.kept_closure(one).zip(self.kept_closure(other));
-        are_related
-            && closures.is_some_and(|(one, other)| one.layout == other.layout && one.rules == other.rules)
+        closures.is_some_and(|(first, second)| {
+            (first.layout, &first.rules) == (second.layout, &second.rules)
+                && ((are_related && first.lineage == second.lineage) || second.lineage == one)
+        })
     }
 
     /// The nodes that are up and hold every segment of a partition, its homes first.
@@ -213,116 +214,6 @@ impl Catalog {
 
     pub(crate) fn next_version(&self) -> u64 {
         self.latest().version.max(self.restore.as_ref().map_or(0, |restore| restore.last_seen)) + 1
-    }
-
-    pub(crate) fn publish(
-        &mut self,
-        id: JobId,
-        triples: u64,
-        details: &str,
-        at_ms: u64,
-    ) -> Result<Outcome, Refusal> {
-        let (slot, attempt) = self.open_attempt(id)?;
-        let closure = self.checkpointed(slot);
-        let lacking = self.changes_lacking(slot, closure);
-        if let Some(omitted) = lacking.batches.iter().find(|id| !lacking.forgotten.contains(id))
-            && !planted("omitted-batch")
-        {
-            return Err(Refusal::OmitsBatch(omitted.clone()));
-        }
-        if closure.rules != self.rules_to_apply(slot)
-            || !lacking.forgotten.is_empty()
-            || !lacking.sealed.is_empty()
-        {
-            return Err(Refusal::Outdated);
-        }
-        if !closure.fixpoint || attempt.checkpoints == 0 {
-            return Err(Refusal::Unfinished);
-        }
-        if let Some(partition) = self.partition_short_of_copies(closure) {
-            return Err(Refusal::PartitionShortOfCopies(partition));
-        }
-        if slot == Slot::Side {
-            self.record_preview(triples, details, at_ms);
-            return Ok(Outcome::Done);
-        }
-        self.check_remains()?;
-        details.clone_into(&mut self.report_mut(slot).details);
-        let is_of_dataset = self.main.dataset_run.is_some();
-        if is_of_dataset {
-            self.stage_dataset(triples, at_ms);
-        } else {
-            self.end_attempt(slot, FIXPOINT);
-            self.run_mut(slot).finished = Some(triples);
-        }
-        // A node may have failed since the live run finished.
-        if is_of_dataset
-            && self.run_mut(slot).finished.is_some()
-            && self.partition_short_of_copies(self.checkpointed(slot)).is_some()
-        {
-            self.reopen_live_run();
-        }
-        Ok(self.publish_if_ready(at_ms).map_or(Outcome::Done, Outcome::Version))
-    }
-
-    /// If the live run has finished its own closure, it publishes that, or else waits for the next dataset.
-    fn publish_if_ready(&mut self, at_ms: u64) -> Option<u64> {
-        let triples = self.run_mut(Slot::Live).finished?;
-        let Some(dataset) = self.unready_dataset() else {
-            return Some(self.publish_checkpoint(triples, at_ms));
-        };
-        self.begin_dataset_run(dataset, at_ms);
-        None
-    }
-
-    pub(crate) fn publish_checkpoint(&mut self, triples: u64, at_ms: u64) -> u64 {
-        let version = self.record_version(Arc::new(self.checkpointed(Slot::Live).clone()), triples, at_ms);
-        let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
-        self.publish_purge(version);
-        self.end_run(Slot::Live, FIXPOINT, state, at_ms);
-        self.drop_old_versions();
-        version
-    }
-
-    /// A cluster that goes on from old disks skips a random number of jobs. The time tells if it was resumed with its memory.
-    pub(crate) fn new_stamp(&self, at_ms: u64) -> u64 {
-        xxh3_64_with_seed(&at_ms.to_le_bytes(), self.next_job)
-    }
-
-    /// Makes `closure` the next version, which lists all changes that were waiting.
-    pub(crate) fn record_version(&mut self, closure: Arc<ClosureFiles>, triples: u64, at_ms: u64) -> u64 {
-        let version = self.next_version();
-        let rules = self.add_rule_set(self.main.rules.clone());
-        let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
-            self.in_sequence(self.pending_batches().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))
-        };
-        let mut batches = listed(&|batch| batch.version == version);
-        if let Some(first) =
-            batches.first().filter(|_| self.is_restoring()).map(|id| self.batches[id].sequence)
-        {
-            let follows = |batch: &Batch| batch.sequence > first && batch.is_carried_into(version);
-            let again = self.batches.iter().filter(|(_, batch)| follows(batch)).map(|(id, _)| id);
-            batches = self.in_sequence(batches.iter().chain(again));
-        }
-        let record = Version {
-            version,
-            batches,
-            withdrawn: listed(&|batch| batch.withdrawn == Some(version)),
-            rules,
-            triples,
-            stamp: self.new_stamp(at_ms),
-            // Clocks differ, and a later version must not have an earlier date.
-            published_ms: Some(at_ms).max(self.latest().published_ms),
-            draft: self.main.next_draft.clone().map(Box::new),
-        };
-        self.main.closures.insert(version, closure);
-        self.main.versions.insert(version, Arc::new(record));
-        self.main.pending.clear();
-        self.main.next_draft = None;
-        self.unstage_datasets(Some(version));
-        self.named_until.retain(|_, until_ms| *until_ms > at_ms);
-        self.main.has_old_labels = false;
-        version
     }
 
     pub(crate) fn place(&mut self, layout: LayoutId, placement: &Placement) -> Result<(), Refusal> {

@@ -93,7 +93,7 @@ impl Ordering {
             }
             C::SaveBatches { batches, .. } => (Line::Clients, batches.iter().all(|(_, it)| it.only_adds())),
             C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
-            C::StartDraftRun { rebase: true, .. } => (Line::Clients, true),
+            C::StartDraftRun { rebase: true, .. } | C::CatchUpDraft { .. } => (Line::Clients, true),
             C::Withdraw { .. }
             | C::WithdrawInDraft { .. }
             | C::SetRulesInDraft { .. }

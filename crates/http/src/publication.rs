@@ -1,21 +1,39 @@
 //! Takes a draft through its checks to its publication.
 //!
-//! The catalog publishes only the closure that was checked, and only if nothing has changed since. Live changes are made to wait
-//! meanwhile, but merely so that this comes true.
+//! The catalog publishes only the closure that was checked, and only if nothing has changed since. Live changes go on meanwhile, and may
+//! overtake a try. Only once a try has been quick are they made to wait for the next. A draft whose run is long has its closure take in the live
+//! changes, so its later tries cost what those do.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tessera_catalog::{Catalog, Command, DraftChange, JobId, Outcome, PublishedDraft, Purpose, Refusal};
+use tessera_catalog::{Catalog, Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal};
+use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node, now_ms};
-use tessera_read::{Reads, Wanted, start_draft_run, until_ended};
+use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem, Role};
 
 const WAIT_FOR_COPIES: Duration = Duration::from_millis(250);
+/// Live changes may have to wait for about as long as a try that takes less than this.
+const QUICK: Duration = Duration::from_secs(1);
+/// After so many tries they wait however long it takes, or they might keep the draft from ever being published.
+const FREE_TRIES_MAX: usize = 6;
+/// A draft with more is taken to be slow before it has been tried.
+const LARGE_TRIPLES: u64 = 10_000;
+
+/// What one try leaves to the next.
+#[derive(Default)]
+struct Tries {
+    /// The job that live changes wait for.
+    job: Option<OpenJob>,
+    /// Whether the draft takes in live changes, and is not run again on them.
+    catches_up: bool,
+    failing: Failing,
+}
 
 /// One request to publish a draft.
 pub(crate) struct Publication<'a> {
@@ -34,19 +52,48 @@ impl Publication<'_> {
         let catalog = self.node.catalog().await?;
         self.check_records(&catalog)?;
         self.caller.check_draft(self.node, &catalog, self.name).await?;
+        let triples: u64 = catalog.draft(self.name)?.contents().batches.iter().map(|it| it.1.triples()).sum();
         drop(catalog);
-        // The live run may be a long one, and nothing is to be held up for that.
-        self.finish_live_work().await?;
-        let job = self.node.consensus.open(Purpose::Publication(self.name.to_owned())).await?;
-        let mut outcome = Ok(None);
-        for _ in 0..TRIES_MAX {
-            outcome = self.try_once(job.id()).await;
-            if !matches!(outcome, Ok(None)) {
-                break;
-            }
+        let mut tries = Tries { catches_up: triples > LARGE_TRIPLES, ..Tries::default() };
+        let outcome = self.keep_trying(&mut tries).await;
+        if let Some(job) = tries.job {
+            job.close().await;
         }
-        job.close().await;
-        outcome?.ok_or_else(|| Problem::retry("the draft keeps changing, or its closure is short of copies"))
+        // Its difference from its base could only be found by reading both whole.
+        let catalog = self.node.consensus.local();
+        if outcome.is_err() && catalog.draft(self.name).is_ok_and(|draft| catalog.has_caught_up(draft)) {
+            _ = start_draft_run(self.node, self.name, true, Some(0)).await;
+        }
+        outcome
+    }
+
+    async fn keep_trying(&self, tries: &mut Tries) -> Result<u64, Problem> {
+        for count in 1..=TRIES_MAX {
+            self.finish_live_work().await?;
+            let (started, catalog) = (Instant::now(), self.node.consensus.local());
+            let draft = catalog.draft(self.name)?;
+            let was_run =
+                draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
+            let reads =
+                |change: &Arc<DraftChange>| matches!(**change, DraftChange::Batch { update: Some(_), .. });
+            // To try an update again takes the closure of the changes before it, so no try would be any quicker.
+            let free_max = if !self.force && draft.changes.values().any(reads) { 1 } else { FREE_TRIES_MAX };
+            drop(catalog);
+            if let Some(version) = self.try_once(tries).await? {
+                return Ok(version);
+            }
+            let is_quick = started.elapsed() < QUICK;
+            if tries.job.is_none() && ((is_quick && !was_run) || count >= free_max) {
+                // The live run may be a long one, and nothing is to be held up for that.
+                self.finish_live_work().await?;
+                if started.elapsed() < 2 * QUICK || count >= free_max {
+                    tries.job =
+                        Some(self.node.consensus.open(Purpose::Publication(self.name.to_owned())).await?);
+                }
+            }
+            tries.catches_up |= !is_quick && tries.job.is_none();
+        }
+        Err(Problem::retry("the draft keeps changing, or its closure is short of copies"))
     }
 
     async fn finish_live_work(&self) -> Result<(), Error> {
@@ -58,12 +105,14 @@ impl Publication<'_> {
     }
 
     /// `None` if something came between the checks and the publication.
-    async fn try_once(&self, job: JobId) -> Result<Option<u64>, Problem> {
-        self.finish_live_work().await?;
+    async fn try_once(&self, tries: &mut Tries) -> Result<Option<u64>, Problem> {
         let mut catalog = self.node.consensus.local();
         self.check_records(&catalog)?;
-        if catalog.draft(self.name)?.base != catalog.latest().version {
-            start_draft_run(self.node, self.name, true, Some(0)).await?;
+        if tries.catches_up || catalog.draft(self.name)?.base != catalog.latest().version {
+            match tries.catches_up {
+                true => _ = self.node.propose(Command::CatchUpDraft { draft: self.name.to_owned() }).await?,
+                false => _ = start_draft_run(self.node, self.name, true, Some(0)).await?,
+            }
             catalog = self.node.consensus.local();
             self.check_records(&catalog)?;
         }
@@ -79,19 +128,23 @@ impl Publication<'_> {
         let (checked, preview, now) =
             (catalog.draft(self.name)?, reader.version, self.node.consensus.local());
         let made = now.previews.get(&preview).map(|it| (it.base, it.changes));
-        if made != Some((checked.base, checked.changes.len())) || checked.base != catalog.latest().version {
+        if made != Some((checked.base, checked.changes.len())) {
             return Ok(None);
         }
-        let objections = if self.force { Vec::new() } else { self.reads.queries.objections(reader).await? };
+        let (has_caught_up, failing) =
+            (now.has_caught_up(now.draft(self.name)?), tries.catches_up.then_some(&mut tries.failing));
+        let objections =
+            if self.force { Vec::new() } else { self.reads.queries.objections(reader, failing).await? };
         if !objections.is_empty() {
             return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
         }
         failpoint("draft-before-publication");
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
+        let job = tries.job.as_ref().map(OpenJob::id);
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
         match self.node.propose(Command::PublishDraft { job, draft, preview, at_ms: now_ms() }).await {
             Ok(Outcome::Version(version)) => {
-                tracing::info!(draft = self.name, version, forced = self.force, "published");
+                tracing::info!(draft = self.name, version, forced = self.force, has_caught_up, "published");
                 failpoint("draft-after-publication");
                 Ok(Some(version))
             }

@@ -83,7 +83,11 @@ impl Queries {
     }
 
     /// Why the closure of a draft may not be published: what is wrong in it, and was not in its base.
-    pub async fn objections(self: &Arc<Self>, draft: VersionReader) -> Result<Vec<String>, Error> {
+    pub async fn objections(
+        self: &Arc<Self>,
+        draft: VersionReader,
+        failing: Option<&mut crate::Failing>,
+    ) -> Result<Vec<String>, Error> {
         let (catalog, since, preview) =
             (self.versions.node.consensus.local(), draft.name.version, draft.version);
         let (base, same_ids) =
@@ -104,6 +108,6 @@ impl Queries {
         let _until_done = draft.closure.clone();
         let contradictions = draft.run(compare).await?.into_iter().filter(|it| it.new > 0).map(describe);
         let contradictions = Vec::from_iter(contradictions);
-        Ok([contradictions, Vec::from_iter(self.new_violations(since, preview).await?)].concat())
+        Ok([contradictions, Vec::from_iter(self.new_violations(since, preview, failing).await?)].concat())
     }
 }

@@ -34,6 +34,7 @@ pub use self::{
     explain::ProofFormat,
     queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,
+    validation::Failing,
     versions::{
         ClosureName, VersionName, VersionReader, Versions, Wanted, find_version, start_draft_run, until_ended,
     },

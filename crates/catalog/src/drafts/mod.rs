@@ -4,6 +4,7 @@
 //! are only ever appended, so their number says which it has. An id has one content, in all drafts and outside them, since the id
 //! is the scope of the batch's blank nodes. No draft has the id of a live batch.
 
+mod catching_up;
 mod history;
 mod previews;
 mod publication;
@@ -50,6 +51,9 @@ pub struct Draft {
     pub reports: BTreeMap<u64, Arc<Report>>,
     /// No batch of its base has a higher sequence number. In its closure its own batches count on from there.
     pub(crate) base_sequence: u64,
+    /// How many of the numbers up to there are left for the live batches after its base.
+    #[serde(default)]
+    pub(crate) room: u64,
     /// The number of its last [`Preview`].
     pub(crate) preview: Option<u64>,
     /// The one before, which is kept for reads that have only just begun.

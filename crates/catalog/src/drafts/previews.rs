@@ -50,7 +50,7 @@ impl Catalog {
         let changes = changes.unwrap_or(draft.changes.len());
         let has_them = |number: &u64| {
             let preview = &self.previews[number];
-            preview.changes == changes && !self.is_lost(&preview.files)
+            (preview.base, preview.changes) == (draft.base, changes) && !self.is_lost(&preview.files)
         };
         let mut previews = draft.preview.into_iter().chain(draft.earlier_preview);
         if changes == 0 { Some(draft.base) } else { previews.find(has_them) }

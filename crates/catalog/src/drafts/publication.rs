@@ -92,7 +92,7 @@ impl Catalog {
 
     pub(crate) fn publish_draft(
         &mut self,
-        job: JobId,
+        job: Option<JobId>,
         published: &PublishedDraft,
         preview: u64,
         at_ms: u64,
@@ -104,7 +104,7 @@ impl Catalog {
         }
         let is_quiet =
             self.main.run.is_none() && self.purge.is_none() && !self.is_restoring() && !self.has_news();
-        let is_current = draft.base == self.latest().version && draft.base_sequence == self.last_sequence;
+        let is_current = draft.base == self.latest().version && draft.base_through() == self.last_sequence;
         if !is_quiet || !is_current || self.closure_of_draft(draft, None) != Some(preview) {
             return Err(Refusal::Outdated);
         }
@@ -117,9 +117,12 @@ impl Catalog {
         // From here on the version keeps the closure's files.
         self.main.closures.insert(version, preview.files.clone());
         self.remove_draft(&published.name, published.id)?;
-        self.close(job);
+        job.into_iter().for_each(|job| self.close(job));
         let contents = draft.contents();
         contents.batches.iter().for_each(|(id, _)| self.free_id_in_drafts(id, version));
+        if !contents.batches.is_empty() {
+            self.last_sequence = draft.base_sequence;
+        }
         self.append(&contents);
         contents.withdrawn.iter().for_each(|id| {
             if self.batch(id).is_ok_and(|batch| batch.withdrawn == Some(version)) {

@@ -35,7 +35,8 @@ impl Catalog {
         at_ms: u64,
     ) -> Result<u64, Refusal> {
         self.check_restored(name)?;
-        if self.draft(name)?.base != self.latest().version && rebase {
+        let draft = self.draft(name)?;
+        if rebase && (draft.base != self.latest().version || self.has_caught_up(draft)) {
             self.rebase(name);
         }
         let draft = self.draft(name)?;

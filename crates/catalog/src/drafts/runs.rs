@@ -38,18 +38,28 @@ impl Catalog {
 
     /// Makes the latest version the base of a draft, which loses its closure. A run of it starts again.
     pub(crate) fn rebase(&mut self, name: &str) {
-        let base = self.latest().version;
-        let unpublished = self.pending_batches().filter(|(_, batch)| batch.version > base);
-        let base_sequence =
-            unpublished.map(|(_, batch)| batch.sequence - 1).min().unwrap_or(self.last_sequence);
+        self.rebase_with_room(name, 0);
+    }
+
+    pub(super) fn rebase_with_room(&mut self, name: &str, room: u64) {
+        let (base, base_sequence) = (self.latest().version, self.last_published_sequence());
         let draft = self.draft_mut(name);
-        (draft.base, draft.base_sequence) = (base, base_sequence);
+        (draft.base, draft.base_sequence, draft.room) = (base, base_sequence + room, room);
         self.forget_closure_of(name, "the draft was given another base");
+    }
+
+    pub(super) fn last_published_sequence(&self) -> u64 {
+        let unpublished = self.pending_batches().filter(|(_, batch)| batch.version > self.latest().version);
+        unpublished.map(|(_, batch)| batch.sequence - 1).min().unwrap_or(self.last_sequence)
     }
 
     pub(crate) fn forget_closure_of(&mut self, name: &str, reason: &str) {
         let draft = self.draft_mut(name);
         (draft.preview, draft.earlier_preview) = (None, None);
+        self.restart_runs_of(name, reason);
+    }
+
+    pub(super) fn restart_runs_of(&mut self, name: &str, reason: &str) {
         self.forget_paused_work(name);
         if self.is_running(name) {
             self.end_attempt(Side, reason);
@@ -81,7 +91,11 @@ impl Catalog {
                 && it.files.rules == *self.rules_of_running_draft()
                 && !self.is_lost(&it.files)
         });
-        let (last, base) = (usable.max_by_key(|it| it.changes).map(|it| it.files.clone()), draft.base);
+        let (last, base) = (usable.max_by_key(|it| (it.changes, it.base)), draft.base);
+        let last = last.map(|it| match it.base == base {
+            true => it.files.clone(),
+            false => Arc::new(ClosureFiles { lineage: it.record.version, ..ClosureFiles::clone(&it.files) }),
+        });
         self.go_back_to(Side, last.or_else(|| self.start_from_version(Side)));
         self.report_mut(Side).version = base;
     }
@@ -122,25 +136,43 @@ impl Catalog {
             .iter()
             .filter_map(|id| self.batches.get(*id).filter(|it| contents.withdraws(id, it)));
         let held = withdrawn.filter(|batch| is_of_base(batch) && closure.batches.contains(batch.sequence));
-        let live = self.ledger.live.without(&self.ledger.live.from(draft.base_sequence + 1));
-        let sealed = crate::SealedChanges::of(&live, closure, held.clone().map(Arc::as_ref));
-        let first = if closure.batches.is_empty() { Some(0) } else { held.map(|batch| batch.sequence).min() };
+        let may_lack_any = closure.batches.is_empty() || draft.room > 0;
+        let first = if may_lack_any { Some(0) } else { held.map(|batch| batch.sequence).min() };
         let of_base = first.into_iter().flat_map(|first| {
-            self.batches.iter().filter(move |(_, batch)| batch.sequence >= first && is_of_base(batch))
+            let range = first..=draft.base_through();
+            self.batches
+                .iter()
+                .filter(move |(_, it)| range.contains(&it.sequence) && it.version <= draft.base)
         });
-        let mut batches = Vec::from_iter(of_base);
-        batches.sort_by_key(|(_, batch)| batch.sequence);
-        batches.extend(&contents.batches);
+        let mut live = Vec::from_iter(
+            of_base.map(|(id, it)| (id, &**it, !is_of_base(it) || contents.withdraws(id, it))),
+        );
+        live.sort_by_key(|(_, batch, _)| batch.sequence);
+        let own = contents.batches.iter().map(|&(id, batch)| (id, &**batch, contents.withdraws(id, batch)));
 
-        let is_held = |id: &str| closure.batches.contains(self.input_of_draft(draft, id).0);
-        let all = batches.iter().map(|&(id, batch)| (id, &**batch, contents.withdraws(id, batch)));
-        let (forgotten, again) = to_forget(all.clone().filter(|(id, ..)| is_held(id)));
-        let missing = all.filter(|&(id, _, is_withdrawn)| !is_withdrawn && !is_held(id));
-        Changeset {
-            batches: again.into_iter().chain(missing.map(|(id, ..)| id.clone())).collect(),
-            forgotten,
-            sealed,
+        let sequence = |id: &String| self.input_of_draft(draft, id).0;
+        let is_held = |id: &String| closure.batches.contains(sequence(id));
+        let going = live.iter().filter(|(id, _, is_withdrawn)| *is_withdrawn && is_held(id)).map(|it| it.1);
+        let sealed_live = self.ledger.live.without(&self.ledger.live.from(draft.base_through() + 1));
+        let sealed = crate::SealedChanges::of(&sealed_live, closure, going);
+        let all = live.iter().copied().chain(own.clone());
+        let (mut forgotten, mut batches) = to_forget(all.clone().filter(|(id, ..)| is_held(id)));
+        let missing = Vec::from_iter(all.filter(|&(id, _, is_withdrawn)| !is_withdrawn && !is_held(id)));
+        for (id, batch, _) in own.filter(|&(id, _, is_withdrawn)| !is_withdrawn && is_held(id)) {
+            let mut earlier = missing.iter().map(|it| it.1).filter(|it| !it.is_in_draft());
+            if earlier.any(|it| batch.depends_on(it))
+                || (!sealed.missing.is_empty() && batch.depends_on(&Batch::default()))
+            {
+                forgotten.push(id.clone());
+                batches.push(id.clone());
+            }
         }
+        batches.extend(missing.iter().map(|it| it.0.clone()));
+        for ids in [&mut forgotten, &mut batches] {
+            ids.sort_by_cached_key(sequence);
+            ids.dedup();
+        }
+        Changeset { batches, forgotten, sealed }
     }
 
     /// Makes the checkpoint of the run in the side slot the closure of its draft.

@@ -104,7 +104,7 @@ impl Catalog {
         move |id, batch| {
             self.main.pending.contains(id)
                 || withdrawn_in_drafts.contains(id)
-                || batch.withdrawn.is_some() && self.drafts.values().any(|draft| batch.is_held_by(draft.base))
+                || batch.withdrawn.is_some() && self.is_held_by_a_draft(batch)
                 || !batch.source.prefixes.0.is_empty()
                 || self.is_out_of_reach(&batch.chunks)
         }

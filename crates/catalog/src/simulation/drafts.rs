@@ -13,6 +13,7 @@ use crate::{Catalog, Command, DraftChange, PublishedDraft, Purpose, ToDraft};
 
 thread_local! {
     pub static PUBLISHED: Cell<usize> = const { Cell::new(0) };
+    pub static CAUGHT_UP: Cell<usize> = const { Cell::new(0) };
 }
 
 /// A change goes to one of a few drafts, or else is live.
@@ -25,7 +26,8 @@ pub fn choose(world: &World) -> Option<ToDraft> {
 impl Process {
     pub async fn curate(self) -> Option<()> {
         let (world, view) = (&self.world, self.world.view(self.me.node));
-        let (name, draft) = world.pick(&view.drafts)?;
+        let is_slow = world.state().has_slow_curators && world.has_clients();
+        let (name, draft) = world.pick(&view.drafts).filter(|_| !is_slow || world.one_in(10))?;
         let to = ToDraft { name: name.clone(), ..ToDraft::default() };
         let run = |rebase, changes| Command::StartDraftRun { draft: name.clone(), rebase, changes, at_ms: 0 };
         let command = match world.below(16) {
@@ -60,12 +62,32 @@ impl Process {
                 if let Some(preview) = view.closure_of_draft(draft, None) {
                     let draft =
                         PublishedDraft { name: name.to_owned(), id: draft.id, ..PublishedDraft::default() };
-                    self.propose(Command::PublishDraft { job, draft, preview, at_ms: 0 }).await;
+                    self.propose(Command::PublishDraft { job: Some(job), draft, preview, at_ms: 0 }).await;
                 }
             }
             None
         };
         self.with_job(Purpose::Publication(name.to_owned()), work).await
+    }
+}
+
+/// Has drafts catch up, and publishes them without holding up live changes.
+pub async fn catch_up(world: World) {
+    while world.has_clients() {
+        world.idle(10).await;
+        let catalog = world.catalog();
+        let Some((name, draft)) = world.pick(&catalog.drafts) else { continue };
+        let preview = catalog.closure_of_draft(draft, None);
+        if let Some(preview) = preview.filter(|_| catalog.has_caught_up(draft)) {
+            let draft = PublishedDraft { name: name.clone(), id: draft.id, ..PublishedDraft::default() };
+            world.propose(Command::PublishDraft { job: None, draft, preview, at_ms: 0 }).await;
+        }
+        if draft.preview.is_some() || draft.room == 0 {
+            world.propose(Command::CatchUpDraft { draft: name.clone() }).await;
+        }
+        world
+            .propose(Command::StartDraftRun { draft: name.clone(), rebase: false, changes: None, at_ms: 0 })
+            .await;
     }
 }
 
@@ -96,6 +118,7 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
             }
         }
         check_facts(state, *number, &batches, rules.len())?;
+        CAUGHT_UP.set(CAUGHT_UP.get() + usize::from(now.has_caught_up(draft)));
     }
     for (name, draft) in before.drafts.iter().filter(|(name, _)| !now.drafts.contains_key(*name)) {
         let own = BTreeSet::from_iter(draft.contents().batches.into_iter().map(|(id, _)| id));

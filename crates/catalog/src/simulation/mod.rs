@@ -78,6 +78,23 @@ fn no_order_of_events_with_drafts_breaks_a_promise() {
 }
 
 #[test]
+fn no_order_of_events_with_drafts_that_catch_up_breaks_a_promise() {
+    fn new(seed: u64) -> Sim {
+        let sim = Sim::with_drafts(seed, seed.is_multiple_of(4), seed % 2 == 1);
+        sim.world.spawn(None, drafts::catch_up(sim.world.clone()));
+        sim
+    }
+    explore(new);
+    explore(|seed| {
+        let sim = new(seed);
+        sim.world.state().has_slow_curators = true;
+        sim
+    });
+    println!("{} closures that had caught up were checked", drafts::CAUGHT_UP.get());
+    assert!(drafts::CAUGHT_UP.get() >= seeds().count() / 3, "drafts must get as far as catching up");
+}
+
+#[test]
 fn no_order_of_events_with_datasets_breaks_a_promise() {
     explore(Sim::with_datasets);
     println!("{} closures of datasets were published", datasets::CHECKED.get());

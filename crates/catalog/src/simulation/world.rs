@@ -60,6 +60,8 @@ pub struct State {
     /// By slot.
     pub coordinators: [Option<CoordinatorHandle>; 2],
     pub has_drafts: bool,
+    /// Other curators mostly discard, publish or rebase a draft before it has anything to catch up with.
+    pub has_slow_curators: bool,
     spawned: Vec<Task>,
 }
 

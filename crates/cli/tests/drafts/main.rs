@@ -1,5 +1,6 @@
 //! Drafts on real node processes.
 
+mod catching_up;
 mod datasets;
 mod histories;
 mod isolation;

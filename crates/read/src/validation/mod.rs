@@ -20,6 +20,14 @@ use crate::versions::VersionReader;
 
 const VIOLATIONS_LISTED: usize = 10;
 
+/// Some ids of a draft's closure, among which are those of all the nodes that fail the shapes of some number.
+#[derive(Default)]
+pub struct Failing {
+    shapes: u64,
+    closure: u64,
+    keys: Vec<tessera_store::Id>,
+}
+
 impl Queries {
     /// The report of the version of `reader` as Turtle, which is written as its client takes it.
     pub async fn validation_report(
@@ -44,10 +52,27 @@ impl Queries {
     }
 
     /// If version `later` has violations of the standing shapes that version `base` lacks, a text that counts them and lists the first.
-    /// `later` must have been made from `base`.
-    pub async fn new_violations(self: &Arc<Self>, base: u64, later: u64) -> Result<Option<String>, Error> {
+    /// `later` must have been made from `base`, or have caught up with it. If it may yet catch up, that needs the `failing` nodes.
+    pub async fn new_violations(
+        self: &Arc<Self>,
+        base: u64,
+        later: u64,
+        failing: Option<&mut Failing>,
+    ) -> Result<Option<String>, Error> {
         let catalog = self.versions.node.consensus.local();
         let Some(shapes) = catalog.standing_shapes() else { return Ok(None) };
+        // A closure that it extends, and the nodes that fail there. Those of its base matter only to a closure that catches up.
+        let start = match &failing {
+            Some(Failing { shapes: number, closure, keys })
+                if *number == shapes.number && can_follow_changes(&catalog, *closure, later) =>
+            {
+                Some((*closure, keys.clone()))
+            }
+            _ if !can_follow_changes(&catalog, base, later) => None,
+            Some(_) => self.watched_from_leader(base, shapes).await?.map(|keys| (base, keys)),
+            None => Some((base, Vec::new())),
+        };
+        let number = shapes.number;
         let _permit = self.versions.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX).await?;
         let open =
             |version| self.versions.open_in(&catalog, Some(version)).map(|it| self.workers(it, shapes));
@@ -55,12 +80,13 @@ impl Queries {
         let _stop = before.reader.stop_on_drop();
         let with_batches = self.naming_batches(catalog.clone(), later);
         let compare = with_workers(after, move |validation| {
-            let changed = if can_follow_changes(&catalog, base, later) {
-                validation.failing_since(base)?
-            } else {
-                None
+            let changed = match start {
+                Some((since, keys)) => validation.failing_since(since)?.map(|more| [keys, more].concat()),
+                None => None,
             };
-            let watched = changed.map_or_else(|| validation.failing(), Ok)?;
+            let mut watched = changed.map_or_else(|| validation.failing(), Ok)?;
+            watched.sort_unstable();
+            watched.dedup();
             let (mut count, mut lines) = (0, String::new());
             validation.violations_beyond(before.validation(), &watched, &mut |results| {
                 let wanted = VIOLATIONS_LISTED.saturating_sub(count);
@@ -69,10 +95,14 @@ impl Queries {
                 lines.extend(listed.iter().map(|it| format!("\n  {it}")));
                 Ok(())
             })?;
-            Ok((count > 0)
-                .then(|| format!("violations of the shapes that version {base} lacks: {count}{lines}")))
+            let text = || format!("violations of the shapes that version {base} lacks: {count}{lines}");
+            Ok(((count > 0).then(text), watched))
         });
-        compare.await
+        let (text, keys) = compare.await?;
+        if let Some(failing) = failing {
+            *failing = Failing { shapes: number, closure: later, keys };
+        }
+        Ok(text)
     }
 
     fn workers(self: &Arc<Self>, reader: VersionReader, shapes: &StandingShapes) -> ClusterWorkers {

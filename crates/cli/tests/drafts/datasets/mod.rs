@@ -1,6 +1,6 @@
 //! Datasets on real node processes.
 
-mod changes;
+pub mod changes;
 mod histories;
 mod keeping;
 mod reading;
@@ -13,7 +13,7 @@ use crate::{Site, TESSERA};
 
 impl Site {
     /// A cluster that seals its records as soon as it has a few.
-    fn sealing(nodes: usize) -> Self {
+    pub fn sealing(nodes: usize) -> Self {
         let mut site = Self(Cluster::stopped(TESSERA, nodes));
         site.environment.push(("TESSERA_VOLUME_RECORDS".into(), "6".into()));
         site.start_all();

@@ -1,0 +1,108 @@
+//! Live changes go on while a large draft is being published, and its closure takes them in. `TESSERA_SEEDS=FROM..TO` chooses the seeds.
+
+use std::process::{Output, Stdio};
+
+use fastrand::Rng;
+use tessera_testkit::cluster::{Cluster, Signal, wait_until};
+
+use crate::datasets::changes::{Change, GRAPHS, Row, random_rows, replay};
+use crate::histories::{patch, seeds};
+use crate::{Site, TESSERA};
+
+const PUBLISHER: usize = 3;
+
+impl Site {
+    /// With a draft `night` that is large, and a node that stops when it is first about to publish a draft.
+    fn with_a_large_draft(first: &[Change]) -> (Self, Change) {
+        let mut site = Self(Cluster::stopped(TESSERA, 4));
+        site.environment.push(("TESSERA_VOLUME_RECORDS".into(), "6".into()));
+        site.environment.push(("TESSERA_FAILPOINTS".into(), "draft-before-publication=stop@1".into()));
+        site.start_all();
+        site.init();
+        first.iter().for_each(|change| site.save(change, ""));
+        site.ok("run", "");
+        let rows =
+            (0..10_001).map(|number| Row::Add(format!("<x:bulk> <x:has> <x:{}>", number % 50), "x:bulk"));
+        let bulk = Change::Batch("bulk".into(), rows.collect());
+        site.save(&bulk, "--draft night");
+        (site, bulk)
+    }
+
+    /// Publishes that draft, with `live` changes between its checks and its publication. Also gives the last version before it.
+    fn publish_around(&self, live: impl FnOnce()) -> (Output, u64) {
+        let mut command = self.command(&["draft", "publish", "night", "--url", &self.url(PUBLISHER, "")]);
+        let publisher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        wait_until("the draft has been checked", || self.log(PUBLISHER).contains("failpoint draft-before"));
+        live();
+        self.ok("run", "");
+        let before = self.latest();
+        self.signal(PUBLISHER, Signal::CONT);
+        (publisher.wait_with_output().unwrap(), before)
+    }
+}
+
+#[test]
+fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_own() {
+    let mut caught_up = 0;
+    for seed in seeds() {
+        println!("seed {seed}");
+        let (mut random, mut step) = (Rng::with_seed(seed), 0);
+        let mut extend = |changes: &mut Vec<Change>, count| {
+            for _ in 0..count {
+                step += 1;
+                changes.push(match random.choice(&*changes).filter(|_| random.u8(..8) == 0) {
+                    Some(Change::Batch(id, _)) => Change::Withdrawal(id.clone()),
+                    _ => Change::Batch(
+                        format!("batch-{step}"),
+                        random_rows(&mut random, step, &GRAPHS[..3], &replay(changes, "*")),
+                    ),
+                });
+            }
+        };
+        let mut live = Vec::new();
+        extend(&mut live, 6);
+        let (mut drafted, (site, bulk)) = (live.clone(), Site::with_a_large_draft(&live));
+        extend(&mut drafted, 6);
+        drafted[6..].iter().for_each(|change| site.save(change, "--draft night"));
+        extend(&mut live, 8);
+        site.ok("dataset create open --graphs x:open/a", "");
+        let (ended, before) =
+            site.publish_around(|| live[6..].iter().for_each(|change| site.save(change, "")));
+        assert!(ended.status.success(), "{ended:?}");
+        caught_up += usize::from(site.log(PUBLISHER).contains("has_caught_up=true"));
+
+        let closure = |changes: &[Change], graphs| site.reference(&replay(changes, graphs), "");
+        let mut all = [&live[..], &[bulk], &drafted[6..]].concat();
+        assert_eq!(
+            site.lines(&format!("diff --since {before}")),
+            patch(&closure(&live, "*"), &closure(&all, "*"))
+        );
+        assert_eq!(site.lines("export --dataset open"), closure(&all, "x:open/a"));
+        // What it has stored of each batch shows only when batches are withdrawn.
+        for number in [0, 12, 16, 9, 3, 19, 7] {
+            let id = format!("batch-{number}");
+            if all.iter().any(|change| matches!(change, Change::Batch(other, _) if *other == id)) {
+                site.ok("withdraw", &id);
+                site.ok("run", "");
+                all.push(Change::Withdrawal(id));
+            }
+            assert_eq!((site.quads(""), site.lines("export")), (replay(&all, "*"), closure(&all, "*")));
+        }
+    }
+    assert!(caught_up > 0);
+}
+
+#[test]
+fn the_gate_judges_the_closure_that_has_caught_up() {
+    let shapes = "PREFIX sh: <http://www.w3.org/ns/shacl#> :S sh:targetSubjectsOf :donor; sh:property [ sh:path :donor; sh:maxCount 1 ] .";
+    // The second mends an old violation, which the draft keeps.
+    for live in ["INSERT DATA { :new :donor :c }", "DELETE DATA { :old :donor :b }"] {
+        let (site, _) = Site::with_a_large_draft(&[]);
+        site.ok("admin shapes", &site.file("shapes.ttl", shapes));
+        site.update("", "INSERT DATA { :old :donor :a, :b }");
+        site.update("--draft night --no-wait", "INSERT DATA { :new :donor :a . :old :donor :b }");
+        let (ended, _) = site.publish_around(|| drop(site.update("", live)));
+        assert!(String::from_utf8_lossy(&ended.stderr).contains("lacks: 1"), "{live}: {ended:?}");
+        assert_eq!(site.lines("diff --draft night").len(), 51 + usize::from(live.starts_with("DELETE")));
+    }
+}
