@@ -29,9 +29,8 @@ They are numbered on from the base's last batch. If nothing has happened since, 
 the version, in one command and without a run.
 
 ## Publishing after the base has moved
-The draft is run again on the latest version, and live changes are refused with a 503 meanwhile. Otherwise a stream of updates would keep it from ever being published.
-For a large draft that is a long wait for writers. The remedy is to let the preview take in the live changes that it lacks. That needs batch numbers with gaps, and
-a proof that the order does not matter for the graphs at hand. It is not built, and a rebuild in the background will need it too.
+At first the draft was run again on the latest version, and live changes were refused with a 503 meanwhile. Otherwise a stream of updates would keep it from ever being published.
+For a large draft that was a long wait for writers. Its preview now takes in the live changes that it lacks: see [catching-up.md](catching-up.md).
 
 An update that has read the draft is evaluated again, on the changes before it, and must have the same effect. Recording what it had read would have saved those runs,
 but under inference nearly any change may alter what a pattern matches.
