@@ -1,5 +1,7 @@
 //! Finds IRIs that are meant as built-ins but are none. As ordinary terms they would match nothing, and their rule would never fire.
 
+use std::sync::LazyLock;
+
 use crate::BuiltIn;
 use crate::helpers::{ASSERTED_NAME, NAMESPACE as HELPERS};
 
@@ -44,11 +46,21 @@ pub(crate) fn is_reserved(iri: &str) -> bool {
     if iri == VIOLATES || iri.starts_with(HELPERS) || loose.starts_with(NO_BUILT_INS) {
         return false;
     }
-    let is_misspelt = |known: &str| {
-        let known = loosely(known);
-        known.len().abs_diff(loose.len()) <= SLIPS_MAX && strsim::osa_distance(&known, &loose) <= SLIPS_MAX
+    static KNOWN: LazyLock<Vec<(String, u64)>> =
+        LazyLock::new(|| built_ins().map(|it| (loosely(it), letters_of(&loosely(it)))).collect());
+    let letters = letters_of(&loose);
+    // A slip brings at most one new letter, and takes one away.
+    let is_misspelt = |(known, known_letters): &(String, u64)| {
+        known.len().abs_diff(loose.len()) <= SLIPS_MAX
+            && (letters ^ known_letters).count_ones() as usize <= 2 * SLIPS_MAX
+            && strsim::osa_distance(known, &loose) <= SLIPS_MAX
     };
-    NAMESPACES.iter().any(|it| loose.starts_with(it)) || built_ins().any(is_misspelt)
+    NAMESPACES.iter().any(|it| loose.starts_with(it)) || KNOWN.iter().any(is_misspelt)
+}
+
+/// A bit for each letter that `text` has. Some letters share one.
+fn letters_of(text: &str) -> u64 {
+    text.chars().fold(0, |bits, letter| bits | 1 << (u32::from(letter) % u64::BITS))
 }
 
 /// The other IRI of which a [reserved](is_reserved) one is a misspelling.

@@ -7,13 +7,17 @@ use proptest::{
     prelude::*,
     sample::select,
 };
-use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Segment};
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Segment, Span};
 
 /// A triple's flags and birth, if it is live.
 type Model = BTreeMap<Entry, (Flags, u32)>;
 
 fn triple(number: u64) -> Entry {
-    Entry::new(Id::from_bits(number % 2), Id::from_bits(number / 10), Id::from_bits(number % 10))
+    Entry::new(
+        Id::from_bits(number % 2 + number / 9000 * 2),
+        Id::from_bits(number / 10),
+        Id::from_bits(number % 10),
+    )
 }
 
 /// Applies `changes` to the model, and returns the segment that says the same.
@@ -27,13 +31,16 @@ fn segment(model: &mut Model, changes: BTreeMap<Entry, Flags>, generation: u32) 
     Arc::new(Segment { by_subject: entries.collect(), generation: generation.into(), ..Segment::default() })
 }
 
+/// Some steps have predicates or flags of their own, so that their blocks can be copied.
 fn changes() -> impl Strategy<Value = BTreeMap<Entry, Flags>> {
-    let flags = select(vec![Flags::NONE, Flags::NONE, Flags::MARKED, Flags::ASSERTED, Flags::RETIRED]);
-    btree_map((0..9000_u64).prop_map(triple), flags, 0..6000)
+    const FLAGS: [Flags; 5] = [Flags::NONE, Flags::NONE, Flags::MARKED, Flags::ASSERTED, Flags::RETIRED];
+    (select(vec![0, 0, 0, 9000, 18_000_u64]), select(vec![3, 4, 5, 5])).prop_flat_map(|(first, flags)| {
+        btree_map((first..first + 9000).prop_map(triple), select(FLAGS[..flags].to_vec()), 0..6000)
+    })
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig::with_cases(128))]
 
     #[test]
     fn births_agree_with_a_map(
@@ -49,7 +56,8 @@ proptest! {
         }
         let partition = Partition::new(0, segments);
         let mut births = Births::new(&partition, Order::BySubject);
-        for triple in (0..9000).map(triple) {
+        prop_assert_eq!(partition.reader(Order::BySubject).count(Span::FACTS), model.len() as u64);
+        for triple in (0..27_000).map(triple) {
             let expected = model.get(&triple).filter(|(flags, _)| !flags.has(Flags::ASSERTED));
             prop_assert_eq!(births.get(triple), expected.map(|&(_, birth)| birth));
         }

@@ -37,11 +37,10 @@ impl<'a> Reader<'a> {
     /// Reads `runs`, which come oldest first.
     pub fn new(runs: impl IntoIterator<Item = &'a SortedRun>) -> Self {
         let runs = runs.into_iter().filter(|run| !run.is_empty());
-        Self {
-            cursors: runs.map(|run| Cursor::new(run, Flags::NONE)).collect(),
-            upper: None,
-            blocks_per_read: BLOCKS_PER_READ,
-        }
+        // A cursor is large, so a list of them must not be copied as it grows.
+        let mut cursors = Vec::with_capacity(runs.size_hint().1.unwrap_or(0));
+        runs.for_each(|run| cursors.extend(std::iter::once_with(|| Cursor::new(run, Flags::NONE))));
+        Self { cursors, upper: None, blocks_per_read: BLOCKS_PER_READ }
     }
 
     /// Also takes what the newer `runs` say about triples that were there before, but not their new triples.

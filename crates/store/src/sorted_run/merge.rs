@@ -1,7 +1,8 @@
 //! Merges runs, and keeps the [births](super::births) of their entries.
 //!
 //! It takes a stretch of one predicate at a time, which stays in the core's cache. The runs' parts of that stretch are merged in
-//! pairs, the shortest first, and go from columns to columns without becoming entries. See journal/first-run-cpu.md.
+//! pairs, the shortest first, and go from columns to columns without becoming entries. Blocks of a predicate that only one run
+//! has are copied. See journal/first-run-cpu.md.
 
 use std::path::Path;
 
@@ -9,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::dispatch;
 
 use super::{
-    SortedRun, SortedRunWriter,
+    Headers, SortedRun, SortedRunWriter,
     births::{NONE, needs_birth, unmerged_birth},
     block::{BLOCK_ENTRIES, Block},
     gallop,
@@ -95,13 +96,52 @@ impl<'a> Source<'a> {
         Self { run, generation, next_block, block, ahead, predicate, unpacked, merged }
     }
 
-    /// Returns false at the end of the run.
-    fn refill(&mut self, (columns, births): &mut ([Vec<u64>; 2], Vec<u64>)) -> bool {
-        let mut firsts = self.run.firsts.iter_from(self.next_block).peekable();
-        let Some(&first) = firsts.peek() else { return false };
-        (self.predicate, self.merged) = (first.predicate(), 0);
+    fn is_drained(&self) -> bool {
+        self.merged == self.unpacked.len()
+    }
+
+    /// Finds the predicate of its next entry. Returns false at the end of the run.
+    fn look_ahead(&mut self) -> bool {
+        !self.is_drained()
+            || self
+                .run
+                .firsts
+                .get_with(&mut self.block.firsts, self.next_block)
+                .map(|it| self.predicate = it.predicate())
+                .is_some()
+    }
+
+    /// Hands the next block to the `writer` as it is, unless some of its entries would be dropped, or would differ in their births.
+    fn copy_block(&mut self, writer: &mut SortedRunWriter) -> bool {
+        let mut header_at = |index| self.run.headers.at(&mut self.block.headers, index);
+        let weight_before = self.next_block.checked_sub(1).map_or(0, |it| header_at(it).weight_through);
+        let mut header = header_at(self.next_block);
+        header.weight_through = header.weight_through.wrapping_sub(weight_before);
+        let may_have = |flags| header.possible_flags.has(flags);
+        if !matches!(self.run.headers, Headers::Columns(_))
+            || !(0..=header.entries.into()).contains(&header.weight_through)
+            || may_have(Flags::RETIRED)
+            || !self.run.has_births && (may_have(Flags::ASSERTED) || may_have(Flags::AMENDS))
+        {
+            return false;
+        }
+        let first = self.run.firsts.at_with(&mut self.block.firsts, self.next_block);
+        let birth = if self.run.has_births { NONE } else { unmerged_birth(first, self.generation) };
+        writer.copy_block(
+            (first, header),
+            &self.run.blocks.get_next(self.next_block, &mut self.ahead),
+            birth,
+        );
+        self.next_block += 1;
+        true
+    }
+
+    /// Unpacks the next blocks of its predicate.
+    fn refill(&mut self, (columns, births): &mut ([Vec<u64>; 2], Vec<u64>)) {
+        let (firsts, predicate) = (self.run.firsts.iter_from(self.next_block), self.predicate);
+        self.merged = 0;
         self.unpacked.clear();
-        for _ in firsts.take(BLOCKS_AT_ONCE).take_while(|it| it.predicate() == first.predicate()) {
+        for _ in firsts.take(BLOCKS_AT_ONCE).take_while(|it| it.predicate() == predicate) {
             self.block.open(self.run, self.next_block, &mut self.ahead);
             self.next_block += 1;
             self.block.unpack_columns(columns);
@@ -121,7 +161,6 @@ impl<'a> Source<'a> {
                 });
             }
         }
-        true
     }
 
     /// Takes the entries up to the triple of `last`.
@@ -167,23 +206,33 @@ impl SortedRun {
             (SortedRunWriter::new(scratch), Default::default(), SortedLists::default());
         let (mut all, mut unwritten, mut predicate) = (Vec::new(), Vec::new(), Id::MIN);
         for stretch in 1_usize.. {
-            sources.retain_mut(|it| it.merged < it.unpacked.len() || it.refill(&mut room));
-            let ends = sources.iter().filter_map(|it| Some((it.predicate, *it.unpacked.last()?)));
-            let next = ends.min_by_key(|(predicate, last)| (*predicate, last.high, last.low));
-            let goes_on = next.is_some_and(|(next, _)| next == predicate);
-            let due = unwritten.len() - if goes_on { unwritten.len() % BLOCK_ENTRIES } else { 0 };
-            for rows in unwritten.drain(..due).as_slice().chunks(BLOCK_ENTRIES) {
+            stretch.is_multiple_of(STRETCHES_BETWEEN_PAUSES).then(pause);
+            sources.retain_mut(|source| source.look_ahead());
+            let next = sources.iter().map(|source| source.predicate).min();
+            let goes_on = next == Some(predicate);
+            let whole = unwritten.len() - if goes_on { unwritten.len() % BLOCK_ENTRIES } else { 0 };
+            for rows in unwritten.drain(..whole).as_slice().chunks(BLOCK_ENTRIES) {
                 writer.write_born(predicate, rows, Born::numbers);
             }
-            let Some((next, last)) = next else { break };
+            let Some(next) = next else { break };
             predicate = next;
-            for source in sources.iter_mut().filter(|source| source.predicate == predicate) {
+            let mut due = Vec::from_iter(sources.iter_mut().filter(|source| source.predicate == predicate));
+            if let [only] = &mut due[..]
+                && only.is_drained()
+                && unwritten.is_empty()
+                && only.copy_block(&mut writer)
+            {
+                continue;
+            }
+            due.iter_mut().filter(|source| source.is_drained()).for_each(|source| source.refill(&mut room));
+            let ends = due.iter().filter_map(|source| source.unpacked.last().copied());
+            let last = ends.min_by_key(|last| (last.high, last.low)).expect("a block has an entry");
+            for source in due {
                 all.extend_from_slice(source.take_through(last));
                 lists.end_at(all.len());
             }
             keep_newest(lists.merged(&mut all), retracts, &mut unwritten);
             all.clear();
-            stretch.is_multiple_of(STRETCHES_BETWEEN_PAUSES).then(pause);
         }
         writer.finish()
     }

@@ -157,6 +157,24 @@ impl SortedRunWriter {
         self.add_packed([first, last], (rows.len(), possible_flags), rows.iter().map(entry));
     }
 
+    /// Adds a `block` of live entries from another run, whose header has only its own weight. Unless the `birth` is none, the block
+    /// has no births, and all its entries get that one.
+    pub(super) fn copy_block(&mut self, (first, mut header): (Entry, BlockHeader), block: &[u8], birth: u32) {
+        assert!(first >= self.floor, "a run must be sorted and free of duplicates");
+        (self.floor, self.run.has_births) = (first.successor(), true);
+        block.clone_into(&mut self.packed);
+        if birth != NONE {
+            self.packed.push(BIRTHS);
+            self.packer.column(&[birth], Numbers::Labels, &mut self.packed, |&birth| birth.into());
+        }
+        self.run.entries += u64::from(header.entries);
+        self.run.amendments += (i64::from(header.entries) - header.weight_through) as u64;
+        header.weight_through += self.headers.last().map_or(0, |last| last.weight_through);
+        self.headers.push(header);
+        self.run.firsts.push(first);
+        self.run.blocks.push(&self.packed);
+    }
+
     fn write_words(&mut self, stretches: &[Strip]) {
         let mut rows = 0;
         for stretch in stretches {

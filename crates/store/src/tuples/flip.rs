@@ -50,7 +50,7 @@ impl Tuples {
     /// The entries of all `parts` in the other order, [sorted](Self::sort).
     pub fn flipped(parts: &[Self]) -> Self {
         let mut strips = Vec::from_iter(parts.iter().flat_map(Self::strips));
-        strips.sort_by_key(|strip| strip.base);
+        strips.sort_by_key(|strip| strip.base.predicate());
         let (mut all, mut spare) = (Self::with_capacity(parts.iter().map(Self::len).sum()), Vec::new());
         let mut targets = Targets { all: Vec::new(), places: HashMap::new(), recent: [0; _] };
         for strips in strips.chunk_by(|a, b| a.base.predicate() == b.base.predicate()) {
