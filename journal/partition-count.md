@@ -28,5 +28,9 @@ those rules than 512 do. When 512 are too few, the count jumps to 8 million trip
 ## What is left
 - **68 billion terms** is the cap under those rules either way: 512 × 134 million, or 4,096 × 16 million. At a billion triples a core,
   it is met on 100 to 200 cores. To lift it, the predicates of those relations need numbers of their own, from a table.
+  We looked for a cheaper way, and found none. An IRI has 39 bits, and each of the two relations has 37 for it, in an order that readers rely on.
+  Beyond 1,024 partitions the ids of packed helper relations are free, but they are enough for only one of the two, and the spans of
+  relations would then depend on the layout. The run fails only if a *predicate* of those relations is first numbered after
+  16 million other terms of its partition, and that partition is not among the first 512. The 48 cores of the design stay under the cap.
 - **A closure that grows by nights keeps its first count.** If it meets a cap, its run fails and says to rebuild, which now helps without
   more workers. We did not make that rebuild automatic, since it would take the place of a night without warning.
