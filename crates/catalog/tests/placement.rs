@@ -118,24 +118,31 @@ fn a_slow_node_sheds_work_by_trading_roles() {
 
 #[test]
 fn many_partitions_are_shared_out_closely_by_speed() {
-    // (how many of twelve machines are half as quick, the most partitions of a quick one and of a slow one)
-    for (slow, expected) in [(1, (17, 8)), (6, (21, 11))] {
-        let (mut catalog, nodes) = (Catalog::default(), (0..12).map(|node| profile(node, node, 1)).collect());
+    let halves = |slow| Vec::from_iter((0..12).map(|node| if node < slow { 50 } else { 100 }));
+    let mixed = Vec::from_iter([65, 66, 66, 75, 80, 140, 156].into_iter().chain(85..126));
+    // (the machines' speeds, the partitions, the most time over that of work which could be divided at will)
+    for (speeds, partitions, ratio_max) in
+        [(halves(1), 192, 1.02), (halves(6), 192, 1.04), (mixed, 480, 1.06)]
+    {
+        let nodes = (0..speeds.len()).map(|node| profile(node, node, 1)).collect();
+        let mut catalog = Catalog::default();
         catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
-        catalog.partitions = Some(192);
+        catalog.partitions = Some(partitions);
         catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
         let nodes = catalog.usable_nodes();
         let before = attempt(&mut catalog, &nodes);
-        catalog
-            .apply(&Command::NoteSpeeds { percent: (0..slow).map(|it| (NodeId(it), 50)).collect() })
-            .unwrap();
+        let percent = nodes.iter().copied().zip(speeds.iter().copied()).collect();
+        catalog.apply(&Command::NoteSpeeds { percent }).unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().id;
         catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
         catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &nodes, 0).unwrap()).unwrap();
 
         let after = current(&catalog);
-        let given = |node| after.homes.iter().filter(|homes| homes[0] == NodeId(node)).count();
-        assert_eq!((slow..12).map(given).max().zip((0..slow).map(given).max()), Some(expected));
+        let given = |node: &NodeId| after.homes.iter().filter(|homes| homes[0] == *node).count() as f64;
+        let times = nodes.iter().zip(&speeds).map(|(node, speed)| given(node) / f64::from(*speed));
+        let ratio = times.fold(0.0, f64::max) * f64::from(speeds.iter().sum::<u16>()) / partitions as f64;
+        println!("{} machines: {ratio:.3}", speeds.len());
+        assert!(ratio <= ratio_max, "{ratio} with {speeds:?}");
         assert_eq!(movement(&before, &after), (0, 0));
     }
 }

@@ -7,21 +7,25 @@ use std::collections::BTreeMap;
 
 use crate::{Catalog, NodeId, Placement, Slot, policy};
 
-/// A new attempt must promise to take no more than this part of the time.
-const TIME_AFTER_MOVING_MAX: f64 = 0.88;
+/// A new attempt must promise to save this part of the time.
+const SAVING_MIN: f64 = 0.04;
+/// And so much more if a portion takes only a second. Speeds are then less certain, and a start costs more of the run.
+const SAVING_MIN_OF_SHORT_RUNS: f64 = 0.12;
 /// A run that has had so many attempts keeps its placement, so that speeds which swing cannot hold it up.
 const ATTEMPTS_MAX: usize = 4;
 
 /// The member that holds up the others, if a new attempt would give it so much less that this is worth it.
 pub(super) fn overloaded_member(catalog: &Catalog, slot: Slot) -> Option<NodeId> {
     let run = catalog.run(slot).filter(|run| slot == Slot::Live && run.loading.is_some())?;
-    (catalog.report(run.id)?.attempts.len() < ATTEMPTS_MAX).then_some(())?;
+    let report = catalog.report(run.id).filter(|report| report.attempts.len() < ATTEMPTS_MAX)?;
+    let portion_seconds = report.rounds.iter().next_back().map_or(0.0, |round| round.micros as f64 / 1e6);
+    let saving_min = SAVING_MIN + SAVING_MIN_OF_SHORT_RUNS / portion_seconds.max(1.0);
     let closure = catalog.checkpointed(slot);
     let present = &catalog.layouts[&closure.layout];
     let (member, time) = slowest(catalog, present)?;
     let (_, time_after) =
         slowest(catalog, &policy::place_with_the_files(catalog, closure, &present.nodes())?)?;
-    (time_after < TIME_AFTER_MOVING_MAX * time).then_some(member)
+    (time_after < (1.0 - saving_min) * time).then_some(member)
 }
 
 /// The node that takes longest over its partitions, and a measure of that time.

@@ -12,10 +12,10 @@ use crate::{Catalog, Command, NodeId};
 const SHARE_MIN: f64 = 0.5;
 /// A quick machine has no more memory or disk than the others.
 const SHARE_MAX: f64 = 1.4;
-/// Partitions move only if their new node would still finish in this part of the time that the old one needs for an even share.
+/// Partitions move only if their new node would still finish in this part of the time that even shares take.
 const TIME_AFTER_MOVING_MAX: f64 = 0.9;
 /// Speeds vary by so much from run to run. To follow that would only move partitions away from the caches that have them.
-const NOISE: f64 = 0.07;
+const NOISE: f64 = 0.05;
 /// A run whose typical worker was busy for this long counts as much as all earlier runs. A much shorter one is ignored.
 const TELLING_SECONDS: f64 = 1.0;
 
@@ -30,18 +30,20 @@ pub struct Effort {
 
 /// The command that takes a run's `efforts` into the nodes' speeds, unless the run was too short to tell.
 pub fn note_speeds(catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) -> Option<Command> {
-    weighted_speeds(catalog, efforts, |seconds| seconds / (seconds + TELLING_SECONDS))
+    weighted_speeds(catalog, efforts, NOISE, |seconds| seconds / (seconds + TELLING_SECONDS))
 }
 
 /// The same in the middle of a run, for which the earlier ones no longer count.
 pub fn note_present_speeds(catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) -> Option<Command> {
-    weighted_speeds(catalog, efforts, |_| 1.0)
+    weighted_speeds(catalog, efforts, 0.0, |_| 1.0)
 }
 
-/// `weight` says how much the `efforts` count, given for how many seconds their typical worker was busy.
+/// `weight` says how much the `efforts` count, given for how many seconds their typical worker was busy. A speed stays as it is if they
+/// differ from it by no more than the `noise`.
 fn weighted_speeds(
     catalog: &Catalog,
     efforts: &BTreeMap<NodeId, Effort>,
+    noise: f64,
     weight: fn(f64) -> f64,
 ) -> Option<Command> {
     let working = || efforts.iter().filter(|(_, effort)| effort.work > 0.0 && effort.busy_seconds > 0.0);
@@ -51,7 +53,7 @@ fn weighted_speeds(
     let speed = |(node, effort): (&NodeId, &Effort)| {
         let measured = 100.0 * effort.work / effort.busy_seconds / typical;
         let known = f64::from(catalog.nodes.get(node)?.speed_percent);
-        let weight = if (measured - known).abs() > NOISE * known { weight } else { 0.0 };
+        let weight = if (measured - known).abs() > noise * known { weight } else { 0.0 };
         Some((*node, (known + weight * (measured - known)).round() as u16))
     };
     (seconds >= TELLING_SECONDS / 2.0)
@@ -70,6 +72,7 @@ pub(crate) fn capacities(
     let mut per_worker = BTreeMap::from_iter(nodes.iter().map(|node| (*node, even)));
     let time =
         |node: &NodeId, partitions| partitions as f64 / f64::from(catalog.nodes[node].speed_percent.max(1));
+    let time_max = TIME_AFTER_MOVING_MAX * nodes.iter().map(|node| time(node, even)).fold(0.0, f64::max);
     loop {
         let givers = per_worker.iter().filter(|(_, partitions)| **partitions > least);
         let slowest = givers.map(|(node, its)| (time(node, *its), *node)).max_by(|a, b| a.0.total_cmp(&b.0));
@@ -77,9 +80,7 @@ pub(crate) fn capacities(
         let quickest =
             takers.map(|(node, its)| (time(node, its + 1), *node)).min_by(|a, b| a.0.total_cmp(&b.0));
         match slowest.zip(quickest) {
-            Some(((before, giver), (after, taker)))
-                if after < before.min(TIME_AFTER_MOVING_MAX * time(&giver, even)) =>
-            {
+            Some(((before, giver), (after, taker))) if after < before.min(time_max) => {
                 per_worker.entry(giver).and_modify(|partitions| *partitions -= 1);
                 per_worker.entry(taker).and_modify(|partitions| *partitions += 1);
             }
