@@ -13,6 +13,19 @@ const SAVING_MIN: f64 = 0.04;
 const SAVING_MIN_OF_SHORT_RUNS: f64 = 0.12;
 /// A run that has had so many attempts keeps its placement, so that speeds which swing cannot hold it up.
 const ATTEMPTS_MAX: usize = 4;
+/// Among so many members, one is likely to be slow or to fail. A rebuild then pays for portions that are so many times smaller.
+const MANY_MEMBERS: usize = 8;
+const SMALLER_AMONG_MANY: u64 = 4;
+
+/// The least that a portion of the open attempt has, if it is usually to have so many `triples` for each worker.
+pub(super) fn portion_triples(catalog: &Catalog, slot: Slot, triples: u64) -> u64 {
+    let members = &catalog.attempt(slot).expect("an attempt is open").participants;
+    let workers = members.iter().map(|it| u64::from(catalog.nodes[it].profile.workers)).sum();
+    // Each portion of a night would go through all the terms of the closure.
+    let is_rebuild = catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild);
+    let divisor = if is_rebuild && members.len() >= MANY_MEMBERS { SMALLER_AMONG_MANY } else { 1 };
+    triples.saturating_mul(workers) / divisor
+}
 
 /// The member that holds up the others, if a new attempt would give it so much less that this is worth it.
 pub(super) fn overloaded_member(catalog: &Catalog, slot: Slot) -> Option<NodeId> {

@@ -73,8 +73,6 @@ struct Ending {
 impl AttemptTracker {
     pub(super) fn new(catalog: &Catalog, slot: Slot, portion_triples: u64, now: Instant, at_ms: u64) -> Self {
         let attempt = catalog.attempt(slot).expect("an attempt is open");
-        let workers =
-            attempt.participants.iter().map(|it| u64::from(catalog.nodes[it].profile.workers)).sum();
         Self {
             slot,
             term: catalog.term,
@@ -83,7 +81,7 @@ impl AttemptTracker {
             waiting: BTreeMap::new(),
             unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
             portions: BTreeMap::new(),
-            portion_triples: portion_triples.saturating_mul(workers),
+            portion_triples: pace::portion_triples(catalog, slot, portion_triples),
             faults: Vec::new(),
             disks: BTreeMap::new(),
             had_old_steps: catalog.has_old_large_steps(),
