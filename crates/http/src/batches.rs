@@ -20,7 +20,7 @@ use tessera_node::{Node, now_ms};
 use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
-use crate::body::{reader, while_wanted};
+use crate::body::{in_turn, while_wanted};
 use crate::if_match::if_match;
 use crate::output::body;
 use crate::{Caller, InDraft, Problem, Reading, Role};
@@ -127,10 +127,12 @@ pub(crate) async fn save_body(
     if headers.get(CONTENT_TYPE).is_some_and(|it| it == Chunk::MEDIA_TYPE)
         && !headers.contains_key(CONTENT_ENCODING)
     {
-        return Ok(uploads.save_encoded(new, reader(&uploads.node, body)).await?);
+        let (turn, chunks) = in_turn(uploads, &new.sender, body).await?;
+        return Ok(uploads.save_encoded(turn, new, chunks).await?);
     }
     let (format, compression) = encoding(headers)?;
-    Ok(uploads.save_text(new, reader(&uploads.node, body), format, compression).await?)
+    let (turn, text) = in_turn(uploads, &new.sender, body).await?;
+    Ok(uploads.save_text(turn, new, text, format, compression).await?)
 }
 
 fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {

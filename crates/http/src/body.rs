@@ -16,13 +16,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
+use tessera_ingest::{Turn, Uploads};
 use tessera_node::Node;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::gathering::gathered;
+use crate::gathering::{Parts, gathered};
 use crate::{Caller, Problem, Role};
 
 /// For the TLS handshake, for a request's head, and between requests.
@@ -144,10 +145,29 @@ async fn a_body_may_pause_but_neither_stall_nor_drip() {
 
 /// A request's body, for a thread that may block.
 pub(crate) fn reader(node: &Arc<Node>, body: Body) -> impl Read + Send + use<> {
+    blocking(parts(node, body))
+}
+
+/// The same for an upload, once it has its turn.
+pub(crate) async fn in_turn(
+    uploads: &Uploads,
+    sender: &str,
+    body: Body,
+) -> Result<(Turn, impl Read + Send + use<>), Problem> {
+    let mut parts = parts(&uploads.node, body);
+    let (turn, start) = uploads.admit(sender, &mut parts).await?;
+    Ok((turn, start.chain(blocking(parts))))
+}
+
+fn parts(node: &Arc<Node>, body: Body) -> Parts {
     let node = node.clone();
     let bytes =
         body.into_data_stream().inspect_ok(move |bytes| node.counters.received_bytes.add(bytes.len() as u64));
-    SyncIoBridge::new(StreamReader::new(gathered(bytes.map_err(io::Error::other).boxed())))
+    bytes.map_err(io::Error::other).fuse().boxed()
+}
+
+fn blocking(parts: Parts) -> impl Read + Send {
+    SyncIoBridge::new(StreamReader::new(gathered(parts)))
 }
 
 /// A body that fails once the guard is dropped, so that no thread goes on waiting for it.

@@ -16,7 +16,7 @@ const PARTS_MAX: usize = 12;
 /// How long a part waits for others.
 const WAIT_TIME_MAX: Duration = Duration::from_millis(5);
 
-type Parts = BoxStream<'static, io::Result<Bytes>>;
+pub(crate) type Parts = BoxStream<'static, io::Result<Bytes>>;
 
 /// The same parts, up to the first error. Once the first is asked for, a task reads one group ahead.
 pub(crate) fn gathered(parts: Parts) -> Parts {

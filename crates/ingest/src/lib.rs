@@ -19,6 +19,7 @@ pub mod drafts;
 mod group;
 mod history;
 mod labels;
+mod pace;
 mod packs;
 pub mod prefixes;
 pub mod protection;
@@ -30,6 +31,7 @@ pub mod salvage;
 mod seal;
 mod shared;
 mod siphash;
+mod spool;
 mod sums;
 mod turns;
 mod upload;
@@ -49,9 +51,12 @@ use tokio::sync::Semaphore;
 pub use self::blocking::Blocked;
 pub use self::confinement::Graphs;
 pub use self::labels::{ReadStructures, TakeRoom};
+use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
 pub use self::shared::Uploads;
-use self::turns::{Pace, Timed, Turns};
+pub use self::spool::Spool;
+pub use self::turns::Turn;
+use self::turns::Turns;
 
 const ID_BYTES_MAX: usize = 255;
 
@@ -130,6 +135,7 @@ impl Uploads {
             read_structures,
             find_graphs,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
+            spooled: spool::Spooled::new(),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
             slow_nodes: Mutex::default(),
@@ -145,6 +151,7 @@ impl Uploads {
     /// A read of `text` may still be waiting when this returns, and holds memory until the caller makes it fail.
     pub async fn save_text(
         self: &Arc<Self>,
+        turn: Turn,
         mut new: NewBatch,
         text: impl Read + Send + 'static,
         format: Format,
@@ -159,31 +166,33 @@ impl Uploads {
         }
         let pace = Pace::default();
         let pieces = Pieces::new(Timed(text, pace.clone()), format, compression, scope, &self.memory);
-        self.save_pieces(new, pieces, pace).await
+        self.save_pieces(turn, new, pieces, pace).await
     }
 
     /// The same for `chunks` that the client has [made](Chunk::encode_to_send) of its text.
     pub async fn save_encoded(
         self: &Arc<Self>,
+        turn: Turn,
         new: NewBatch,
         chunks: impl Read + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let pace = Pace::default();
         let pieces = Pieces::of_chunks(Timed(chunks, pace.clone()), new.scope()?, &self.memory);
-        self.save_pieces(new, pieces, pace).await
+        self.save_pieces(turn, new, pieces, pace).await
     }
 
     async fn save_pieces(
         self: &Arc<Self>,
+        _turn: Turn,
         new: NewBatch,
         pieces: Pieces<'static>,
         pace: Pace,
     ) -> Result<(bool, Batch), Error> {
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
-        let (room, sender) = (pieces.room(), new.sender.clone());
+        let room = pieces.room();
         tokio::select! {
             saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
-            error = self.turns.until_in_the_way(sender, &pace, room) => Err(error),
+            error = pace.until_in_the_way(room) => Err(error),
         }
     }
 
@@ -193,6 +202,7 @@ impl Uploads {
         new: NewBatch,
         chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
+        let _turn = self.turns.take(&new.sender).await?;
         self.upload(new, Opening::default(), self.pieces_of(chunks)).await
     }
 

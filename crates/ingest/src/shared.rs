@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::ReadStructures;
 use crate::content::BlankMemory;
 use crate::group::Groups;
+use crate::spool::Spooled;
 use crate::turns::Turns;
 
 /// The uploads to this node.
@@ -25,6 +26,7 @@ pub struct Uploads {
     pub(crate) find_graphs: crate::reach::FindGraphs,
     pub(crate) read_structures: ReadStructures,
     pub(crate) turns: Turns,
+    pub(crate) spooled: Spooled,
     /// Pieces between being cut and having their copies.
     pub(crate) pieces: Arc<Semaphore>,
     /// Pieces being parsed.

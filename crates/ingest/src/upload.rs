@@ -29,7 +29,6 @@ use crate::group::Grouped;
 use crate::labels::Labels;
 use crate::reach::Reached;
 use crate::refill::Origin;
-use crate::turns::Turn;
 use crate::{Blocked, Condition, Graphs, LaterTest, NewBatch, Uploads, prefixes, record};
 
 /// A batch with no more than this in its chunks is saved in a [group](crate::group).
@@ -137,7 +136,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
-        let (_turn, state) = self.begin(&new.id, &new.sender, content, Some(&new)).boxed().await?;
+        let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
         let (id, graph) = (new.id.clone(), new.graph.clone());
         let outcome = match state.unreadable.as_deref() {
             Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
@@ -308,7 +307,8 @@ impl Uploads {
         let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
         let mut content = Content::new(source.kind, graph.as_deref(), self.blank_memory.clone());
         content.survivors = survivors;
-        let (_turn, state) = self.begin(&id, "a restore", content, None).await?;
+        let _turn = self.turns.take("a restore").await?;
+        let state = self.begin(&id, content, None).await?;
         if let Some(saved) = state.unreadable.as_deref() {
             let is_opening =
                 move |chunk: &Chunk| source.kind == BatchKind::Replace && chunk.triples.is_empty();
@@ -334,16 +334,14 @@ impl Uploads {
         self.save(&mut batch, None, false).await
     }
 
-    /// Waits for a turn among the uploads, and finds out whether the batch is saved and can be read. One that is not `new` is being restored.
+    /// Finds out whether the batch is saved and can be read. One that is not `new` is being restored.
     async fn begin(
         &self,
         id: &str,
-        sender: &str,
         content: Content,
         new: Option<&NewBatch>,
-    ) -> Result<(Turn, Arc<UploadState>), Error> {
+    ) -> Result<Arc<UploadState>, Error> {
         let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
-        let turn = self.turns.take(sender).await?;
         let catalog = self.node.catalog_with_batch(id).await?;
         let draft = match new {
             Some(new) => new.draft.as_ref().map(|draft| draft.name.clone()),
@@ -392,7 +390,7 @@ impl Uploads {
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,
         };
-        Ok((turn, Arc::new(state)))
+        Ok(Arc::new(state))
     }
 
     /// The job of an upload, which is opened when it is first needed.

@@ -59,8 +59,8 @@ fn a_stalled_upload_gives_up_its_memory() {
 }
 
 #[test]
-fn stalled_uploads_give_up_their_turns() {
-    // It has eight turns, and six for one sender.
+fn stalled_uploads_keep_nobody_out_and_can_go_on() {
+    // It has eight turns, of which six may wait for clients.
     let cluster = small_cluster("256MiB");
     let mut stalled = Vec::from_iter((0..6).map(|id| stall(&cluster, id, "identity", b"\n")));
     for id in 6..9 {
@@ -74,44 +74,60 @@ fn stalled_uploads_give_up_their_turns() {
     }
     cluster.status(0);
     assert_eq!(cluster.put_batch(0, "other", lines(0..1)).status, 201);
-    // Which of the six gave way is chance.
-    let has_answer =
-        |socket: &&TcpStream| socket.set_nonblocking(true).is_ok() && socket.peek(&mut [0]).is_ok();
-    wait_until("one has given way", || stalled[..6].iter().any(|it| has_answer(&it)));
-    for socket in stalled[..6].iter().filter(has_answer) {
-        assert_eq!(status_of(socket.try_clone().unwrap()), "503");
+    for mut socket in stalled.drain(..6) {
+        socket.write_all(&vec![b'\n'; 999_998]).unwrap();
+        assert_eq!(status_of(socket), "201");
     }
 }
 
 #[test]
-fn senders_with_all_the_turns_give_one_up() {
-    an_upload_gets_past_slow_ones_of(4);
+fn an_upload_gets_past_any_number_of_slow_ones_and_all_are_saved_whole() {
+    // It has eight turns.
+    let cluster = small_cluster("256MiB");
+    let node = TcpStream::connect(cluster.address(0)).unwrap().peer_addr().unwrap();
+    for (case, (senders, uploads)) in [(4, 8), (8, 8), (40, 40)].into_iter().enumerate() {
+        let ids = 100 * case..100 * case + uploads;
+        let mut text = lines(0..2000).into_bytes();
+        text.resize(999_999, b'\n');
+        let mut sent = 20_011;
+        let begin = |id: usize| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::from(([127, 254, 254, 1 + id as u8 % senders], 0)).into()).unwrap();
+            socket.connect(&node.into()).unwrap();
+            stall_on(socket.into(), &cluster, id, "identity", &text[..sent])
+        };
+        let mut steady = Vec::from_iter(ids.clone().map(begin));
+        std::thread::scope(|scope| {
+            let other = scope.spawn(|| cluster.put_batch(0, &format!("other-{case}"), lines(0..50_000)));
+            while !other.is_finished() {
+                steady.iter_mut().for_each(|socket| socket.write_all(&text[sent..sent + 1000]).unwrap());
+                sent += 1000;
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            let other = other.join().unwrap();
+            assert_eq!((other.status, other.json()["triples"].as_u64()), (201, Some(50_000)));
+        });
+        // The turns that come free go to uploads that have a part in their spools.
+        for (id, mut socket) in ids.zip(steady) {
+            socket.write_all(&text[sent..]).unwrap();
+            assert_eq!(status_of(socket), "201");
+            assert_eq!(cluster.get(0, &format!("/batches/{id}")).json()["triples"], 2000);
+        }
+    }
 }
 
 #[test]
-fn as_many_slow_senders_as_turns_give_one_up() {
-    an_upload_gets_past_slow_ones_of(8);
-}
-
-/// They have all eight turns between them.
-fn an_upload_gets_past_slow_ones_of(senders: u8) {
+fn a_spooled_upload_that_is_cut_short_or_meets_a_purge_saves_nothing() {
     let cluster = small_cluster("256MiB");
-    let node = TcpStream::connect(cluster.address(0)).unwrap().peer_addr().unwrap();
-    let begin = |id: usize| {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from(([127, 254, 254, 1 + id as u8 % senders], 0)).into()).unwrap();
-        socket.connect(&node.into()).unwrap();
-        stall_on(socket.into(), &cluster, id, "identity", b"\n")
-    };
-    let mut steady = Vec::from_iter((0..8).map(begin));
-    std::thread::scope(|scope| {
-        let other = scope.spawn(|| cluster.put_batch(0, "other", lines(0..1)).status);
-        while !other.is_finished() {
-            steady.iter_mut().for_each(|socket| drop(socket.write_all(&[b'\n'; 1000])));
-            std::thread::sleep(Duration::from_millis(100));
-        }
-        assert_eq!(other.join().unwrap(), 201);
-    });
+    assert_eq!(cluster.put_batch(0, "secret", lines(0..1)).status, 201);
+    cluster.tessera(&["run"]);
+    let mut stalled =
+        Vec::from_iter((0..8).map(|id| stall(&cluster, id, "identity", lines(0..1).as_bytes())));
+    stalled.pop();
+    assert!(cluster.send(0, "DELETE", "/batches/secret", "", b"").status < 300);
+    assert!(cluster.send(0, "POST", "/admin/purge", "", b"").status < 300);
+    assert_eq!(status_of(stalled.pop().unwrap()), "503");
+    assert_eq!(["/batches/6", "/batches/7"].map(|path| cluster.get(0, path).status), [404; 2]);
 }
 
 #[test]
