@@ -185,13 +185,14 @@ impl Drop for Place {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use tokio::task::unconstrained;
 
     use super::*;
 
     const PATIENCE: Duration = Duration::from_secs(3600);
 
     fn take_all(gate: &Gate, sender: u64) -> Vec<Place> {
-        std::iter::from_fn(|| gate.enter(SenderId(sender), PATIENCE).now_or_never()?).collect()
+        std::iter::from_fn(|| unconstrained(gate.enter(SenderId(sender), PATIENCE)).now_or_never()?).collect()
     }
 
     #[tokio::test]
