@@ -41,7 +41,17 @@ cost more than planning finds no place, if other tokens are about. And a sandbox
 
 Reports took 0.32 to 0.35 s then at 25 and 50, which is over three times their time.
 
+## A budget in place of the restraint
+The collapse came back on three nodes of one core, at 100 such queries a second: 4% of the other token's look-ups failed, and their median was 9.5 s. The errors gave the cause. 1,136 of 1,300 had got past the gate for look-ups,
+so their sender had hardly been restrained. He had begun alone, with all his places, and so many queries shared the core that presumably none had cost 25 ms when its two seconds were over.
+
+Now the gate keeps each sender's average cost, and gives him as many places as fit 125 ms for each worker, or eight times that if he is alone. A query that turns out to be heavy counts as 250 ms.
+There is no timer and no moment of recognition. On the same three cores no look-up failed at 25, 100 or 200 a second, and the medians were 10, 10 and 17 ms. The p99 was 0.5, 0.4 and 2.2 s,
+but the load ran on those cores too, and the machine was crowded. One run each; it has not been timed on a quiet machine.
+
+Exports, proofs and validations now queue by token too. The token is a task-local value, which spared passing it to a dozen places. Doubling the threads of exports, as was done for other places, would
+double their memory. So there is one spare thread, for a token's first export.
+
 ## Left
-- **200 such queries a second still make another token's look-ups fail.** Our guess is that 128 of them begin before the first has cost enough to be recognised. Charging each token for its CPU time at normal priority would be the general remedy.
 - The yielding of long tasks (e2da62a9) was taken out after its first six runs, where it seemed to gain little, and because it puts two tokens' long tasks behind a rebuild. The later runs speak for it. It was not tried together with the last two measures.
-- Exports, proofs and the owners' queues do not know the token.
+- The owners' queues and the room for large proofs do not know the token.

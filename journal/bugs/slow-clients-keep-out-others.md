@@ -20,4 +20,4 @@ that is 10 s behind 64 kB a second goes, but only if older slow ones have three 
 **Tests:** `as_many_slow_senders_as_turns_give_one_up`, `of_senders_with_one_upload_each_only_the_newest_slow_ones_go`.
 **Cost:** on a full node, an honest slow upload in the last quarter gets a 503 and must begin again. A node whose turns are held by faster uploads, or that has a long queue, is still busy, and says so.
 
-**Still open** (`uploads-queue-of-slow-senders`). A freed turn goes to the head of the queue, and only a quarter of the turns is freed in 12 s. With 1 GiB a node has 32 turns, so the same 64 senders still keep the next one out.
+**A queue of slow senders** still did: a freed turn went to the head of the queue, and only a quarter of the turns was freed in 12 s. [A spool](../spool.md) has replaced all these rules for turns, and their tests.

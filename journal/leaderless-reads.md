@@ -1,0 +1,40 @@
+# Reads that do not notice a failure
+
+## The problem
+Every read asked the leader. With six nodes under load, all reads stalled for 1.8 to 2.0 s when it was killed, paused or cut off, and as long in a graceful restart.
+With 2% of its packets lost, reads took 13 times as long.
+
+## Options
+| | |
+|---|---|
+| leases | No round trip, but promise 3 would rest on clocks, and a paused machine has none. |
+| serve `version=N` from the node's own copy | A node that is cut off would serve a purged version until some timer ran out. Tags and drafts would still need the leader. |
+| always ask a majority | Up to five calls for each read of each node, where the leader shares one round among all nodes. Not built. |
+| ask a majority, and wait for a leader if their logs differ | Under load an entry is often on its way when the leader stops, and nobody can tell whether it was committed. Those reads would still wait for the election. |
+| show a version only once a majority knows that it is committed | No such doubt, but one more round trip in every update. |
+| **ask a majority once the leader is 25 ms late, and have the followers finish its work** | Chosen. Costs nothing while the leader is well, and covers the whole catalog. |
+
+`consensus/majority` has the argument. A copy is current once a quorum of *its own* voters have live logs that end no later. The voters send along what the copy lacks, so a
+paused relay holds up no read either. A follower whose log has an uncommitted end sends it to the others, as the leader's own message, and counts the acknowledgements as the leader would (`consensus/raft/stand_in`).
+
+## Mistakes on the way
+All three were found by reasoning, before they could be run.
+- **A leader that is only slow would have served stale reads.** It confirms reads at its own commit index, which lacks what the followers have committed for it. Now each follower notes such an entry
+  before it acknowledges it, and tells the leader in every reply. `what_followers_have_committed_for_the_leader_shows_in_every_later_read` has the case.
+- **Counting the leader among the holders** would spare the passing on. But it sends an entry while it is still writing it, so recovery would have one witness too few.
+- **A read that the majority wins drops its call to the leader,** and the next read would dial again: hundreds of connections a second into a paused node. A read that has begun now keeps its slot until it ends.
+
+## Figures
+This change by itself. Six nodes and the load shared three cores of a crowded machine: 3 million triples, 300 look-ups and 10 updates a second, and a night. One run each, so these show only that no read waits for the election, which still took 2 s.
+
+| fault | the longest time without an answer | the longest read |
+|---|--:|--:|
+| none | 0.05 s | 0.18 s |
+| follower killed; paused | 0.03; 0.04 | 0.27; 0.31 |
+| leader killed; paused | 0.04; 0.05 | 0.22; 0.23 |
+| leader loses 2% of its packets | 0.04 | 0.11 |
+
+## Left
+- An export or an audit first holds its version by a command, so it waits for the election. A read of a numbered version waits at most 0.1 s for the command that keeps that version.
+- A look-up in over 32 partitions turns to another copy only after 0.25 s, and a heavy query after 1 s.
+- After 4 s without a leader a node still refuses reads, even if a majority would answer.
