@@ -23,6 +23,7 @@ def ask(t: Any, method: str, path: str, body: bytes = b"") -> bytes:
     def attempt(node: str) -> tuple[int, bytes] | None:
         connection = http.client.HTTPConnection(node, timeout=20)
         headers = {"Authorization": f"Bearer {t.cluster.token}", "Content-Type": "application/n-triples"}
+        headers["Accept"] = "application/n-triples, */*;q=0.1"
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()
