@@ -31,6 +31,29 @@ impl Site {
         self.ok(&format!("salvage {} --to", directories.join(" ")), to);
     }
 
+    /// Has the cluster go on from two disks that lack some `changes`, and then starts the third node.
+    pub fn lose(&mut self, changes: impl FnOnce(&Self)) {
+        (0..3).for_each(|node| self.kill(node));
+        for node in 0..2 {
+            let copy = std::process::Command::new("cp")
+                .arg("-a")
+                .arg(self.data(node))
+                .arg(self.path(&format!("old-{node}")))
+                .status();
+            assert!(copy.unwrap().success());
+        }
+        self.start_all();
+        changes(self);
+        (0..3).for_each(|node| self.kill(node));
+        for node in 0..2 {
+            fs::remove_dir_all(self.data(node)).unwrap();
+            fs::rename(self.path(&format!("old-{node}")), self.data(node)).unwrap();
+            self.start_node(node, &[]);
+        }
+        self.go_on_without(2);
+        self.start_node(2, &[]);
+    }
+
     pub fn restored_from(backup: &str) -> Self {
         let site = Self::start(1);
         site.ok("restore --last-seen 20", backup);
@@ -144,26 +167,10 @@ fn drafts_outlast_a_restart_and_come_back_from_a_backup_and_from_a_salvage() {
 fn changes_of_drafts_that_old_disks_lack_raise_the_alarm_and_are_taken_back() {
     let mut site = Site::start(3);
     site.update("--draft early", "INSERT DATA { :a a :Gene }");
-    (0..3).for_each(|node| site.kill(node));
-    for node in 0..2 {
-        let copy = std::process::Command::new("cp")
-            .arg("-a")
-            .arg(site.data(node))
-            .arg(site.path(&format!("old-{node}")))
-            .status();
-        assert!(copy.unwrap().success());
-    }
-    site.start_all();
-    site.update("--draft early", "INSERT DATA { :b a :Gene }");
-    site.update("--draft late", "INSERT DATA { :c a :Gene }");
-    (0..3).for_each(|node| site.kill(node));
-    for node in 0..2 {
-        fs::remove_dir_all(site.data(node)).unwrap();
-        fs::rename(site.path(&format!("old-{node}")), site.data(node)).unwrap();
-        site.start_node(node, &[]);
-    }
-    site.go_on_without(2);
-    site.start_node(2, &[]);
+    site.lose(|site| {
+        site.update("--draft early", "INSERT DATA { :b a :Gene }");
+        site.update("--draft late", "INSERT DATA { :c a :Gene }");
+    });
     wait_until("the alarm is raised", || site.get(0, "/drafts").text.contains("change 2 of draft early"));
 
     site.salvage(&site.path("salvage"));
