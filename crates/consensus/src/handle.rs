@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use tessera_catalog::{Catalog, Command, Holder, NodeId, Outcome, Refusal, Slot};
 use tessera_failpoints::planted;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -98,11 +97,7 @@ impl Consensus {
             return Ok(self.local());
         }
         let read = async {
-            tokio::select! {
-                biased;
-                through_leader = wait => through_leader?,
-                () = self.until_voters_confirm().boxed() => {}
-            }
+            Box::pin(self.confirm_copy(wait)).await?;
             let compared = timeout(PATIENCE, self.until_compared()).await;
             compared
                 .map_err(|_| Error::unavailable("this node has yet to compare its history with the catalog"))

@@ -1,4 +1,5 @@
 //! Reads that do without the leader. A node asks the voters once the leader is late, and takes whichever answer comes first.
+//! A node without a vote asks three followers first, and the leader only once those are late: in a large cluster, reads would otherwise take much of the leader's core.
 //!
 //! Invariant: a copy at index *p* has all that was committed before a read began, if a quorum of **that copy's** voters, asked
 //! after the read began, have live instances whose logs end at *p* or before. No clock is trusted.
@@ -20,8 +21,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +36,8 @@ use crate::{Consensus, Error};
 
 /// A leader that is well answers sooner, at less cost to the voters.
 const LEADER_IS_LATE: Duration = Duration::from_millis(25);
+/// By then the other voters have had time to stand in for a follower that is silent.
+const FOLLOWERS_ARE_LATE: Duration = Duration::from_millis(100);
 /// A leader that is well commits an entry within this time of sending it, unless the disks are slow.
 const COMMIT_IS_LATE: Duration = Duration::from_millis(15);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
@@ -45,6 +48,8 @@ pub struct ShowLogEnd {
     instance: InstanceId,
     /// That of the asker's copy. It names the instance's group.
     position: Position,
+    /// Only then is it worth committing in the leader's place.
+    is_leader_late: bool,
 }
 
 impl Request for ShowLogEnd {
@@ -61,7 +66,8 @@ impl Request for ShowLogEnd {
         let end = Position { epoch, index: instance.log.last_index() };
         let applied = instance.applied.borrow().since(node.position());
         node.take_in(epoch, CatchUp::Entries(applied.unwrap_or_default()));
-        if timeout(COMMIT_IS_LATE, node.wait_for_copy(|copy| copy.position() >= end)).await.is_err() {
+        let committed = timeout(COMMIT_IS_LATE, node.wait_for_copy(|copy| copy.position() >= end)).await;
+        if committed.is_err() && self.is_leader_late {
             let copy = node.0.copy.borrow().replica.clone();
             if let Some(committed) = instance.commit_for_leader(&copy).await {
                 node.take_in(epoch, CatchUp::Entries(committed));
@@ -73,32 +79,67 @@ impl Request for ShowLogEnd {
 }
 
 impl Consensus {
-    /// Returns once the voters have shown that this node's copy has all that was committed before the call. Without a quorum it never does.
-    pub(crate) async fn until_voters_confirm(&self) {
-        sleep(LEADER_IS_LATE).await;
-        loop {
-            let copy = self.0.copy.borrow().replica.clone();
-            if self.is_confirmed_by_voters_of(&copy).await {
-                return;
+    /// Returns once the voters have shown that this node's copy has all that was committed before the call, or once `through_leader` ends.
+    pub(crate) async fn confirm_copy(
+        &self,
+        through_leader: impl Future<Output = Result<(), Error>>,
+    ) -> Result<(), Error> {
+        let followers = self.followers_to_ask_first().unwrap_or_default();
+        let through_voters = async {
+            if followers.is_empty() {
+                sleep(LEADER_IS_LATE).await;
             }
+            loop {
+                let copy = self.0.copy.borrow().replica.clone();
+                if self.is_confirmed_by_voters_of(&copy, &followers).await {
+                    return;
+                }
+            }
+        };
+        let through_leader = async {
+            if !followers.is_empty() {
+                sleep(FOLLOWERS_ARE_LATE).await;
+            }
+            through_leader.await
+        };
+        tokio::select! {
+            biased;
+            read = through_leader => read,
+            () = through_voters.boxed() => Ok(()),
         }
     }
 
-    /// False once the copy has other voters than it had at `first`.
-    async fn is_confirmed_by_voters_of(&self, first: &Replica) -> bool {
+    /// A quorum without the leader, drawn at random, if this node has no vote.
+    fn followers_to_ask_first(&self) -> Option<Vec<InstanceId>> {
+        let (leader, copy) = (self.recent_leader().filter(|_| self.is_ready())?, self.0.copy.borrow());
+        let voters = copy.replica.membership.membership();
+        let address = |id: &InstanceId| voters.get_node(id).map(|it| &it.address);
+        if voters.voter_ids().any(|id| address(&id) == Some(&self.0.profile.address)) {
+            return None;
+        }
+        let followers = voters.voter_ids().filter(|id| address(id) != Some(&leader.address));
+        let drawn = fastrand::choose_multiple(followers, voters.voter_ids().count() / 2 + 1);
+        is_quorum(voters, |id| drawn.contains(id)).then_some(drawn)
+    }
+
+    /// False once the copy has other voters than it had at `first`. If some are `preferred`, the others are asked only when those are late.
+    async fn is_confirmed_by_voters_of(&self, first: &Replica, preferred: &[InstanceId]) -> bool {
         let (voters, mut copy) = (first.membership.membership(), self.0.copy.subscribe());
         self.0
             .log_ends
             .lock()
             .retain(|(epoch, id), _| *epoch == first.epoch && voters.get_node(id).is_some());
-        let ask = |id: InstanceId, is_again: bool| async move {
-            if is_again {
+        let ask = |id: InstanceId, is_late: bool| async move {
+            if is_late {
                 sleep(ASK_AGAIN_AFTER).await;
             }
             let address = voters.get_node(&id).expect("a voter has a location").address.clone();
-            (id, self.log_end_of((first.epoch, id), address).await)
+            (id, self.log_end_of((first.epoch, id), address, is_late || preferred.is_empty()).await)
         };
-        let mut answers: FuturesUnordered<_> = voters.voter_ids().map(|id| ask(id, false)).collect();
+        let mut answers: FuturesUnordered<_> = voters
+            .voter_ids()
+            .map(|id| ask(id, !(preferred.is_empty() || preferred.contains(&id))))
+            .collect();
         let mut ends = BTreeMap::new();
         loop {
             let index = {
@@ -116,7 +157,9 @@ impl Consensus {
                     if let Ok(end) = end {
                         ends.entry(id).and_modify(|least: &mut u64| *least = end.min(*least)).or_insert(end);
                     }
-                    answers.push(ask(id, true));
+                    if ends.get(&id).is_none_or(|end| *end > self.position().index) {
+                        answers.push(ask(id, true));
+                    }
                 }
                 _ = copy.changed() => {}
             }
@@ -128,13 +171,15 @@ impl Consensus {
         &self,
         (epoch, instance): (Epoch, InstanceId),
         address: String,
+        is_leader_late: bool,
     ) -> Result<u64, Error> {
         let new = || Arc::new(SharedRead::new(1));
         let (shared, node) =
             (self.0.log_ends.lock().entry((epoch, instance)).or_insert_with(new).clone(), self.clone());
         let ask = async move {
             let position = Position { epoch, ..node.position() };
-            let (end, news) = node.call(&address, ShowLogEnd { instance, position }, PATIENCE).await?;
+            let (end, news) =
+                node.call(&address, ShowLogEnd { instance, position, is_leader_late }, PATIENCE).await?;
             node.take_in(epoch, news);
             Ok(end)
         };

@@ -60,3 +60,14 @@ async fn what_followers_have_committed_for_the_leader_shows_in_every_later_read(
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_a_vote_reads_each_save_at_once() {
+    let mut cluster = Cluster::created(7).await;
+    let leader = cluster.leader().await;
+    let reader = (0..7).find(|node| !cluster.voters().contains(node)).unwrap();
+    for saved in 1..=20 {
+        cluster.save(leader).await;
+        assert_eq!(cluster.node(reader).read().await.unwrap().batches.len(), saved);
+    }
+}
