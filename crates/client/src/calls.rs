@@ -152,20 +152,39 @@ impl Client {
 
     /// Whether the graph `iri` holds anything in the latest version.
     pub fn has_graph(&self, iri: &str) -> Result<bool, Error> {
-        let answer = self.ask(&format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
-        Ok(serde_json::from_value(answer["boolean"].clone())?)
+        let answers = self.ask(&format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
+        answers.iter().try_fold(false, |any, it| Ok(any || serde_json::from_value(it["boolean"].clone())?))
     }
 
     /// How many triples the graph `iri` holds in the latest version.
     pub fn graph_size(&self, iri: &str) -> Result<u64, Error> {
-        let answer = self.ask(&format!("SELECT (COUNT(*) AS ?n) {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
-        Ok(serde_json::from_str(answer["results"]["bindings"][0]["n"]["value"].as_str().unwrap_or_default())?)
+        let answers = self.ask(&format!("SELECT (COUNT(*) AS ?n) {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
+        let mut sizes =
+            answers.iter().map(|it| it["results"]["bindings"][0]["n"]["value"].as_str().unwrap_or_default());
+        sizes.try_fold(0, |most: u64, size| Ok(most.max(serde_json::from_str(size)?)))
     }
 
-    fn ask(&self, query: &str) -> Result<serde_json::Value, Error> {
-        self.call(Method::GET, &["sparql"], |request| {
-            request.query(&[("query", query)]).header(ACCEPT, "application/sparql-results+json")
-        })
+    /// The answer of all graphs, or that of each dataset if the token has several.
+    fn ask(&self, query: &str) -> Result<Vec<serde_json::Value>, Error> {
+        let ask = |path: &[&str]| {
+            self.call(Method::GET, path, |request| {
+                request.query(&[("query", query)]).header(ACCEPT, "application/sparql-results+json")
+            })
+        };
+        match ask(&["sparql"]) {
+            Err(error) if error.status() == Some(403) => self
+                .own_datasets()?
+                .ok_or(error)?
+                .iter()
+                .map(|name| ask(&["datasets", name, "sparql"]))
+                .collect(),
+            answer => Ok(vec![answer?]),
+        }
+    }
+
+    /// The datasets that the token is confined to, if it is.
+    pub fn own_datasets(&self) -> Result<Option<Vec<String>>, Error> {
+        Ok(serde_json::from_value(self.get::<serde_json::Value>(&["whoami"])?["datasets"].take())?)
     }
 
     /// The queries that are being evaluated, as far as the token may see them.

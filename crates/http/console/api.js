@@ -1,10 +1,21 @@
 // Requests to the node that served the page.
 
+const READS_A_CLOSURE = /^(sparql|explain|graphs|prefixes|status|validation|versions)\b/;
+
+/** The datasets that the token is confined to, if it is, and the one that is shown. */
+export const datasets = { all: undefined, shown: undefined };
+
+export async function learnDatasets(options) {
+  datasets.all = (await get("whoami", options)).datasets;
+  datasets.shown = datasets.all?.find((name) => name === sessionStorage.getItem("dataset")) ?? datasets.all?.[0];
+}
+
 /** Answers with the response, or fails with the problem's detail and status. */
 export async function request(path, options = {}) {
   const token = sessionStorage.getItem("token");
   const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
-  const response = await fetch(path, { ...options, headers });
+  const prefix = datasets.shown && READS_A_CLOSURE.test(path) ? `datasets/${datasets.shown}/` : "";
+  const response = await fetch(prefix + path, { ...options, headers });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
   throw Object.assign(new Error(problem.detail), { status: response.status });

@@ -16,7 +16,7 @@ export function health(status) {
   const isWhole = live === status.nodes.length && status.under_replicated === 0;
   return [
     `version ${status.version} · ${count(status.triples)} triples `,
-    html("a", { href: "#nodes" }, badge(`${live} of ${status.nodes.length} nodes up`, isWhole ? "good" : "bad")),
+    status.nodes.length > 0 && html("a", { href: "#nodes" }, badge(`${live} of ${status.nodes.length} nodes up`, isWhole ? "good" : "bad")),
     status.lost_batches && [" ", html("a", { href: "#nodes" }, badge("batches are lost", "bad"))],
     status.archive?.lag_seconds > 60 && [" ", html("a", { href: "#nodes" }, badge("the archive is behind", "bad"))],
     status.unfinished_purge && [" ", html("a", { href: "#versions" }, badge("a purge is unfinished", "bad"))],
@@ -47,11 +47,11 @@ const archiveCard = ({ place, backup, version, lag_seconds: lag, error }) => car
   note(`${place} has ${backup ? `version ${version}` : "no backup yet"}${lag ? `, and is ${count(lag)} s behind` : ""}.`),
   error && failure({ message: error }));
 
-/** The record of a version never changes. A restore skips some numbers, which have none. */
+/** The record of a version never changes. A restore skips some numbers, which have none, and a dataset has only those of its kept versions. */
 const records = new Map();
 
 async function record(version) {
-  const skipped = (error) => (error.status === 410 ? null : Promise.reject(error));
+  const skipped = (error) => ([404, 410].includes(error.status) ? null : Promise.reject(error));
   if (!records.has(version)) records.set(version, await get(`versions/${version}`).catch(skipped));
   return records.get(version);
 }

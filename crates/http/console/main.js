@@ -1,6 +1,6 @@
 // Shows the page that the address names, keeps it fresh, and asks for a token when the cluster does.
 
-import { get, learnPrefixes } from "./api.js";
+import { datasets, get, learnDatasets, learnPrefixes } from "./api.js";
 import { changesPage } from "./changes.js";
 import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
 import { browsePage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
@@ -43,8 +43,8 @@ const REFRESH_MS = { running: 400, idle: 2000 };
 /** A node that is paused or cut off refuses no connection, so only its silence shows it. */
 const SILENCE_MS_MAX = 5000;
 
-const [main, gist, trouble, outcome, news, signIn, signOut, provider, find] =
-  ["main", "#health", "#trouble", "#outcome", "#news", "#sign-in", "#sign-out", "#provider", "#find"].map((selector) => document.querySelector(selector));
+const [main, gist, trouble, outcome, news, signIn, signOut, provider, menu, find] =
+  ["main", "#health", "#trouble", "#outcome", "#news", "#sign-in", "#sign-out", "#provider", "#dataset", "#find"].map((selector) => document.querySelector(selector));
 
 let visits = 0;
 /** The version from which the prefixes are. */
@@ -65,6 +65,7 @@ async function visit() {
   while (visit === visits) {
     let status;
     try {
+      if (datasets.all === undefined) await learnDatasets({ signal: AbortSignal.timeout(SILENCE_MS_MAX) }).then(offerDatasets);
       status = await get("status", { signal: AbortSignal.timeout(SILENCE_MS_MAX) });
       if (named !== status.version) await learnPrefixes({ signal: AbortSignal.timeout(SILENCE_MS_MAX) });
       named = status.version;
@@ -84,6 +85,13 @@ async function visit() {
     }
     await new Promise((resolve) => setTimeout(resolve, status?.run ? REFRESH_MS.running : REFRESH_MS.idle));
   }
+}
+
+/** A token that is confined to datasets is told nothing of the drafts, the runs or the nodes. */
+function offerDatasets() {
+  menu.replaceChildren(...(datasets.all ?? []).map((name) => new Option(name, name, false, name === datasets.shown)));
+  menu.hidden = !datasets.all;
+  for (const link of document.querySelectorAll('header nav :is([href="#drafts"], [href="#run"], [href="#nodes"])')) link.hidden = !menu.hidden;
 }
 
 const reasonOf = (error) => (error.status ? error.message : `The node does not answer: ${error.message}`);
@@ -166,9 +174,15 @@ signIn.addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", encodeURIComponent(signIn.token.value.trim()));
   signIn.reset();
-  visit();
+  // What the page remembers from an earlier token may be hidden from this one.
+  if (datasets.all === undefined) visit();
+  else location.reload();
 });
 provider.firstChild.addEventListener("click", () => beginLogin().catch((error) => complain(error.message)));
+menu.addEventListener("change", () => {
+  sessionStorage.setItem("dataset", menu.value);
+  location.reload();
+});
 signOut.addEventListener("click", () => {
   sessionStorage.removeItem("token");
   location.reload();

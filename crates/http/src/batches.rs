@@ -215,7 +215,7 @@ async fn look_up(
     (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Batch>, Problem> {
     let catalog = uploads.node.catalog_with_batch(&id).await?;
-    Ok(Json(match caller.batch(&uploads.node, &catalog, draft.name(), &id).await? {
+    Ok(Json(match caller.batch(&catalog, draft.name(), &id)? {
         _ if confirmed => uploads.acknowledge_again(&catalog, draft.name(), &id).await?,
         batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
         batch => batch.acknowledgement(&id),
@@ -228,7 +228,7 @@ async fn look_up_withdrawal(
     (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Withdrawal>, Problem> {
     let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
-    let version = caller.batch(&node, &catalog, None, &id).await?.withdrawn;
+    let version = caller.batch(&catalog, None, &id)?.withdrawn;
     Ok(Json(Withdrawal { version: version.ok_or_else(|| Problem::not_found("no such batch is withdrawn"))? }))
 }
 
@@ -243,7 +243,7 @@ async fn content(
     // It shows what has been withdrawn or deleted, which only a writer could otherwise bring back.
     caller.role.require(Role::Write)?;
     let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
-    let batch = caller.batch(&node, &catalog, None, &id).await?;
+    let batch = caller.batch(&catalog, None, &id)?;
     for graphs in [&caller.readable, &caller.writable] {
         match graphs.check_batch(&node, batch).await {
             Err(tessera_node::Error::Forbidden(_)) => {
@@ -270,7 +270,7 @@ async fn undone_by(
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?.with_draft(draft.name());
-    caller.batch(&node, &*node.with_batch(catalog.clone(), &id).await?, None, &id).await?;
+    caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?;
     let viewer = caller.clone();
     let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
     let list = reads.batches.undoing(catalog, &id, limit, is_known, move |it| caller.view_of(it)).await?;

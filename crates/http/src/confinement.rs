@@ -1,7 +1,7 @@
 //! What the routes must mind for a confined caller, beside the rows of its own batches.
 //!
-//! A caller that is confined to datasets *knows* a batch if it has sent it, or may read every graph that the batch changes. Any other
-//! batch does not exist for it, except that the id is taken.
+//! A caller that is confined to datasets *knows* the batches that it has sent, and the replacements of graphs that it may read. Any other
+//! batch does not exist for it, except that the id is taken. To show those with no hidden rows would tell which have some.
 
 use tessera_api::{BatchKind, ListedBatch, Source};
 use tessera_catalog::{Batch, Catalog, Draft, Refusal};
@@ -12,7 +12,7 @@ use tessera_read::VersionReader;
 use crate::Caller;
 
 impl Caller {
-    /// Whether it knows a batch, as far as the record alone shows that.
+    /// Whether it knows a batch.
     pub fn knows(&self, source: &Source) -> bool {
         self.datasets.is_none()
             || self.has_sent(source)
@@ -20,25 +20,14 @@ impl Caller {
     }
 
     /// The record of a batch that it knows, live or in a `draft`.
-    pub async fn batch<'a>(
+    pub fn batch<'a>(
         &self,
-        node: &Node,
         catalog: &'a Catalog,
         draft: Option<&str>,
         id: &str,
-    ) -> Result<&'a Batch, Error> {
-        let batch = catalog.batch_in(draft, id)?;
-        if self.knows(&batch.source) {
-            return Ok(batch);
-        }
-        // The graphs of the rows that a purge has taken are not on record.
-        let tells_all =
-            !batch.has_lost_triples() && (batch.source.graph.is_some() || !batch.chunks.is_empty());
-        match self.readable.check_batch(node, batch).await {
-            Ok(()) if tells_all => Ok(batch),
-            Ok(()) | Err(Error::Forbidden(_)) => Err(Refusal::UnknownBatch(id.to_owned()).into()),
-            Err(error) => Err(error),
-        }
+    ) -> Result<&'a Batch, Refusal> {
+        let known = Some(catalog.batch_in(draft, id)?).filter(|batch| self.knows(&batch.source));
+        known.ok_or_else(|| Refusal::UnknownBatch(id.to_owned()))
     }
 
     /// What it is shown of a batch in a list. Of one that it does not know, that is nothing.
@@ -67,7 +56,7 @@ impl Caller {
             return Ok(());
         }
         let catalog = node.catalog_with_batch(id).await?;
-        self.writable.check_batch(node, self.batch(node, &catalog, draft, id).await?).await
+        self.writable.check_batch(node, self.batch(&catalog, draft, id)?).await
     }
 
     /// Refuses to publish or discard a draft in which anybody has changed other graphs.

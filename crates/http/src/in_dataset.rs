@@ -49,7 +49,7 @@ impl<S: Sync> FromRequestParts<S> for Reading {
 pub(crate) fn takes_a_dataset(method: &Method, path: &str) -> bool {
     match Vec::from_iter(path.split('/').skip(1))[..] {
         ["sparql" | "validation"] | ["versions", _, "verify"] => true,
-        ["store" | "explain" | "graphs" | "prefixes"]
+        ["store" | "explain" | "graphs" | "prefixes" | "status"]
         | ["versions", _]
         | ["versions", _, "triples" | "changes" | "report"] => method.is_safe(),
         _ => false,

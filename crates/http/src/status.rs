@@ -39,7 +39,7 @@ pub(crate) async fn cluster(
     reading: Reading,
 ) -> Result<Json<Status>, Problem> {
     let catalog = node.catalog().await?;
-    if caller.datasets.is_some() {
+    if caller.datasets.is_some() || reading.dataset.is_some() {
         let own = reading.dataset.as_ref().and_then(|_| record_for(&reading, &catalog, None).ok());
         let Json(Version { triples, rules, .. }) = own.unwrap_or_default();
         return Ok(Json(Status { version: catalog.latest().version, triples, rules, ..Status::default() }));

@@ -32,7 +32,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
-    if client.dataset().is_some() {
+    if client.dataset().is_some() || (args.run.is_none() && client.own_datasets()?.is_some()) {
         let version = client.version(None)?;
         let changes: Changes = client.get(&["versions", &version.version.to_string(), "report"])?;
         if args.json {
@@ -82,6 +82,9 @@ pub fn show(client: &Client, report: &Run, json: bool) -> anyhow::Result<()> {
             "computed draft {name} on version {version} in {seconds:.2} s{size}. Nothing was published"
         ))?;
         return show_work(report);
+    }
+    if report.attempts.is_empty() && client.own_datasets()?.is_some() {
+        return print(format!("version {version} is published"));
     }
     let triples = count(client.version(Some(*version))?.triples);
     if report.attempts.is_empty() {

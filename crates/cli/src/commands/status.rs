@@ -31,6 +31,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// The status for a person.
 pub fn describe(status: &Status) -> String {
     let Status { version, pending_batches, pending_withdrawals, batch_copies, segment_copies, .. } = status;
+    if status.nodes.is_empty() {
+        return format!(
+            "version  {version}\nThe token is confined to datasets, and is told no more about the cluster."
+        );
+    }
     let run = status.run.map_or("none in progress".into(), |run| format!("{run} is in progress"));
     let missing = match status.under_replicated {
         0 => "none missing".into(),

@@ -68,7 +68,7 @@ fn edits_do_not_erase_the_changes_of_a_night_or_of_each_other() {
     for _ in 0..4 {
         update(&cluster, "", &[], "INSERT DATA { [] <e:q> 1 }");
     }
-    assert_eq!([status(24), status(25)], [410, 200]);
+    assert_eq!([23, 24, 25].map(status), [410, 200, 200]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What browsers and other people's programs rely on: the console, the description of the API, and who may use what.
 
 mod audit;
+mod confined_readers;
 mod confined_writers;
 mod console;
 mod holder;

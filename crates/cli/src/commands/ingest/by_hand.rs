@@ -20,7 +20,7 @@ impl Ingest {
             return Ok((Vec::new(), 0));
         }
         // In this order, so that each batch is either in the version or known to wait.
-        let version = self.client.version(None)?.version;
+        let version = self.client.status()?.version;
         let mut batches = self.client.batches(usize::MAX)?;
         batches.sort_by_key(|it| it.batch.sequence);
         let sequence_of = |batch: Option<&ListedBatch>| batch.map_or(0, |it| it.batch.sequence);

@@ -125,7 +125,7 @@ struct Sizes<'a> {
 impl<'a> Sizes<'a> {
     fn new(ingest: &'a Ingest) -> anyhow::Result<Self> {
         // In this order, so that each batch is either in the version or known to wait.
-        let version = ingest.client.version(None)?.version;
+        let version = ingest.client.status()?.version;
         let mut batches = ingest.client.batches(usize::MAX)?;
         batches.sort_by_key(|it| it.batch.sequence);
         Ok(Self { ingest, version, batches })
