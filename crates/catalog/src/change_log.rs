@@ -143,8 +143,30 @@ impl Catalog {
 
     /// The way from version `since` to a later `version`, if their changes are still kept at `now_ms`.
     pub fn change_route(&self, since: u64, version: u64, now_ms: u64) -> Option<ChangeRoute> {
+        self.route_in(None, since, version, now_ms)
+    }
+
+    /// With the closures of a `dataset` if one is given, and with the steps of all graphs.
+    fn route_in(
+        &self,
+        dataset: Option<&Dataset>,
+        since: u64,
+        version: u64,
+        now_ms: u64,
+    ) -> Option<ChangeRoute> {
+        let definition = dataset.map(|it| &it.definition);
+        let closure = |version| match self.large_step_to_purge().filter(|step| step.since == version) {
+            Some(step) => self.stand_in(step.version, definition),
+            None => self
+                .closure_in(version, definition.map(|it| &*it.name))
+                .ok()
+                .filter(|it| self.closure(*it).is_some()),
+        };
         if self.is_readable(since) && self.is_readable(version) {
-            return Some(ChangeRoute { steps: Vec::new(), compared: Some((since, version)) });
+            return Some(ChangeRoute {
+                steps: Vec::new(),
+                compared: Some((closure(since)?, closure(version)?)),
+            });
         }
         let ChangeLog { head, small, large, .. } = &self.main.change_log;
         let first = small.get(&since).or(large.iter().find(|step| step.since == since));
@@ -161,9 +183,10 @@ impl Catalog {
             to = step.since;
             steps.push(step.clone());
         }
-        let can_compare = self.closure(from).is_some() && self.closure(to).is_some();
-        (from == to || can_compare)
-            .then(|| ChangeRoute { steps, compared: (from < to).then_some((from, to)) })
+        Some(ChangeRoute {
+            steps,
+            compared: if from < to { Some((closure(from)?, closure(to)?)) } else { None },
+        })
     }
 
     /// The same for a dataset. It is empty in version 0, and has no changes from any other version that lacks it.
@@ -178,11 +201,9 @@ impl Catalog {
         if since == 0 {
             return Some(ChangeRoute { steps: Vec::new(), compared: Some((0, closure(version)?)) });
         }
-        let route = self.change_route(since, version, now_ms).filter(|_| dataset.since <= Some(since))?;
-        let compared = match route.compared {
-            Some((from, to)) => Some((closure(from)?, closure(to)?)).filter(|(from, to)| from != to),
-            None => None,
-        };
+        let route =
+            self.route_in(Some(dataset), since, version, now_ms).filter(|_| dataset.since <= Some(since))?;
+        let compared = route.compared.filter(|(from, to)| from != to);
         Some(ChangeRoute {
             steps: route.steps.iter().filter_map(|it| it.of_dataset(dataset.id)).collect(),
             compared,
@@ -222,19 +243,27 @@ impl Catalog {
         Ok(())
     }
 
-    /// After the purge of `version`. If that has only built the same closure anew, a follower can go on from the version before.
-    pub(crate) fn record_step_to_purge(&mut self, version: u64) {
-        let mut records = self.main.versions.range(..=version).rev().map(|(_, record)| record);
-        if let (Some(own), Some(before)) = (records.next(), records.next())
-            && own.batches.is_empty()
-            && own.withdrawn.is_empty()
-            && own.rules == before.rules
-            && let Some(at_ms) = own.published_ms
-        {
-            let rows = StepRows::Small(PackedRows { count: 0, bytes: Arc::default() });
-            let step = ChangeStep { since: before.version, version, at_ms, rows, datasets: Vec::new() };
-            self.main.change_log.small.insert(step.since, Arc::new(step));
+    /// For a purge that has just published the latest version, which takes nothing away.
+    pub(crate) fn record_step_to_purge(&mut self) {
+        let (version, at_ms) = (self.latest().version, self.latest().published_ms.unwrap_or(0));
+        let step =
+            |rows| Arc::new(ChangeStep { since: version - 1, version, at_ms, rows, datasets: Vec::new() });
+        if self.latest().batches.is_empty() {
+            let nothing = PackedRows { count: 0, bytes: Arc::default() };
+            self.main.change_log.small.insert(version - 1, step(StepRows::Small(nothing)));
+        } else if self.changes_kept_ms > 0 && self.previews.values().any(|it| it.is_stand_in) {
+            self.main.change_log.large.push(step(StepRows::Large));
         }
+    }
+
+    /// The step to the last purge, if stand-ins are kept for it.
+    pub(crate) fn large_step_to_purge(&self) -> Option<&ChangeStep> {
+        self.main
+            .change_log
+            .large
+            .first()
+            .map(Arc::as_ref)
+            .filter(|step| step.version == self.last_purge.version)
     }
 
     pub(crate) fn keep_changes(&mut self, kept_ms: u64) {

@@ -35,6 +35,7 @@ pub mod policy;
 mod protection;
 mod publication;
 mod purge;
+mod purge_step;
 mod quotes;
 mod refill;
 mod refusal;

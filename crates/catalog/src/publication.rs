@@ -44,6 +44,10 @@ impl Catalog {
         }
         self.check_remains()?;
         details.clone_into(&mut self.report_mut(slot).details);
+        if self.keep_stand_in(triples, at_ms) {
+            self.end_attempt(slot, FIXPOINT);
+            return Ok(Outcome::Done);
+        }
         let is_of_dataset = self.main.dataset_run.is_some();
         if is_of_dataset {
             self.stage_dataset(triples, at_ms);
@@ -72,9 +76,10 @@ impl Catalog {
     }
 
     pub(crate) fn publish_checkpoint(&mut self, triples: u64, at_ms: u64) -> u64 {
+        let only_adds = self.running_purge().is_some() && self.next_only_adds();
         let version = self.record_version(Arc::new(self.checkpointed(Slot::Live).clone()), triples, at_ms);
         let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
-        self.publish_purge(version);
+        self.publish_purge(version, only_adds);
         self.end_run(Slot::Live, FIXPOINT, state, at_ms);
         self.drop_old_versions();
         version

@@ -227,6 +227,7 @@ impl Catalog {
     pub(crate) fn rewrite_again(&mut self, reason: &str) {
         self.start_over(reason);
         self.purge.as_mut().expect("a purge is running").rewritten = None;
+        self.keep_only_stand_ins_of(self.last_purge.version);
     }
 
     /// Refuses while the run in progress is a purge, and what is to remain is not saved as safely as a batch.
@@ -244,7 +245,7 @@ impl Catalog {
     }
 
     /// For the purge whose run has just recorded `version`.
-    pub(crate) fn publish_purge(&mut self, version: u64) {
+    pub(crate) fn publish_purge(&mut self, version: u64, only_adds: bool) {
         let Some(Purge { through, volumes, sealed_graphs, .. }) = self.running_purge().cloned() else {
             return;
         };
@@ -262,9 +263,10 @@ impl Catalog {
         self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
         let have_same_rules = self.have_datasets_same_rules(version);
         self.drop_all_before(version);
-        if have_same_rules {
-            self.record_step_to_purge(version);
+        if have_same_rules && only_adds {
+            self.record_step_to_purge();
         }
+        self.drop_old_previews();
     }
 
     /// Forgets the versions before that of a purge, and the chunks that no batch has, and sets the nodes to erase them.
@@ -288,7 +290,7 @@ impl Catalog {
             let closure = earlier.remove();
             self.drop_closure(Some(closure));
         }
-        self.drop_old_previews();
+        self.keep_only_stand_ins_of(version);
         self.main.change_log = ChangeLog::starting_at(version);
     }
 
@@ -332,6 +334,7 @@ impl Catalog {
     /// The batches stay final, and keep the chunks that they had.
     pub(crate) fn drop_purge(&mut self) {
         (self.purge, self.draft_purge) = (None, None);
+        self.keep_only_stand_ins_of(self.last_purge.version);
         self.drop_unused_chunks();
     }
 

@@ -108,7 +108,7 @@ impl Catalog {
     /// The changeset that makes `closure` what the run is to compute.
     pub(crate) fn changes_lacking(&self, slot: Slot, closure: &ClosureFiles) -> Changeset {
         match slot {
-            Slot::Live => self.changeset_for(closure),
+            Slot::Live => self.without_held_back(closure, self.changeset_for(closure)),
             Slot::Side => self.changeset_for_draft(closure),
         }
     }

@@ -117,18 +117,10 @@ impl Catalog {
     /// Keeps the checkpoint of the dataset's run for the next version.
     pub(crate) fn stage_dataset(&mut self, triples: u64, at_ms: u64) {
         let dataset = self.running_dataset().expect("a dataset has the slot").definition.clone();
-        let record = self.preview_record(Live, triples, at_ms);
-        let (number, run) = (record.version, self.run_mut(Live).clone());
-        self.dataset_mut(&dataset.name).staged = Some(number);
-        let preview = Preview {
-            dataset: Some(dataset),
-            base: self.next_version(),
-            run: run.id,
-            record,
-            files: run.closure.expect("an attempt has a closure"),
-            ..Preview::default()
-        };
-        self.previews.insert(number, Arc::new(preview));
+        let preview = self.preview_of_live_run(triples, at_ms);
+        self.dataset_mut(&dataset.name).staged = Some(preview.record.version);
+        // It may be a purge's stand-in too.
+        self.previews.entry(preview.record.version).or_insert(Arc::new(preview));
         self.end_run_in(Live, crate::runs::FIXPOINT, RunState::Published, at_ms);
         self.drop_old_previews();
     }

@@ -26,6 +26,9 @@ pub struct Preview {
     pub changes: usize,
     /// The run that made it.
     pub run: u64,
+    /// Whether a purge has made it, to stand in for the closure of the version before `base`.
+    #[serde(default)]
+    pub(crate) is_stand_in: bool,
     pub(crate) draft_id: u64,
     pub(crate) base_sequence: u64,
     /// It lists no batches.
@@ -43,6 +46,18 @@ impl Catalog {
     pub(crate) fn preview_record(&self, slot: Slot, triples: u64, at_ms: u64) -> Version {
         let version = FIRST_NUMBER + self.attempt(slot).expect("an attempt is open").id.0;
         Version { version, triples, stamp: self.new_stamp(at_ms), ..Version::default() }
+    }
+
+    /// What the open attempt in the live slot has made for the next version.
+    pub(crate) fn preview_of_live_run(&self, triples: u64, at_ms: u64) -> Preview {
+        Preview {
+            dataset: self.dataset_in(Slot::Live).cloned(),
+            base: self.next_version(),
+            run: self.run(Slot::Live).expect("a run is in progress").id,
+            record: self.preview_record(Slot::Live, triples, at_ms),
+            files: Arc::new(self.checkpointed(Slot::Live).clone()),
+            ..Preview::default()
+        }
     }
 
     /// The number of the closure that has the first so many `changes` of a draft, or all. `None` until a run has made it.
@@ -126,6 +141,9 @@ impl Catalog {
     pub(crate) fn drop_old_previews(&mut self) {
         self.forget_old_closures_of_datasets();
         for (number, preview) in self.previews.clone() {
+            if self.is_needed_as_stand_in(&preview) {
+                continue;
+            }
             if let Some(dataset) = &preview.dataset
                 && self.is_closure_wanted(&dataset.name, number)
                 && !(self.is_superseded(number) && self.is_beyond_repair(&preview.files))

@@ -190,6 +190,7 @@ impl Catalog {
         draft.earlier_preview = draft.preview.replace(number);
         let &mut Draft { id: draft_id, base, base_sequence, .. } = draft;
         let preview = Preview {
+            is_stand_in: false,
             draft: name,
             dataset: None,
             base,

@@ -169,12 +169,15 @@ pub fn is_settled(world: &World) -> bool {
     };
     let is_drained =
         |node: &NodeId| !catalog.nodes[node].draining || catalog.files_on(*node).next().is_none();
+    let purge = catalog.last_purge.version;
+    let stand_in =
+        catalog.change_route(purge.saturating_sub(1), purge, 0).and_then(|it| Some(it.compared?.0));
     (catalog.main.run.is_none()
         && catalog.drafts.is_empty()
-        && catalog
-            .previews
-            .values()
-            .all(|it| it.dataset.as_ref().is_some_and(|it| catalog.dataset(&it.name).is_ok()))
+        && catalog.previews.iter().all(|(number, it)| {
+            Some(*number) == stand_in
+                || it.dataset.as_ref().is_some_and(|it| catalog.dataset(&it.name).is_ok())
+        })
         && catalog.jobs.is_empty()
         && !catalog.has_news()
         && catalog.next_step().is_none())

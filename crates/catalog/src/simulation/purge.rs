@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessera_api::BatchKind;
 
 use super::node::Process;
-use super::promises::{ensure, machines_with};
+use super::promises::{check_facts, ensure, held_by, machines_with};
 use super::world::{Broken, State, World};
 use crate::{Catalog, Command, FileId, JobId, Purpose, Remaining, RunState};
 
@@ -127,6 +127,13 @@ fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> 
     ensure(now.main.closures.keys().eq([&version]), "erased", || {
         format!("a version before {version} is kept")
     })?;
+    for (number, stand_in) in now.previews.iter().filter(|(_, it)| it.is_stand_in) {
+        let mut batches = held_by(state, version - 1);
+        batches.retain(|batch| {
+            stand_in.dataset.iter().all(|it| it.graphs.covers(&super::datasets::graph_of(batch)))
+        });
+        check_facts(state, *number, &batches, stand_in.files.rules.len())?;
+    }
     let mut to_erase = BTreeSet::from_iter(state.contents.keys().copied());
     to_erase.retain(|id| id.job < state.purges.rewritten_by);
     to_erase.extend(before.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));

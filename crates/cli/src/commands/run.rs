@@ -79,7 +79,10 @@ pub fn follow(
     let report = client.await_run(run, |report| {
         for pair in report.attempts.windows(2).skip(attempts_seen - 1) {
             let cause = pair[0].ended_by.as_deref().unwrap_or("an unknown cause");
-            progress.line(format!("an attempt ended ({cause}); resuming at round {}", pair[1].from_round));
+            if cause != "fixpoint" {
+                progress
+                    .line(format!("an attempt ended ({cause}); resuming at round {}", pair[1].from_round));
+            }
         }
         if let Some(restarts) = report.restarts.as_ref().filter(|_| report.attempts.len() > attempts_seen) {
             progress.line(format!("run {run} goes on, but {restarts}"));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStdout, Stdio};
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tessera");
 const DONORS: &str = "INSERT DATA { <x:gave> <http://www.w3.org/2000/01/rdf-schema#domain> <x:Donor> .
@@ -14,17 +14,23 @@ const DONORS: &str = "INSERT DATA { <x:gave> <http://www.w3.org/2000/01/rdf-sche
 struct Follower {
     process: Child,
     lines: Lines<BufReader<ChildStdout>>,
+    options: &'static [&'static str],
     version: u64,
     triples: BTreeSet<String>,
 }
 
 impl Follower {
-    fn start(cluster: &Cluster) -> Self {
-        let mut process =
-            cluster.command(&["diff", "--follow", "--since", "0"]).stdout(Stdio::piped()).spawn().unwrap();
+    fn start(cluster: &Cluster, options: &'static [&'static str]) -> Self {
+        let mut process = cluster
+            .command(&["diff", "--follow", "--since", "0"])
+            .args(options)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
         Self {
             lines: BufReader::new(process.stdout.take().unwrap()).lines(),
             process,
+            options,
             version: 0,
             triples: BTreeSet::new(),
         }
@@ -45,7 +51,10 @@ impl Follower {
                 (_, triple) => assert!(triples.remove(triple), "{line}"),
             }
         }
-        assert_eq!(self.triples, cluster.tessera(&["export"]).lines().map(str::to_owned).collect());
+        assert_eq!(
+            self.triples,
+            cluster.tessera(&[&["export"], self.options].concat()).lines().map(str::to_owned).collect()
+        );
     }
 }
 
@@ -59,7 +68,7 @@ impl Drop for Follower {
 #[test]
 fn a_follower_gets_each_erasure_and_goes_on_across_purges_and_failures() {
     let mut cluster = Cluster::start(BINARY, 3);
-    let mut follower = Follower::start(&cluster);
+    let mut follower = Follower::start(&cluster, &[]);
     cluster.tessera(&["update", DONORS]);
     follower.catch_up(&cluster);
     cluster.kill(0);
@@ -87,6 +96,52 @@ fn a_follower_gets_each_erasure_and_goes_on_across_purges_and_failures() {
 }
 
 #[test]
+fn followers_go_on_across_a_purge_whose_version_adds_triples() {
+    let cluster = Cluster::start(BINARY, 3);
+    cluster.tessera(&["dataset", "create", "donors", "--graphs", "urn:tessera:unnamed"]);
+    cluster.tessera(&["dataset", "create", "idle", "--graphs", "x:idle"]);
+    cluster.tessera(&["update", DONORS]);
+    let options: [&[&str]; 4] = [&[], &["--canonical"], &["--dataset", "donors"], &["--dataset", "idle"]];
+    let mut followers = options.map(|options| Follower::start(&cluster, options));
+    let mut number = 0;
+    let mut add = || {
+        number += 1;
+        let text = format!(
+            "<x:n{number}> <x:gave> <x:s> .\n<x:cy> <http://www.w3.org/2002/07/owl#sameAs> <x:a{}> .",
+            number % 9
+        );
+        let saved = retried(|| cluster.put_batch(0, &format!("b{number}"), &text));
+        assert!([200, 201].contains(&saved.status), "{saved:?}");
+    };
+    for (donor, adds_first) in [("<x:ada>", true), ("<x:bob>", false)] {
+        cluster.tessera(&["erase", "--yes", "--no-purge", donor]);
+        followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+        let found = followers[0].version;
+        adds_first.then(&mut add);
+        let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+        wait_until("the purge has ended", || {
+            add();
+            retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published"
+        });
+        followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+        assert_eq!(retried(|| cluster.get(0, &format!("/versions/{found}/triples"))).status, 410);
+
+        let across = || retried(|| cluster.get(1, &format!("/versions/{}/changes", found + 1)));
+        let rows = across().text.lines().count();
+        assert!(rows > 0 || !adds_first);
+        (0..4)
+            .for_each(|it| _ = cluster.tessera(&["update", &format!("INSERT DATA {{ <x:s> <x:p> {it} }}")]));
+        assert_eq!(
+            (across().status, across().text.lines().count()),
+            (200, rows),
+            "the step outlasts its version"
+        );
+    }
+    (0..3).for_each(|node| assert!(crate::purge::files_with(&cluster.data(node), "lovelace").is_empty()));
+    cluster.tessera(&["verify"]);
+}
+
+#[test]
 fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
     let cluster = Cluster::start(BINARY, 1);
     cluster.tessera(&["update", DONORS]);
@@ -97,12 +152,7 @@ fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
 
     let backup = cluster.directory().join("backup").display().to_string();
     cluster.tessera(&["backup", &backup]);
-    let found = std::process::Command::new("grep")
-        .args(["-rl", "lovelace", &backup])
-        .arg(cluster.data(0))
-        .output()
-        .unwrap();
-    assert_eq!(String::from_utf8_lossy(&found.stdout), "");
+    assert!(crate::purge::files_with(cluster.directory(), "lovelace").is_empty());
     let cluster = Cluster::start(BINARY, 1);
     cluster.tessera(&["restore", &backup, "--last-seen", "10"]);
 

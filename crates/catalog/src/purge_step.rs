@@ -1,0 +1,76 @@
+//! Lets a follower go on from the last version that a purge found, although that version's closures are erased.
+//!
+//! If the purge's version changes nothing, the step to it is empty. If it only adds, each rebuild leaves the additions for a second attempt.
+//! What it has before that, its *stand-in*, equals the closure of the version before, and has no triple or term that the purge's version lacks.
+//! So it can be kept, and is compared in that closure's place.
+
+use std::sync::Arc;
+
+use tessera_api::BatchKind;
+use tessera_rules::RuleFile;
+
+use crate::Slot::Live;
+use crate::{Batch, Catalog, Changeset, ClosureFiles, DatasetDefinition, Preview};
+
+impl Catalog {
+    /// The number of the stand-in that the purge of `version` has made, of a `dataset` or else of all graphs.
+    pub(crate) fn stand_in(&self, version: u64, dataset: Option<&Arc<DatasetDefinition>>) -> Option<u64> {
+        let is_it = |it: &Preview| it.is_stand_in && it.base == version && it.dataset.as_ref() == dataset;
+        self.previews.iter().find(|(_, preview)| is_it(preview)).map(|(number, _)| *number)
+    }
+
+    /// Whether the next version has all of the latest one's triples, unless a rule negates.
+    pub(crate) fn next_only_adds(&self) -> bool {
+        let latest = self.latest();
+        self.pending_batches().all(|(_, it)| it.source.kind == BatchKind::Add && it.version > latest.version)
+            && self.main.rules == *self.rules_of(latest)
+            && !self.main.has_old_labels
+            && !self.is_restoring()
+    }
+
+    /// Whether the run in the live slot, which has got as far as `closure`, is making a stand-in.
+    fn is_making_stand_in(&self, closure: &ClosureFiles) -> bool {
+        self.running_purge().is_some()
+            && self.latest().version > 0
+            && self.next_only_adds()
+            && !self.rules_to_apply(Live).iter().any(RuleFile::is_upper)
+            && self.stand_in(self.next_version(), self.dataset_in(Live)).is_none()
+            && !self.pending_batches().any(|(_, batch)| closure.batches.contains(batch.sequence))
+    }
+
+    /// Those of the `changes` that `closure` lacks which the open attempt, or the next, is to take in.
+    pub(crate) fn without_held_back(&self, closure: &ClosureFiles, mut changes: Changeset) -> Changeset {
+        if self.is_making_stand_in(closure) {
+            changes.batches.retain(|id| !self.main.pending.contains(id));
+        }
+        changes
+    }
+
+    /// At the fixpoint of the live attempt: keeps its closure if that is a stand-in. Says whether additions were held back for that.
+    pub(crate) fn keep_stand_in(&mut self, triples: u64, at_ms: u64) -> bool {
+        if !self.is_making_stand_in(self.checkpointed(Live)) {
+            return false;
+        }
+        let preview = Preview { is_stand_in: true, ..self.preview_of_live_run(triples, at_ms) };
+        self.previews.insert(preview.record.version, Arc::new(preview));
+        let matters =
+            |batch: &Batch| self.dataset_in(Live).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
+        self.pending_batches().any(|(_, batch)| batch.withdrawn.is_none() && matters(batch))
+    }
+
+    /// Gives up the stand-ins of all purges but that of `version`.
+    pub(crate) fn keep_only_stand_ins_of(&mut self, version: u64) {
+        for (number, _) in self.previews.clone().iter().filter(|(_, it)| it.is_stand_in && it.base != version)
+        {
+            Arc::make_mut(&mut self.previews[number]).is_stand_in = false;
+        }
+        self.drop_old_previews();
+    }
+
+    /// One is needed until its purge publishes, and then for as long as its step is kept.
+    pub(crate) fn is_needed_as_stand_in(&self, preview: &Preview) -> bool {
+        preview.is_stand_in
+            && (preview.base > self.last_purge.version || self.large_step_to_purge().is_some())
+            && !self.is_beyond_repair(&preview.files)
+    }
+}
