@@ -41,6 +41,9 @@ pub struct Traces {
 pub struct Reach {
     /// Those that its rows name.
     pub graphs: GraphPatterns,
+    /// Those of them from which it deletes, if that is on record.
+    #[serde(default)]
+    pub removes_from: Option<GraphPatterns>,
     /// If it deletes some triples from every graph.
     pub everywhere: Option<Found>,
     /// The prefixes that it declared, if all its rows are in the graph of its request.
@@ -60,7 +63,12 @@ impl Reach {
     /// All its texts.
     pub fn texts(&self) -> impl Iterator<Item = &String> {
         let found = self.everywhere.iter().flat_map(|found| &found.graphs.0);
-        self.graphs.0.iter().chain(found).chain(self.prefixes.0.iter().flat_map(<[_; 2]>::from))
+        self.graphs
+            .0
+            .iter()
+            .chain(self.removes_from.iter().flat_map(|it| &it.0))
+            .chain(found)
+            .chain(self.prefixes.0.iter().flat_map(<[_; 2]>::from))
     }
 }
 

@@ -243,12 +243,12 @@ impl Catalog {
         Ok(())
     }
 
-    /// For a purge that has just published the latest version, which takes nothing away.
-    pub(crate) fn record_step_to_purge(&mut self) {
+    /// For a purge that has just published the latest version.
+    pub(crate) fn record_step_to_purge(&mut self, changes_nothing: bool) {
         let (version, at_ms) = (self.latest().version, self.latest().published_ms.unwrap_or(0));
         let step =
             |rows| Arc::new(ChangeStep { since: version - 1, version, at_ms, rows, datasets: Vec::new() });
-        if self.latest().batches.is_empty() {
+        if changes_nothing {
             let nothing = PackedRows { count: 0, bytes: Arc::default() };
             self.main.change_log.small.insert(version - 1, step(StepRows::Small(nothing)));
         } else if self.changes_kept_ms > 0 && self.previews.values().any(|it| it.is_stand_in) {

@@ -76,10 +76,13 @@ impl Catalog {
     }
 
     pub(crate) fn publish_checkpoint(&mut self, triples: u64, at_ms: u64) -> u64 {
-        let only_adds = self.running_purge().is_some() && self.next_only_adds();
+        let is_bare_purge = self.running_purge().is_some() && !self.has_news() && !self.is_restoring();
+        if self.running_purge().is_some() {
+            self.check_stand_ins();
+        }
         let version = self.record_version(Arc::new(self.checkpointed(Slot::Live).clone()), triples, at_ms);
         let state = if self.running_purge().is_some() { RunState::Erasing } else { RunState::Published };
-        self.publish_purge(version, only_adds);
+        self.publish_purge(version, is_bare_purge);
         self.end_run(Slot::Live, FIXPOINT, state, at_ms);
         self.drop_old_versions();
         version

@@ -245,7 +245,7 @@ impl Catalog {
     }
 
     /// For the purge whose run has just recorded `version`.
-    pub(crate) fn publish_purge(&mut self, version: u64, only_adds: bool) {
+    pub(crate) fn publish_purge(&mut self, version: u64, changes_nothing: bool) {
         let Some(Purge { through, volumes, sealed_graphs, .. }) = self.running_purge().cloned() else {
             return;
         };
@@ -261,11 +261,8 @@ impl Catalog {
         self.publish_purge_of_drafts();
         self.purge = None;
         self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
-        let have_same_rules = self.have_datasets_same_rules(version);
         self.drop_all_before(version);
-        if have_same_rules && only_adds {
-            self.record_step_to_purge();
-        }
+        self.record_step_to_purge(changes_nothing);
         self.drop_old_previews();
     }
 

@@ -19,21 +19,49 @@ impl Catalog {
         self.previews.iter().find(|(_, preview)| is_it(preview)).map(|(number, _)| *number)
     }
 
-    /// Whether the next version has all of the latest one's triples, unless a rule negates.
-    pub(crate) fn next_only_adds(&self) -> bool {
+    /// Whether the next version's closure of a `dataset`, or else of all graphs, has all of the latest one's triples.
+    /// A dataset's reader sees the outcome, so that does not go by the kind of a batch, which may have rows for other graphs.
+    fn next_only_adds(&self, dataset: Option<&Arc<DatasetDefinition>>) -> bool {
         let latest = self.latest();
-        self.pending_batches().all(|(_, it)| it.source.kind == BatchKind::Add && it.version > latest.version)
-            && self.main.rules == *self.rules_of(latest)
+        let is_addition = |it: &Batch| it.source.kind == BatchKind::Add;
+        let mut pending =
+            Vec::from_iter(self.pending_batches().map(|(_, batch)| (batch, is_addition(batch))));
+        let (mut rules, mut last_rules) = (self.main.rules.clone(), self.rules_of(latest));
+        if let Some(DatasetDefinition { name, graphs, .. }) = dataset.map(Arc::as_ref) {
+            let Ok(dataset) = self.dataset(name) else { return false };
+            let Some(last) = dataset.latest().and_then(|it| self.previews.get(&it)) else { return false };
+            (rules, last_rules) = (self.rules_of_dataset(dataset), &last.files.rules);
+            pending.retain_mut(|(batch, only_adds)| {
+                *only_adds |= batch.source.traces.reach.as_ref().is_some_and(|reach| {
+                    reach.removes_from.as_ref().is_some_and(|it| !it.overlaps(graphs))
+                        && reach
+                            .everywhere
+                            .iter()
+                            .all(|it| it.version >= last.base && !it.graphs.overlaps(graphs))
+                });
+                batch.may_reach(graphs)
+            });
+        }
+        pending.iter().all(|(batch, only_adds)| *only_adds && batch.version > latest.version)
+            && (pending.is_empty() || !rules.iter().any(RuleFile::is_upper))
+            && rules == *last_rules
             && !self.main.has_old_labels
             && !self.is_restoring()
+    }
+
+    /// Just before a purge publishes: gives up the stand-ins from which a change has since taken something.
+    pub(crate) fn check_stand_ins(&mut self) {
+        for (number, preview) in self.previews.clone().iter().filter(|(_, it)| it.is_stand_in) {
+            Arc::make_mut(&mut self.previews[number]).is_stand_in =
+                self.next_only_adds(preview.dataset.as_ref());
+        }
     }
 
     /// Whether the run in the live slot, which has got as far as `closure`, is making a stand-in.
     fn is_making_stand_in(&self, closure: &ClosureFiles) -> bool {
         self.running_purge().is_some()
             && self.latest().version > 0
-            && self.next_only_adds()
-            && !self.rules_to_apply(Live).iter().any(RuleFile::is_upper)
+            && self.next_only_adds(self.dataset_in(Live))
             && self.stand_in(self.next_version(), self.dataset_in(Live)).is_none()
             && !self.pending_batches().any(|(_, batch)| closure.batches.contains(batch.sequence))
     }

@@ -24,12 +24,18 @@ pub type FindGraphs = Box<
 #[derive(Default)]
 pub(crate) struct Reached {
     graphs: Mutex<GraphPatterns>,
+    removed_from: Mutex<GraphPatterns>,
     /// The size of the chunks that delete from every graph, and the first few of them.
     deleting: Mutex<(usize, Vec<Chunk>)>,
 }
 
 impl Reached {
     pub fn note(&self, chunk: &Chunk) {
+        let removals =
+            chunk.changes().filter(|(action, ..)| matches!(action, Action::Delete | Action::Clear));
+        for graph in BTreeSet::from_iter(removals.map(|(_, graph, _)| graph)) {
+            self.removed_from.lock().add_within(&chunk.graph_iri(graph), GRAPHS_BYTES_MAX);
+        }
         let targets =
             chunk.changes().map(|(action, graph, _)| (action != Action::DeleteEverywhere).then_some(graph));
         for target in BTreeSet::from_iter(targets) {
@@ -52,6 +58,7 @@ impl Reached {
     ) -> Box<Reach> {
         let mut reach =
             Box::new(Reach { graphs: std::mem::take(&mut *self.graphs.lock()), ..Reach::default() });
+        reach.removes_from = Some(std::mem::take(&mut *self.removed_from.lock()));
         let (bytes, chunks) = std::mem::take(&mut *self.deleting.lock());
         if bytes > 0 {
             let (version, holding) = match find.filter(|_| bytes <= SOUGHT_BYTES_MAX) {
@@ -84,5 +91,5 @@ fn first_prefixes(opening: &Opening) -> Prefixes {
 /// Whether a backup's record has more than an upload could have noted.
 pub(crate) fn is_too_large(reach: &Reach) -> bool {
     reach.texts().map(|text| size_of::<String>() + text.len()).sum::<usize>()
-        > 2 * GRAPHS_BYTES_MAX + PREFIXES_BYTES_MAX
+        > 3 * GRAPHS_BYTES_MAX + PREFIXES_BYTES_MAX
 }

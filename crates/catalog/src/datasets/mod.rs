@@ -134,17 +134,8 @@ impl Catalog {
         })
     }
 
-    /// Whether no dataset has other rules in a kept version than in the one before.
-    pub(crate) fn have_datasets_same_rules(&self, version: u64) -> bool {
-        let rules =
-            |name, version| Some(&self.kept_closure(self.closure_in(version, Some(name)).ok()?)?.rules);
-        self.datasets
-            .keys()
-            .all(|name| rules(name, version - 1).is_none_or(|it| Some(it) == rules(name, version)))
-    }
-
     /// A `NOT` of the cluster's rules would mean something else where facts are hidden.
-    fn rules_of_dataset(&self, dataset: &Dataset) -> Rules {
+    pub(crate) fn rules_of_dataset(&self, dataset: &Dataset) -> Rules {
         let lower = || Arc::new(self.main.rules.iter().filter(|file| !file.is_upper()).cloned().collect());
         match &dataset.rules {
             Some(own) => own.clone(),
