@@ -64,6 +64,8 @@ pub enum Command {
     Set { kind: tessera_api::SettingKind, changes: Vec<(String, Option<String>)>, at_ms: u64 },
     /// The leader of `term` says how far the archive in `place` has come.
     NoteArchive { place: String, term: u64, note: crate::ArchiveNote },
+    /// Gives a job that reads a closure its [scratch draft](crate::scratch_draft), which begins as that closure.
+    OpenScratchDraft { job: JobId },
     /// A request has named this version, so no publication before this time drops it.
     KeepNamed { version: u64, until_ms: u64 },
     /// An operator says which graphs are [protected](crate::Protection).

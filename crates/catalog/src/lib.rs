@@ -72,7 +72,7 @@ pub use command::{Command, Outcome};
 pub use datasets::{Dataset, DatasetDefinition};
 pub use drafts::{
     Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
-    PublishedDraft, ToDraft, is_preview,
+    PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
 };
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};

@@ -258,6 +258,7 @@ impl Catalog {
             C::DiscardDraft { draft, id, .. } => self.discard_draft(draft, *id)?,
             C::Set { kind, changes, at_ms } => self.change_settings(*kind, changes, *at_ms)?,
             C::SetTag { name, version, at_ms } => self.set_tag(name, *version, *at_ms)?,
+            C::OpenScratchDraft { job } => self.open_scratch_draft(*job)?,
             C::KeepNamed { version, until_ms } => self.keep_named(*version, *until_ms)?,
             C::Protect { patterns, at_ms } => self.protect(patterns, *at_ms)?,
             C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,

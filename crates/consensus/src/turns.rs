@@ -127,6 +127,7 @@ impl Ordering {
             | C::RaiseCopies { .. } => return None,
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::Close { .. }
+            | C::OpenScratchDraft { .. }
             | C::NoteArchive { .. }
             | C::RestorePart { .. }
             | C::RestoreInDraft { .. }

@@ -30,7 +30,8 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 
 async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::Draft>>, Problem> {
     let catalog = node.catalog().await?;
-    Ok(Json(catalog.drafts.iter().map(|(name, draft)| describe(&catalog, name, draft)).collect()))
+    let listed = catalog.drafts.iter().filter(|(name, _)| !tessera_catalog::is_scratch_draft(name));
+    Ok(Json(listed.map(|(name, draft)| describe(&catalog, name, draft)).collect()))
 }
 
 async fn look_up(
@@ -115,6 +116,7 @@ struct PublishOptions {
 async fn publish(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
+    Extension(uploads): Extension<Arc<tessera_ingest::Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(name): Path<String>,
     Query(PublishOptions { mut id, force }): Query<PublishOptions>,
@@ -124,9 +126,18 @@ async fn publish(
     let if_match = if_match(&headers)?;
     let published = async {
         let id = *id.insert(id_of(&*node.catalog().await?, &name, id)?);
-        Publication { node: &node, reads: &reads, caller: &caller, name: &name, id, if_match, force }
-            .carry_out()
-            .await
+        Publication {
+            node: &node,
+            reads: &reads,
+            uploads: &uploads,
+            caller: &caller,
+            name: &name,
+            id,
+            if_match,
+            force,
+        }
+        .carry_out()
+        .await
     };
     let version = match published.await {
         Ok(version) => version,

@@ -38,6 +38,7 @@ mod tags;
 mod turn;
 mod unread;
 mod update;
+mod update_steps;
 mod validation;
 mod versions;
 mod write;

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use tessera_catalog::{Catalog, Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
@@ -14,6 +15,7 @@ use tessera_node::{Error, Node, now_ms};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
+use crate::update_steps::Evaluation;
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem, Role};
 
@@ -39,7 +41,8 @@ struct Tries {
 pub(crate) struct Publication<'a> {
     pub node: &'a Node,
     pub reads: &'a Reads,
-    pub caller: &'a Caller,
+    pub uploads: &'a Arc<tessera_ingest::Uploads>,
+    pub caller: &'a Arc<Caller>,
     pub name: &'a str,
     pub id: u64,
     pub if_match: Option<u64>,
@@ -190,14 +193,15 @@ impl Publication<'_> {
                     catalog.latest().version
                 )));
             };
-            let request = Arc::new(serde_json::from_str(request).map_err(Problem::internal)?);
-            let sender = self.caller.principal();
-            if !self
-                .reads
-                .queries
-                .has_same_effect((self.name, position), (id, record), request, &sender)
-                .await?
-            {
+            let request: &Arc<tessera_read::UpdateRequest> =
+                &Arc::new(serde_json::from_str(request).map_err(Problem::internal)?);
+            let Self { uploads, reads, caller, .. } = *self;
+            let latest = Arc::new(reads.versions.open_in(catalog, None)?);
+            let outline = &reads.queries.outline(latest, request.clone(), &caller.principal()).await?;
+            let evaluation =
+                &Evaluation { uploads, reads, caller, request, outline, id, names_graphs: false };
+            let changes = |reader| evaluation.chunks(reader).boxed();
+            if !reads.queries.has_same_effect((self.name, position), (id, record), request, changes).await? {
                 return Err(self.refusal(&format!(
                     "its update {id} read version {}, and would have another effect on version {}. \
                      Withdraw that batch from the draft, and send the update again",

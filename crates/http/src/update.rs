@@ -21,14 +21,14 @@ use tessera_ingest::{Condition, NewBatch};
 use tessera_node::{Error, Node};
 use tessera_query::Footprint;
 use tessera_query::sparql::Outline;
-use tessera_rdf::Scope;
-use tessera_read::{ClosureName, Principal, Reads, UpdateRequest, VersionReader, Wanted};
+use tessera_read::{ClosureName, Reads, UpdateRequest, VersionReader, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::parameters::{Parameters, check_conditions};
 use crate::reservation::{WAIT_MAX, wait_for_earlier};
 use crate::sparql::BASE_IRI;
+use crate::update_steps::Evaluation;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -59,7 +59,6 @@ struct Update<'a> {
     reads: &'a Reads,
     updates: &'a Updates,
     write: &'a WriteRequest,
-    sender: Principal,
     request: Arc<UpdateRequest>,
     outline: Outline,
     /// The graphs that its deletions from every graph must not reach.
@@ -100,7 +99,7 @@ pub(crate) async fn update(
         outline.reads = Some(Footprint::everything());
     }
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
-    let update = Update { node, reads, updates, write: &write, sender, request, outline, protection };
+    let update = Update { node, reads, updates, write: &write, request, outline, protection };
     let batch = if let Some(read) = &update.outline.reads {
         drop(reader);
         update.save_once(read).await?
@@ -123,20 +122,18 @@ impl Update<'_> {
             drop(reader);
             return Ok(uploads.save_chunks(new, std::iter::empty()).await?.1);
         }
-        let (_stop, scope) = (reader.stop_on_drop(), Scope::of_batch(&new.id));
+        let _stop = reader.stop_on_drop();
         self.node.counters.update_evaluations.add(1);
-        let changes =
-            self.reads.queries.changes(reader.clone(), self.request.clone(), self.sender.clone(), scope);
-        let confined = Some((self.write.caller.clone(), reader.clone()))
-            .filter(|(caller, _)| self.outline.deletes_everywhere && caller.is_confined());
+        let (Self { reads, request, outline, .. }, WriteRequest { caller, id, .. }) = (self, self.write);
+        let names_graphs = outline.deletes_everywhere && caller.is_confined();
+        let changes = Evaluation { uploads, reads, caller, request, outline, id, names_graphs }
+            .chunks(reader.clone())
+            .await?;
         // A deletion reaches the protected graphs outside the dataset that it has read, too.
         let whole = || self.reads.versions.open_in(&self.node.consensus.local(), Some(reader.name.version));
         let (protection, reader) =
             (self.protection.clone(), (!self.protection.patterns.is_empty()).then(whole).transpose()?);
-        let check = move |mut chunk| {
-            if let Some((caller, reader)) = &confined {
-                chunk = caller.name_graphs(reader, &chunk)?;
-            }
+        let check = move |chunk| {
             let reached = reader.as_ref().map(|reader| reader.graphs_reached_by(&chunk)).transpose()?;
             reached
                 .iter()
@@ -144,7 +141,7 @@ impl Update<'_> {
                 .try_for_each(|graph| check_graph(&protection, graph.as_deref()))
                 .map(|()| chunk)
         };
-        Ok(uploads.save_chunks(new, changes.await?.map(move |chunk| chunk.and_then(&check))).await?.1)
+        Ok(uploads.save_chunks(new, changes.map(move |chunk| chunk.and_then(&check))).await?.1)
     }
 
     /// Saves an update that reads, unless an earlier try has.
@@ -222,7 +219,9 @@ impl Update<'_> {
         for tries in 0..TRIES_MAX {
             if tries == 1 {
                 _place = timeout(WAIT_MAX, self.updates.queue.lock()).await.ok();
-            } else if tries > TRIES_UNRESERVED && reservation.is_none() {
+            }
+            // Any change overtakes an update of several steps, and each try costs it runs.
+            if tries > if self.outline.steps == 1 { TRIES_UNRESERVED } else { 0 } && reservation.is_none() {
                 *reservation = Some(self.node.consensus.open(Purpose::Reservation).await?);
             }
             wait_for_earlier(self.node, reservation.as_ref().map(OpenJob::id)).await;

@@ -39,6 +39,27 @@ pub(crate) struct WriteRequest {
     wait: bool,
 }
 
+impl Caller {
+    /// A live batch of an update, on no condition.
+    pub(crate) fn new_batch(&self, id: String, kind: BatchKind) -> NewBatch {
+        NewBatch {
+            id,
+            kind,
+            graph: None,
+            sender: self.sender(),
+            imports: Vec::new(),
+            again: None,
+            request: None,
+            condition: None,
+            is_patient: true,
+            may_erase: false,
+            writable: self.writable.clone(),
+            draft: None,
+            update: None,
+        }
+    }
+}
+
 impl WriteRequest {
     pub fn new(head: &Parts, draft: InDraft, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
@@ -65,23 +86,8 @@ impl WriteRequest {
     }
 
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
-        let (id, sender) = (self.id.clone(), self.caller.sender());
-        let condition = self.if_match.map(Condition::Unchanged);
-        NewBatch {
-            id,
-            kind,
-            graph,
-            sender,
-            imports: Vec::new(),
-            again: None,
-            request: None,
-            condition,
-            is_patient: true,
-            may_erase: false,
-            writable: self.caller.writable.clone(),
-            draft: self.draft.0.clone(),
-            update: None,
-        }
+        let (condition, draft) = (self.if_match.map(Condition::Unchanged), self.draft.0.clone());
+        NewBatch { graph, condition, draft, ..self.caller.new_batch(self.id.clone(), kind) }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tessera_api::Contradictions;
 use tessera_catalog::Batch;
 use tessera_node::Error;
@@ -12,7 +13,7 @@ use tessera_rdf::{Chunk, Scope};
 use tokio::task::spawn_blocking;
 
 use crate::batches::with_chunk;
-use crate::queries::{Principal, Queries, UpdateRequest};
+use crate::queries::{Chunks, Queries, UpdateRequest};
 use crate::versions::{VersionReader, closure_of_draft};
 
 /// Of more rows only the sum of their hashes is kept.
@@ -47,16 +48,16 @@ impl Rows {
 
 impl Queries {
     /// Whether the update that made the change at `position` of a draft would now add and delete the rows of its batch.
-    pub async fn has_same_effect(
+    /// `changes` evaluates it on a closure.
+    pub async fn has_same_effect<'a>(
         self: &Arc<Self>,
         (draft, position): (&str, usize),
         (id, batch): (&str, &Batch),
-        request: Arc<UpdateRequest>,
-        sender: &Principal,
+        request: &UpdateRequest,
+        changes: impl Fn(Arc<VersionReader>) -> BoxFuture<'a, Result<Chunks, Error>>,
     ) -> Result<bool, Error> {
         let (node, scope) = (&self.versions.node, Scope::of_batch(id));
-        let none =
-            Rows { hasher: RandomState::new(), scope: scope.clone(), hashes: Some(HashSet::new()), sum: 0 };
+        let none = Rows { hasher: RandomState::new(), scope, hashes: Some(HashSet::new()), sum: 0 };
         let mut saved = none.clone();
         for chunk in &batch.chunks {
             saved = with_chunk(node, *chunk, move |chunk| saved.with(&chunk)).await?;
@@ -65,8 +66,7 @@ impl Queries {
         let reader = Arc::new(self.versions.open_in(&catalog, Some(before))?);
         let _stop = reader.stop_on_drop();
         let evaluate = async || {
-            let mut chunks =
-                self.changes(reader.clone(), request.clone(), sender.clone(), scope.clone()).await?;
+            let mut chunks = changes(reader.clone()).await?;
             let none = none.clone();
             let rows =
                 spawn_blocking(move || chunks.try_fold(none, |rows, chunk| chunk.map(|it| rows.with(&it))));

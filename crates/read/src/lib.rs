@@ -32,7 +32,7 @@ pub use self::change_log::NetChanges;
 pub use self::{
     batches::{Batches, Ranking},
     explain::ProofFormat,
-    queries::{Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
+    queries::{Chunks, Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,
     validation::Failing,
     versions::{

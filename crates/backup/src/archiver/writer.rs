@@ -138,7 +138,7 @@ impl Writer<'_> {
         history.shapes = (self.archiver.describe_shapes)(&self.catalog.shapes);
         history.versions = versions_in(self.catalog, 0..=0, &Default::default(), &mut None);
         let mut batches = Vec::new();
-        for draft in self.catalog.drafts.values() {
+        for draft in history.drafts.iter().map(|it| &self.catalog.drafts[&it.draft]) {
             batches.extend(
                 draft.contents().batches.into_iter().map(|(id, it)| (key_of(draft.id, id), it.clone())),
             );

@@ -62,7 +62,7 @@ impl Catalog {
     /// The changes of drafts that are new since the catalog `before`, or that differ.
     pub fn draft_records_since(&self, before: &Self) -> Vec<DraftRecord> {
         let (mut records, none) = (Vec::new(), Draft::default());
-        for (name, draft) in &self.drafts {
+        for (name, draft) in self.drafts.iter().filter(|(_, draft)| draft.scratch.is_none()) {
             let old = before.draft(name).ok().filter(|old| old.id == draft.id).unwrap_or(&none);
             for difference in old.changes.diff(&draft.changes) {
                 let (DiffItem::Add(&position, change) | DiffItem::Update { new: (&position, change), .. }) =

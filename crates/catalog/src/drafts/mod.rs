@@ -11,6 +11,7 @@ mod publication;
 mod purge;
 mod queue;
 mod runs;
+mod scratch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use self::purge::DraftBatchKey;
 pub(crate) use self::purge::DraftPurge;
 pub(crate) use self::queue::WaitingRun;
 pub(crate) use self::runs::DraftRun;
+pub use self::scratch::{is_scratch_draft, scratch_draft};
 use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, Upload, read_map};
 
 /// Each keeps the closure of its base from being dropped, and every command looks at them all.
@@ -61,6 +63,8 @@ pub struct Draft {
     /// Whether a restore has yet to bring some of its changes. Until then it can only be discarded.
     #[serde(default)]
     is_partial: bool,
+    #[serde(default)]
+    scratch: Option<scratch::Scratch>,
     /// The position of each of its batches.
     #[serde(deserialize_with = "read_map")]
     positions: OrdMap<String, usize>,
@@ -153,10 +157,14 @@ impl Draft {
     }
 
     fn push(&mut self, change: DraftChange) {
-        if let DraftChange::Batch { id, .. } = &change {
+        self.push_shared(Arc::new(change));
+    }
+
+    fn push_shared(&mut self, change: Arc<DraftChange>) {
+        if let DraftChange::Batch { id, .. } = &*change {
             self.positions.insert(id.clone(), self.changes.len());
         }
-        self.changes.insert(self.changes.len(), Arc::new(change));
+        self.changes.insert(self.changes.len(), change);
     }
 
     fn rename(&mut self, old: &str, new: &str) {
@@ -293,7 +301,13 @@ impl Catalog {
     /// The draft that is about to get a change.
     fn open_draft(&mut self, to: &ToDraft) -> Result<&mut Draft, Refusal> {
         self.check_restored(&to.name)?;
-        if self.drafts.values().map(|draft| draft.changes.len()).sum::<usize>() >= CHANGES_MAX {
+        if is_scratch_draft(&to.name) {
+            self.draft(&to.name)?;
+            return Ok(self.draft_mut(&to.name));
+        }
+        let listed = || self.drafts.values().filter(|draft| draft.scratch.is_none());
+        let count = listed().count();
+        if listed().map(|draft| draft.changes.len()).sum::<usize>() >= CHANGES_MAX {
             return Err(Refusal::DraftsFull(format!("{CHANGES_MAX} changes")));
         }
         let closure = match self.drafts.get(&to.name) {
@@ -306,7 +320,7 @@ impl Catalog {
         }
         self.draft_changes += 1;
         if !self.drafts.contains_key(&to.name) {
-            if self.drafts.len() >= DRAFTS_MAX {
+            if count >= DRAFTS_MAX {
                 return Err(Refusal::TooManyDrafts(DRAFTS_MAX));
             }
             let (id, owner) = (self.new_job_id().0, to.sender.clone());
@@ -321,8 +335,10 @@ impl Catalog {
     }
 
     pub(crate) fn discard_draft(&mut self, name: &str, id: u64) -> Result<(), Refusal> {
-        for (_, batch) in self.remove_draft(name, id)?.contents().batches {
-            batch.chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+        for change in self.remove_draft(name, id)?.own_changes() {
+            if let DraftChange::Batch { record, .. } = change {
+                record.chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+            }
         }
         Ok(())
     }

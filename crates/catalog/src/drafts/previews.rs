@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Batch, Catalog, ClosureFiles, DatasetDefinition, Draft, JobId, Purpose, Slot, Version};
 
 /// The ids of jobs are below this, and so are the numbers of versions.
-const FIRST_NUMBER: u64 = 1 << 63;
+pub(super) const FIRST_NUMBER: u64 = 1 << 63;
 
 /// The closure of a draft's base and its first so many changes, or else that of a dataset. It never changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

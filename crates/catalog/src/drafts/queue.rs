@@ -65,7 +65,7 @@ impl Catalog {
     /// Gives the latest version as their base to the drafts that have lost their own, and the slot to the run whose turn has come.
     pub(crate) fn advance_drafts(&mut self) {
         if self.drafts.is_empty() || self.is_restoring() || self.has_lost_history() {
-            return;
+            return self.discard_scratch_drafts();
         }
         for (name, draft) in &self.drafts.clone() {
             let is_kept = draft.base >= self.last_purge.version && self.closure(draft.base).is_some();
@@ -73,9 +73,13 @@ impl Catalog {
                 self.rebase(name);
             }
         }
+        self.discard_scratch_drafts();
         let urgent = self.publication().map(|(_, name)| name.clone());
-        let may_go = |it: &WaitingRun| urgent.as_ref().is_none_or(|name| it.draft == *name);
-        if urgent.as_ref().is_some_and(|name| !self.is_running(name)) && self.run_queue.iter().any(may_go) {
+        // A publication may need a scratch draft to try an update again.
+        let may_run =
+            |draft: &str| urgent.as_ref().is_none_or(|name| draft == name) || super::is_scratch_draft(draft);
+        let may_go = |it: &WaitingRun| may_run(&it.draft);
+        if self.side.as_ref().is_some_and(|it| !may_run(&it.draft)) && self.run_queue.iter().any(may_go) {
             self.pause_side_run();
         }
         if self.run_queue.iter().any(|it| may_go(it) && !self.is_running(&it.draft))

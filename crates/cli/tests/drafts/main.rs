@@ -8,6 +8,7 @@ mod keeping;
 mod protection;
 mod publishing;
 mod settings;
+mod steps;
 mod tags;
 
 use std::collections::BTreeSet;

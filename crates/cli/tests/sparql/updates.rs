@@ -290,8 +290,6 @@ fn an_update_that_fails_saves_nothing() {
     let endless = "INSERT { ?a <e:q> [] } WHERE { ?a ?p ?b . ?c ?p ?d . ?e ?p ?f . ?g ?p ?h }";
     let refusals = [
         ("", "INSERT DATA { <e:a> <e:p> 1 } ;\n  INSERT DATA { <e:a> <e:p> }", 400, "at 2:"),
-        ("", "INSERT DATA { <e:a> <e:p> 1 } ; DELETE WHERE { ?s ?p 2 }", 400, "after the first"),
-        ("", "INSERT DATA { <e:a> <e:p> 1 } ; CLEAR NAMED", 400, "after the first"),
         ("", "LOAD <http://e/>", 400, "LOAD is not supported"),
         ("timeout=1", endless, 422, "timeout=SECONDS"),
     ];

@@ -5,8 +5,8 @@ Usage: drafts.py CHROMIUM URL. With TESSERA_SCREENSHOTS=FOLDER it saves what it 
 
 import os
 
-from editing import CHROMIUM, PATIENCE_MS, PREFIXES, URL, rows, sparql, visit
-from playwright.sync_api import expect, sync_playwright
+from editing import PATIENCE_MS, PREFIXES, URL, main, rows, sparql, visit
+from playwright.sync_api import expect
 
 MARKUP = "<img src=x onerror=alert(1)>"
 SHAPES = f"""PREFIX sh: <http://www.w3.org/ns/shacl#>
@@ -158,12 +158,4 @@ STEPS = [
     versions_go_back_to_the_first,
 ]
 
-expect.set_options(timeout=PATIENCE_MS)
-with sync_playwright() as playwright:
-    window = playwright.chromium.launch(executable_path=CHROMIUM).new_page()
-    window.set_default_timeout(PATIENCE_MS)
-    mishaps = []
-    window.on("pageerror", lambda error: mishaps.append(error))
-    for step in STEPS:
-        step(window)
-        assert not mishaps, (step.__name__, mishaps)
+main(STEPS)

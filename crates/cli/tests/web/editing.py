@@ -76,15 +76,18 @@ def a_page_has_the_labels_of_its_version(page):
     expect(page.locator(".things")).to_contain_text("tumour sample")
 
 
-def main():
+def main(steps):
     expect.set_options(timeout=PATIENCE_MS)
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=CHROMIUM).new_page()
         page.set_default_timeout(PATIENCE_MS)
-        for step in a_correction_keeps_the_ends_of_lines, axioms_that_read_alike_are_all_shown, a_page_has_the_labels_of_its_version:
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        for step in steps:
             if step.__name__ in CHOSEN or not CHOSEN:
                 step(page)
+                assert not errors, (step.__name__, errors)
 
 
 if __name__ == "__main__":
-    main()
+    main([a_correction_keeps_the_ends_of_lines, axioms_that_read_alike_are_all_shown, a_page_has_the_labels_of_its_version])

@@ -1,7 +1,7 @@
 //! SPARQL 1.1 Update: turns a request into the chunks of one batch.
 //!
-//! Nothing here changes a version, so an operation cannot see what an earlier one in its request did. That is why
-//! only the first may read.
+//! Nothing here changes a version. So each operation that reads begins a *step*, for which the caller must bring a closure
+//! that has the earlier steps.
 
 use std::collections::HashSet;
 use std::mem::take;
@@ -33,8 +33,6 @@ const LOAD_REFUSAL: &str =
     "LOAD is not supported, since tessera fetches nothing: send the document itself to /store or /batches";
 const UNUSED_DATASET_REFUSAL: &str = "nothing was changed, as using-graph-uri and using-named-graph-uri apply only to a \
     WHERE, and this update has none. Name the graph in the update, with GRAPH";
-const LATE_READ_REFUSAL: &str = "it is not supported for an operation after the first to have a WHERE, or to be COPY, \
-    MOVE or ADD, or to name ALL or NAMED, since it would not see the earlier ones: send it as a request of its own";
 
 /// A request to update.
 #[derive(Clone, Copy, Debug)]
@@ -62,12 +60,15 @@ pub struct Outline {
     pub reads: Option<Footprint>,
     /// Whether it may delete a triple from every graph that has it.
     pub deletes_everywhere: bool,
+    /// How many steps it has.
+    pub steps: usize,
 }
 
 impl Update<'_> {
     /// Also refuses whatever [`Update::changes`] would refuse in any version.
     pub fn outline(self) -> Result<Outline> {
         let statements = self.parse()?;
+        let steps = 1 + statements.iter().skip(1).filter(|it| reads(it)).count();
         let reads = statements.iter().any(reads);
         let operations = Vec::from_iter(statements.iter().flat_map(|statement| &statement.operations));
         let only_adds = |operation: &&Operation| match operation {
@@ -82,9 +83,9 @@ impl Update<'_> {
             _ if operations.iter().all(only_adds) => (BatchKind::Add, None),
             _ => (BatchKind::Patch, None),
         };
-        // Only the first statement may read.
+        // What another change implies for a later step depends on the earlier steps too.
         let reads = reads.then(|| match &statements[0].operations[..] {
-            [Operation::DeleteInsert { pattern, .. }] => Footprint::of(pattern),
+            [Operation::DeleteInsert { pattern, .. }] if steps == 1 => Footprint::of(pattern),
             _ => Footprint::everything(),
         });
         let names_no_graph = |operation: &&Operation| match operation {
@@ -97,12 +98,13 @@ impl Update<'_> {
             _ => false,
         };
         let deletes_everywhere = !self.deletes_only_unnamed && operations.iter().any(names_no_graph);
-        Ok(Outline { kind, graph, reads, deletes_everywhere })
+        Ok(Outline { kind, graph, reads, deletes_everywhere, steps })
     }
 
-    /// Hands `take` the chunks of the batch whose new blank nodes are in `scope`. After an error they are no batch.
+    /// Hands `take` the chunks of one `step` of the batch whose new blank nodes are in `scope`. After an error they are no batch.
     pub fn changes(
         self,
+        step: usize,
         closure: &Closure,
         limits: Limits,
         scope: &Scope,
@@ -114,12 +116,15 @@ impl Update<'_> {
             budget,
             scope,
             deletes_only_unnamed: self.deletes_only_unnamed,
+            step: if step == 0 { String::new() } else { format!("s{step}x") },
             blank_nodes: 0,
             chunk: ChunkBuilder::default(),
             take,
         };
-        for statement in self.parse()? {
-            if statement.copies && !has_source(&statement, closure)? {
+        let mut its_step = 0;
+        for (position, statement) in self.parse()?.into_iter().enumerate() {
+            its_step += usize::from(position > 0 && reads(&statement));
+            if its_step != step || statement.copies && !has_source(&statement, closure)? {
                 continue;
             }
             let given = match statement.copies {
@@ -167,7 +172,7 @@ impl Update<'_> {
         if self.dataset.given().is_some() && !statements.iter().any(has_where) {
             return refuse(UNUSED_DATASET_REFUSAL);
         }
-        if statements.iter().skip(1).any(reads) { refuse(LATE_READ_REFUSAL) } else { Ok(statements) }
+        Ok(statements)
     }
 }
 
@@ -252,6 +257,8 @@ struct BatchBuilder<'a> {
     budget: &'a Budget<'a>,
     scope: &'a Scope,
     deletes_only_unnamed: bool,
+    /// Sets the labels of this step's blank nodes apart.
+    step: String,
     /// How many have been made. Numbering them makes a repeated request give the same content.
     blank_nodes: u64,
     chunk: ChunkBuilder,
@@ -364,7 +371,9 @@ impl BatchBuilder<'_> {
         let mut nodes = HashMap::<&BlankNode, Vec<u8>>::new();
         // A node that the query has made, with BNODE, becomes one of this batch.
         let stored = |text: Vec<u8>| match text.strip_prefix(b"_:") {
-            Some(label) if !Scope::is_stored_label(label) => self.scope.label(&[b"q", label].concat()),
+            Some(label) if !Scope::is_stored_label(label) => {
+                self.scope.label(&[self.step.as_bytes(), b"q", label].concat())
+            }
             _ => text,
         };
         for QuadPattern { subject, predicate, object, graph_name } in template {
@@ -375,7 +384,7 @@ impl BatchBuilder<'_> {
                 TermPattern::BlankNode(node) => {
                     let text = nodes.entry(node).or_insert_with(|| {
                         self.blank_nodes += 1;
-                        self.scope.label(self.blank_nodes.to_string().as_bytes())
+                        self.scope.label(format!("{}{}", self.step, self.blank_nodes).as_bytes())
                     });
                     Some(text.clone())
                 }

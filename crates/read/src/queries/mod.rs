@@ -24,7 +24,7 @@ pub use self::{
     running::{Principal, Running},
     shapes::unpack_shapes,
     shared::Queries,
-    update::UpdateRequest,
+    update::{Chunks, UpdateRequest},
 };
 pub(crate) use self::{
     sandboxed::{ReadGrant, SandboxCall},

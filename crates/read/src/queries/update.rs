@@ -23,6 +23,9 @@ use crate::versions::VersionReader;
 /// Room for a small update and its end, so that it does not keep a query's permit while it waits to be saved.
 const CHUNKS_QUEUED_MAX: usize = 2;
 
+/// The changes of an update, for a thread that may block. They end without an error only if they are all.
+pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, NodeError>> + Send>;
+
 /// An update, and how it is to be evaluated.
 #[derive(Serialize, Deserialize)]
 #[expect(missing_docs, reason = "`Update` has the same fields")]
@@ -63,9 +66,9 @@ impl Task for OutlineEvaluation {
     }
 }
 
-/// The task of finding its changes.
+/// The task of finding the changes of one of its steps.
 #[derive(Serialize, Deserialize)]
-pub(super) struct UpdateEvaluation(Arc<UpdateRequest>, ReadGrant, Scope);
+pub(super) struct UpdateEvaluation(Arc<UpdateRequest>, usize, ReadGrant, Scope);
 
 impl Task for UpdateEvaluation {
     const NAME: &'static str = "update";
@@ -73,12 +76,12 @@ impl Task for UpdateEvaluation {
     type Outcome = Result<(), Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let Self(request, grant, scope) = self;
+        let Self(request, step, grant, scope) = self;
         let send = &mut |chunk| {
             parent.call::<()>(&SandboxCall::Part(chunk));
             Ok(())
         };
-        grant.read(parent, |closure, limits| request.update().changes(closure, limits, &scope, send))
+        grant.read(parent, |closure, limits| request.update().changes(step, closure, limits, &scope, send))
     }
 }
 
@@ -98,15 +101,14 @@ impl Queries {
         outline.await.map_err(NodeError::internal)?
     }
 
-    /// The chunks of its batch, whose blank nodes are in `scope`, for a thread that may block. They end without an error only
-    /// if they are all.
+    /// The chunks of one `step` of its batch, whose blank nodes are in `scope`.
     pub async fn changes(
         self: &Arc<Self>,
         reader: Arc<VersionReader>,
-        request: Arc<UpdateRequest>,
+        (request, step): (Arc<UpdateRequest>, usize),
         sender: Principal,
         scope: Scope,
-    ) -> Result<impl Iterator<Item = Result<Chunk, NodeError>> + use<>, NodeError> {
+    ) -> Result<Chunks, NodeError> {
         let (id, listed) = (sender.id(), self.running.add(sender, &reader, &request.text));
         let (queries, permit) = (self.clone(), self.versions.admission.look_up(id).await?);
         let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
@@ -114,12 +116,12 @@ impl Queries {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
             let outcome =
                 Supervisor::new(&queries, &reader, permit, request.time_limit).and_then(|supervisor| {
-                    supervisor.run(&UpdateEvaluation(request, supervisor.grant(), scope), send)
+                    supervisor.run(&UpdateEvaluation(request, step, supervisor.grant(), scope), send)
                 });
             failpoint("update-evaluated");
             drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));
         });
         let stopped = || Some(Err(NodeError::internal("the update stopped without a reason")));
-        Ok(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse())
+        Ok(Box::new(std::iter::from_fn(move || received.blocking_recv().unwrap_or_else(stopped)).fuse()))
     }
 }

@@ -22,3 +22,12 @@ print(len(list(default.subjects(RDF.type, E.Locus))))
 
 store.remove_graph(genes)
 print(len(list(default.subjects(RDF.type, E.Locus))))
+
+# A transaction is one request, and each `set` in it reads what the one before has written.
+store.autocommit = False
+for name in ["first", "second", "third"]:
+    genes.set((E.brca1, E.name, Literal(name)))
+store.commit()
+assert list(genes.objects(E.brca1, E.name)) == [Literal("third")]
+store.remove_graph(genes)
+store.commit()

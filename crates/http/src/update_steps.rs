@@ -1,0 +1,108 @@
+//! Evaluates an update whose later operations read what its earlier ones have done.
+//!
+//! Each operation that reads begins a *step*. All steps but the last are saved in a scratch draft, and the next is evaluated on that
+//! draft's closure. The chunks of all steps then make one batch, which is saved like that of any other update.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tessera_api::BatchKind;
+use tessera_catalog::{Command, Purpose, Refusal, ToDraft, scratch_draft};
+use tessera_failpoints::failpoint;
+use tessera_ingest::{NewBatch, Uploads};
+use tessera_node::{Error, now_ms};
+use tessera_query::sparql::Outline;
+use tessera_rdf::{Chunk, Scope};
+use tessera_read::{Chunks, Reads, UpdateRequest, VersionReader, Wanted};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use crate::Caller;
+
+/// An update that is to become the batch `id`.
+pub(crate) struct Evaluation<'a> {
+    pub uploads: &'a Arc<Uploads>,
+    pub reads: &'a Reads,
+    pub caller: &'a Arc<Caller>,
+    pub request: &'a Arc<UpdateRequest>,
+    pub outline: &'a Outline,
+    pub id: &'a str,
+    /// Whether its deletions from every graph are to [name their graphs](Caller::name_graphs).
+    pub names_graphs: bool,
+}
+
+impl Evaluation<'_> {
+    /// Its changes to the closure of `reader`.
+    pub async fn chunks(&self, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
+        if self.outline.steps == 1 {
+            return self.step(0, reader).await;
+        }
+        if reader.name.dataset.is_some() {
+            return Err(Error::bad_input(
+                "in a dataset, an operation after the first cannot have a WHERE, be COPY, MOVE or ADD, or name ALL or NAMED: \
+                 send it as a request of its own",
+            ));
+        }
+        let base = reader.name.version;
+        Box::pin(self.in_scratch_draft(reader)).await.map_err(|error| match error {
+            Error::Refused(Refusal::UnknownDraft(_)) => Refusal::Changed(base).into(),
+            other => other,
+        })
+    }
+
+    async fn in_scratch_draft(&self, mut reader: Arc<VersionReader>) -> Result<Chunks, Error> {
+        let (node, began) = (self.uploads.node.clone(), Instant::now());
+        let job = node.consensus.open(Purpose::Read(reader.version)).await?;
+        node.propose(Command::OpenScratchDraft { job: job.id() }).await?;
+        let (name, mut saved, mut stop) = (scratch_draft(job.id()), Vec::new(), None);
+        for step in 0..self.outline.steps - 1 {
+            let mut chunks = self.step(step, reader.clone()).await?.peekable();
+            let chunks = spawn_blocking(move || chunks.peek().is_some().then_some(chunks));
+            if let Some(chunks) = chunks.await.map_err(Error::internal)? {
+                let id = format!("step-{}", oxrdf::BlankNode::default().as_str());
+                let to = ToDraft { name: name.clone(), at_ms: now_ms(), ..ToDraft::default() };
+                let new = NewBatch { draft: Some(to), ..self.caller.new_batch(id.clone(), BatchKind::Patch) };
+                self.uploads.save_chunks(new, chunks).await?;
+                failpoint("update-after-step");
+                let catalog = node.consensus.local();
+                saved.extend(
+                    catalog.draft(&name)?.batch(&id).expect("it has been saved").chunks.iter().copied(),
+                );
+                drop(catalog);
+                reader = Arc::new(
+                    self.reads
+                        .versions
+                        .open(Wanted { draft: Some(name.clone()), ..Wanted::default() })
+                        .await?,
+                );
+                stop = Some(reader.stop_on_drop());
+            }
+            if began.elapsed() > self.request.time_limit {
+                let steps = self.outline.steps;
+                return Err(tessera_query::Error::OverLimit(format!(
+                    "nothing was changed, as the update's {steps} steps take longer than its timeout. Each operation that reads needs a run"
+                )).into());
+            }
+        }
+        let (last, runtime) = (self.step(self.outline.steps - 1, reader).await?, Handle::current());
+        let earlier = saved.into_iter().map(move |chunk| {
+            let bytes = runtime.block_on(node.read_chunk(chunk)).map_err(Error::unavailable)?;
+            Chunk::decode(&bytes).map_err(Error::internal)
+        });
+        Ok(Box::new(earlier.chain(last).inspect(move |_| {
+            let _until_the_end = (&job, &stop);
+        })))
+    }
+
+    async fn step(&self, step: usize, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
+        let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
+        let chunks =
+            self.reads.queries.changes(reader.clone(), (self.request.clone(), step), sender, scope).await?;
+        let caller = self.caller.clone();
+        Ok(if self.names_graphs {
+            Box::new(chunks.map(move |it| caller.name_graphs(&reader, &it?)))
+        } else {
+            chunks
+        })
+    }
+}

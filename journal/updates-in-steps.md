@@ -1,0 +1,28 @@
+# An update whose later operations read
+
+## The problem
+Such a request was a 400. rdflib sends one for any transaction with a `remove` after its first change, and ten W3C tests were excluded for it.
+
+## Options
+| | why not, or why |
+|---|---|
+| Lay the earlier operations' triples over the version, in the evaluator | A later operation would not see what follows from them. |
+| Save each operation in an ordinary draft, and publish that | The request becomes several batches, so one withdrawal or one retry no longer covers it. It would pass the gate and reach protected graphs. A crash leaves a draft that anybody may publish. |
+| **Use a draft only to evaluate, and save all chunks as one batch** | Chosen. Retries, `If-Match`, `wait=false`, protection and serializability are the code that every update has. |
+
+Only the last was built. Its price is that the live run does the steps' work again.
+
+## The scratch draft
+It belongs to a job, and the catalog discards it with that job, so a crash needs no cleaning up. For an update in a curator's draft it begins as a copy of that draft's
+closure, under a new number, and shares its files. Rather than teach refills, purges and publications about shared chunks, the catalog discards the scratch draft as soon as any of them touches what it began with.
+The update then starts again, as if it had been overtaken.
+
+The first version hung when a draft with such an update was published on a later base. A publication let only its own draft run, and was itself waiting for the run of a scratch draft.
+
+## What it depends on
+The union of the steps' footprints is not enough. Another writer's `:Gene rdfs:subClassOf :Locus` implies nothing on the base, but changes what step 2 finds if step 1 has added a gene.
+So any change counts as overtaking, and the update makes its reservation after the first such try instead of the fifth.
+
+## Not done
+- A step that changes nothing costs no run, but every other does, even if it cannot reach what the next one reads. `query/influence` could tell.
+- Datasets have no drafts, so in a dataset it is still a 400.
