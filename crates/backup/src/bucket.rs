@@ -20,6 +20,7 @@ const TRANSFER_TIME_MAX: Duration = Duration::from_secs(3600);
 /// `BUCKET/PREFIX` for all but long writes, and for those. `AWS_TIMEOUT` and `AWS_READ_TIMEOUT` override the limits.
 pub fn open(name_and_prefix: &str) -> anyhow::Result<[Box<dyn ObjectStore>; 2]> {
     let (name, prefix) = name_and_prefix.split_once('/').unwrap_or((name_and_prefix, ""));
+    anyhow::ensure!(!name.is_empty(), "expected s3://BUCKET/PREFIX");
     // This fails only if the process has chosen a provider already.
     let _ = Arc::unwrap_or_clone(tessera_peer::crypto_provider()).install_default();
     let connect = |silence_max: Duration| {
