@@ -23,6 +23,8 @@ The first version hung when a draft with such an update was published on a later
 The union of the steps' footprints is not enough. Another writer's `:Gene rdfs:subClassOf :Locus` implies nothing on the base, but changes what step 2 finds if step 1 has added a gene.
 So any change counts as overtaking, and the update makes its reservation after the first such try instead of the fifth.
 
+Four of the W3C tests then counted 0 for 1. The fault was the test's: it named the graphs that were there at the start with `using-named-graph-uri`, which hid those that the request makes.
+
 ## Not done
 - A step that changes nothing costs no run, but every other does, even if it cannot reach what the next one reads. `query/influence` could tell.
 - Datasets have no drafts, so in a dataset it is still a 400.

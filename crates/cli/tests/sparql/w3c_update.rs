@@ -46,8 +46,9 @@ fn run(cluster: &Cluster, entry: Node) -> Result<(), String> {
     reset(cluster, &action.graphs());
     let names_its_dataset = text.split_whitespace().any(|word| ["WITH", "USING"].contains(&word));
     let parameters = dataset(&action.graphs(), ["using-graph-uri", "using-named-graph-uri"]);
-    let has_where = text.to_uppercase().contains("WHERE");
-    let parameters = if names_its_dataset || !has_where { "" } else { &parameters };
+    // They would hide from a later operation the graphs that an earlier one has made.
+    let has_one_where = text.to_uppercase().matches("WHERE").count() == 1;
+    let parameters = if names_its_dataset || !has_one_where { "" } else { &parameters };
     let answer = update(cluster, &format!("default-graph=unnamed&{parameters}"), &[], &text);
     if answer.status != 200 {
         return Err(answer.text);
