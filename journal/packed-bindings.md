@@ -46,7 +46,8 @@ Counting the properties of a class went from 469 to 236 ms. A filter of one vari
 scans one round trip. It went from 3.0 ms to 1.6, against 2.1 for 0.3.
 
 Results were written by parsing each literal again, and a few bytes at a time through a trait object. They now borrow the text, and go through a buffer.
-A sandbox keeps freed memory for 100 ms, and not 10: page faults had been about a seventh of the profile.
+A sandbox keeps freed memory for up to 100 ms, and not 10: page faults had been about a seventh of the profile. Doing that on every node was wrong. At `--memory 512MiB`, what a query's tasks
+kept got its sandbox killed, and a test said so. The delay now follows the room that a task has.
 
 ## What is left
 A step costs 0.4 to 0.8 µs a row, of which the store has about a third. The evaluator's rows are still a vector of 32 bytes for each variable of the query, and numbers and dates are

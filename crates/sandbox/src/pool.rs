@@ -61,7 +61,7 @@ impl Pool {
 
     /// An idle sandbox, or else a new one.
     pub fn lease(&self) -> Result<Lease<'_>, Ended> {
-        let sandbox = self.take_idle().map_or_else(Sandbox::start, Ok)?;
+        let sandbox = self.take_idle().map_or_else(|| Sandbox::with_room(self.task_bytes_max), Ok)?;
         self.members.lock().sizes.entry(sandbox.id()).or_insert((State::Working, 0));
         Ok(Lease {
             pool: self,

@@ -22,8 +22,9 @@ use crate::{Ended, Message, Task, Usage, wire};
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The parent holds a message as it came, decoded, and perhaps encoded for a peer.
 const MESSAGE_COPIES: usize = 3;
-/// What the allocator keeps to itself would count against the task.
-const ALLOCATOR_SETTINGS: [(&str, &str); 2] = [("MIMALLOC_PURGE_DELAY", "100"), ("MIMALLOC_ALLOW_THP", "0")];
+/// What the allocator keeps to itself saves page faults, but counts against the task. So it keeps freed memory for a millisecond
+/// for so much of the task's room.
+const ROOM_BYTES_PER_MS: usize = 6 << 20;
 
 static EXECUTABLE: OnceLock<PathBuf> = OnceLock::new();
 
@@ -64,11 +65,18 @@ impl Drop for Reaped {
 impl Sandbox {
     /// A new one.
     pub fn start() -> Result<Self, Ended> {
+        Self::with_room(0)
+    }
+
+    /// The same, for tasks that may each take at least `bytes`.
+    pub(crate) fn with_room(bytes: usize) -> Result<Self, Ended> {
+        let delay = (bytes / ROOM_BYTES_PER_MS).clamp(10, 100).to_string();
+        let allocator_settings = [("MIMALLOC_PURGE_DELAY", &*delay), ("MIMALLOC_ALLOW_THP", "0")];
         let start = || {
             let (socket, theirs) = UnixStream::pair()?;
             socket.set_read_timeout(Some(LOOK_EVERY))?;
             let mut command = Command::new(EXECUTABLE.get().ok_or(ErrorKind::NotFound)?);
-            command.arg0("tessera").arg("sandbox").envs(ALLOCATOR_SETTINGS);
+            command.arg0("tessera").arg("sandbox").envs(allocator_settings);
             command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null());
             let child = Reaped(spawn(command)?);
             let open = |name| File::open(format!("/proc/{}/{name}", child.0.id()));
