@@ -112,12 +112,15 @@ pub fn routes(
     let routes = open_routes()
         .layer(middleware::from_fn(turn::keep))
         .layer(middleware::map_request_with_state(node.clone(), if_match::check_history))
-        .layer(Extension(gate.clone()))
-        .layer(Extension(archiver))
-        .layer(Extension(uploads))
-        .layer(Extension(reads))
-        .layer(Extension(Arc::<update::Updates>::default()))
-        .layer(Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())))
+        // Each call of `layer` makes a box, which every layer outside it clones for every request. Of a tuple, the first is the outermost.
+        .layer((
+            Extension(gate.clone()),
+            Extension(archiver),
+            Extension(uploads),
+            Extension(reads),
+            Extension(Arc::<update::Updates>::default()),
+            Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())),
+        ))
         .layer(middleware::from_fn_with_state(
             body::room_for_queries(node.config.memory().query_bodies()),
             body::make_room,
@@ -126,14 +129,15 @@ pub fn routes(
             unread::UnreadAnswers::new(node.config.memory().answers()),
             unread::make_room,
         ))
-        .layer(middleware::map_request_with_state(node.clone(), reservation::give_way))
-        .layer(middleware::map_request(parameters::check_head))
-        .layer(middleware::map_request(in_draft::take_parameter))
+        .layer((
+            middleware::map_request(in_draft::take_parameter),
+            middleware::map_request(parameters::check_head),
+            middleware::map_request_with_state(node.clone(), reservation::give_way),
+        ))
         .layer(middleware::from_fn_with_state(gate, access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
     let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
-        .layer(middleware::map_response(problem::as_problems))
-        .layer(middleware::map_response(forbid_sniffing))
+        .layer((middleware::map_response(forbid_sniffing), middleware::map_response(problem::as_problems)))
         .layer(middleware::from_fn_with_state(node.clone(), log))
         .with_state(node.clone());
     // A router's own layers come after it has chosen the route.
