@@ -12,26 +12,29 @@ const BYTES_PER_SECOND: f64 = 32e6;
 /// However much there is to read, the pause is this many times as long as the pass after it: 100 GB in nine hours. So what a first
 /// load writes is not read again while that goes on, and mostly not before merges have replaced it.
 const PAUSE_OVER_PASS: u32 = 9;
-/// A file is read in one go, at the full speed of the disk. So during a run the wait after it follows its size.
+/// A file is read in one go, at the full speed of the disk. So during a run the wait before it follows its size.
 const SLOWER_DURING_RUN: u32 = 9;
 
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
-        let mut share = Duration::ZERO;
         let listed = node.files.on_disk(|store| Ok(store.list()?)).await;
         for id in listed.unwrap_or_default() {
             // Slows to a crawl during a run, which has better uses for the disk.
             let mut catalog = node.consensus.watch();
+            let share = time_for(catalog.borrow().label(id).map_or(0, |label| label.bytes));
             let idle = async { drop(catalog.wait_for(|catalog| !catalog.is_reasoning()).await) };
             let _ = tokio::time::timeout(Duration::from_secs(1) + SLOWER_DURING_RUN * share, idle).await;
             if let Ok(bytes) = node.files.check_local(id, FileStore::scrub).await {
                 node.counters.scrubbed_bytes.add(bytes);
-                share = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
-                tokio::time::sleep(share).await;
+                tokio::time::sleep(time_for(bytes)).await;
             }
         }
         pause(&node).await;
     }
+}
+
+fn time_for(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)
 }
 
 async fn pause(node: &Node) {
@@ -40,7 +43,7 @@ async fn pause(node: &Node) {
         tokio::time::sleep(left).await;
         let me = node.consensus.ready().await.node;
         let bytes = node.consensus.local().bytes_held_by(me);
-        pause = PAUSE_OVER_PASS * Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+        pause = PAUSE_OVER_PASS * time_for(bytes);
     }
 }
 
