@@ -123,6 +123,13 @@ pub fn forget_cached(file: &File) {
     _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
+/// Has the page cache give up some `bytes` of a file, in favour of those that will be wanted sooner.
+pub fn forget_cached_part(file: &File, bytes: Range<u64>) {
+    if let length @ Some(_) = NonZero::new(bytes.end - bytes.start) {
+        _ = rustix::fs::fadvise(file, bytes.start, length, rustix::fs::Advice::DontNeed);
+    }
+}
+
 /// From now on the system reads no more of the `file` than is asked for, or [fetched](fetch).
 pub fn stop_reading_ahead(file: &File) {
     _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);

@@ -55,7 +55,12 @@ impl AttemptSpec {
     /// The part of `memory_bytes` in which blocks of the `segments` are cached. It is never what the workers need anyway.
     pub fn cache_bytes(&self) -> u64 {
         let spare_bytes = self.memory_bytes.saturating_sub(self.workers as u64 * (256 << 20));
-        self.segments.iter().flatten().map(|label| label.bytes).sum::<u64>().min(spare_bytes / 4)
+        self.segment_bytes().min(spare_bytes / 4)
+    }
+
+    /// The size of the `segments`.
+    pub fn segment_bytes(&self) -> u64 {
+        self.segments.iter().flatten().map(|label| label.bytes).sum()
     }
 
     /// The member that the process belongs to.

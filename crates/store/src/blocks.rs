@@ -279,6 +279,12 @@ impl Blocks {
         }
     }
 
+    pub(crate) fn leave_page_cache(&self) {
+        if let Some((source, offset)) = self.file() {
+            disk::forget_cached_part(&source.file, offset..offset + self.bytes());
+        }
+    }
+
     /// Reads some `blocks` from the file, and checks them. Returns where they start.
     fn read(&self, blocks: Range<usize>, bytes: &mut Vec<u8>, ends: &mut Ends) -> u64 {
         let (offset, mut start) = (self.start(blocks.start, ends), 0);

@@ -187,6 +187,14 @@ impl Partition {
         ids
     }
 
+    /// Has the page cache give up the terms and their index.
+    pub fn forget_cached_terms(&self) {
+        for dictionary in self.segments.iter().map(|segment| &segment.dictionary) {
+            dictionary.text.leave_page_cache();
+            dictionary.index.blocks.leave_page_cache();
+        }
+    }
+
     /// Calls `take` with the position and the text of each of `ids`, in the order that is cheapest to read.
     /// All of them must belong to this partition.
     pub fn texts(&self, ids: &[Id], take: impl FnMut(usize, &[u8])) {

@@ -9,6 +9,8 @@ pub struct Tuning {
     pub memory_bytes: Option<u64>,
     /// Where those files go. They have no names, so nothing is left behind.
     pub scratch: PathBuf,
+    /// Whether the closure's files are too large for the page cache.
+    pub outgrows_page_cache: bool,
     /// Whether to compress the text of terms, which pays if segments are to be saved.
     pub compress_terms: bool,
     /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added, and no
@@ -79,6 +81,7 @@ impl Default for Tuning {
         Self {
             memory_bytes: None,
             scratch: std::env::temp_dir(),
+            outgrows_page_cache: false,
             compress_terms: true,
             keep_graphs: true,
             filtered_input: false,

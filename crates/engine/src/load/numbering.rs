@@ -26,6 +26,8 @@ use crate::{
 const BY_HASH_MAX: usize = 1024;
 
 const IDS: Channel<Ids> = Channel::new("ids");
+/// About so many terms lie in a page of the system's cache.
+const TERMS_PER_PAGE: u64 = 256;
 
 /// A chunk whose terms are `ids`, and no longer text.
 pub(crate) struct NumberedChunk {
@@ -81,8 +83,16 @@ pub(crate) fn number<I: Fn() -> Result<Option<PackedChunk>, Error>>(
             exchange.broadcast(INPUT_HUBS, number_terms(place, &frequent, store).iter().map(|it| it.0));
         }
         // In portions, since one partition's terms may be more than fit.
+        let mut asked = 0;
         while requests.len() > 0 {
-            *work += answer_some(place, &mut requests, store, exchange) as u64;
+            asked += answer_some(place, &mut requests, store, exchange) as u64;
+        }
+        *work += asked;
+        // The terms are not read again before the next night, and would crowd out entries that are read ten times in each.
+        let stored = &store.partitions[place].stored;
+        let were_all_read = asked * TERMS_PER_PAGE >= stored.term_count().into();
+        if store.execution.tuning.outgrows_page_cache && store.generation > 0 && were_all_read {
+            stored.forget_cached_terms();
         }
     }
 

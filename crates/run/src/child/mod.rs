@@ -117,6 +117,7 @@ impl Resident<'_> {
                 ),
                 filtered_input: spec.graphs.is_some(),
                 scratch: spec.config.data.clone(),
+                outgrows_page_cache: spec.segment_bytes() > spec.config.memory_bytes / 4 * 5,
                 ..Tuning::default()
             },
         };
