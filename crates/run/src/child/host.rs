@@ -120,8 +120,9 @@ impl Host for ClusterHost {
     }
 
     fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
-        let mut input = self.input.lock();
+        // The answer waits for the last round's checkpoint, and other workers need the lock to end that round.
         let Some((opened, chunks)) = self.parent.changeset(changeset) else { return Ok(None) };
+        let mut input = self.input.lock();
         (input.changesets_taken, input.chunks_left) = (changeset + 1, chunks);
         if let Some((round, _)) = input.latest {
             self.parent.tell(&Event::Reached(round + 1));
