@@ -31,6 +31,7 @@ Measured on three nodes, 22,000 triples, ten datasets of 2,000. CPU time of all 
 |---|---|---|---|
 | insert in another graph | 246 to 259 ms | 242 to 253 ms | 0.98, 0.99, 0.98 |
 | delete that from every graph | 288 to 305 ms | 307 to 309 ms | 1.07, 1.05, 1.01 |
+| insert in one of the datasets (turns of 25) | 237 to 249 ms | 402 to 418 ms | 1.70, 1.68, 1.75 |
 
 Each of those datasets took 73 KiB for one copy.
 
