@@ -13,6 +13,10 @@ static ADDRESS: LazyLock<String> = LazyLock::new(|| {
 });
 
 libfuzzer_sys::fuzz_target!(init: { LazyLock::force(&ADDRESS); }, |request: &str| {
+    // The node would write to whatever folder or bucket the fuzzer has made up.
+    if request.contains("archive") {
+        return;
+    }
     let answer = send(&ADDRESS, request.trim_end(), Duration::from_millis(100));
     assert!(!answer.starts_with("HTTP/1.1 500"), "{answer}");
 });
