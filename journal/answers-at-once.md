@@ -18,5 +18,5 @@ CPU time on a crowded machine, of a build with less optimisation than a release:
 | one value of one subject, from 16 clients | about 800 µs | 660 to 690 |
 | `verify` of a cohort of 3 million triples, whose run took 2.3 s | about 36 s | about 14.5 |
 
-The release of 0.3 takes 480 to 590 µs for that look-up. Twice as many look-ups, and a `verify` within three times its run, were the aims, and neither is reached.
+Fewer layers in the router, and [hot blocks](packed-bindings.md), then made it 580 to 690. The release of 0.3 takes 480 to 610 µs for that look-up. Twice as many look-ups, and a `verify` within three times its run, were the aims, and neither is reached.
 The profiles are now flat. What is left of a look-up is HTTP, parsing, planning, and the round trips between the node and its sandbox.

@@ -49,6 +49,14 @@ Results were written by parsing each literal again, and a few bytes at a time th
 A sandbox keeps freed memory for up to 100 ms, and not 10: page faults had been about a seventh of the profile. Doing that on every node was wrong. At `--memory 512MiB`, what a query's tasks
 kept got its sandbox killed, and a test said so. The delay now follows the room that a task has.
 
+**Hot blocks.** Only runs had kept the blocks that they read again and again, so one warm snowflake made 23,000 calls to read 32 MB, and checked all that. A node now keeps them too, within the
+room that it already had for [pages of tables](one-cache.md). Three snowflakes went from 23, 161 and 36 ms to 18, 114 and 24. A block must first be read about twelve times, so only repeated work gains.
+
+## The result
+With the [cliffs](query-cliffs.md) mended too, the 75 queries take **0.62 of Virtuoso's CPU**, and 0.44 of 0.3's. Without hot blocks it was 0.80 on one node, and 1.15 on three.
+Grouping by year still takes 6.5 times Virtuoso's, and one negation 5 times. That negation and several queries of a few milliseconds take 1.15 to 1.35 times as much as in 0.3.
+Two of those were traced, and make the same round trips as there. 0.3 was a release and this a `fast` build, and how much that explains was not measured.
+
 ## What is left
 A step costs 0.4 to 0.8 µs a row, of which the store has about a third. The evaluator's rows are still a vector of 32 bytes for each variable of the query, and numbers and dates are
 fetched and parsed as text. Grouping pays for both. Rows in columns would be the next step, and a rewrite of the evaluator.

@@ -1,6 +1,6 @@
 # Queries whose cost followed something that they had not asked for
 
-The data and the method are those of [packed-bindings.md](packed-bindings.md), whose gains are in these figures too. Milliseconds of CPU:
+The data and the method are those of [packed-bindings.md](packed-bindings.md), whose gains are in these figures too, but for those of hot blocks. Milliseconds of CPU:
 
 | | 0.3 | now | Virtuoso |
 |---|--:|--:|--:|

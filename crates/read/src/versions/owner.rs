@@ -103,6 +103,7 @@ fn open_segment(versions: &Versions, catalog: &Catalog, id: FileId) -> Result<Ar
         return Ok(segment.clone());
     }
     let segment = versions.node.files.store.open_segment(catalog.label(id).ok_or(FileError::Missing(id))?)?;
+    segment.cache_blocks();
     let (mut open, open_max) = (versions.segments.write(), open_segments_max());
     open.insert(id, segment.clone());
     while open.len() > open_max {
