@@ -64,7 +64,7 @@ async fn repair(
         let spare = Spare::from_iter(spare.into_iter().map(|(node, files)| (node, Vec::from_iter(files))));
         Ok((lost, repair, spare, store.room_bytes()?))
     });
-    let (lost, mut repair, found_spare, room_bytes) = look.await?;
+    let (mut lost, mut repair, found_spare, room_bytes) = look.await?;
     let since = |id| in_line.get(id).copied().unwrap_or_else(Instant::now);
     *in_line = repair.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
     let overdue =
@@ -74,6 +74,8 @@ async fn repair(
     let catalog = node.consensus.local();
     let fits = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.bytes < room_bytes);
     repair.fetch.retain(|id| fits(id) || node.files.store.has(*id));
+    // A file that has been replaced during the look may be collected already.
+    lost.retain(|id| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me.node)));
     if !lost.is_empty() {
         tracing::warn!(files = lost.len(), "copies are missing from this disk");
         node.counters.copies_lost.add(lost.len() as u64);
