@@ -6,7 +6,7 @@
 //!
 //! 1. Suppose that entry *p* + 1 had been committed. Raft changes its voters one step at a time, always through a joint entry, so
 //!    the first quorum to commit it had a majority of one of the copy's sets of voters. The read has heard a majority of each set.
-//!    So one instance is in both, and its log cannot end before *p* + 1: an instance never drops a committed entry.
+//!    So one instance is in both, and its log cannot end before *p* + 1: an instance drops a committed entry only for a snapshot, which counts from its arrival.
 //! 2. An instance ends with its process, and the request names its group and id. So no old or empty disk can answer for it.
 //! 3. A later group is founded only after enough instances were fenced to leave no quorum, and a fenced instance answers no more.
 //!    Only an operator's override founds one beside a live quorum, which could then also elect a leader and answer through that.

@@ -98,14 +98,20 @@ fn an_upload_gets_past_any_number_of_slow_ones_and_all_are_saved_whole() {
         };
         let mut steady = Vec::from_iter(ids.clone().map(begin));
         std::thread::scope(|scope| {
-            let other = scope.spawn(|| cluster.put_batch(0, &format!("other-{case}"), lines(0..50_000)));
+            // The first might only have overtaken the slow ones.
+            let other = scope.spawn(|| {
+                Vec::from_iter(
+                    (0..20).map(|n| cluster.put_batch(0, &format!("other-{case}-{n}"), lines(0..50_000))),
+                )
+            });
             while !other.is_finished() {
                 steady.iter_mut().for_each(|socket| socket.write_all(&text[sent..sent + 1000]).unwrap());
                 sent += 1000;
                 std::thread::sleep(Duration::from_millis(100));
             }
-            let other = other.join().unwrap();
-            assert_eq!((other.status, other.json()["triples"].as_u64()), (201, Some(50_000)));
+            for other in other.join().unwrap() {
+                assert_eq!((other.status, other.json()["triples"].as_u64()), (201, Some(50_000)));
+            }
         });
         // The turns that come free go to uploads that have a part in their spools.
         for (id, mut socket) in ids.zip(steady) {

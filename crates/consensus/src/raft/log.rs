@@ -39,6 +39,8 @@ struct Contents {
     writer: Option<Writer>,
     /// The last entry that followers may have [committed in the leader's place](super::stand_in).
     passed_on: Option<LogId>,
+    /// The end of the newest snapshot that has arrived. While it is being stored, the log may already have dropped committed entries that it covers.
+    arrived: Option<LogId>,
 }
 
 impl Contents {
@@ -123,7 +125,14 @@ impl Log {
     pub fn last_index(&self) -> u64 {
         let contents = self.contents.lock();
         let covered = contents.snapshot.as_ref().and_then(|snapshot| snapshot.applied).max(contents.purged);
-        contents.entries.keys().next_back().copied().max(covered.index()).unwrap_or(0)
+        let last = contents.entries.keys().next_back().copied();
+        last.max(covered.index()).max(contents.arrived.index()).unwrap_or(0)
+    }
+
+    /// Must come before a snapshot that ends there is installed.
+    pub fn note_arrived(&self, end: Option<LogId>) {
+        let arrived = &mut self.contents.lock().arrived;
+        *arrived = end.max(*arrived);
     }
 
     /// The entries after an index, as far as they are kept. `None` unless the last was made by the leader that this instance

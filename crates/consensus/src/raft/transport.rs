@@ -45,12 +45,17 @@ fn serve_one<M: Message>(
 ) {
     network.handle(move |To(instance, message): To<M>| {
         let instance = find(instance).ok_or(Error::unavailable("that instance has stopped"));
-        async move { message.receive(&*instance?).await }
+        async move {
+            let instance = instance?;
+            let reply = message.receive(&instance).await?;
+            Ok((reply, instance.log.passed_on()))
+        }
     });
 }
 
 trait Message: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
+    const IS_FROM_LEADER: bool = true;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     fn receive(self, instance: &Instance) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
@@ -62,12 +67,13 @@ struct To<M>((Epoch, InstanceId), M);
 impl<M: Message> Call for To<M> {
     const NAME: &'static str = M::NAME;
     const IS_URGENT: bool = true;
-    type Reply = Result<M::Reply, Error>;
+    /// With what the receiver knows to have been [passed on](super::stand_in), since any reply may confirm the sender's lead.
+    type Reply = Result<(M::Reply, Option<LogId>), Error>;
 }
 
 #[derive(Serialize, Deserialize)]
 enum Appended {
-    Matching { last: Option<LogId>, passed_on: Option<LogId> },
+    Matching(Option<LogId>),
     Conflict(LogId),
     HigherVote(Vote),
 }
@@ -78,7 +84,7 @@ impl Message for AppendEntriesRequest<Types> {
 
     async fn receive(self, instance: &Instance) -> Result<Appended, Error> {
         Ok(match instance.raft.append_entries(self).await.map_err(Error::unavailable)? {
-            Ok(last) => Appended::Matching { last, passed_on: instance.log.passed_on() },
+            Ok(last) => Appended::Matching(last),
             Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
         })
@@ -91,6 +97,7 @@ struct PassOn(AppendEntriesRequest<Types>);
 
 impl Message for PassOn {
     const NAME: &'static str = "raft.pass-on";
+    const IS_FROM_LEADER: bool = false;
     type Reply = Appended;
 
     async fn receive(self, instance: &Instance) -> Result<Appended, Error> {
@@ -107,6 +114,7 @@ enum VoteCall {
 
 impl Message for VoteCall {
     const NAME: &'static str = "raft.vote";
+    const IS_FROM_LEADER: bool = false;
     type Reply = VoteResponse<Types>;
 
     async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
@@ -126,6 +134,7 @@ impl Message for Install {
     type Reply = SnapshotResponse<Types>;
 
     async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
+        instance.log.note_arrived(self.1.applied);
         instance
             .raft
             .install_full_snapshot(self.0, machine::snapshot(self.1))
@@ -177,7 +186,7 @@ impl Link {
     /// Whether the target has stored these entries, or else lacks earlier ones. `None` if it is silent, or follows a later leader.
     pub async fn pass_on(&self, entries: &AppendEntriesRequest<Types>) -> Option<bool> {
         match self.send(PassOn(entries.clone()), TIME_MAX).await.ok()? {
-            Appended::Matching { last, .. } => Some(last == entries.last_log_id()),
+            Appended::Matching(last) => Some(last == entries.last_log_id()),
             Appended::Conflict(_) => Some(false),
             Appended::HigherVote(_) => None,
         }
@@ -185,7 +194,12 @@ impl Link {
 
     async fn send<M: Message>(&self, message: M, limit: Duration) -> Result<M::Reply, Unreachable<Types>> {
         let reply = self.network.transfer(&self.address, &To(self.instance, message), limit).await;
-        reply.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))
+        let (reply, passed_on) =
+            reply.map_err(|error| Unreachable::new(&error))?.map_err(|error| Unreachable::new(&error))?;
+        if M::IS_FROM_LEADER {
+            self.log.note_passed_on(passed_on);
+        }
+        Ok(reply)
     }
 }
 
@@ -200,10 +214,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
         Ok(match self.send(rpc, TIME_MAX).await? {
-            Appended::Matching { last, passed_on } => {
-                self.log.note_passed_on(passed_on);
-                Ok(last)
-            }
+            Appended::Matching(last) => Ok(last),
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         })

@@ -62,11 +62,12 @@ async fn what_followers_have_committed_for_the_leader_shows_in_every_later_read(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_without_a_vote_reads_each_save_at_once() {
-    let mut cluster = Cluster::created(7).await;
+async fn a_node_without_a_vote_reads_each_save_though_nothing_is_pushed_to_it() {
+    let mut cluster = Cluster::created(6).await;
     let leader = cluster.leader().await;
-    let reader = (0..7).find(|node| !cluster.voters().contains(node)).unwrap();
-    for saved in 1..=20 {
+    let reader = (0..6).find(|node| !cluster.voters().contains(node)).unwrap();
+    cluster.close_port(reader);
+    for saved in 1..=2 {
         cluster.save(leader).await;
         assert_eq!(cluster.node(reader).read().await.unwrap().batches.len(), saved);
     }
