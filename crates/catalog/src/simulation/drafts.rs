@@ -93,6 +93,7 @@ pub async fn catch_up(world: World) {
 
 /// A preview holds exactly what follows from its base and its changes. A version lists all of a draft's batches, or none.
 pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Result<(), Broken> {
+    check_waiting(&state.catalog, before)?;
     if before.drafts.is_empty() {
         return Ok(());
     }
@@ -136,4 +137,18 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
         ensure(is_accounted_for, "whole", || format!("{command:?} has ended {name}"))?;
     }
     Ok(())
+}
+
+/// While the version of a draft waits for datasets, nothing joins it. It ends as that version, unless its run fails or is cancelled.
+fn check_waiting(now: &Catalog, before: &Catalog) -> Result<(), Broken> {
+    let Some(draft) = &before.main.next_draft else { return Ok(()) };
+    let (latest, run) = (now.latest(), before.main.run.as_ref().expect("a draft waits only for a run").id);
+    let holds = if latest.version > before.latest().version {
+        let listed = BTreeSet::from_iter(latest.batches.iter().chain(&latest.withdrawn));
+        latest.draft.as_deref() == Some(draft) && listed == before.main.pending.iter().collect()
+    } else {
+        let goes_on = now.reports[&run].state == crate::RunState::Running;
+        now.main.pending == before.main.pending && now.main.next_draft.as_ref() == goes_on.then_some(draft)
+    };
+    ensure(holds, "whole", || format!("the version of draft {} differs from the draft", draft.name))
 }

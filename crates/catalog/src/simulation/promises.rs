@@ -172,12 +172,15 @@ pub fn is_settled(world: &World) -> bool {
     let purge = catalog.last_purge.version;
     let stand_in =
         catalog.change_route(purge.saturating_sub(1), purge, 0).and_then(|it| Some(it.compared?.0));
+    let kept = catalog
+        .datasets
+        .keys()
+        .flat_map(|name| catalog.main.closures.keys().map(move |version| (*version, name)));
+    let of_datasets =
+        BTreeSet::from_iter(kept.flat_map(|(version, name)| catalog.closure_in(version, Some(name))));
     (catalog.main.run.is_none()
         && catalog.drafts.is_empty()
-        && catalog.previews.iter().all(|(number, it)| {
-            Some(*number) == stand_in
-                || it.dataset.as_ref().is_some_and(|it| catalog.dataset(&it.name).is_ok())
-        })
+        && catalog.previews.keys().all(|number| Some(*number) == stand_in || of_datasets.contains(number))
         && catalog.jobs.is_empty()
         && !catalog.has_news()
         && catalog.next_step().is_none())
