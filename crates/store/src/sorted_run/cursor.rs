@@ -4,7 +4,7 @@ use super::{
     SortedRun,
     block::{BLOCK_ENTRIES, Block, BlockHeader, gallop},
 };
-use crate::{Entry, Flags, Id, Span, blocks::ReadAhead};
+use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
 /// Fewer entries than this are not worth counting without reading them.
 const FEW_ENTRIES: usize = 128;
@@ -170,14 +170,10 @@ impl<'a> Cursor<'a> {
         while self.head < end {
             if self.index == self.block.entries {
                 self.enter(self.blocks_begun + 1, true);
-            } else if self.block_end.min(Span::predicate(self.head.predicate()).end) <= end {
-                // The next block starts before `end`, or the predicate ends there. So the rest of this one is wanted, but for
-                // any entries of an index that have the greatest key.
+            } else if self.block_end <= end {
+                // The next block starts before `end`, so all the rest of this one is wanted.
                 self.block.unpack_into(self.index, all);
                 self.index = self.block.entries;
-                while all.pop_if(|last| *last >= end && last.key() == Id::MAX).is_some() {
-                    self.index -= 1;
-                }
             } else {
                 all.push(self.head);
                 self.index += 1;
