@@ -54,6 +54,33 @@ Two later changes are in no figure here: a reader merges its stretches as merges
   clearing pages was 0.9% of the samples. Reusing the client's lists showed no gain: with four or five chunks for each thread, the first is most of the cost.
 - Flipping was not slow because of its 128-bit arithmetic. Without that it takes as long.
 
+## Settings that gained nothing
+CPU seconds for 6 million triples. The five clusters of a row ran at once on the same four cores, once, so a difference of 5% means nothing.
+The first column is from before this work, and the others also have that day's other changes. The bytes that the engine ships rose by at most 1.1%.
+
+| | c0fa6052 | now | only segments under 128 KiB merge in a run | bundles take segments of 64 KiB | waves of 4 MiB |
+|---|--:|--:|--:|--:|--:|
+| signal | 16.8 | 15.0 | 15.8 | 14.8 | 16.2 |
+| lineage | 24.2 | 21.5 | 20.7 | 22.8 | 21.3 |
+| generated | 16.5 | 15.1 | 14.5 | 14.6 | 15.6 |
+
+The larger bundles also wrote 19 to 31% more.
+
+## `tessera reason` against 0.3
+All 40 workloads of `python3 -m benchmarks` gave their counts. Our build had the `fast` profile and frame pointers, and 0.3 was a release build.
+By geometric mean ours took 0.91 of the CPU. Seven took over 5% more CPU in one run. Six of them were run again three times, old and new at once on one core. `tiny-last` is like `tiny-first`, which then was no slower.
+
+| user time over 0.3's, median | before | after | what changed |
+|---|--:|--:|---|
+| rule-chain | 1.11 | 0.83 | Merges copy blocks, a reader's cursors are not copied, and few IRIs are compared with the built-ins letter by letter. |
+| prefixes | 1.09 | 1.00 | It takes only 0.1 s. |
+| cycle-4 | 1.05 | 1.04 | An intersection does not copy its shortest list first. |
+| cycle-5 | 1.11 | 1.07 | The same. |
+| horst-predicates | 1.11 | 1.14 | It was 1.22 at c0fa6052. |
+
+**The last three are still slower,** and how much of that is the build is not known. In the cycles, the dearest instructions are cache misses in the broadcast tables.
+`horst-predicates` has very many short blocks, and each pays the fixed costs of columns. Unpacking a predicate's last block as a whole gained nothing there, and was taken out again.
+
 ## Against the limits
 Nanoseconds for a generated triple, from the later profile. The limits are those of the best kernels that we could write for each stage, on another machine.
 

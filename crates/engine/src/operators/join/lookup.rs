@@ -298,11 +298,15 @@ impl<'a> Lookup<'a> {
             shortest = shortest.min((part.matches().len(), place));
         }
         site.count(shortest.0);
-        self.matches.extend_from_slice(self.parts[shortest.1].matches());
-        for (_, part) in self.parts.iter().enumerate().filter(|&(place, _)| place != shortest.1) {
-            let has = |value| part.matches().binary_search_by_key(&value, |other| other.value()).is_ok();
-            self.matches.retain(|entry| has(entry.value()));
-        }
+        let (before, [fewest, after @ ..]) = self.parts.split_at(shortest.1) else { return true };
+        let has = |part: &Self, entry: &Entry| {
+            part.matches().binary_search_by_key(&entry.value(), |it| it.value()).is_ok()
+        };
+        let mut others = before.iter().chain(after);
+        let first = others.next();
+        self.matches
+            .extend(fewest.matches().iter().filter(|entry| first.is_none_or(|part| has(part, entry))));
+        others.for_each(|part| self.matches.retain(|entry| has(part, entry)));
         true
     }
 
