@@ -50,7 +50,7 @@ pub struct Segment {
     pub ranges: SortedRun,
     /// The round that made it, counted over the closure's whole life, by which the delta is recognised.
     pub generation: u64,
-    /// Whether it may take [`Flags::ASSERTED`] away from a triple.
+    /// Whether it may take [`Flags::ASSERTED`](crate::Flags::ASSERTED) away from a triple.
     pub retracts: bool,
     /// Whether its quads and ranges are the engine's notes on changes that have not taken effect. No version has such a segment.
     pub is_pending: bool,
