@@ -79,7 +79,7 @@ By geometric mean ours took 0.91 of the CPU. Seven took over 5% more CPU in one 
 | horst-predicates | 1.11 | 1.14 | It was 1.22 at c0fa6052. |
 
 **The last three are still slower,** and how much of that is the build is not known. In the cycles, the dearest instructions are cache misses in the broadcast tables.
-`horst-predicates` has very many short blocks, and each pays the fixed costs of columns. Unpacking a predicate's last block as a whole gained nothing there, and was taken out again.
+`horst-predicates` has very many short blocks, and each pays the fixed costs of columns. Unpacking a predicate's last block as a whole (f0bbfbad) gained nothing there, and was taken out again.
 
 ## Against the limits
 Nanoseconds for a generated triple, from the later profile. The limits are those of the best kernels that we could write for each stage, on another machine.
