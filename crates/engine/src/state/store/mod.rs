@@ -3,6 +3,8 @@
 //! It keeps the stacks of segments short, and within the worker's memory. Only segments that this execution made are merged,
 //! and never the delta's with older ones. What does not fit in memory goes to scratch files.
 
+mod merges;
+
 use std::{
     cell::{Cell, RefCell},
     ops::RangeBounds,
@@ -12,8 +14,7 @@ use std::{
 
 use tessera_rdf::Terms;
 use tessera_store::{
-    Dictionary, Entry, Flags, Id, Layout, Order, Partition, Reader, Segment, SharedScratch, SortedRun,
-    Tuples, segments_to_merge,
+    Dictionary, Entry, Flags, Id, Layout, Order, Partition, Reader, Segment, SharedScratch, SortedRun, Tuples,
 };
 
 use super::{
@@ -31,14 +32,8 @@ const FILTERED_SEGMENTS_MIN: usize = 6;
 const SPARED_SEARCHES_MIN: i64 = 2;
 /// However many triples are wanted from a segment, one pass over it costs no more than a search for so many of its entries.
 const ENTRIES_PER_SEARCH_MIN: u64 = 16;
-/// While a filter lets at most one in so many triples pass, the segments are seldom searched. Merging then waits for so many
-/// times more of them.
+/// While a filter lets at most one in so many triples pass, the segments are seldom searched.
 const STOPPED_PER_PASSED_MIN: i64 = 4;
-const FILTERED_FAN_IN_FACTOR: usize = 3;
-/// Few rounds fill larger segments than this, so merging them during an execution seldom pays.
-const SMALL_BYTES_MAX: u64 = 512 << 10;
-/// A tall stack has no more than one in so many of its bytes merged at a time.
-const MERGED_SHARE_MAX: u64 = 5;
 
 /// Which triples a reader or an atom ranges over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,18 +129,6 @@ impl OwnedPartition {
     pub fn find_tuples(&self, tuples: &Tuples) -> Vec<Option<Flags>> {
         self.stored.find_tuples(tuples, |entries| self.find(entries))
     }
-}
-
-/// How many of the oldest segments, of these sizes, are never merged during an execution. The parts of a merge keep their files until
-/// the next checkpoint, and all partitions merge in the same round. So merging everything would double the disk.
-fn bulk_of(bytes: &[u64]) -> usize {
-    let mut left = bytes.iter().sum::<u64>();
-    let merged_max = (left / MERGED_SHARE_MAX).max(MERGED_SHARE_MAX * SMALL_BYTES_MAX);
-    let is_bulk = |bytes: &&u64| {
-        left -= **bytes;
-        left + **bytes > merged_max
-    };
-    bytes.iter().take_while(is_bulk).count()
 }
 
 /// The segments of `partition` that were made in these `generations`.
@@ -377,107 +360,4 @@ impl<'a> Store<'a> {
             (owned.filter, owned.spared_searches) = (Some((owned.inherited, filter)), Cell::new(0));
         }
     }
-
-    /// Merges the delta's own segments if it has many, so that each of a round's passes need not search all that came before.
-    pub fn merge_delta(&mut self, place: usize) {
-        let (owned, fan_in) = (&self.partitions[place], self.execution.tuning.merge_fan_in);
-        // An execution that resumes between two portions inherits some of the delta's segments.
-        let (older, delta) =
-            owned.stored.segments.split_at(self.split(&owned.stored).0.len().max(owned.inherited));
-        if delta.len() > 4 * fan_in {
-            let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
-            if let Some(range) = segments_to_merge(&bytes, fan_in) {
-                self.merge(place, older.len() + range.start..older.len() + range.end);
-            }
-        }
-    }
-
-    /// Merges older segments that are small beside the delta. Every look-up takes a step in each segment, but merging large
-    /// ones would cost more than that saves. So they are left until after the execution, unless the stack grows tall.
-    pub fn merge_segments(&mut self) {
-        for place in 0..self.partitions.len() {
-            if !self.split(&self.partitions[place].stored).1.is_empty() {
-                self.merge_older(place);
-            }
-        }
-    }
-
-    fn merge_older(&mut self, place: usize) {
-        let owned = &self.partitions[place];
-        let (older, delta) = self.split(&owned.stored);
-        if older.len() < owned.inherited {
-            return;
-        }
-        let bytes: Vec<u64> = older[owned.inherited..].iter().map(|segment| segment.bytes()).collect();
-        let factor = if owned.stopped_surplus.get() > 0 { FILTERED_FAN_IN_FACTOR } else { 1 };
-        let fan_in = factor * self.execution.tuning.merge_fan_in;
-        let delta_bytes: u64 = delta.iter().map(|segment| segment.bytes()).sum();
-        let small = (4 * delta_bytes).clamp(SPILLED_BYTES_MIN, SMALL_BYTES_MAX);
-        let large = bytes.iter().rposition(|&bytes| bytes > small).map_or(0, |last| last + 1);
-        let spared = if large > 4 * fan_in { large.min(bulk_of(&bytes)) } else { large };
-        if let Some(range) = segments_to_merge(&bytes[spared..], fan_in) {
-            self.merge(place, owned.inherited + spared + range.start..older.len());
-        }
-    }
-
-    /// Makes one of each partition's newest small segments, since after a fixpoint each would cost a file. One with terms
-    /// has its file already.
-    pub fn merge_small_segments(&mut self) {
-        for place in 0..self.partitions.len() {
-            let owned = &self.partitions[place];
-            let (older, _) = self.split(&owned.stored);
-            let made = older.iter().skip(owned.inherited);
-            let is_small =
-                |it: &&Arc<Segment>| it.bytes() <= SPILLED_BYTES_MIN && it.dictionary.sequences().is_empty();
-            let small = made.rev().take_while(is_small).count();
-            if small > 1 {
-                self.merge(place, older.len() - small..older.len());
-            }
-        }
-    }
-
-    /// Makes one of the segments in which a deletion has retired triples, since all later rounds search each of them. It leaves those
-    /// with terms or quads, and partitions that have lost much.
-    pub fn merge_retirements(&mut self) {
-        for place in 0..self.partitions.len() {
-            let OwnedPartition { stored, inherited, .. } = &self.partitions[place];
-            let (older, _) = self.split(stored);
-            let is_plain = |it: &&Arc<Segment>| it.quads.bytes() == 0 && it.dictionary.sequences().is_empty();
-            let start = older.len() - older.iter().skip(*inherited).rev().take_while(is_plain).count();
-            let bytes = Vec::from_iter(older.iter().map(|segment| segment.bytes()));
-            if start + 2 < older.len() && start >= bulk_of(&bytes) {
-                self.merge(place, start..older.len());
-            }
-        }
-    }
-
-    fn merge(&mut self, place: usize, range: std::ops::Range<usize>) {
-        let parts = &self.partitions[place].stored.segments[range.clone()];
-        self.room_bytes += parts.iter().map(|segment| segment.memory_bytes()).sum::<u64>();
-        let memory_bytes = SPILLED_BYTES_MIN.max(self.execution.budget().portion_bytes as u64);
-        let mut merged = Segment::merge(parts, memory_bytes, &self.execution.tuning.scratch);
-        SharedScratch::default().fill(|| {
-            self.fit(merged.by_subject.memory_bytes(), |scratch| merged.by_subject.spill(scratch));
-            self.fit(merged.by_object.memory_bytes(), |scratch| merged.by_object.spill(scratch));
-            self.fit(merged.dictionary.memory_bytes(), |scratch| merged.dictionary.spill(scratch));
-            self.fit(merged.ranges.memory_bytes(), |scratch| merged.ranges.spill(scratch));
-            self.fit(merged.quads.memory_bytes(), |scratch| merged.quads.spill(scratch));
-        });
-        self.partitions[place].stored.segments.splice(range, [Arc::new(merged)]);
-    }
-}
-
-#[test]
-fn a_tall_stack_is_merged_in_small_parts_and_stays_short() {
-    let mut stack = Vec::new();
-    for _ in 0..2000 {
-        stack.push(4 << 20);
-        let (bulk, all) = (bulk_of(&stack), stack.iter().sum::<u64>());
-        if let Some(range) = segments_to_merge(&stack[bulk..], 6) {
-            let merged = stack.drain(bulk + range.start..).sum();
-            assert!(merged <= all / 5);
-            stack.push(merged);
-        }
-    }
-    assert!(stack.len() < 80, "{} segments", stack.len());
 }
