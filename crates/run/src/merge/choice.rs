@@ -261,3 +261,31 @@ fn a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase() {
     catalog.last_purge.version = 1;
     assert!(may_go_on(&catalog, me));
 }
+
+#[test]
+fn a_merge_leaves_most_of_the_free_disk() {
+    use tessera_catalog::{Command, Content, File, Health, JobId, Placement};
+
+    let (mut catalog, me) = (Catalog::default(), NodeId(0));
+    let node = tessera_catalog::Profile {
+        address: "a".into(),
+        machine: "a".into(),
+        workers: 1,
+        ..Default::default()
+    };
+    catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
+    assert_eq!(catalog.nodes[&me].health, Health::Up);
+    let ids = Vec::from_iter((0..4).map(|number| FileId { job: JobId(1), number }));
+    let closure = ClosureFiles { partitions: vec![ids.clone()], ..Default::default() };
+    catalog.layouts.insert(closure.layout, Placement { homes: vec![vec![me]] }.into());
+    for id in ids {
+        let content = Content::Segment { layout: closure.layout, partition: 0 };
+        catalog
+            .files
+            .insert(id, File { content, bytes: 100, checksums: Default::default(), holders: vec![me] });
+    }
+    for (room_bytes, parts) in [(10_000, 4), (900, 2), (500, 0)] {
+        let merges = merges_in(&catalog, &closure, me, 0, room_bytes);
+        assert_eq!(merges.iter().map(|merge| merge.replaced.len()).sum::<usize>(), parts);
+    }
+}
