@@ -34,7 +34,6 @@ class Cluster:
     def __init__(self, binary: str, options: argparse.Namespace, stack: ExitStack) -> None:
         self.binary, self.rules, self.nodes = binary, options.rules, list[int]()
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.folder)))
-        self.empty_bytes = self.disk_bytes()
         addresses = [f"127.0.0.1:{options.port + 10 * index}" for index in range(options.nodes)]
         self.urls = [f"http://{address}" for address in addresses]
         for index, address in enumerate(addresses):
@@ -83,9 +82,20 @@ class Cluster:
             return int(json.load(response)["version"])
 
     def disk_bytes(self) -> int:
-        """Of the whole file system, since scratch files have no names."""
-        room = os.statvfs(self.folder)
-        return (room.f_blocks - room.f_bfree) * room.f_frsize
+        """Of the nodes' files, with the open ones that have no name."""
+        blocks = dict[int, int]()
+        for folder, _, names in os.walk(self.folder):
+            for name in names:
+                with suppress(FileNotFoundError):
+                    found = Path(folder, name).stat()
+                    blocks[found.st_ino] = found.st_blocks
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                for descriptor in (process / "fd").iterdir() if os.getsid(int(process.name)) in self.nodes else []:
+                    with suppress(OSError):
+                        if (found := descriptor.stat()).st_nlink == 0:
+                            blocks[found.st_ino] = found.st_blocks
+        return 512 * sum(blocks.values())
 
     def counters(self) -> Counter[str]:
         """What the nodes and the clients have used so far."""
@@ -134,10 +144,11 @@ class Cluster:
         with ThreadPoolExecutor(1) as pool:
             publishing = pool.submit(self.publish, files)
             while not publishing.done():
+                began = time.monotonic()
                 fullest = max(fullest, self.disk_bytes())
-                time.sleep(LOOK_SECONDS)
+                time.sleep(max(LOOK_SECONDS, 10 * (time.monotonic() - began)))
         disks = {"fullest_mb": fullest, "at_rest_mb": self.disk_bytes()}
-        return publishing.result() | {name: (used - self.empty_bytes) / 1e6 for name, used in disks.items()}
+        return publishing.result() | {name: used / 1e6 for name, used in disks.items()}
 
     def check(self, expectations: Path) -> int:
         """How many answers there were. A wrong one ends the program."""
