@@ -67,3 +67,33 @@ The machines' speed drifted by half within minutes, so compare only within a row
 It takes 25 to 30 ms on 16 machines and 63 on 50, of which a worker computes for 2 to 6. With no segment written at all it took 21 against 37 and 41 on 16, 48 against 63 on 50,
 and 6 against 11 on 4. A node's checkpoint is eight calls to its partners and 18 syncs in each round, and those are the suspects now. One exchange a round would halve
 the rest, but joins of several steps need both orders of the delta at once.
+
+## Shares in single partitions
+Shares went in quarters of an even one, however many partitions there were. So whoever took more took a quarter more, and on [48 machines](forty-eight.md) of 65 to 156% the mean one was 35% idle.
+They now go by single partitions, from half to 1.4 times an even share. The slowest machine's time, over that of work which could be divided at will, in the model in `catalog/tests/placement.rs`:
+
+| | even shares | now |
+|---|--:|--:|
+| one of twelve at half speed, 16 partitions each | 1.92 | 1.02 |
+| six of twelve | 1.50 | 1.03 |
+| 48 of 65 to 156%, 10 partitions each | 1.58 | 1.05 |
+
+A first version asked of each move that it save its giver a tenth, which stops at the first machine that is nearly typical. Now only the whole must save a tenth. So that partitions do not wander from night to night,
+a speed that is measured within 5% of the known one changes nothing. A run that is loading starts a new attempt for a saving of 4%, and for up to 16% if its portions are short. It was 20%.
+A rebuild on eight machines or more has portions of a quarter of the size, or under 16 million triples a worker it would learn no speed and save nothing.
+
+`benchmarks.uneven` at b9c56120, before those last changes: twelve nodes of two workers, 300 million triples, `--partitions 288`, eight portions. Every answer was right. **The host was noisy:** its CPUs waited for 14 to 33% as long as they ran.
+
+| in this order | seconds | over the better even run | over the mean of the two |
+|---|--:|--:|--:|
+| even | 46.1 | | |
+| one at half speed | 45.0 | 1.28 | 1.11 |
+| one killed in loading | 41.5 | 1.18 | 1.02 |
+| one killed after the last portion's round | 46.4 | 1.32 | 1.14 |
+| one at half speed | 43.4 | 1.24 | 1.07 |
+| even | 35.1 | | |
+
+So neither target of 1.2 is shown to be met. The one for a lost machine cannot be at every moment: the last portion's round is a fifth of the run, and has no checkpoint within it.
+With the default of four partitions a worker, which holds up to 64 million triples a worker, both still cost at least 1.25 times.
+
+Machines still do not take chunks as they are ready. From the second portion on, chunks are dealt by speed, so that would shorten only a part of the first.

@@ -70,7 +70,7 @@ sorted. They spill because all of the input goes through each step before the ne
 The tables of a segment that has been written stay in memory or in scratch pages, though its file has them too.
 
 ## Later: no merge of the whole stack in a run
-A tall stack now has at most its newest fifth merged (`bulk_of` in `engine/state/store.rs`), so such a merge adds at most a fifth
+A tall stack now has at most its newest fifth merged (`bulk_of` in `engine/state/store/merges.rs`), so such a merge adds at most a fifth
 to the disk. The older segments wait for the background merges, which take a few partitions at a time. In a model of 2,000 equal
 rounds the stack stays under 80 segments. [More partitions](partition-count.md) also make a dense round one pass and not several.
 Neither was measured in a dense run.
