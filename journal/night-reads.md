@@ -86,7 +86,7 @@ these changes, and 4.2 to 4.4 GB in 113 to 143 s after them, on the same store.
 | An allocator that keeps freed memory for 300 ms and not 10 | Tried by its setting. Page faults are 9% of a night, and CPU fell by 8 to 11%. But night 2 then read 522 MB and not 265, and the peaks of memory were not checked. |
 
 ## What is left
-CPU. Deletion's passes over the entries by subject open some 300,000 blocks each, at over a microsecond a block for copying, checking and finding its columns. Only fewer passes help.
+CPU. Deletion's passes over the entries by subject open some 300,000 blocks each, at over a microsecond a block for copying, checking and finding its columns. Only fewer passes help. [A later entry](dense-nights.md) takes that up.
 
 **Night 60 against night 5**, on 6 million triples with the default settings, side by side: the medians of nights 56 to 62 and of nights 3 to 7 are 3.7 and 2.9 s, or 1.28 times, and their
 CPU is 1.44 times. The aim is 1.2. The graph has grown by two thirds meanwhile, and we have not found out how much of the rise is that, and how much the taller stack.
