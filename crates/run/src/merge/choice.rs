@@ -78,7 +78,9 @@ fn merges_in(
     merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
     let spare =
         spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum()).min(room_bytes / ROOM_OVER_MERGE);
-    let is_urgent = merges.first().is_some_and(|merge| merge.is_urgent);
+    // A rebuild may leave every stack tall, but between runs a large merge has the time to wait for room.
+    let may_wait = |merge: &Merge| catalog.main.run.is_none() && bytes(&merge.replaced) > spare;
+    let is_urgent = merges.first().is_some_and(|merge| merge.is_urgent && !may_wait(merge));
     let sizes = merges.iter().map(|merge| bytes(&merge.replaced));
     merges.truncate(affordable(sizes, spare, uncollected_bytes, is_urgent));
     merges
@@ -275,17 +277,18 @@ fn a_merge_leaves_most_of_the_free_disk() {
     };
     catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
     assert_eq!(catalog.nodes[&me].health, Health::Up);
-    let ids = Vec::from_iter((0..4).map(|number| FileId { job: JobId(1), number }));
+    let ids = Vec::from_iter((0..40).map(|number| FileId { job: JobId(1), number }));
     let closure = ClosureFiles { partitions: vec![ids.clone()], ..Default::default() };
     catalog.layouts.insert(closure.layout, Placement { homes: vec![vec![me]] }.into());
     for id in ids {
         let content = Content::Segment { layout: closure.layout, partition: 0 };
         catalog
             .files
-            .insert(id, File { content, bytes: 100, checksums: Default::default(), holders: vec![me] });
+            .insert(id, File { content, bytes: 1 << 20, checksums: Default::default(), holders: vec![me] });
     }
-    for (room_bytes, parts) in [(10_000, 4), (900, 2), (500, 0)] {
-        let merges = merges_in(&catalog, &closure, me, 0, room_bytes);
+    // (MiB that earlier merges have replaced, MiB that are free, the parts of the next merge)
+    for (uncollected, room, parts) in [(0, 1_000, 40), (0, 9, 2), (0, 5, 0), (40, 1_000, 0)] {
+        let merges = merges_in(&catalog, &closure, me, uncollected << 20, room << 20);
         assert_eq!(merges.iter().map(|merge| merge.replaced.len()).sum::<usize>(), parts);
     }
 }
