@@ -7,7 +7,7 @@ Nobody had measured a first run with 17 bytes of memory a triple since the forma
 ## Method
 64 million generated triples went to four nodes of one worker, each in a cgroup that also limits its page cache. We added up the blocks of each node's files,
 with or without a name, twice a second. A preloaded library added up `pread` and `pwrite` by call stack. Every expected answer was right. The machine was crowded, and
-most rows are one run, so bytes are firm, CPU times are good to about 5%, and there are no wall times.
+most rows are one run, so bytes are firm, CPU times are good to about 5%, and wall times say little.
 
 A small node is not a scale model of a large one. A node of 256 MiB leaves its worker 1.5 bytes a triple for data, and one of 4 GiB leaves 7.7. So there are two cases:
 - **Small:** 256 MiB and all defaults.
@@ -51,6 +51,23 @@ The fourth was a trade-off. The scaled case within 340 MiB, until publication, w
 
 (Nine of those bytes are the scrub of a node that had just been restarted.) **We had guessed that reads would fall, and they did not.** The gain is 2% of the run's CPU time.
 We chose `O_DIRECT` since it touches no fresh page, which should count for more on the target's machines. That has not been measured there by itself.
+
+## Against 0.3
+The small case, from the first byte until the nodes were idle. The last column (two runs, just before 7e32336f) also has that day's changes to the operators and the allocator.
+The runs were not made in turn. CPU leaves out the clients, and the seconds are from a crowded machine, so they show only that **twice as quick is not reached**.
+
+| | 0.3 | c0fa6052 | now |
+|---|--:|--:|--:|
+| seconds until the version | 95 | 73 | 57, 60 |
+| the nodes' CPU, s | 320 | 204 | 155, 152 |
+| bytes written, for a triple | 236 | 116 | 108, 106 |
+| bytes read | 346 | 101 | 45, 42 |
+| all disks at their fullest; the fullest node | 137; 138 | 52; 57 | 60; 68 and 58; 65 |
+
+**The peak rose**, in the merges after the run. By the code, the stacks that the run no longer merges count as urgent, and so do not wait until the parts of the last merge are gone. Between runs a large merge now waits however tall its stack is.
+The table is from before that change.
+
+A rebuild right after the first run took the scaled case's fullest node to 85 bytes, and left 80, since the earlier version is kept.
 
 ## Tried without a gain
 - **More partitions for smaller data.** With ample memory, 32 million triples took 44 s of CPU in nine partitions a worker, against 36.5 s in four, and a night 7 to 20% more.
