@@ -28,11 +28,28 @@ const FILES_PER_JOB_MAX: usize = 256;
 /// How long a file may stay short of copies before the next node in line fetches it too.
 const STAND_IN_AFTER: Duration = Duration::from_secs(10);
 
-/// Since when this node has been in line for each file.
-type WaitingSince = HashMap<FileId, Instant>;
+/// It also waits for as long as all such files take at this rate. Otherwise every node would fetch a large machine's files, from the same few holders.
+const REPAIRED_BYTES_A_SECOND: u64 = 30_000_000;
+
+#[derive(Clone, Copy)]
+struct Wait {
+    since: Instant,
+    /// For each node that is ahead in the line.
+    each: Duration,
+}
+
+/// The files that this node is in line for.
+type Waits = HashMap<FileId, Wait>;
+
+/// For the files of `places`, which have so many `bytes` in all. An `earlier` wait does not shrink as the repair goes on.
+fn waits(earlier: &Waits, places: &[(FileId, u32)], bytes: u64) -> Waits {
+    let each = STAND_IN_AFTER + Duration::from_secs(bytes / REPAIRED_BYTES_A_SECOND);
+    let new = Wait { since: Instant::now(), each };
+    places.iter().map(|(id, _)| (*id, *earlier.get(id).unwrap_or(&new))).collect()
+}
 
 pub(super) async fn keep_repairing(node: Arc<Node>, spare: Sender<Spare>) {
-    let mut in_line = WaitingSince::new();
+    let mut in_line = Waits::new();
     let watch = Arc::new(Mutex::new(policy::Watch::new(node.consensus.ready().await.node)));
     loop {
         let me = node.consensus.ready().await;
@@ -48,7 +65,7 @@ async fn repair(
     node: &Node,
     me: Holder,
     watch: Arc<Mutex<policy::Watch>>,
-    in_line: &mut WaitingSince,
+    in_line: &mut Waits,
     spare: &Sender<Spare>,
 ) -> Result<(), Error> {
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
@@ -65,13 +82,14 @@ async fn repair(
         Ok((lost, repair, spare, store.room_bytes()?))
     });
     let (mut lost, mut repair, found_spare, room_bytes) = look.await?;
-    let since = |id| in_line.get(id).copied().unwrap_or_else(Instant::now);
-    *in_line = repair.stand_in.iter().map(|(id, _)| (*id, since(id))).collect();
+    let catalog = node.consensus.local();
+    let short_bytes =
+        repair.stand_in.iter().filter_map(|(id, _)| catalog.files.get(id)).map(|file| file.bytes).sum();
+    *in_line = waits(in_line, &repair.stand_in, short_bytes);
     let overdue =
-        repair.stand_in.iter().filter(|(id, place)| in_line[id].elapsed() > *place * STAND_IN_AFTER);
+        repair.stand_in.iter().filter(|(id, place)| in_line[id].since.elapsed() > *place * in_line[id].each);
     repair.fetch.extend(overdue.map(|(id, _)| *id));
     // Or a full node would download the same files for ever.
-    let catalog = node.consensus.local();
     let fits = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.bytes < room_bytes);
     repair.fetch.retain(|id| fits(id) || node.files.store.has(*id));
     // A file that has been replaced during the look may be collected already.
@@ -193,4 +211,14 @@ impl Node {
         holders.sort_by_key(|node| (slow.contains(node), is_left_out(*node)));
         holders
     }
+}
+
+#[test]
+fn a_stand_in_leaves_a_large_repair_its_time_to_the_end() {
+    let places = ["1-1", "1-2"].map(|name| (name.parse::<FileId>().ok().unwrap(), 1));
+    let wait = |waits: &Waits| waits[&places[0].0].each;
+    assert_eq!(wait(&waits(&Waits::new(), &places, 1_000_000)), STAND_IN_AFTER);
+    let at_first = waits(&Waits::new(), &places, 16_000_000_000);
+    assert!(wait(&at_first) > Duration::from_secs(300));
+    assert_eq!(wait(&waits(&at_first, &places[..1], 1_000_000)), wait(&at_first));
 }
