@@ -115,7 +115,8 @@ fn row(node: &NodeStatus) -> Vec<String> {
 #[test]
 fn a_version_does_not_seem_free_of_contradictions_before_they_are_counted() {
     for (contradictions_version, is_uncounted) in [(5, true), (6, false)] {
-        let text = describe(&Status { version: 6, contradictions_version, ..Status::default() });
+        let nodes = vec![NodeStatus::default()];
+        let text = describe(&Status { version: 6, contradictions_version, nodes, ..Status::default() });
         assert_eq!(text.contains("version 6 have not been counted yet"), is_uncounted, "{text}");
     }
 }
