@@ -164,11 +164,11 @@ impl Source {
             };
             Ok(Some(chunk).filter(|chunk| !chunk.triples.is_empty()))
         };
-        Ok(self.next_in_turn(parse)?.map(|(chunk, _)| chunk))
+        Ok(self.next_in_turn(parse, Error::with_advice)?.map(|(chunk, _)| chunk))
     }
 
     /// Parses all of the input on so many `threads`, which also [encode](Chunk::encode_to_send) the chunks. This thread gets them in
-    /// order, until `take` fails.
+    /// order, until `take` fails. As in a node's answer, an error comes without [advice](Error::with_advice).
     pub fn for_each_to_send(
         &self,
         threads: usize,
@@ -184,7 +184,7 @@ impl Source {
                     Ok(builder.insert(filled).take_to_send())
                 }
             };
-            while let Ok(Some((item, turn))) = self.next_in_turn(&mut parse) {
+            while let Ok(Some((item, turn))) = self.next_in_turn(&mut parse, |error, _| error) {
                 turn.await_earlier();
                 if prepared.send(item).is_err() {
                     break;
@@ -202,6 +202,7 @@ impl Source {
     fn next_in_turn<T>(
         &self,
         mut parse: impl FnMut(&Input, Part) -> Result<Option<T>, Error>,
+        explain: fn(Error, Format) -> Error,
     ) -> Result<Option<(T, Turn<'_>)>, Error> {
         loop {
             if let Some(error) = self.failure.get() {
@@ -216,7 +217,7 @@ impl Source {
                 Ok(None) => {}
                 Err(error) => {
                     turn.await_earlier();
-                    drop(self.failure.set(error.in_file(&name(&input.path)).with_advice(input.format)))
+                    drop(self.failure.set(explain(error.in_file(&name(&input.path)), input.format)))
                 }
             }
         }

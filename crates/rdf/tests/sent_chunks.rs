@@ -50,7 +50,7 @@ fn a_file_gives_the_same_quads_in_the_same_order_as_chunks_and_as_text() {
     assert_eq!(rows(&receive(&send(&text).unwrap()).unwrap()), rows(&parsed));
     assert!(matches!(
         send(&[&text, "wrong\n", &text, "wrong"].concat()),
-        Err(Error::Syntax { line: 5001, .. })
+        Err(Error::Syntax { line: 5001, message, .. }) if !message.contains("--skip-bad-lines")
     ));
 }
 
