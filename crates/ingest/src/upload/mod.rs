@@ -1,0 +1,305 @@
+//! One upload, from its first byte to its acknowledgement.
+
+mod conditions;
+mod digest;
+mod saving;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tessera_api::{Batch, BatchKind, Source, Traces};
+use tessera_catalog::{Command, JobId, NewFile, Purpose, Refusal, ToDraft, Upload};
+use tessera_consensus::OpenJob;
+use tessera_node::{Error, now_ms};
+use tessera_rdf::{Chunk, Opening, Piece, Survivors};
+use tokio::sync::OnceCell;
+
+use crate::comparison::SentRows;
+use crate::content::Content;
+use crate::content_hash::ContentHash;
+use crate::copies::too_few_machines;
+use crate::labels::Labels;
+use crate::reach::Reached;
+use crate::refill::Origin;
+use crate::{Blocked, Graphs, NewBatch, Uploads, prefixes, record};
+
+/// What the pieces of one upload share.
+pub(crate) struct UploadState {
+    pub content: Content,
+    pub sent: SentRows,
+    reached: Reached,
+    /// Whether the batch has been saved before and can be read, so that its content is only compared.
+    is_repeat: bool,
+    /// A small batch needs none of its own, unless it is saved alone.
+    job: OnceCell<OpenJob>,
+    /// The chunks that are not in files yet, since the batch may still turn out to be small.
+    unwritten: Mutex<Vec<Bytes>>,
+    /// Its record, if it has been saved before and cannot be read.
+    unreadable: Option<Arc<tessera_catalog::Batch>>,
+    /// No batch up to this sequence number has its id.
+    new_through: u64,
+    files_made: AtomicU64,
+    /// The name of the draft that it goes to.
+    pub draft: Option<String>,
+    /// The graphs that it must not change.
+    protection: Arc<tessera_catalog::Protection>,
+    /// Those that its sender may change. They hold for a repeat too, or that could confirm a guess at another's batch.
+    writable: Graphs,
+    /// The terms that it must not add, unless it was saved before or is being restored.
+    blocked: Option<Arc<Blocked>>,
+}
+
+/// A batch whose chunks have been written.
+struct Unsaved {
+    id: String,
+    state: Arc<UploadState>,
+    /// A chunk without bytes is the unwritten one with its number.
+    upload: Upload,
+    /// When its copies were last read back.
+    read_at: Option<Instant>,
+    /// While it is a replacement that keeps stored blank nodes.
+    closing: Option<Closing>,
+    draft: Option<ToDraft>,
+    update: Option<String>,
+}
+
+/// The last chunks of a replacement, which have its blank nodes.
+struct Closing {
+    labels: Arc<Labels>,
+    state: Arc<UploadState>,
+    /// The position of the first.
+    first: usize,
+    /// The last sequence that the labels took into account, once the chunks have been written.
+    known: Option<u64>,
+}
+
+/// Turns a parsed chunk into the one to save. It may only leave triples out.
+type Admit = fn(&Content, Chunk) -> Result<Chunk, Error>;
+
+pub(crate) const AS_IT_IS: Admit = |_, chunk| Ok(chunk);
+
+impl Uploads {
+    /// Saves a batch, and says whether it is new.
+    pub(crate) async fn upload(
+        self: &Arc<Self>,
+        new: NewBatch,
+        opening: Opening,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
+        let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
+        let (id, graph) = (new.id.clone(), new.graph.clone());
+        let outcome = match state.unreadable.as_deref() {
+            Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
+                Err(Refusal::Conflict(id).into())
+            }
+            Some(saved) => {
+                self.refill((&id, saved), Origin::Resend, pieces, &state).boxed().await.map(|it| (false, it))
+            }
+            None => match self.receive(new, opening, pieces, state.clone()).await {
+                Ok((false, batch)) => {
+                    self.compare(&id, graph.as_deref(), &state).await.map(|()| (false, batch))
+                }
+                outcome => outcome,
+            },
+        };
+        // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
+        if let Some(job) = state.job.get().filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
+            _ = self.node.propose(Command::Close { job: job.id() }).await;
+        }
+        outcome
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        new: NewBatch,
+        opening: Opening,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        state: Arc<UploadState>,
+    ) -> Result<(bool, Batch), Error> {
+        let NewBatch {
+            id, kind, graph, sender, imports, request, condition, is_patient, draft, update, ..
+        } = new;
+        let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
+        if state.is_repeat {
+            let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
+            *state.sent.whole.lock() = Some(sent);
+            return self
+                .repeat(state.draft.as_deref(), &id, ContentHash::new(&source).followed_by(sent).to_bytes())
+                .await;
+        }
+        record::check_imports(&imports)?;
+        // The catalog would refuse it too, but only after all of it was sent.
+        if kind != BatchKind::Add
+            && !is_patient
+            && draft.is_none()
+            && self.node.consensus.local().purge.is_some()
+        {
+            return Err(Refusal::Purging.into());
+        }
+
+        let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
+        let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
+        let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
+        *state.sent.whole.lock() = Some(sent);
+        chunks.extend(admitted);
+        let (mut held, mut closing) = (state.content.take_held(), None);
+        if !held.is_whole {
+            tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
+            let rest = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
+            chunks.extend(self.digest_all(rest, &state, AS_IT_IS).await?.1);
+        } else if !held.chunks.is_empty() {
+            let labels = Arc::new(self.labels(&id, &state, held).await?);
+            closing = Some(Closing { labels, state: state.clone(), first: chunks.len(), known: None });
+        }
+
+        let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
+        let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
+        let find = Some(&self.find_graphs).filter(|_| !self.node.consensus.local().datasets.is_empty());
+        let reach = Some(state.reached.take(source.graph.as_deref(), &opening, find).await);
+        let source = Source {
+            saved_ms: now_ms(),
+            prefixes,
+            imports: state.content.imports(imports),
+            traces: Traces { request, keyed_hash: Some(state.sent.keyed_hash(sent)), reach },
+            ..source
+        };
+        let upload =
+            Upload { content_hash, chunks, source, new_through: state.new_through, ..Upload::default() };
+        let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
+        self.write_closing(&mut batch, true).await?;
+        self.save_if(&mut batch, condition.as_ref(), is_patient).await
+    }
+
+    /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes. If there are
+    /// `survivors`, only those are saved.
+    pub(crate) async fn upload_restored(
+        self: &Arc<Self>,
+        id: String,
+        record: tessera_catalog::Batch,
+        survivors: Option<Survivors>,
+        chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
+    ) -> Result<(bool, Batch), Error> {
+        let tessera_catalog::Batch { source, content_hash: recorded, purged, withdrawn, .. } = record;
+        let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
+        let mut content = Content::new(source.kind, graph.as_deref(), self.blank_memory.clone());
+        content.survivors = survivors;
+        let _turn = self.turns.take("a restore").await?;
+        let state = self.begin(&id, content, None).await?;
+        if let Some(saved) = state.unreadable.as_deref() {
+            let is_opening =
+                move |chunk: &Chunk| source.kind == BatchKind::Replace && chunk.triples.is_empty();
+            let pieces = self.pieces_of(chunks.filter(move |it| !it.as_ref().is_ok_and(is_opening)));
+            return Ok((false, self.refill((&id, saved), Origin::Backup, pieces, &state).await?));
+        }
+        let (sent, chunks) = self.digest_all(self.pieces_of(chunks), &state, Content::admit_restored).await?;
+        // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
+        // size can be compared.
+        let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
+            // It was lost, and has been given up.
+            _ if withdrawn.is_some() && sent.triples() == 0 => true,
+            // A repeat may have more than was saved of it.
+            Some(purged) if state.is_repeat => sent.triples() >= purged.triples_left,
+            Some(purged) => sent.triples() == purged.triples_left,
+            None => source.kind == BatchKind::Replace && sent.has_size_of(recorded),
+        };
+        let content_hash =
+            if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
+        let upload = Upload { content_hash, chunks, source, ..Upload::default() };
+        let mut batch =
+            Unsaved { id, state, upload, read_at: None, closing: None, draft: None, update: None };
+        self.save(&mut batch, None, false).await
+    }
+
+    /// Finds out whether the batch is saved and can be read. One that is not `new` is being restored.
+    async fn begin(
+        &self,
+        id: &str,
+        content: Content,
+        new: Option<&NewBatch>,
+    ) -> Result<Arc<UploadState>, Error> {
+        let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
+        let catalog = self.node.catalog_with_batch(id).await?;
+        let draft = match new {
+            Some(new) => new.draft.as_ref().map(|draft| draft.name.clone()),
+            None => catalog.draft_that_lost(id).map(str::to_owned),
+        };
+        let saved = catalog.batch_seen_from(draft.as_deref(), id);
+        let unreadable = match saved {
+            Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),
+            _ => None,
+        };
+        let is_repeat = saved.is_some() && unreadable.is_none();
+        let job = if is_repeat {
+            None
+        } else if purpose == Purpose::Upload && catalog.awaits(id) {
+            // The catalog would refuse it too, but only once its chunks were on the disks.
+            return Err(Refusal::Restoring.into());
+        } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
+            return Err(too_few_machines(&catalog, None));
+        } else if saved.is_some() || new.is_none() {
+            Some(self.node.consensus.open(purpose).await?)
+        } else {
+            if !new.is_some_and(|new| new.may_erase && record::is_erasure(id, new.kind, &catalog)) {
+                self.node.check_room_for_batch()?;
+            }
+            None
+        };
+        let is_live = |new: &NewBatch| {
+            let is_erasure =
+                new.may_erase && new.kind == BatchKind::Patch && id.starts_with(tessera_api::ERASURE_PREFIX);
+            saved.is_none() && new.draft.is_none() && !is_erasure
+        };
+        let protection = if new.is_some_and(is_live) { catalog.protection.clone() } else { Arc::default() };
+        let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
+        let state = UploadState {
+            content,
+            sent,
+            reached: Reached::default(),
+            is_repeat,
+            job: OnceCell::new_with(job),
+            unwritten: Mutex::default(),
+            unreadable,
+            new_through: if saved.is_none() { catalog.last_sequence } else { 0 },
+            files_made: AtomicU64::new(0),
+            protection,
+            blocked: (new.is_some() && saved.is_none()).then(|| self.blocked.of(&catalog)),
+            writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
+            draft,
+        };
+        Ok(Arc::new(state))
+    }
+
+    /// The job of an upload, which is opened when it is first needed.
+    pub(crate) async fn job_of(&self, state: &UploadState) -> Result<JobId, Error> {
+        Ok(state.job.get_or_try_init(|| self.node.consensus.open(Purpose::Upload).boxed()).await?.id())
+    }
+
+    /// The outcome for a batch that was saved before.
+    async fn repeat(
+        &self,
+        draft: Option<&str>,
+        id: &str,
+        content_hash: [u8; 32],
+    ) -> Result<(bool, Batch), Error> {
+        let catalog = self.node.with_batch(self.node.consensus.local(), id).await?;
+        let saved = catalog.batch_in(draft, id)?;
+        if content_hash != saved.content_hash {
+            return Err(Refusal::Conflict(id.to_owned()).into());
+        }
+        // The first try may have ended between the catalog's yes and this.
+        self.node.consensus.confirm_history(Some(id)).await?;
+        Ok((false, saved.acknowledgement(id)))
+    }
+
+    /// The content of a file that is not on record yet.
+    pub(crate) async fn read_new(&self, file: &NewFile) -> Result<Bytes, Error> {
+        let catalog = self.node.consensus.local();
+        let up = file.holders.iter().map(|holder| holder.node).filter(|node| catalog.is_up(*node));
+        Ok(self.node.read_from(&catalog, file.label, up.collect()).await?)
+    }
+}

@@ -1,0 +1,183 @@
+//! Has the catalog record a batch whose chunks have been written.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use tessera_api::Batch;
+use tessera_catalog::{Catalog, Command, JobId, NewChunk, Outcome, Refusal, Upload};
+use tessera_consensus::Error as ConsensusError;
+use tessera_failpoints::failpoint;
+use tessera_node::Error;
+
+use super::conditions::LATER_TESTS_MAX;
+use super::{AS_IT_IS, Closing, Unsaved};
+use crate::Uploads;
+use crate::copies::{are_enough, counted};
+use crate::group::Grouped;
+
+/// A batch that took long to send is not thrown away for a short election.
+const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
+/// A batch that has had to wait this long is read back again.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+impl Unsaved {
+    /// The record that has its id.
+    fn namesake<'a>(&self, catalog: &'a Catalog) -> Option<&'a Arc<tessera_catalog::Batch>> {
+        catalog.batch_seen_from(self.draft.as_ref().map(|it| &*it.name), &self.id)
+    }
+
+    fn command(&self, job: JobId, after: Option<u64>) -> Command {
+        let (batch, upload) = (self.id.clone(), Box::new(Upload { if_after: after, ..self.upload.clone() }));
+        match self.draft.clone() {
+            Some(draft) => Command::SaveInDraft { draft, job, batch, upload, request: self.update.clone() },
+            None => Command::SaveBatch { job, batch, upload },
+        }
+    }
+}
+
+impl Uploads {
+    /// Brings the labels of a replacement up to date, and writes the chunks that have them unless that changes nothing.
+    /// If any stored node is kept, gives the sequence that the batch must come right after.
+    pub(super) async fn write_closing(
+        self: &Arc<Self>,
+        batch: &mut Unsaved,
+        may_keep: bool,
+    ) -> Result<Option<u64>, Error> {
+        let Some(Closing { labels, state, first, known }) = &mut batch.closing else { return Ok(None) };
+        if !may_keep {
+            labels.keep_none();
+        }
+        let (sequence, is_changed) = self.catch_up(labels, known.unwrap_or(0)).boxed().await;
+        if known.replace(sequence).is_none() || is_changed || !may_keep {
+            let pieces = self.pieces_of(labels.clone().chunks().map(Ok));
+            let (_, chunks) = self.digest_all(pieces, state, AS_IT_IS).await?;
+            batch.upload.chunks.splice(*first.., chunks);
+            batch.read_at = None;
+        }
+        batch.closing.take_if(|closing| !closing.labels.keeps_any());
+        Ok(batch.closing.is_some().then_some(sequence))
+    }
+
+    /// Has the catalog record a batch, unless there is one `after` that sequence.
+    pub(super) async fn save(
+        self: &Arc<Self>,
+        batch: &mut Unsaved,
+        after: Option<u64>,
+        is_patient: bool,
+    ) -> Result<(bool, Batch), Error> {
+        // With a condition, a later batch is the caller's business.
+        let (has_condition, mut tries) =
+            (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
+        loop {
+            let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
+            match self.propose(batch, after.into_iter().chain(known).min(), is_patient).boxed().await {
+                Err(Error::Refused(Refusal::Changed(_))) if known.is_some() && !has_condition => tries += 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn propose(
+        &self,
+        batch: &mut Unsaved,
+        after: Option<u64>,
+        is_patient: bool,
+    ) -> Result<(bool, Batch), Error> {
+        let Unsaved { id, state, upload, .. } = batch;
+        if state.is_repeat {
+            return self.repeat(None, id, upload.content_hash).await;
+        }
+        let blocked = state.blocked.clone();
+        let check_blocked = || {
+            blocked
+                .as_ref()
+                .map_or(Ok(()), |it| self.blocked.check_none_since(it, &self.node.consensus.local()))
+        };
+        check_blocked()?;
+        let (mut first_try, mut may_be_saved, mut _group) = (None, false, None);
+        let unwritten =
+            |chunk: &NewChunk| state.unwritten.lock()[chunk.file.label.id.number as usize].clone();
+        let has_condition = after.is_some() || upload.if_match.is_some() || upload.if_at.is_some();
+        if !has_condition
+            && state.draft.is_none()
+            && !state.job.initialized()
+            && self.look_for(id, upload).await?.is_none()
+        {
+            let chunks = upload.chunks.iter().map(|chunk| (chunk.triples, unwritten(chunk))).collect();
+            match self
+                .save_in_group(id.clone(), Upload { chunks: Vec::new(), ..upload.clone() }, chunks)
+                .await?
+            {
+                Grouped::Confirmed => match self.look_for(id, upload).await? {
+                    Some(saved) if saved.source == upload.source => {
+                        return Ok((true, saved.acknowledgement(id)));
+                    }
+                    _ => {}
+                },
+                Grouped::Failed => may_be_saved = true,
+                Grouped::Alone(job, group) => (_, _group) = (state.job.set(job), group),
+            }
+        }
+        for chunk in upload.chunks.iter_mut().filter(|chunk| chunk.file.label.bytes == 0) {
+            chunk.file = self.write_chunk(state, unwritten(chunk)).await?;
+        }
+        let job = self.job_of(state).await?;
+        failpoint("upload-before-save");
+        loop {
+            let Unsaved { id, upload, read_at, .. } = batch;
+            let mut files = Vec::from_iter(upload.chunks.iter_mut().map(|chunk| &mut chunk.file));
+            if read_at.is_none_or(|at| at.elapsed() > READ_AGAIN_AFTER) {
+                self.read_back(files).await?;
+                *read_at = Some(Instant::now());
+            } else {
+                let catalog = self.node.consensus.local();
+                files.retain(|file| !are_enough(&catalog, &counted(&catalog, file)));
+                self.read_back(files).await?;
+            }
+            let started = *first_try.get_or_insert_with(Instant::now);
+            // An earlier try may have been saved, and even sealed. Each upload hashes with a key of its own.
+            if let Some(saved) = self.look_for(id, upload).await? {
+                let (_, batch) = self.repeat(None, id, upload.content_hash).await?;
+                _ = self.node.propose(Command::Close { job }).await;
+                return Ok((may_be_saved && saved.source == upload.source, batch));
+            }
+            check_blocked()?;
+            match self.node.consensus.propose(batch.command(job, after)).await {
+                Ok(Outcome::Saved { created, triples, version, sequence }) => {
+                    failpoint("upload-after-save");
+                    let is_ours = |saved: &Arc<tessera_catalog::Batch>| saved.source == batch.upload.source;
+                    let created = created
+                        || (may_be_saved
+                            && batch.namesake(&self.node.consensus.local()).is_some_and(is_ours));
+                    return Ok((created, Batch { batch: batch.id.clone(), triples, version, sequence }));
+                }
+                Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
+                Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
+                Err(ConsensusError::Unavailable(_)) => may_be_saved = true,
+                Err(ConsensusError::Refused(Refusal::ShortOfCopies(_) | Refusal::Superseded)) => {}
+                Err(ConsensusError::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging))
+                    if is_patient => {}
+                Err(error) => return Err(error.into()),
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// The record of the batch `id`, if this node's copy of the catalog has had one. Otherwise the `upload` learns how far it is new.
+    async fn look_for(
+        &self,
+        id: &str,
+        upload: &mut Upload,
+    ) -> Result<Option<Arc<tessera_catalog::Batch>>, Error> {
+        let mut catalog = self.node.consensus.local();
+        if catalog.ledger.end().sequence > upload.new_through {
+            catalog = self.node.with_batch(catalog, id).await?;
+        }
+        let saved = catalog.batches.get(id).cloned();
+        if saved.is_none() {
+            upload.new_through = catalog.last_sequence;
+        }
+        Ok(saved)
+    }
+}
