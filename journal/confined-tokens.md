@@ -34,6 +34,23 @@ A writer who gets 409 learns that an id is taken. Two ways to hide that were tho
 - **A namespace for each token's name.** A token without `--name` has a random one. So after a renewal a retried id would take effect again, which breaks a promise that matters more.
 - **Another id only on a collision.** Proofs name their batches, so the changed id would tell the same.
 
+A namespace for each dataset would survive a renewal. But a pipeline that is given a confined token in the place of a free one would then send its files again, and double their blank nodes. So that was not built either.
+
+## What a trial with a confined token found
+The test with two clusters tries each route, but not each parameter. Reading the routes' parameters, and trying them against hidden graphs, gave these.
+
+| leak | mend |
+|---|---|
+| An empty replacement with `since=N` got a 412 that named the next batch with imports, in any graph. So a writer could list the file names of hidden releases. | An unknown batch counts only if it adds to a readable graph, and is not named. |
+| The record of a readable replacement listed its imports outside the dataset, which include what those import. | Only readable ones are listed. |
+| After a purge, `undone-by` gave an empty entry for each later replacement or patch, and so counted the hidden ones. | It gives one. |
+| The gaps in `sequence` counted all batches. | The known batches are numbered afresh, from a million times their version. The test with two clusters now compares `sequence` too. |
+
+Plain ranks from 1 would make each acknowledgement read all sealed records. The version alone would not do, since `tessera ingest` orders the batches of one version by `sequence`.
+
+A hidden deletion from every graph, withdrawn in a purge's own version, cost every dataset's follower a 410. Now it does so only if the dataset has changed since the deletion looked for its triples.
+Comparing the stand-in's size with the last version's would cover the rest, but sizes are of the canonical form, in which a new triple and a merge can cancel out.
+
 ## Revocation
 By name, and until it is undone. Revoking only the tokens issued before the command would let a name be used again, but would rest on the clock of whoever makes tokens.
 

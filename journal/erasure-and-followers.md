@@ -27,7 +27,7 @@ Under `.srl` rules there is no stand-in, since an addition can take a derived tr
 The simulation then failed for seed 2: it took any preview that is not a dataset's for a leak. It now allows the one that the route across the last purge compares, and also checks that each stand-in has exactly the facts of the version before.
 
 The test with two clusters then found a leak. The choice had been made once for all closures, by the kinds of the waiting batches. So a deletion in a hidden graph turned a dataset's patch into a 410.
-Now each closure decides for itself, and a batch records the graphs that it deletes from. Withdrawing a batch that deleted from every graph still counts against all datasets.
+Now each closure decides for itself, and a batch records the graphs that it deletes from. Withdrawing a batch that deleted from every graph still counts against the datasets that have changed since.
 
 ## Blocking
 A term's setting has its own copy of the key. A key derived from the cluster's secret would hide more from the holder of a backup, but a new secret would silently lift every block, and a cluster may have none.

@@ -1171,7 +1171,7 @@ components:
         batch: { type: string }
         triples: { type: integer, description: Repeats and deletions included. }
         version: { type: integer, description: "The first version that holds it, or 0 while it is in a draft." }
-        sequence: { type: integer, description: Rises in the order in which batches take effect. A draft counts its own from 1. }
+        sequence: { type: integer, description: Rises in the order in which batches take effect. A draft counts its own from 1. A token that is confined to datasets has numbers of its own. }
     Written:
       type: object
       description: The last three say what the batch did at its place in the order, once a version holds it.

@@ -39,7 +39,7 @@ impl Catalog {
                             .iter()
                             .all(|it| it.version >= last.base && !it.graphs.overlaps(graphs))
                 });
-                batch.may_reach(graphs)
+                batch.may_reach(graphs) && !batch.misses(graphs, last.base)
             });
         }
         pending.iter().all(|(batch, only_adds)| *only_adds && batch.version > latest.version)

@@ -21,8 +21,10 @@ use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
 use crate::body::{in_turn, while_wanted};
+use crate::confinement::unknown_batch;
 use crate::if_match::if_match;
 use crate::output::body;
+use crate::sequences::Sequences;
 use crate::{Caller, InDraft, Problem, Reading, Role};
 
 const LISTED_BY_DEFAULT: usize = 200;
@@ -73,9 +75,16 @@ async fn save(
     let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
         (version, None, _) => version.map(Condition::Unchanged),
         (None, Some(sequence), Some(graph)) if draft.0.is_none() => {
+            let (node, caller) = (&uploads.node, caller.clone());
+            let sequence = Sequences::of(&caller, node, node.catalog().await?, 0).await?.real(sequence);
             let test = move |sequence, empties| {
-                let (reads, graph) = (reads.clone(), graph.clone());
-                async move { reads.batches.check_replaceable(&graph, sequence, empties).await }.boxed()
+                let (reads, graph, caller) = (reads.clone(), graph.clone(), caller.clone());
+                async move {
+                    let knows = |source: &_| caller.knows(source);
+                    let is_readable = caller.readable.has(Some(&graph));
+                    reads.batches.check_replaceable(&graph, sequence, empties, knows, is_readable).await
+                }
+                .boxed()
             };
             Some(Condition::Since(sequence, Box::new(test)))
         }
@@ -102,6 +111,7 @@ async fn save(
         update: None,
     };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
+    let batch = caller.acknowledgement(&uploads.node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }
 
@@ -172,6 +182,8 @@ async fn list(
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     let (catalog, mut adding) = (node.catalog().await?.with_draft(draft.name()), None);
+    let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
+    let since = sequences.real(since);
     if let Some(graphs) = adds_to {
         let graphs = Vec::from_iter(graphs.split(' '));
         adding = Some(BTreeSet::from_iter(reads.batches.adding_to(&catalog, &graphs, since).await?));
@@ -191,9 +203,9 @@ async fn list(
         if read_imports { reads.batches.imported_graphs(&catalog).await? } else { BTreeMap::new() };
     let view = move |mut listed: ListedBatch| {
         let mut unrecorded = imported.remove(&listed.batch.batch).unwrap_or_default();
-        unrecorded.retain(|iri| !listed.source.imports.contains(iri) && caller.readable.has(Some(iri)));
+        unrecorded.retain(|iri| !listed.source.imports.contains(iri));
         listed.source.imports.extend(unrecorded);
-        caller.view_of(listed)
+        caller.view_of(listed, &sequences)
     };
     let list = reads
         .batches
@@ -215,11 +227,12 @@ async fn look_up(
     (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Batch>, Problem> {
     let catalog = uploads.node.catalog_with_batch(&id).await?;
-    Ok(Json(match caller.batch(&catalog, draft.name(), &id)? {
+    let batch = match caller.batch(&catalog, draft.name(), &id)? {
         _ if confirmed => uploads.acknowledge_again(&catalog, draft.name(), &id).await?,
         batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
         batch => batch.acknowledgement(&id),
-    }))
+    };
+    Ok(Json(caller.acknowledgement(&uploads.node, batch).await?))
 }
 
 async fn look_up_withdrawal(
@@ -270,11 +283,20 @@ async fn undone_by(
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?.with_draft(draft.name());
-    caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?;
+    let is_purged =
+        caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?.has_lost_triples();
+    if is_purged && caller.datasets.is_some() {
+        // Any later batch may have undone it, and to list those would count the hidden ones.
+        return Ok(Json(Vec::from_iter((limit != Some(0)).then(unknown_batch))).into_response());
+    }
+    let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
     let viewer = caller.clone();
     let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
-    let list = reads.batches.undoing(catalog, &id, limit, is_known, move |it| caller.view_of(it)).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?))
+    let list = reads
+        .batches
+        .undoing(catalog, &id, limit, is_known, move |it| caller.view_of(it, &sequences))
+        .await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
 }
 
 async fn withdraw(

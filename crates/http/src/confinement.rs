@@ -10,6 +10,13 @@ use tessera_rdf::{Action, Chunk, ChunkBuilder, UNNAMED_GRAPH};
 use tessera_read::VersionReader;
 
 use crate::Caller;
+use crate::sequences::Sequences;
+
+/// Stands in a list for a batch that the caller does not know.
+pub(crate) fn unknown_batch() -> ListedBatch {
+    let batch = tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0 };
+    ListedBatch { batch, source: Source::default(), bytes: 0, withdrawn: None, purged: None, lost: false }
+}
 
 impl Caller {
     /// Whether it knows a batch.
@@ -31,22 +38,17 @@ impl Caller {
     }
 
     /// What it is shown of a batch in a list. Of one that it does not know, that is nothing.
-    pub fn view_of(&self, mut listed: ListedBatch) -> ListedBatch {
+    pub fn view_of(&self, mut listed: ListedBatch, sequences: &Sequences) -> ListedBatch {
         if !self.knows(&listed.source) {
-            let batch = tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0 };
-            return ListedBatch {
-                batch,
-                source: Source::default(),
-                bytes: 0,
-                withdrawn: None,
-                purged: None,
-                lost: false,
-            };
+            return unknown_batch();
         }
         if self.datasets.is_some() {
             // They are those that no earlier batch had declared.
             listed.source.prefixes.0.clear();
         }
+        // They include what its imports import.
+        listed.source.imports.retain(|iri| self.readable.has(Some(iri)));
+        listed.batch.sequence = sequences.shown(listed.batch.sequence);
         listed
     }
 

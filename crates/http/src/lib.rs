@@ -29,6 +29,7 @@ mod protection;
 mod publication;
 mod reservation;
 mod runs;
+mod sequences;
 mod server;
 mod socket;
 mod sparql;

@@ -107,6 +107,7 @@ impl WriteRequest {
         } else {
             None
         };
+        let batch = self.caller.acknowledgement(&self.uploads.node, batch).await?;
         Ok((status, [(BATCH_HEADER, id)], version, Json(Written { batch, effect })).into_response())
     }
 

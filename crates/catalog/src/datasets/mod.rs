@@ -63,6 +63,13 @@ impl Batch {
             (None, _) => true,
         }
     }
+
+    /// Whether it reaches these graphs only by deleting from every graph what none of them held, and they had last changed by then.
+    pub(crate) fn misses(&self, graphs: &GraphPatterns, last_changed_in: u64) -> bool {
+        let reach = self.source.traces.reach.as_ref().filter(|reach| !reach.graphs.overlaps(graphs));
+        let found = reach.and_then(|reach| reach.everywhere.as_ref());
+        found.is_some_and(|found| found.version >= last_changed_in && !found.graphs.overlaps(graphs))
+    }
 }
 
 impl Catalog {

@@ -60,15 +60,9 @@ impl Catalog {
             Some(_) => last.files.batches.contains(batch.sequence),
             None => batch.version <= self.latest().version,
         };
-        // What it deletes from every graph was in none of these, and they have not changed since.
-        let misses = |batch: &Batch| {
-            let reach = batch.source.traces.reach.as_ref().filter(|reach| !reach.graphs.overlaps(graphs));
-            let found = reach.and_then(|reach| reach.everywhere.as_ref());
-            found.is_some_and(|found| found.version >= last.base && !found.graphs.overlaps(graphs))
-        };
         let matters = |batch: &Batch| match batch.withdrawn {
             Some(_) => is_held(batch) && batch.may_reach(graphs) && !planted("dataset-keeps-withdrawn"),
-            None => !is_held(batch) && batch.may_reach(graphs) && !misses(batch),
+            None => !is_held(batch) && batch.may_reach(graphs) && !batch.misses(graphs, last.base),
         };
         self.pending_batches().any(|(_, batch)| matters(batch))
             || last.files.rules != self.rules_of_dataset(dataset)

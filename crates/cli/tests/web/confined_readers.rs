@@ -6,6 +6,7 @@ use crate::{Holder, created_cluster, token};
 
 const QUADS: &str = "application/n-quads";
 const UPDATE: &str = "application/sparql-update";
+const TRIPLE: &str = "<x:s> <x:p> <x:o> .";
 const SECRET: &str =
     "<x:donor> <x:note> \"secret\" <x:secret> .\n<x:donor> <x:note> \"of the lab\" <x:secret> .";
 
@@ -69,6 +70,68 @@ fn a_writer_neither_learns_of_nor_changes_what_is_outside_its_dataset() {
         );
     }
     assert!(cluster.log(0).contains(r#""dataset":"lab""#));
+}
+
+#[test]
+fn imports_and_conditional_replacements_name_nothing_hidden() {
+    let cluster = cluster_with_datasets();
+    Holder::new(&cluster, "admin").expect(&[(
+        "PUT /batches/secret-release?graph=x:secret&replace=true&imports=x:secret/a",
+        QUADS,
+        TRIPLE,
+        201,
+    )]);
+    let writer = Holder::new(&cluster, "write --dataset lab --graphs x:lab* x:public");
+    writer.expect(&[
+        ("PUT /batches/a?graph=x:lab/a&replace=true&since=0", QUADS, "", 201),
+        ("PUT /batches/b?graph=x:public&replace=true&since=0", QUADS, TRIPLE, 201),
+    ]);
+    let refused = writer.send("PUT /batches/c?graph=x:lab/notes&replace=true&since=0", QUADS, TRIPLE);
+    assert!(refused.status == 412 && !refused.text.contains("batch lab"), "{refused:?}");
+
+    Holder::new(&cluster, "admin").expect(&[(
+        "PUT /batches/release?graph=x:lab/b&replace=true&imports=x:lab/a%20x:secret/a",
+        QUADS,
+        TRIPLE,
+        201,
+    )]);
+    assert_eq!(writer.get("/batches?prefix=release").json()[0]["imports"].to_string(), r#"["x:lab/a"]"#);
+}
+
+#[test]
+fn a_writer_cannot_count_hidden_batches() {
+    let told = [0, 3].map(|hidden| {
+        let cluster = cluster_with_datasets();
+        let (admin, writer) = (Holder::new(&cluster, "admin"), Holder::new(&cluster, "write --dataset lab"));
+        let first = writer.send("PUT /batches/a?graph=x:lab/a", QUADS, TRIPLE).json();
+        for it in 0..hidden {
+            admin.expect(&[(&format!("PUT /batches/h{it}?graph=x:secret&replace=true"), QUADS, TRIPLE, 201)]);
+        }
+        let sequence = first["sequence"].as_u64().unwrap();
+        let [early, second] = [sequence - 1, sequence].map(|since| {
+            writer.send(&format!("PUT /batches/b?graph=x:lab/a&replace=true&since={since}"), QUADS, "")
+        });
+        assert_eq!([early.status, second.status], [412, 201]);
+        assert!(second.json()["sequence"].as_u64().unwrap() > sequence);
+        let later = writer.get(&format!("/batches?since={sequence}")).json();
+        assert_eq!((later.as_array().unwrap().len(), &later[0]["sequence"]), (1, &second.json()["sequence"]));
+        cluster.tessera(&["admin", "purge"]);
+        assert_eq!(writer.get("/batches/a").json(), first);
+        [first, second.json(), writer.get("/batches/a/undone-by").json()]
+    });
+    assert_eq!(told[0], told[1]);
+}
+
+#[test]
+fn a_follower_goes_on_across_a_purge_that_withdraws_a_hidden_deletion() {
+    let cluster = cluster_with_datasets();
+    let deletion =
+        Holder::new(&cluster, "admin").update("DELETE DATA { <x:donor> <x:note> 'secret' }").json();
+    cluster.tessera(&["withdraw", deletion["batch"].as_str().unwrap()]);
+    cluster.tessera(&["admin", "purge"]);
+    let [lab, secret] = ["lab", "secret"]
+        .map(|it| Holder::new(&cluster, &format!("read --dataset {it}")).get("/versions/latest/changes"));
+    assert_eq!((lab.status, &*lab.text, secret.status), (200, "", 410));
 }
 
 #[test]

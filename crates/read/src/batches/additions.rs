@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, Source};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, imports_in};
@@ -59,16 +59,28 @@ impl Batches {
 
     /// Fails if a batch after `sequence` adds to `graph`, or if that is to be emptied and one has imports, which may lead to it.
     /// Otherwise gives the sequence up to which that is so.
-    pub async fn check_replaceable(&self, graph: &str, sequence: u64, empties: bool) -> Result<u64, Error> {
+    /// Unless the asker `knows` a batch, that counts only if it adds to a graph that `is_readable`, and is not named.
+    pub async fn check_replaceable(
+        &self,
+        graph: &str,
+        sequence: u64,
+        empties: bool,
+        knows: impl Fn(&Source) -> bool,
+        is_readable: bool,
+    ) -> Result<u64, Error> {
         let mut pages = self.versions.node.pages(self.versions.node.catalog().await?, sequence);
-        while let Some(page) = pages.next().await? {
-            let importing = page
+        while let Some(mut page) = pages.next().await? {
+            page.retain(|(_, it)| is_readable || knows(&it.source));
+            let known = Vec::from_iter(page.iter().filter(|(_, it)| knows(&it.source)));
+            let importing = known
                 .iter()
                 .find(|(_, it)| empties && it.withdrawn.is_none() && !it.source.imports.is_empty());
             let adding = self.those_adding_to(&page, &[graph]).await;
             let adding = adding.or_else(|error| pages.again_after(error).map(|()| Vec::new()))?;
             if let Some(id) = importing.map(|(id, _)| id).or(adding.first()) {
-                return Err(Error::Unmet(format!("batch {id} has come meanwhile, and may need <{graph}>")));
+                let batch =
+                    if known.iter().any(|it| it.0 == *id) { format!("batch {id}") } else { "a batch".into() };
+                return Err(Error::Unmet(format!("{batch} has come meanwhile, and may need <{graph}>")));
             }
         }
         Ok(pages.catalog.last_sequence)

@@ -29,8 +29,8 @@ const QUERIES: [&str; 11] = [
     "SELECT * { :hidden :p* ?end GRAPH :secret {} }",
     "DESCRIBE :t0 :hidden",
 ];
-/// Times, and the numbers of batches and runs, which are common to all graphs.
-const COMMON: [&str; 4] = ["published_at", "saved_ms", "sequence", "run"];
+/// Times, and the numbers of runs, which are common to all graphs.
+const COMMON: [&str; 3] = ["published_at", "saved_ms", "run"];
 
 /// A cluster, and all that a confined token has been told there.
 struct Twin {
