@@ -32,6 +32,9 @@ Now each closure decides for itself, and a batch records the graphs that it dele
 ## Blocking
 A term's setting has its own copy of the key. A key derived from the cluster's secret would hide more from the holder of a backup, but a new secret would silently lift every block, and a cluster may have none.
 
+Between `erase --no-purge --block` and the purge, a writer who withdrew a release brought the person back with the release before, and the purge then kept them. Withdrawing the erasure's own patch did the same.
+To refuse all withdrawals of earlier batches would be simple, but after `admin block` no purge need ever come. So while any term is blocked, a withdrawal reads what its batch deleted, or what had filled the graphs that it emptied.
+
 The fast parsers keep no positions. So a chunk's terms are hashed after parsing, and only a piece that is refused is read again, line by line. RDF/XML and JSON-LD are parsed in a sandbox as they stream by,
 and get the term without a line. When `tessera ingest` has made the chunks of a file itself, it already sends the text after any 400.
 

@@ -302,11 +302,13 @@ async fn undone_by(
 async fn withdraw(
     State(node): State<Arc<Node>>,
     Path(batch): Path<String>,
+    Extension(uploads): Extension<Arc<Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     draft: InDraft,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
     caller.check_withdrawal(&node, draft.name(), &batch).await?;
+    uploads.check_stays_blocked(draft.name(), &batch).await?;
     if let Some(draft) = draft.0 {
         node.propose_for_batch(&batch, Command::WithdrawInDraft { draft, batch: batch.clone() }).await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));

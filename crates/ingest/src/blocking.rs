@@ -7,11 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tessera_api::SettingKind;
-use tessera_catalog::{Catalog, Settings};
+use tessera_api::{BatchKind, GraphPatterns, SettingKind};
+use tessera_catalog::{Batch, Catalog, Settings};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk};
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
 
+use crate::Uploads;
+use crate::protection::iri_of;
 use crate::siphash::SipHash;
 
 /// The hashes of the blocked terms, under each key and under its complement.
@@ -65,6 +67,14 @@ impl Blocked {
 
     /// Why a chunk must be refused. It may delete what it likes.
     pub(crate) fn objection(&self, chunk: &Chunk) -> Option<String> {
+        let term = self.first_in(chunk, |action, _| action == Action::Add)?;
+        Some(format!(
+            "{term:.200} has been erased and blocked, so nothing was saved. Take it out at its source"
+        ))
+    }
+
+    /// A blocked term of a row that `counts`, by its action and its graph.
+    fn first_in(&self, chunk: &Chunk, counts: impl Fn(Action, Option<u32>) -> bool) -> Option<String> {
         let mut found = BTreeMap::new();
         for (&key, hashes) in &self.0 {
             let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
@@ -78,15 +88,88 @@ impl Blocked {
                 }
             }
         }
-        let added =
-            chunk.changes().take_while(|_| !found.is_empty()).filter(|(action, ..)| *action == Action::Add);
+        let rows = chunk
+            .changes()
+            .take_while(|_| !found.is_empty())
+            .filter(|&(action, graph, _)| counts(action, graph));
         let mut used =
-            added.flat_map(|(_, graph, triples)| triples.as_flattened().iter().copied().chain(graph));
-        let term = String::from_utf8_lossy(used.find_map(|at| found.get(&at))?);
-        Some(format!(
-            "{term:.200} has been erased and blocked, so nothing was saved. Take it out at its source"
-        ))
+            rows.flat_map(|(_, graph, triples)| triples.as_flattened().iter().copied().chain(graph));
+        Some(String::from_utf8_lossy(used.find_map(|at| found.get(&at))?).into_owned())
     }
+}
+
+impl Uploads {
+    /// Refuses to withdraw a batch that has taken a blocked term out of a graph, by deleting it or by emptying the graph.
+    pub async fn check_stays_blocked(&self, draft: Option<&str>, id: &str) -> Result<(), Error> {
+        let catalog = self.node.catalog_with_batch(id).await?.with_draft(draft);
+        let blocked = self.blocked.of(&catalog);
+        let may_undo = |it: &&Arc<Batch>| {
+            it.source.kind != BatchKind::Add && it.withdrawn.is_none() && it.purged.is_none()
+        };
+        let Some(batch) = catalog.batches.get(id).filter(may_undo).filter(|_| !blocked.0.is_empty()) else {
+            return Ok(());
+        };
+        let is_replacement = batch.source.kind == BatchKind::Replace;
+        let mut emptied = BTreeSet::from_iter(is_replacement.then(|| batch.source.graph.clone()));
+        for chunk in batch.chunks.iter().filter(|_| !is_replacement) {
+            let blocked = blocked.clone();
+            let read = move |chunk: Chunk| {
+                refuse_return(blocked.first_in(&chunk, |action, _| action != Action::Add))?;
+                let clears = chunk.changes().filter(|(action, ..)| *action == Action::Clear);
+                Ok::<_, Error>(Vec::from_iter(
+                    clears.map(|(_, graph, _)| iri_of(&chunk, graph).map(String::from)),
+                ))
+            };
+            emptied.extend(self.with_chunk(chunk, read).await??);
+        }
+        for (graph, chunks) in self.chunks_filling(&catalog, emptied, batch.sequence).await? {
+            for chunk in &chunks {
+                let (blocked, graph) = (blocked.clone(), graph.clone());
+                let find = move |chunk: Chunk| {
+                    blocked.first_in(&chunk, |action, to| {
+                        action == Action::Add && iri_of(&chunk, to).as_deref() == graph.as_deref()
+                    })
+                };
+                refuse_return(self.with_chunk(chunk, find).await?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For each of the `graphs`, the chunks that may have added to it before `sequence`, back to its last replacement.
+    async fn chunks_filling(
+        &self,
+        catalog: &Arc<Catalog>,
+        graphs: BTreeSet<Option<String>>,
+        sequence: u64,
+    ) -> Result<Vec<(Option<String>, Vec<tessera_catalog::Chunk>)>, Error> {
+        let mut found = Vec::from_iter(graphs.into_iter().map(|graph| (graph, Vec::new())));
+        let mut pages = self.node.pages(catalog.clone(), 0).only_from(|it| it.after.sequence < sequence);
+        while !found.is_empty()
+            && let Some(mut page) = pages.next().await?
+        {
+            page.retain(|(_, it)| it.sequence < sequence && it.withdrawn.is_none());
+            for (graph, chunks) in &mut found {
+                let pattern = GraphPatterns(vec![graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()]);
+                for (_, batch) in &page {
+                    if batch.source.kind == BatchKind::Replace && batch.source.graph == *graph {
+                        chunks.clear();
+                    }
+                    if batch.may_reach(&pattern) {
+                        chunks.extend(&batch.chunks);
+                    }
+                }
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn refuse_return(term: Option<String>) -> Result<(), Error> {
+    let Some(term) = term else { return Ok(()) };
+    Err(Error::Conflict(format!(
+        "nothing was withdrawn, as that could bring back {term:.200}, which is blocked. Send the earlier data again without that term"
+    )))
 }
 
 fn setting_name(key: u128, term: &str) -> String {

@@ -191,7 +191,7 @@ impl Uploads {
         Ok(())
     }
 
-    async fn with_chunk<T: Send + 'static>(
+    pub(crate) async fn with_chunk<T: Send + 'static>(
         &self,
         chunk: &tessera_catalog::Chunk,
         work: impl FnOnce(Chunk) -> T + Send + 'static,

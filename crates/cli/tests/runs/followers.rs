@@ -212,3 +212,40 @@ fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
     cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     assert_eq!(retried(|| cluster.put_batch(0, "again", earlier)).status, 201);
 }
+
+#[test]
+fn no_withdrawal_brings_a_blocked_person_back() {
+    let cluster = Cluster::start(BINARY, 1);
+    let send = |method, target: &str, body| {
+        retried(|| cluster.send(0, method, &format!("/batches/{target}"), "text/turtle", body)).status
+    };
+    let (named, other) = ("<x:ada> <x:gave> <x:s9> .", "<x:bob> <x:gave> <x:s9> .");
+    for (target, body) in [
+        ("first?graph=x:g&replace=true", named),
+        ("second?graph=x:g&replace=true", other),
+        ("third?graph=x:g&replace=true", ""),
+        ("added?graph=x:h", named),
+        ("elsewhere?graph=x:i&replace=true", other),
+    ] {
+        assert_eq!(send("PUT", target, body), 201);
+    }
+    let newest =
+        || retried(|| cluster.get(0, "/batches?limit=1")).json()[0]["batch"].as_str().unwrap().to_owned();
+    cluster.tessera(&["update", &format!("CLEAR GRAPH <x:h> ; {DONORS}")]);
+    let clearing = newest();
+    cluster.tessera(&["erase", "--yes", "--no-purge", "--block", "<x:ada>"]);
+    for (id, status) in [
+        ("third", 202),
+        ("elsewhere", 202),
+        ("second", 409),
+        ("second?draft=d", 409),
+        (&clearing, 409),
+        (&newest(), 409),
+        ("first", 202),
+        ("second", 202),
+    ] {
+        assert_eq!(send("DELETE", id, ""), status, "{id}");
+    }
+    cluster.tessera(&["run"]);
+    assert!(!cluster.tessera(&["export"]).contains("x:ada"));
+}
