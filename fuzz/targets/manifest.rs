@@ -4,21 +4,7 @@
 use std::fs;
 use std::sync::LazyLock;
 
-use archive::{Archive, Place};
-
-// The command line is no library, so its modules are compiled here, with the two functions that they need.
-#[path = "../../crates/cli/src/commands/backup/archive.rs"]
-mod archive;
-#[path = "../../crates/cli/src/commands/backup/bucket.rs"]
-mod bucket;
-mod exit {
-    pub fn bad_input(error: impl std::fmt::Display) -> anyhow::Error {
-        anyhow::anyhow!("{error}")
-    }
-}
-mod output {
-    pub fn tell(_: impl std::fmt::Display) {}
-}
+use tessera_backup::{Archive, Place};
 
 static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| tempfile::tempdir().unwrap());
 static ARCHIVE: LazyLock<Archive> =
@@ -42,7 +28,8 @@ fn back_up_again() -> anyhow::Result<()> {
     for chunk in manifest.chunks.values().flatten() {
         assert!(ARCHIVE.chunk(chunk).ok().is_none_or(|bytes| bytes == "chunk"));
     }
-    let added = ARCHIVE.add_manifest(Place::after(Some(&last), &manifest.history)?, &manifest).unwrap();
+    let added =
+        ARCHIVE.add_manifest(Place::after(Some(&last), manifest.history.revision)?, &manifest).unwrap();
     ARCHIVE.prune(1).unwrap();
     assert_eq!(ARCHIVE.backups().unwrap(), [added]);
     Ok(())
