@@ -36,6 +36,6 @@ On real nodes the publishing node is stopped just before its command, random liv
 
 ## Not done
 - An update that has read the draft is tried again on the closure of the changes before it, and that closure does not catch up. `query/influence` on a held closure could spare most of those runs.
-- The datasets that a draft changes are run after its command, with the log sealed. They could be previews in the side slot.
+- The datasets that a draft changes are run after its checks, with the log sealed. They could be previews in the side slot.
 - A rebuild beside the live versions. It could catch up in this way, and needs no gap.
 - The diff across a lineage could be the live steps backwards, and then a comparison by ids with the old base.

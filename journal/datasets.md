@@ -45,6 +45,23 @@ The test sends one cluster random hidden changes, and the other none, and compar
 
 I had found one more by reading. A batch records only the prefixes that it was the *first* to declare, so a hidden file could take a prefix from a visible one. The record now also has all of a file's own prefixes.
 
+## Publishing a draft that changes a dataset
+A draft has no datasets, so theirs must be made when it is published. At first its command made its batches live and ended the draft, and a live run then waited for the datasets. That needed no new input for
+their runs, and was wrong. An independent check cancelled that run: the client got a 409, the draft was gone, and the next run published its changes in a version without `from_draft`.
+The simulation had missed it because its check had been written from the code, and allowed just that.
+
+| option | why not |
+|---|---|
+| Answer 202, and keep `from_draft` for the next run | Either the log stays sealed behind a dataset that cannot be computed, or other changes join the version and the checks mean nothing. |
+| Take the batches back if the run fails | Lists, backups and the nodes' own records have seen them by then. To the nodes it would be lost history. |
+| Previews of the datasets in the side slot | Live changes would wait less, but each of those previews would have to catch up as well. |
+| **The datasets' runs read a view of the catalog with the draft appended** | Chosen, and the only one built. |
+
+The draft stays a draft, and the command that ends the last dataset's run also records the version. The conditions of publication are tested after every command until then. If the draft gets a change,
+is discarded, or loses copies, or a purge comes, the run fails and the request starts again with its checks. That costs the datasets' work so far. A lost batch fails the run too, so that the seal waits for no operator.
+
+The same check found that a dataset's run said `published` as soon as its closure was whole, with a version that might never come. Its report now stays open until that version exists, and says `cancelled` if the closure is given up.
+
 ## Dropping
 A dataset that is dropped leaves all versions at once. If it stayed in the old ones, a token for a later dataset of the same name could read the earlier one's graphs.
 

@@ -34,7 +34,10 @@ pub struct Branch {
     /// The run of a dataset, while `run` waits for it.
     #[serde(default)]
     pub(crate) dataset_run: Option<crate::datasets::DatasetRun>,
-    /// The draft that the next version comes from. Its changes are live, and wait only for the datasets.
+    /// The draft that `run` publishes once the datasets are ready. None of its changes is live yet.
     #[serde(default)]
     pub next_draft: Option<crate::PublishedDraft>,
+    /// The number of that draft's closure, as it was checked.
+    #[serde(default)]
+    pub(crate) next_preview: u64,
 }

@@ -145,6 +145,7 @@ pub enum Command {
     /// draft loses its closure, and the next one will be able to.
     CatchUpDraft { draft: String },
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
+    /// If the draft changes datasets, it only starts the [`Outcome::Run`] that publishes the draft once they are ready.
     PublishDraft { job: Option<JobId>, draft: PublishedDraft, preview: u64, at_ms: u64 },
     /// Forgets the draft of this name and id, unless it has had more than so many `changes`.
     DiscardDraft {

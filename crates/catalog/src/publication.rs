@@ -51,6 +51,9 @@ impl Catalog {
         let is_of_dataset = self.main.dataset_run.is_some();
         if is_of_dataset {
             self.stage_dataset(triples, at_ms);
+            if self.main.next_draft.is_some() {
+                return Ok(self.advance_publication(at_ms).map_or(Outcome::Done, Outcome::Version));
+            }
         } else {
             self.end_attempt(slot, FIXPOINT);
             self.run_mut(slot).finished = Some(triples);
@@ -123,7 +126,7 @@ impl Catalog {
         self.main.versions.insert(version, Arc::new(record));
         self.main.pending.clear();
         self.main.next_draft = None;
-        self.unstage_datasets(Some(version));
+        self.unstage_datasets(Some(version), at_ms);
         self.named_until.retain(|_, until_ms| *until_ms > at_ms);
         self.main.has_old_labels = false;
         version

@@ -127,6 +127,7 @@ impl Catalog {
         if self.is_restoring() {
             return Err(Refusal::Restoring);
         }
+        self.give_up_publication(at_ms);
         let through = self.last_sequence;
         let run = match self.purge.clone() {
             Some(purge) if purge.through == through && !self.have_drafts_outgrown_purge() => {

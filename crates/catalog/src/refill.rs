@@ -39,7 +39,7 @@ impl Catalog {
     /// Those of them that the run in progress waits for.
     pub fn lost_input(&self) -> Option<LostBatches> {
         self.run(Slot::Live).filter(|run| run.attempt.is_none())?;
-        self.describe_lost(self.input_of(Slot::Live).batches.iter())
+        self.with_waiting_draft().describe_lost(self.input_of(Slot::Live).batches.iter())
     }
 
     /// Whether some of these chunks is on no node that is up.

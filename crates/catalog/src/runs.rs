@@ -211,6 +211,9 @@ impl Catalog {
             (RunState::Running, Err(_)) if self.reports.contains_key(&run) => {
                 self.end_waiting_purge(RunState::Cancelled, at_ms)
             }
+            (RunState::Running, Err(_)) if self.dataset_of_run(run).is_some() => {
+                self.end_run(Live, reason, RunState::Cancelled, at_ms)
+            }
             (RunState::Running, Err(_)) => self.cancel_waiting_run(run, at_ms),
             (RunState::Running, Ok(slot)) if planted("cancelled-run-goes-on") => {
                 self.end_attempt(slot, reason)
@@ -236,7 +239,7 @@ impl Catalog {
             self.end_run_in(slot, reason, state.clone(), at_ms);
         }
         if slot == Live {
-            self.unstage_datasets(None);
+            self.unstage_datasets(None, at_ms);
             self.main.next_draft = None;
             if self.running_purge().is_some() {
                 self.drop_purge();
@@ -249,7 +252,7 @@ impl Catalog {
     pub(crate) fn end_run_in(&mut self, slot: Slot, reason: &str, state: RunState, at_ms: u64) {
         self.end_attempt(slot, reason);
         let report = self.report_mut(slot);
-        (report.state, report.ended_ms) = (state, Some(at_ms));
+        (report.ended_ms, report.state) = ((state != RunState::Running).then_some(at_ms), state);
         let closure = self.take_run(slot).and_then(|run| run.closure);
         self.drop_closure(closure);
     }

@@ -108,7 +108,7 @@ impl Catalog {
     /// The changeset that makes `closure` what the run is to compute.
     pub(crate) fn changes_lacking(&self, slot: Slot, closure: &ClosureFiles) -> Changeset {
         match slot {
-            Slot::Live => self.without_held_back(closure, self.changeset_for(closure)),
+            Slot::Live => self.without_held_back(closure, self.with_waiting_draft().changeset_for(closure)),
             Slot::Side => self.changeset_for_draft(closure),
         }
     }
@@ -117,9 +117,13 @@ impl Catalog {
     pub(crate) fn input(&self, slot: Slot, id: &str) -> (u64, &[Chunk]) {
         match slot {
             Slot::Live => {
-                let batch = &self.batches[id];
+                let (sequence, batch) = match self.waiting_draft() {
+                    Some(draft) => self.input_of_draft(draft, id),
+                    None => (self.batches[id].sequence, &*self.batches[id]),
+                };
+                let chunks = if batch.is_in_draft() { &batch.chunks } else { self.chunks_to_load(id) };
                 let is_wanted = self.dataset_in(slot).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
-                (batch.sequence, if is_wanted { self.chunks_to_load(id) } else { &[] })
+                (sequence, if is_wanted { chunks } else { &[] })
             }
             Slot::Side => {
                 let (sequence, batch) = self.input_of_draft(self.running_draft().0, id);

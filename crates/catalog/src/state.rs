@@ -240,7 +240,7 @@ impl Catalog {
             }
             C::CatchUpDraft { draft } => self.catch_up_draft(draft)?,
             C::PublishDraft { job, draft, preview, at_ms } => {
-                return self.publish_draft(*job, draft, *preview, *at_ms).map(Outcome::Version);
+                return self.publish_draft(*job, draft, *preview, *at_ms);
             }
             C::CreateDataset { definition, at_ms } => self.create_dataset(definition, *at_ms)?,
             C::DropDataset { name, at_ms } => self.drop_dataset(name, *at_ms)?,

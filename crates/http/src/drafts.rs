@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
 use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, RunState};
 use tessera_node::{Node, now_ms};
-use tessera_read::Reads;
+use tessera_read::{Reads, until_ended};
 
 use crate::if_match::if_match;
 use crate::publication::Publication;
@@ -143,23 +143,19 @@ async fn publish(
         Ok(version) => version,
         // An earlier try may have done it, or may have been under way all this while.
         Err(problem) => {
-            let catalog = node.consensus.local();
-            let mut recent = catalog.main.versions.values().rev().take(VERSIONS_SEARCHED);
             let is_ours = |draft: &PublishedDraft| Some(draft.id) == id && draft.name == name;
-            let found = recent.find(|it| it.draft.as_deref().is_some_and(is_ours)).map(|it| it.version);
-            let next =
-                catalog.main.next_draft.as_ref().is_some_and(is_ours).then(|| catalog.latest().version + 1);
-            let version = found.or(next).ok_or(problem)?;
+            let mut catalog = node.consensus.local();
+            while let Some(run) = catalog.main.run.as_ref().map(|run| run.id)
+                && catalog.main.next_draft.as_ref().is_some_and(is_ours)
+            {
+                catalog = until_ended(&node, run).await?;
+            }
+            let mut recent = catalog.main.versions.values().rev().take(VERSIONS_SEARCHED);
+            let version = recent.find(|it| it.draft.as_deref().is_some_and(is_ours)).ok_or(problem)?.version;
             node.consensus.confirm_history(None).await?;
             version
         }
     };
-    // It may wait for the datasets that the draft changes.
-    if !crate::write::publish(&node, version).await? {
-        return Err(Problem::conflict(format!(
-            "the changes of draft {name} are saved as live ones, but their run has failed or was cancelled; the next version has them all"
-        )));
-    }
     Ok((
         [(HeaderName::from_static(VERSION_HEADER), version)],
         record(&node.consensus.local(), Some(version))?,

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal};
+use tessera_catalog::{
+    Catalog, Command, DRAFT_OVERTAKEN, DraftChange, Outcome, PublishedDraft, Purpose, Refusal, RunState,
+};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node, now_ms};
@@ -145,19 +147,38 @@ impl Publication<'_> {
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
         let job = tries.job.as_ref().map(OpenJob::id);
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
-        match self.node.propose(Command::PublishDraft { job, draft, preview, at_ms: now_ms() }).await {
-            Ok(Outcome::Version(version)) => {
-                tracing::info!(draft = self.name, version, forced = self.force, has_caught_up, "published");
-                failpoint("draft-after-publication");
-                Ok(Some(version))
+        let version =
+            match self.node.propose(Command::PublishDraft { job, draft, preview, at_ms: now_ms() }).await {
+                Ok(Outcome::Version(version)) => Some(version),
+                Ok(Outcome::Run(run)) => self.wait_for_datasets(run).await?,
+                Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
+                Err(Error::Refused(Refusal::Outdated)) => None,
+                Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
+                    sleep(WAIT_FOR_COPIES).await;
+                    None
+                }
+                Err(error) => return Err(error.into()),
+            };
+        Ok(version.inspect(|version| {
+            tracing::info!(draft = self.name, version, forced = self.force, has_caught_up, "published");
+            failpoint("draft-after-publication");
+        }))
+    }
+
+    /// Gives the version that `run` makes of the draft, or `None` if the draft is to be tried again.
+    async fn wait_for_datasets(&self, run: u64) -> Result<Option<u64>, Problem> {
+        let report = until_ended(self.node, run).await?.report(run).cloned();
+        let report = report.ok_or_else(|| Problem::retry(format!("the report of run {run} is gone")))?;
+        match &report.state {
+            RunState::Published => {
+                self.node.consensus.confirm_history(None).await?;
+                Ok(Some(report.version))
             }
-            Ok(other) => Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
-            Err(Error::Refused(Refusal::Outdated)) => Ok(None),
-            Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
-                sleep(WAIT_FOR_COPIES).await;
-                Ok(None)
+            RunState::Failed(why) if why == DRAFT_OVERTAKEN => Ok(None),
+            RunState::Failed(why) | RunState::Runaway(why) => {
+                Err(self.refusal(&format!("run {run} failed: {why}")))
             }
-            Err(error) => Err(error.into()),
+            _ => Err(self.refusal(&format!("run {run} was cancelled"))),
         }
     }
 

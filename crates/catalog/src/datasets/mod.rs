@@ -143,11 +143,12 @@ impl Catalog {
 
     /// A `NOT` of the cluster's rules would mean something else where facts are hidden.
     pub(crate) fn rules_of_dataset(&self, dataset: &Dataset) -> Rules {
-        let lower = || Arc::new(self.main.rules.iter().filter(|file| !file.is_upper()).cloned().collect());
+        let next = self.waiting_draft().and_then(|draft| draft.contents().rules).unwrap_or(&self.main.rules);
+        let lower = || Arc::new(next.iter().filter(|file| !file.is_upper()).cloned().collect());
         match &dataset.rules {
             Some(own) => own.clone(),
-            None if self.main.rules.iter().any(tessera_rules::RuleFile::is_upper) => lower(),
-            None => self.main.rules.clone(),
+            None if next.iter().any(tessera_rules::RuleFile::is_upper) => lower(),
+            None => next.clone(),
         }
     }
 
@@ -178,7 +179,9 @@ impl Catalog {
         self.check_serving()?;
         self.dataset(name)?;
         self.note_setting(SettingKind::Dataset, name, None, at_ms);
-        self.follow_datasets()
+        self.follow_datasets()?;
+        self.advance_publication(at_ms);
+        Ok(())
     }
 
     /// Makes the datasets those of the settings. One that goes is taken out of all versions at once.

@@ -78,6 +78,11 @@ impl Catalog {
 
     /// Gives the slot to the next dataset that has yet to have its first run, until the live run has a checkpoint of its own.
     pub(crate) fn advance_datasets(&mut self) {
+        if self.main.next_draft.is_some() {
+            let at_ms = self.report_mut(Live).started_ms;
+            self.advance_publication(at_ms);
+            return;
+        }
         let is_unbegun =
             self.main.run.as_ref().is_some_and(|run| run.attempt.is_none() && run.round.is_none());
         if is_unbegun
@@ -108,23 +113,29 @@ impl Catalog {
         self.main.run.iter_mut().for_each(|run| run.finished = None);
     }
 
-    /// Keeps the checkpoint of the dataset's run for the next version.
+    /// Keeps the checkpoint of the dataset's run for the next version. Its report stays open until then.
     pub(crate) fn stage_dataset(&mut self, triples: u64, at_ms: u64) {
         let dataset = self.running_dataset().expect("a dataset has the slot").definition.clone();
         let preview = self.preview_of_live_run(triples, at_ms);
         self.dataset_mut(&dataset.name).staged = Some(preview.record.version);
         // It may be a purge's stand-in too.
         self.previews.entry(preview.record.version).or_insert(Arc::new(preview));
-        self.end_run_in(Live, crate::runs::FIXPOINT, RunState::Published, at_ms);
+        self.end_run_in(Live, crate::runs::FIXPOINT, RunState::Running, at_ms);
         self.drop_old_previews();
     }
 
     /// Gives the staged closures to the `version` that is being published. Without one, they are given up.
-    pub(crate) fn unstage_datasets(&mut self, version: Option<u64>) {
+    pub(crate) fn unstage_datasets(&mut self, version: Option<u64>, at_ms: u64) {
         for (name, _) in self.datasets.clone().iter().filter(|(_, dataset)| dataset.staged.is_some()) {
             let dataset = self.dataset_mut(name);
             dataset.closures.extend(version.zip(dataset.staged.take()));
             dataset.since = dataset.since.or(version);
+            if let Some(report) = dataset.last_run.as_mut().map(|(_, report)| Arc::make_mut(report))
+                && report.state == RunState::Running
+            {
+                report.state = if version.is_some() { RunState::Published } else { RunState::Cancelled };
+                report.ended_ms = Some(at_ms.max(report.started_ms));
+            }
             self.drop_old_previews();
         }
     }
@@ -141,7 +152,8 @@ impl Catalog {
     /// Throws away all that the live run has done, and has it build every closure from the batches.
     pub(crate) fn start_over(&mut self, reason: &str) {
         self.abandon_dataset_run(reason);
-        self.unstage_datasets(None);
+        let at_ms = self.report_mut(Live).started_ms;
+        self.unstage_datasets(None, at_ms);
         self.end_attempt(Live, reason);
         self.note_lost_work(Live, reason);
         self.go_back_to(Live, None);

@@ -2,12 +2,21 @@
 //!
 //! Invariant: that closure is the draft's on the latest version, with no live change waiting. So it is the very closure that a
 //! live run would have made, and what was checked in it holds for the version.
+//!
+//! If the draft changes datasets, a live run first has their closures made, with the log sealed. That run has no closure of its own, and the
+//! draft stays a draft until the command that records the version. So however else the run ends, nothing has become live.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Catalog, DraftContents, JobId, Purpose, Refusal, Report, Run, RunState};
+use crate::Slot::Live;
+use crate::{Batch, Catalog, Draft, JobId, Outcome, Purpose, Refusal, Report, Run, RunState};
+
+/// Why the run of a publication has failed, if the draft need only be checked and published again.
+pub const DRAFT_OVERTAKEN: &str =
+    "the draft, its base or the copies of its closure changed before it was published";
 
 /// What the record of a version says of the draft that it came from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,16 +74,31 @@ impl Catalog {
     pub fn with_draft(self: Arc<Self>, draft: Option<&str>) -> Arc<Self> {
         let Some(draft) = draft.and_then(|name| self.drafts.get(name)) else { return self };
         let mut view = Self::clone(&self);
-        view.append(&draft.contents());
+        view.append(draft, self.last_sequence);
         // No later catalog can take its place.
         view.revision = u64::MAX;
         Arc::new(view)
     }
 
-    fn append(&mut self, contents: &DraftContents) {
-        let version = self.next_version();
-        for (id, batch) in &contents.batches {
-            self.last_sequence += 1;
+    /// The draft whose publication waits for datasets.
+    pub(crate) fn waiting_draft(&self) -> Option<&Draft> {
+        self.draft(&self.main.next_draft.as_ref()?.name).ok()
+    }
+
+    /// This catalog with the batches and withdrawals that the next version is to have. The runs of datasets go by it.
+    pub(crate) fn with_waiting_draft(&self) -> Cow<'_, Self> {
+        let mut view = Cow::Borrowed(self);
+        if let Some(draft) = self.waiting_draft() {
+            view.to_mut().append(draft, draft.base_sequence);
+        }
+        view
+    }
+
+    /// Numbers the draft's batches on from `after`.
+    fn append(&mut self, draft: &Draft, after: u64) {
+        let (version, contents) = (self.next_version(), draft.contents());
+        for (sequence, (id, batch)) in (after + 1..).zip(&contents.batches) {
+            self.last_sequence = sequence;
             let withdrawn = contents.withdrawn.contains(id).then_some(version);
             self.record_batch(
                 id,
@@ -96,61 +120,106 @@ impl Catalog {
         published: &PublishedDraft,
         preview: u64,
         at_ms: u64,
-    ) -> Result<u64, Refusal> {
-        let draft = self.draft(&published.name)?;
+    ) -> Result<Outcome, Refusal> {
+        self.check_publishable(published, preview)?;
+        if self.main.run.is_some() {
+            return Err(Refusal::Outdated);
+        }
+        self.check_copies_of_preview(preview)?;
+        if let Some(rules) = self.drafts[&published.name].contents().rules {
+            self.check_own_id(rules)?;
+        }
+        (self.main.next_draft, self.main.next_preview) = (Some(published.clone()), preview);
+        let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
+        let run = self.add_report(report);
+        self.main.run = Some(Run::new(run));
+        let Some(version) = self.advance_publication(at_ms) else { return Ok(Outcome::Run(run)) };
+        job.into_iter().for_each(|job| self.close(job));
+        Ok(Outcome::Version(version))
+    }
+
+    fn check_publishable(&self, published: &PublishedDraft, preview: u64) -> Result<(), Refusal> {
+        let draft = self.draft(&published.name).ok().filter(|draft| draft.id == published.id);
+        let draft = draft.ok_or_else(|| Refusal::UnknownDraft(published.name.clone()))?;
         self.check_restored(&published.name)?;
         if !published.forced {
             self.check_withdrawals(&published.name)?;
         }
-        let is_quiet =
-            self.main.run.is_none() && self.purge.is_none() && !self.is_restoring() && !self.has_news();
+        let is_quiet = self.purge.is_none() && !self.has_news();
         let is_current = draft.base == self.latest().version && draft.base_through() == self.last_sequence;
-        if !is_quiet || !is_current || self.closure_of_draft(draft, None) != Some(preview) {
-            return Err(Refusal::Outdated);
+        match is_quiet && is_current && self.closure_of_draft(draft, None) == Some(preview) {
+            true => Ok(()),
+            false => Err(Refusal::Outdated),
         }
-        let preview = self.previews[&preview].clone();
-        if let Some(partition) = self.partition_short_of_copies(&preview.files) {
-            return Err(Refusal::PartitionShortOfCopies(partition));
-        }
+    }
 
+    fn check_copies_of_preview(&self, preview: u64) -> Result<(), Refusal> {
+        let short = self.partition_short_of_copies(&self.previews[&preview].files);
+        short.map_or(Ok(()), |partition| Err(Refusal::PartitionShortOfCopies(partition)))
+    }
+
+    /// Takes the next step for a draft that waits, and gives its version if that was the last. Afterwards a dataset has the slot, or the run is over.
+    pub(crate) fn advance_publication(&mut self, at_ms: u64) -> Option<u64> {
+        let (published, preview) = (self.main.next_draft.clone()?, self.main.next_preview);
+        if self.check_publishable(&published, preview).is_ok() {
+            if self.main.dataset_run.is_none()
+                && let Some(dataset) = self.with_waiting_draft().unready_dataset()
+            {
+                self.begin_dataset_run(dataset, at_ms);
+            }
+            if self.main.dataset_run.is_some() {
+                // To refill a batch takes an operator, and live changes must not wait for one.
+                if let Some(lost) = self.lost_input() {
+                    let reason = format!("it needs {lost}");
+                    self.end_run(Live, &reason, RunState::Failed(reason.clone()), at_ms);
+                }
+                return None;
+            }
+            if self.check_copies_of_preview(preview).is_ok() {
+                return Some(self.record_draft(&published, preview, at_ms));
+            }
+        }
+        self.give_up_publication(at_ms);
+        None
+    }
+
+    /// Ends the run for which a draft waits, if one does.
+    pub(crate) fn give_up_publication(&mut self, at_ms: u64) {
+        if self.main.next_draft.is_some() {
+            self.abandon_dataset_run(DRAFT_OVERTAKEN);
+            self.end_run(Live, DRAFT_OVERTAKEN, RunState::Failed(DRAFT_OVERTAKEN.to_owned()), at_ms);
+        }
+    }
+
+    fn record_draft(&mut self, published: &PublishedDraft, preview: u64, at_ms: u64) -> u64 {
         let (draft, version) = (self.drafts[&published.name].clone(), self.next_version());
+        let (preview, run) =
+            (self.previews[&preview].clone(), self.take_run(Live).expect("a publication has a run"));
         // From here on the version keeps the closure's files.
         self.main.closures.insert(version, preview.files.clone());
-        self.remove_draft(&published.name, published.id)?;
-        job.into_iter().for_each(|job| self.close(job));
+        self.remove_draft(&published.name, published.id).expect("the draft has been checked");
         let contents = draft.contents();
         contents.batches.iter().for_each(|(id, _)| self.free_id_in_drafts(id, version));
-        if !contents.batches.is_empty() {
-            self.last_sequence = draft.base_sequence;
-        }
-        self.append(&contents);
+        self.append(&draft, draft.base_sequence);
         contents.withdrawn.iter().for_each(|id| {
             if self.batch(id).is_ok_and(|batch| batch.withdrawn == Some(version)) {
                 self.give_up_if_lost(id);
             }
         });
         if let Some(rules) = contents.rules {
-            self.check_own_id(rules)?;
             self.change_rules(rules, at_ms);
         }
-        self.main.next_draft = Some(published.clone());
-        let report = draft.reports.get(&preview.run).map(|it| Report::clone(it));
-        let report =
-            report.unwrap_or(Report { started_ms: at_ms, ended_ms: Some(at_ms), ..Report::default() });
-        let report = Report { version, changes: None, contradictions: None, ..report };
-        if let Some(dataset) = self.unready_dataset() {
-            // The closure becomes that of a live run that has finished, and waits for the datasets.
-            let (round, finished) = (report.rounds.back().map_or(0, |it| it.round), preview.record.triples);
-            let id = self.add_report(Report { state: RunState::Running, ended_ms: None, ..report });
-            let closure = self.main.closures.remove(&version);
-            self.main.run =
-                Some(Run { closure, round: Some(round), finished: Some(finished), ..Run::new(id) });
-            self.begin_dataset_run(dataset, at_ms);
-        } else {
-            self.record_version(preview.files.clone(), preview.record.triples, at_ms);
-            self.add_report(Report { state: RunState::Published, ..report });
-        }
+        self.record_version(preview.files.clone(), preview.record.triples, at_ms);
+        let report = Report {
+            state: RunState::Published,
+            version,
+            ended_ms: draft.reports.get(&preview.run).map_or(Some(at_ms), |it| it.ended_ms),
+            changes: None,
+            contradictions: None,
+            ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.reports[&run.id]))
+        };
+        self.reports.insert(run.id, Arc::new(report));
         self.drop_old_versions();
-        Ok(version)
+        version
     }
 }

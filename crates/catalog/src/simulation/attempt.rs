@@ -111,10 +111,12 @@ impl Members {
                 if record.may_remove_in(&chunk) && !is_first {
                     return Err(Fault::NeedsRebuild);
                 }
-                if self.slot == Slot::Live && world.has_faults() && world.one_in(100) {
+                let explodes = self.slot == Slot::Live && world.has_faults() && world.one_in(100);
+                // The operator withdraws only live batches, so that of a draft explodes just this once.
+                if explodes && !record.is_in_draft() {
                     world.state().exploding.insert(batch.clone());
                 }
-                if world.state().exploding.contains(batch) {
+                if explodes || world.state().exploding.contains(batch) {
                     self.explode().await;
                     return Ok(());
                 }
@@ -142,9 +144,11 @@ impl Members {
     /// Adds the batches of the run's draft, under the numbers that they have in its closure. `None` if that run is over.
     fn with_draft(&self, catalog: Catalog) -> Option<Catalog> {
         let mut with_draft = catalog.clone();
-        if self.slot == Slot::Side {
+        if self.slot == Slot::Side || self.start.main.next_draft.is_some() {
             catalog.open_attempt(self.id).ok()?;
-            for (id, batch) in catalog.running_draft().0.contents().batches {
+            let draft =
+                if self.slot == Slot::Side { catalog.running_draft().0 } else { catalog.waiting_draft()? };
+            for (id, batch) in draft.contents().batches {
                 let sequence = catalog.input(self.slot, id).0;
                 with_draft.batches.insert(id.clone(), crate::Batch { sequence, ..(**batch).clone() }.into());
             }

@@ -7,7 +7,7 @@ use tessera_api::{GraphPatterns, Reach, Traces};
 
 use super::promises::{check_facts, ensure, held_by, machines_with};
 use super::world::{Broken, State, World};
-use crate::{Catalog, Command, DatasetDefinition};
+use crate::{Catalog, Command, DatasetDefinition, RunState};
 
 thread_local! {
     pub static CHECKED: Cell<usize> = const { Cell::new(0) };
@@ -45,6 +45,12 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
     let now = &state.catalog;
     for (name, dataset) in &now.datasets {
         let (latest, definition) = (now.latest().version, &dataset.definition);
+        let is_true = dataset.last_run.as_ref().is_none_or(|(_, report)| match report.state {
+            RunState::Published => report.version <= latest,
+            RunState::Running => now.main.run.is_some(),
+            _ => true,
+        });
+        ensure(is_true, "reported", || format!("the report of dataset {name} is untrue"))?;
         if latest > before.latest().version {
             let closure = now.closure_in(latest, Some(name)).ok().and_then(|number| now.kept_closure(number));
             let is_safe =

@@ -13,6 +13,8 @@ use crate::{Catalog, Command, DraftChange, PublishedDraft, Purpose, ToDraft};
 
 thread_local! {
     pub static PUBLISHED: Cell<usize> = const { Cell::new(0) };
+    /// Of the publications that have waited for datasets: how many were given up, and how many made a version.
+    pub static WAITED: Cell<[usize; 2]> = const { Cell::new([0; 2]) };
     pub static CAUGHT_UP: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -123,32 +125,47 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
     }
     for (name, draft) in before.drafts.iter().filter(|(name, _)| !now.drafts.contains_key(*name)) {
         let own = BTreeSet::from_iter(draft.contents().batches.into_iter().map(|(id, _)| id));
+        let is_published = now.latest().version > before.latest().version;
         let is_accounted_for = match command {
-            // Its version waits for a dataset, and takes no other batch meanwhile.
-            Command::PublishDraft { .. } if now.main.next_draft.is_some() => {
-                let new = now.pending_batches().filter(|(_, batch)| batch.version > now.latest().version);
-                now.is_sealed() && own == new.map(|(id, _)| id).collect()
+            Command::DiscardDraft { .. } => now.batches == before.batches && !is_published,
+            _ => {
+                let asked = match command {
+                    Command::PublishDraft { draft, .. } => Some(draft),
+                    _ => before.main.next_draft.as_ref(),
+                };
+                is_published
+                    && asked.is_some_and(|it| it.id == draft.id)
+                    && now.latest().draft.as_deref() == asked
+                    && own == BTreeSet::from_iter(&now.latest().batches)
             }
-            Command::PublishDraft { .. } => own == BTreeSet::from_iter(&now.latest().batches),
-            Command::DiscardDraft { .. } => now.batches == before.batches,
-            _ => false,
         };
-        PUBLISHED.set(PUBLISHED.get() + usize::from(matches!(command, Command::PublishDraft { .. })));
+        PUBLISHED.set(PUBLISHED.get() + usize::from(is_published));
         ensure(is_accounted_for, "whole", || format!("{command:?} has ended {name}"))?;
     }
     Ok(())
 }
 
-/// While the version of a draft waits for datasets, nothing joins it. It ends as that version, unless its run fails or is cancelled.
+/// While a draft waits for datasets nothing becomes live, not even if its run fails. The only version that can come is the draft's.
 fn check_waiting(now: &Catalog, before: &Catalog) -> Result<(), Broken> {
-    let Some(draft) = &before.main.next_draft else { return Ok(()) };
-    let (latest, run) = (now.latest(), before.main.run.as_ref().expect("a draft waits only for a run").id);
-    let holds = if latest.version > before.latest().version {
+    let Some(draft) = before.main.next_draft.as_ref().or(now.main.next_draft.as_ref()) else { return Ok(()) };
+    let (latest, waits) = (now.latest(), now.main.next_draft.as_ref() == Some(draft));
+    let is_published = latest.version > before.latest().version;
+    let holds = if is_published {
         let listed = BTreeSet::from_iter(latest.batches.iter().chain(&latest.withdrawn));
-        latest.draft.as_deref() == Some(draft) && listed == before.main.pending.iter().collect()
+        let due = Arc::new(before.clone()).with_draft(Some(&draft.name));
+        latest.draft.as_deref() == Some(draft)
+            && listed == due.main.pending.iter().collect()
+            && !now.drafts.contains_key(&draft.name)
     } else {
-        let goes_on = now.reports[&run].state == crate::RunState::Running;
-        now.main.pending == before.main.pending && now.main.next_draft.as_ref() == goes_on.then_some(draft)
+        let run =
+            before.main.run.as_ref().or(now.main.run.as_ref()).expect("a draft waits only for a run").id;
+        now.main.pending.is_empty()
+            && now.position() == before.position()
+            && waits == (now.reports[&run].state == crate::RunState::Running)
+            && (!waits || now.is_sealed() && now.drafts.contains_key(&draft.name))
     };
+    let mut counts = WAITED.get();
+    counts[usize::from(is_published)] += usize::from(!waits);
+    WAITED.set(counts);
     ensure(holds, "whole", || format!("the version of draft {} differs from the draft", draft.name))
 }

@@ -104,6 +104,20 @@ fn no_order_of_events_with_datasets_breaks_a_promise() {
 }
 
 #[test]
+fn no_order_of_events_with_drafts_that_wait_for_datasets_breaks_a_promise() {
+    explore(|seed| {
+        let sim = Sim::with_drafts(seed, seed.is_multiple_of(4), seed % 2 == 1);
+        sim.world.spawn(None, datasets::operate(sim.world.clone()));
+        sim.world.spawn(None, drafts::catch_up(sim.world.clone()));
+        sim.world.state().has_slow_curators = !seed.is_multiple_of(3);
+        sim
+    });
+    let counts = drafts::WAITED.get();
+    println!("of the drafts that waited, {} stayed drafts and {} were published", counts[0], counts[1]);
+    assert!(counts.iter().all(|count| *count >= seeds().count() / 10), "both ends must be reached");
+}
+
+#[test]
 fn planted_bugs_of_sealing_are_caught() {
     for bug in ["stale-seal", "unchecked-sealed-id"] {
         PLANTED.set(bug);

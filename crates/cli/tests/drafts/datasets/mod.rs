@@ -5,6 +5,7 @@ mod histories;
 mod keeping;
 mod reading;
 mod twins;
+mod waiting;
 
 use serde_json::Value;
 use tessera_testkit::cluster::{Cluster, wait_until};
