@@ -51,6 +51,9 @@ Plain ranks from 1 would make each acknowledgement read all sealed records. The 
 A hidden deletion from every graph, withdrawn in a purge's own version, cost every dataset's follower a 410. Now it does so only if the dataset has changed since the deletion looked for its triples.
 Comparing the stand-in's size with the last version's would cover the rest, but sizes are of the canonical form, in which a new triple and a merge can cancel out.
 
+One more leak was found and left. A TriG file put two blank nodes into a readable graph, and one of them into a hidden graph too. After a replacement with the same triples, just that node had a new label.
+To keep the label would tie the hidden facts to a node of the new release, perhaps the wrong one. To keep no labels in a dataset's graphs would delete and add every OWL restriction with each release.
+
 ## Revocation
 By name, and until it is undone. Revoking only the tokens issued before the command would let a name be used again, but would rest on the clock of whoever makes tokens.
 
