@@ -16,8 +16,8 @@ pub struct Observation {
     pub at_ms: u64,
     /// The nodes that keep being stopped, or have a very slow link.
     pub slow: BTreeSet<NodeId>,
-    /// A member of the attempt whose rounds have taken much longer than the others'.
-    pub straggler: Option<NodeId>,
+    /// A member of the attempt whose rounds have taken much longer than the others', and how much time that has cost.
+    pub straggler: Option<(NodeId, Duration)>,
 }
 
 /// What the driver is to do before it asks again.

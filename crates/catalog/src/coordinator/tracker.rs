@@ -14,7 +14,7 @@ use super::avoided::AvoidedNodes;
 use super::runaway::DiskUse;
 use super::shares::{ChunkShares, chunks_of, fingerprint, share_out};
 use super::step::LOOK_EVERY;
-use super::weighing::{UnsavedWork, others_have_room};
+use super::weighing::{UnsavedWork, others_have_room, saved_bytes};
 use super::{Fault, Observation, Portion, Saved, Share, Step, pace, runaway};
 use crate::{
     Attempt, Catalog, Changeset, Checkpoint, Command, JobId, Loaded, NodeId, Refusal, Slot, planted,
@@ -348,13 +348,16 @@ impl AttemptTracker {
             catalog.machines_up(staying) >= catalog.copies.segment
                 && others_have_room(catalog, self.slot, &self.disks, node)
         };
-        let slow = slow.filter(|_| self.unsaved.is_outweighed());
+        let copying = |node| crate::policy::repair_time(saved_bytes(catalog, self.slot, node));
+        let slow = slow.filter(|slow| self.unsaved.is_outweighed(copying(*slow)));
         if let Some(slow) = slow.filter(|slow| can_go(*slow, &|member| observed.slow.contains(member))) {
             avoided.add_slow_in_run(slow, self.members.len());
             return Some(slow);
         }
         // A straggler has cost more than the rounds that would be lost, or it would not be called one.
-        let straggler = observed.straggler.filter(|it| can_go(*it, &|member| member == it))?;
+        let (straggler, _) = observed
+            .straggler
+            .filter(|(it, cost)| *cost >= copying(*it) && can_go(*it, &|member| member == it))?;
         avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Ending the attempt loses the work that has no checkpoint, and nobody knows for how long the member will stay slow. So the others
 //! wait for as long as that work took. Whichever way it turns out, that costs at most about twice as much as the better choice.
+//! The member's segments would have to be copied too, which is most of the cost where they are large.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -20,6 +21,8 @@ pub(super) struct UnsavedWork {
     looked_at: Instant,
     /// Before the last checkpoint, and since.
     spans: [Span; 2],
+    /// In all of the attempt.
+    held_up: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,11 +41,12 @@ impl UnsavedWork {
         let age = Duration::from_millis(at_ms.saturating_sub(attempt.started_ms));
         let so_far = Span { worked: age.saturating_sub(Duration::from_micros(saved)), ..Span::default() };
         let checkpoints = catalog.attempt(slot).map_or(0, |attempt| attempt.checkpoints);
-        Self { checkpoints, looked_at: now, spans: [Span::default(), so_far] }
+        Self { checkpoints, looked_at: now, spans: [Span::default(), so_far], held_up: Duration::ZERO }
     }
 
     /// Accounts for the time since the last look.
     pub fn look(&mut self, checkpoints: u32, is_held_up: bool, now: Instant) {
+        self.held_up += u32::from(is_held_up) * (now - self.looked_at);
         let Span { worked, held_up } = &mut self.spans[1];
         *if is_held_up { held_up } else { worked } += now - std::mem::replace(&mut self.looked_at, now);
         if std::mem::replace(&mut self.checkpoints, checkpoints) < checkpoints {
@@ -50,10 +54,11 @@ impl UnsavedWork {
         }
     }
 
-    /// Whether waiting has cost as much as ending the attempt would.
-    pub fn is_outweighed(&self) -> bool {
+    /// Whether waiting has cost as much as ending the attempt would, with its `copying`.
+    pub fn is_outweighed(&self, copying: Duration) -> bool {
         let [before, since] = self.spans;
-        before.worked + since.worked <= before.held_up + since.held_up + WORK_WORTH_KEEPING_MIN
+        copying <= self.held_up
+            && before.worked + since.worked <= before.held_up + since.held_up + WORK_WORTH_KEEPING_MIN
     }
 }
 
@@ -65,9 +70,26 @@ pub(super) fn others_have_room(
     disks: &BTreeMap<NodeId, DiskUse>,
     leaving: NodeId,
 ) -> bool {
-    let segments = catalog.checkpointed(slot).partitions.iter().flatten().map(|id| &catalog.files[id]);
-    let saved_bytes: u64 = segments.filter(|it| it.holders.contains(&leaving)).map(|it| it.bytes).sum();
-    let bytes = saved_bytes.max(disks.get(&leaving).map_or(0, |disk| disk.run_bytes));
+    let bytes = saved_bytes(catalog, slot, leaving).max(disks.get(&leaving).map_or(0, |disk| disk.run_bytes));
     let heirs = catalog.attempt(slot).map_or(1, |it| it.participants.len() - 1).clamp(1, HEIRS_MAX) as u64;
     disks.iter().all(|(member, disk)| *member == leaving || disk.room_bytes >= 2 * (bytes / heirs))
+}
+
+/// How much of the run's checkpoint a node holds.
+pub(super) fn saved_bytes(catalog: &Catalog, slot: Slot, node: NodeId) -> u64 {
+    let segments = catalog.checkpointed(slot).partitions.iter().flatten().map(|id| &catalog.files[id]);
+    segments.filter(|it| it.holders.contains(&node)).map(|it| it.bytes).sum()
+}
+
+#[test]
+fn a_slow_member_is_waited_for_as_long_as_copying_its_segments_would_take() {
+    let (start, copying) = (Instant::now(), crate::policy::repair_time(11_000_000_000));
+    let mut unsaved =
+        UnsavedWork { checkpoints: 0, looked_at: start, spans: Default::default(), held_up: Duration::ZERO };
+    unsaved.look(0, true, start + Duration::from_secs(60));
+    assert!(unsaved.is_outweighed(Duration::ZERO) && !unsaved.is_outweighed(copying));
+    for checkpoints in 1..=10 {
+        unsaved.look(checkpoints, true, start + checkpoints * Duration::from_secs(60));
+    }
+    assert!(unsaved.is_outweighed(copying));
 }

@@ -17,7 +17,7 @@ pub use copysets::chunk_holders;
 pub use patience::{SILENCE_MAX, is_given_up};
 pub(crate) use placement::place_with_the_files;
 pub use placement::{next_attempt, place, rebalance};
-pub use repair::{Repair, Watch, spare_on_leaving};
+pub use repair::{Repair, Watch, repair_time, spare_on_leaving};
 pub use room::{Room, Shortage};
 pub(crate) use speeds::capacities;
 pub use speeds::{Effort, median, note_present_speeds, note_speeds};

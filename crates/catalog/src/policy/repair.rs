@@ -3,12 +3,19 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use imbl::ordmap::DiffItem;
 
 use super::copysets::{Copysets, is_staying, spread};
 use super::rank;
 use crate::{Catalog, Content, File, FileId, NodeId};
+
+/// About how long the few partners of a machine take to supply so many `bytes` of its files, while they do its work too.
+pub fn repair_time(bytes: u64) -> Duration {
+    const BYTES_A_SECOND: u64 = 30_000_000;
+    Duration::from_secs(bytes / BYTES_A_SECOND)
+}
 
 /// One node's part in bringing every file to its place.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -34,7 +34,7 @@ async fn coordinate(world: World, slot: Slot, term: u64) {
                 now: world.now(),
                 at_ms: 0,
                 slow: anyone().into_iter().collect(),
-                straggler: anyone(),
+                straggler: anyone().map(|node| (node, std::time::Duration::MAX)),
             };
             coordinator.next(view, &observed)
         };

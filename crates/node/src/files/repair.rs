@@ -25,11 +25,8 @@ const FETCHES_AT_ONCE: usize = 16;
 /// Progress is recorded after this many files.
 const FILES_PER_JOB_MAX: usize = 256;
 
-/// How long a file may stay short of copies before the next node in line fetches it too.
+/// How long a file may stay short of copies, beyond the time for repairing all such files, before the next node in line fetches it too.
 const STAND_IN_AFTER: Duration = Duration::from_secs(10);
-
-/// It also waits for as long as all such files take at this rate. Otherwise every node would fetch a large machine's files, from the same few holders.
-const REPAIRED_BYTES_A_SECOND: u64 = 30_000_000;
 
 #[derive(Clone, Copy)]
 struct Wait {
@@ -43,7 +40,7 @@ type Waits = HashMap<FileId, Wait>;
 
 /// For the files of `places`, which have so many `bytes` in all. An `earlier` wait does not shrink as the repair goes on.
 fn waits(earlier: &Waits, places: &[(FileId, u32)], bytes: u64) -> Waits {
-    let each = STAND_IN_AFTER + Duration::from_secs(bytes / REPAIRED_BYTES_A_SECOND);
+    let each = STAND_IN_AFTER + policy::repair_time(bytes);
     let new = Wait { since: Instant::now(), each };
     places.iter().map(|(id, _)| (*id, *earlier.get(id).unwrap_or(&new))).collect()
 }
@@ -156,10 +153,13 @@ impl Node {
         let catalog = self.consensus.local();
         let label = catalog.label(id).ok_or(FileError::Missing(id))?;
         let mut outcome = self.files.on_disk(move |store| store.verify(label)).await;
-        for source in self.sources(&catalog, id) {
-            if matches!(outcome, Ok(()) | Err(FileError::Full)) {
+        let mut tried = HashSet::new();
+        while !matches!(outcome, Ok(()) | Err(FileError::Full)) {
+            // A large file may move to another holder while it is being fetched.
+            let catalog = self.consensus.local();
+            let Some(source) = self.sources(&catalog, id).into_iter().find(|it| tried.insert(*it)) else {
                 break;
-            }
+            };
             let from = self.consensus.latest_addressee(&catalog, source);
             let fetch = self.files.fetch(&from, label);
             outcome = self.while_up(source, fetch).await.and_then(|fetched| fetched);

@@ -18,8 +18,8 @@ const STRAGGLER_SECONDS: f64 = 10.0;
 
 pub struct AttemptStatistics {
     slot: Slot,
-    /// A member that has been much slower than the others.
-    pub straggler: Option<NodeId>,
+    /// A member that has been much slower than the others, and by how much.
+    pub straggler: Option<(NodeId, Duration)>,
     /// What each member has derived most, in the rounds that have not ended too.
     pub derived: BTreeMap<NodeId, Derived>,
     pub names: Names,
@@ -132,10 +132,11 @@ impl AttemptStatistics {
             .extend(statistics.by_rule(|rule| &self.rules[rule.min(self.rules.len() - 1)]).map(counts));
     }
 
-    fn find_straggler(&self) -> Option<NodeId> {
+    fn find_straggler(&self) -> Option<(NodeId, Duration)> {
         let typical = median(self.member_seconds.values().copied());
         let (member, seconds) = self.member_seconds.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
-        (*seconds > STRAGGLER_RATIO * typical && *seconds > typical + STRAGGLER_SECONDS).then_some(*member)
+        (*seconds > STRAGGLER_RATIO * typical && *seconds > typical + STRAGGLER_SECONDS)
+            .then(|| (*member, Duration::from_secs_f64(seconds - typical)))
     }
 
     /// The parts of the run's report that the catalog does not keep, as JSON.
@@ -238,7 +239,11 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
             statistics.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
         }
         statistics.fill_in(&mut Checkpoint::default());
-        assert_eq!(statistics.straggler, is_straggler.then_some(NodeId(2)), "{case}");
+        assert_eq!(
+            statistics.straggler,
+            is_straggler.then_some((NodeId(2), Duration::from_secs(19))),
+            "{case}"
+        );
     }
 }
 
