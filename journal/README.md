@@ -35,6 +35,10 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Tuples as words](tuples-as-words.md)
 - [How many partitions](partition-count.md)
 - [What a night reads when the closure outgrows the memory](night-reads.md)
+- [A first run's CPU, stage by stage](first-run-cpu.md)
+- [Where a dense first run's bytes go, and writing around the page cache](around-the-cache.md)
+- [Where a dense night's CPU goes](dense-nights.md)
+- [The whole graph on 48 cores](forty-eight.md)
 - [One cache that evicts](one-cache.md)
 - [A reasoning process that outlives its run](resident-engine.md)
 
@@ -112,16 +116,25 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Stopping a run that has got out of hand](runaway-runs.md)
 - [Merging between runs](merging.md)
 - [Backup and restore](backup.md)
+- [The archive](archive.md)
+- [Standing settings: one way through history, salvage and backup](standing-settings.md)
 - [Purge](purge.md)
+- [An erasure reaches the followers](erasure-and-followers.md)
 - [Dividing a node's memory](memory.md)
 - [Slow links, silent cuts and restless withdrawals](slow-links.md)
 - [A busy node is not a broken one](busy-nodes.md)
+- [Reads that do not notice a failure](leaderless-reads.md)
+- [The gap in updates when a node fails](succession.md)
+- [Slow uploads wait in a spool](spool.md)
 - [How many nodes](many-nodes.md)
 - [What operators asked for](operators.md)
 - [A million updates](long-histories.md)
 - [Sealing old records, so that a cluster never fills up](sealed-records.md)
 - [Saving small batches in groups](saving-in-groups.md)
 - [Drafts](drafts.md)
+- [Publishing a large draft while live changes go on](catching-up.md)
+- [Datasets](datasets.md)
+- [Confined tokens, the provider's tokens, and reads in the log](confined-tokens.md)
 
 ## Reading
 - [SPARQL: our own evaluator, on rows in which a clique is one value](sparql-evaluation.md)
@@ -132,6 +145,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [SERVICE, and the list of running queries](federation.md)
 - [Named graphs in queries, and updates](graphs-in-queries.md)
 - [Serializable updates, and how they share a run](serializable-updates.md)
+- [An update whose later operations read](updates-in-steps.md)
 - [One order of rows](order-of-rows.md)
 - [Changes that succeeded, and did not do what was asked](misleading-changes.md)
 - [A read holds its version](holding-versions.md)
@@ -140,6 +154,11 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Small queries: each partition on the way is visited once](small-queries.md)
 - [Heavy queries: stages of tasks, where the data lies](stages.md)
 - [Counts and searches without an index](first-questions.md)
+- [An index of labels](label-index.md)
+- [Joins at the owners: what a row costs](packed-bindings.md)
+- [Queries whose cost followed something that they had not asked for](query-cliffs.md)
+- [Planning a query again](planning-again.md)
+- [A small request, answered by the thread that asks](answers-at-once.md)
 - [The console: a client like any other](console.md)
 - [Leaving room on the link for queries](throttle.md)
 - [Saying what a run changed](what-changed.md)

@@ -65,7 +65,7 @@ The runs were not made in turn. CPU leaves out the clients, and the seconds are 
 | all disks at their fullest; the fullest node | 137; 138 | 52; 57 | 60; 68 and 58; 65 |
 
 **The peak rose**, in the merges after the run. By the code, the stacks that the run no longer merges count as urgent, and so do not wait until the parts of the last merge are gone. Between runs a large merge now waits however tall its stack is.
-The table is from before that change.
+The table is from before that change. With it, one run had 54 bytes on all disks at their fullest, and 58 on the fullest node.
 
 A rebuild right after the first run took the scaled case's fullest node to 85 bytes, and left 80, since the earlier version is kept.
 
