@@ -30,7 +30,7 @@ pub struct Branch {
     pub(crate) change_log: ChangeLog,
     /// Whether a refill has relabelled blank nodes of the latest version, so that the next must be built from the batches.
     #[serde(default)]
-    pub(crate) has_old_labels: bool,
+    pub has_old_labels: bool,
     /// The run of a dataset, while `run` waits for it.
     #[serde(default)]
     pub(crate) dataset_run: Option<crate::datasets::DatasetRun>,
