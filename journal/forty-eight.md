@@ -73,3 +73,27 @@ The catalog is now read again before a copy is called lost.
 
 ## The third question for a cluster
 What do the changes that followed gain on the same 48 machines: finer shares by speed, which need a new closure, and a repair that does not draw in every node? The same trial again, with the lost machine in night 4.
+
+| f9f5e14a before its last rebase | seconds | the trial before | must |
+|---|--:|--:|--:|
+| first version | **1,463**, in four attempts | 1,437 | 1,200, in one |
+| its upload; its run | 336; 1,127 | 258; 1,179 | |
+| nights 1 to 3 (2 is cold, and 3 changes the ontology) | **177, 170, 165** | 135 to 204 | a median of 45 |
+| night 4, which loses a machine | **205**, in two attempts | 1,005 | 90 |
+| the fullest disk in the first run and its merges | 15.3 GB, or 61 bytes a triple | | |
+
+All 30 answers were right after the base, and all 46 after night 4. Of 168,000 small queries none failed or was wrong. Their p99 was under 0.56 s in twelve minutes, and **3.7 and 4.0 s** in two.
+No node was left out, and no copy was falsely called missing. The two rules for a lost machine were changed together, so their gains are not known apart.
+
+**The rest gained next to nothing here,** though a night's CPU fell by a third on one machine, and the first machine read 2 to 3 GB a night in place of 5 to 9. The hosts were busier: speeds ran from 32 to 186%.
+The first machine had sent its files after about 170 s, and all waited as long again for the slowest. Finer shares did not help as the model said, since the slow machines are not the same from minute to minute.
+Shares are set during loading, and of the three busiest machines in the heavy rounds only one had been named slow by then. The mean machine was still idle for 32% of the first run.
+
+## What would meet the targets
+- **A night takes about 100 s of the first machine's CPU until it is idle,** half of it the kernel's. So no balancing gives 45 s here. Loading takes 30 s, the deletion's rounds about 80, and deriving again with the additions 30.
+- Work would have to move between the holders of a partition from round to round, without a new attempt. That would also make the first run one attempt. It can gain the idle third at most.
+- A slow machine's upload should be parsed by others. A client that sends to the least busy node would do.
+- The slow minutes of queries that we looked at held a publication, and a join with a class suffered most. A guess, not tested: it waits for the new version's sizes of hubs, which every node asks of every partition (`read/versions`), and so for the slowest machine.
+- Thirty real nights need [about 91 bytes of disk a triple](around-the-cache.md), and a rebuild another 35. These machines have 96, so the full trial needs more disk or fewer triples.
+
+The three trials took 104 core-hours, which makes 114 with the [earlier ones](busy-nodes.md).
