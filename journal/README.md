@@ -22,6 +22,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The formats for dense clusters, settled together](formats.md)
 - [From the first byte: the first steps against 0.3](first-byte.md)
 - [The second measurement against 0.3](second-measurement.md)
+- [The third measurement against 0.3](third-measurement.md)
 - [From a file to chunks: vectors, fewer wake-ups, and Turtle on all cores](upload-path.md)
 - [Terms packed once, from the chunk to the dictionary](packed-terms.md)
 - [Narrow tuples](narrow-tuples.md)
