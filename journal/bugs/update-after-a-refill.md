@@ -7,4 +7,6 @@ old closure, and saved a deletion under an old label, which the rebuild did not 
 update could not read them, until nodes began to keep blocks in memory. Old labels now count as a change that may reach what an update
 reads, so the update has the run done first.
 
-Not covered: a refill that comes between an update's last test and its saving, or that is followed by a whole rebuild during one evaluation.
+Reading showed two races that this left: a refill between an update's last test and its saving, and one that is followed by a whole rebuild during one evaluation.
+The catalog now remembers the first version with the new labels. That number is part of the position at which an update is saved, and an update that has read an earlier version is evaluated again.
+`catalog/tests/refusals.rs` has the first race. No test has the second.

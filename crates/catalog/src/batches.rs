@@ -67,7 +67,7 @@ pub struct Upload {
     pub packed: Vec<Chunk>,
 }
 
-/// A place in the order of changes. Two catalogs at one position have the same batches, withdrawals and rules for their next version.
+/// A place in the order of changes. Two catalogs at one position have the same batches, labels, withdrawals and rules for their next version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     version: u64,
@@ -75,6 +75,8 @@ pub struct Position {
     /// How many are waiting for the next version.
     withdrawals: usize,
     rules: RulesId,
+    #[serde(default)]
+    labels_from: u64,
 }
 
 impl Upload {
@@ -282,6 +284,7 @@ impl Catalog {
             sequence: self.last_sequence,
             withdrawals: self.pending_batches().filter(|(_, batch)| batch.withdrawn.is_some()).count(),
             rules: RulesId::of(&self.main.rules),
+            labels_from: self.main.labels_from,
         }
     }
 

@@ -31,6 +31,9 @@ pub struct Branch {
     /// Whether a refill has relabelled blank nodes of the latest version, so that the next must be built from the batches.
     #[serde(default)]
     pub has_old_labels: bool,
+    /// The versions before this one may have such labels.
+    #[serde(default)]
+    pub labels_from: u64,
     /// The run of a dataset, while `run` waits for it.
     #[serde(default)]
     pub(crate) dataset_run: Option<crate::datasets::DatasetRun>,

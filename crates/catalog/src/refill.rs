@@ -96,6 +96,9 @@ impl Catalog {
         }
         self.drafts.clone().keys().for_each(|draft| self.forget_closure_of(draft, &reason));
         self.main.has_old_labels |= has_old_labels;
+        if has_old_labels {
+            self.main.labels_from = self.latest().version + 1;
+        }
         if let Some(purge) = &mut self.purge {
             purge.rewritten = None;
         }

@@ -836,3 +836,24 @@ fn only_large_steps_and_those_not_yet_recorded_keep_closures() {
     assert!(catalog.main.closures.keys().eq(&[80, 81, 82]));
     assert_eq!((route(&catalog, 7, 9, 0), route(&catalog, 8, 82, 0)), (Some((2, None)), None));
 }
+
+#[test]
+fn an_update_that_was_tested_before_a_refill_is_refused_if_that_has_changed_labels() {
+    for is_relabelled in [false, true] {
+        let mut catalog = running();
+        for command in [checkpoint(true, &[0, 1]), publish()] {
+            catalog.apply(&command).unwrap();
+        }
+        let (SaveBatch { upload: again, .. }, SaveBatch { job, batch, mut upload }) =
+            (save(1, "a", &[0, 1, 2]), save(2, "b", &[0, 1, 2]))
+        else {
+            unreachable!()
+        };
+        upload.if_at = Some(catalog.position());
+        let (old, new) = (catalog.batches["a"].chunks.clone(), again.chunks);
+        catalog.apply(&RefillBatch { job: JobId(1), batch: "a".into(), old, new, is_relabelled }).unwrap();
+        assert_eq!(catalog.latest().version < catalog.main.labels_from, is_relabelled);
+        let refusal = catalog.apply(&SaveBatch { job, batch, upload }).err();
+        assert_eq!(refusal, is_relabelled.then_some(Refusal::Changed(1)));
+    }
+}
