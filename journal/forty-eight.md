@@ -97,3 +97,7 @@ Shares are set during loading, and of the three busiest machines in the heavy ro
 - Thirty real nights need [about 91 bytes of disk a triple](around-the-cache.md), and a rebuild another 35. These machines have 96, so the full trial needs more disk or fewer triples.
 
 The three trials took 104 core-hours, which makes 114 with the [earlier ones](busy-nodes.md).
+
+## The fourth question for a cluster
+Do thirty real nights in a row stay as quick as the first, and right, at the target's size, and when do the disks fill? Merges, kept changes and hard nights add up only over weeks, and the slowest of 48 machines decides each night.
+These disks have no room for a rebuild beside night 30. So eight other machines run the same thirty nights with 140 million triples each, and compare the last with a rebuild's fingerprint.
