@@ -1,4 +1,4 @@
-# Three nodes on one machine, to try tessera out. See "Containers" in docs/operations.md.
+# Three nodes on one machine, to try tessera out. See "Containers" in docs/operating/deploy.md.
 name: tessera
 
 x-tessera: &tessera

@@ -1,4 +1,4 @@
-# Six nodes on six machines, so that batches are taken while one zone of three is away. See "Containers" in docs/operations.md.
+# Six nodes on six machines, so that batches are taken while one zone of three is away. See "Containers" in docs/operating/deploy.md.
 apiVersion: v1
 kind: Service
 metadata:

@@ -150,7 +150,7 @@ On one machine, [dependent equalities](equality.md) and [the disk during thirty 
 **Not run:** 12 billion triples, 200 machines, and 16 small ones.
 
 ## Nights that take away
-The same 50 machines and graph, at ae7a799, with [these commands](../docs/generator.md#timing-them-on-many-machines). A night that only adds takes 5.8 s by the median.
+The same 50 machines and graph, at ae7a799, with [these commands](../docs/internals/generator.md#timing-them-on-many-machines). A night that only adds takes 5.8 s by the median.
 Each first figure gave the expected answers. After the second figures, the closure had a rebuild's fingerprint.
 
 | | must | aim | seconds | |

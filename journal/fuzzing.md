@@ -71,7 +71,7 @@ nested entities held. These did not, with uploads of 1 to 8 MB:
 | a body that drips one byte every 5 s | open after 200 s | closed |
 
 The guards had bounded each term, and the text between two triples, but not the parsers' copies of what is declared once. The new
-limits are in [docs/input.md](../docs/input.md). Watching declarations slowed 44 MB of Turtle from 1.6 to 1.9 CPU seconds in a
+limits are in [docs/input.md](../docs/reference/formats.md). Watching declarations slowed 44 MB of Turtle from 1.6 to 1.9 CPU seconds in a
 debug build, measured once. The first limit on a document's growth was the archive's, 2,000 times; a test showed that too loose
 to stop 600 MB from 184 kB, so it is 500.
 

@@ -57,4 +57,4 @@ We had feared `subClassOf`, but it binds no predicate and was never mirrored. Wh
 - **Copies** wait in their sockets (`peer/ration`). That was reasoned from 49 senders with three rounds each, and never seen to be needed.
 
 Three nodes of 12 GiB published 8 million generated triples in 4.8 and 6.6 s before a93fb98, and in 4.6 and 3.6 s with it; an export took 29 and 21 s, then 24 and 23.
-That shows no slowdown and no more. [Operations](../docs/operations.md#memory) lists what is still not bounded.
+That shows no slowdown and no more. [Operations](../docs/sizing.md#memory) lists what is still not bounded.

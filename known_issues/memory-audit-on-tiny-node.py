@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On a node with under 1 GiB, an audit's check may take more than reasoning can lend.
 
-Promised (docs/operations.md, "Memory"): --memory covers the node and its reasoning process together.
+Promised (docs/sizing.md): --memory covers the node and its reasoning process together.
 Instead: an attempt that starts during an audit leaves it at most half of reasoning's share. But a check takes what its partition
 needs, up to about 230 MiB, however little the node has. So the node passes its --memory if the other shares are full too.
 Meanwhile: give each node 1 GiB or more, and 1.5 GiB if the catalog, which borrows from the same share, takes over 50 MiB.

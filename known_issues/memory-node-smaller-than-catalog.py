@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node goes past its --memory if it is started with less than the batches that wait for a run already take.
 
-Promised (docs/operations.md, "Memory"): --memory covers the node.
+Promised (docs/sizing.md): --memory covers the node.
 Instead: a node takes a catalog of any size. Only what a member had when it last joined limits how many batches may wait.
 Meanwhile: give all nodes the same --memory, or publish the batches with `tessera run`.
 Here the records are as long as they may be, so that fewer will do.

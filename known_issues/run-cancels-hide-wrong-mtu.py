@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One node of four receives no packet of over 1,400 bytes. A client that cancels each run that hangs for 8 s, and starts another, never gets a version.
 
-Promised: if two nodes "reach each other only with small packets", the next attempt "leaves one of them out" (docs/runs.md). With that node down, such a run takes under a second.
+Promised: if two nodes "reach each other only with small packets", the next attempt "leaves one of them out" (docs/reference/runs.md). With that node down, such a run takes under a second.
 Instead: every run takes the node in, and hangs. It takes 18 s of one attempt to notice the stall (run/src/member/links.rs), and an attempt that ends sooner leaves no suspicion behind.
 Withdrawals alone cannot do this, since the run is guarded after the first.
 Meanwhile: let the run go on, or stop that node. As controls, the argument `patient` cancels nothing, and `down` kills the node instead.

@@ -2,7 +2,7 @@
 """If all three disks that hold a batch are rolled back at once, no later version is published until it is sent again, restored or withdrawn. If both that hold a segment are, older versions get 410.
 
 Promised (README, promise 5): old disks cause a delay. The cluster cannot bring back what no disk has. It names the batch, and waits for an operator.
-Meanwhile: see "A lost batch" in docs/operations.md. More copies make it rarer: `tessera admin copies`.
+Meanwhile: see docs/operating/runbooks.md. More copies make it rarer: `tessera admin copies`.
 """
 from rig import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """If the cluster has purged since its history forked, a restore from the node that returns may be refused, although nothing would be missing.
 
-Promised (docs/operations.md, "Lost history"): the directories of the nodes named are enough, and the restore is refused if something would still be missing.
+Promised (docs/operating/lost-history.md): the directories of the nodes named are enough, and the restore is refused if something would still be missing.
 
 Instead: that node learns of the cluster's purge, but has not got every chunk that the purge has rewritten. `restore` says that the cluster
 "would still lack what a purge left" of a batch that it has whole. A salvage from all directories is restored.

@@ -1,4 +1,4 @@
-"""Crashes and pauses at the moments that docs/testing.md names. One that is added there is tested from then on."""
+"""Crashes and pauses at the moments that docs/internals/testing.md names. One that is added there is tested from then on."""
 
 import re
 import signal
@@ -17,7 +17,7 @@ IN_RECOVERY = {"recovery-fenced", "recovery-founded", "catalog-before-sync", "ca
 
 
 def names():
-    text = (Path(__file__).parents[2] / "docs/testing.md").read_text()
+    text = (Path(__file__).parents[2] / "docs/internals/testing.md").read_text()
     table = text.split("## Failpoints")[1].split("\n## ")[0]
     return [name for name in re.findall(r"^\|[^|]*`([a-z0-9-]+)` \|", table, re.MULTILINE) if name != IN_EVERY_ATTEMPT]
 

@@ -27,5 +27,5 @@ must not keep anybody's data from being erased.
 The same can befall a node whose memory was cut, and which is down while one leads that was away at the time: that leader's older note replaces the others'.
 Notes bear no age. Taking the least would instead bring back the room of a node that has grown.
 
-**Cost.** A cluster [stops taking batches](../../docs/operations.md#a-long-history), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have about 7 bytes more for each member, and their replies about 7 in all.
+**Cost.** A cluster [stops taking batches](../../docs/sizing.md#a-long-history), patches included, where it used to go past `--memory`. Runs have less memory as the catalog grows. Heartbeats have about 7 bytes more for each member, and their replies about 7 in all.
 A dead node that was small stops uploads as early as if it were up, until it is removed.

@@ -13,7 +13,7 @@ fn read(path: &str) -> String {
 
 /// The lines of the guide's blocks in one language.
 fn blocks(language: &str) -> Vec<String> {
-    let guide = read("docs/sparql-rl.md");
+    let guide = read("docs/guides/sparql-rl.md");
     let blocks = guide.split("```").filter_map(|block| block.strip_prefix(language));
     blocks.flat_map(str::lines).filter(|line| !line.is_empty()).map(String::from).collect()
 }
