@@ -21,4 +21,4 @@ Each cluster but the salvaged ones then went on, and was compared after each ste
 
 Nothing was lost. The data was small, some 1,300 lines. `cli/tests/backup` keeps a backup and a data directory of 0.2, so that every change is tested against them.
 
-Any closure of 0.2 may be wrong, so the first run with anything to do is a rebuild. The [changelog](../CHANGELOG.md#upgrading) says so, and names the input that must be sent again.
+Any closure of 0.2 may be wrong, so the first run with anything to do is a rebuild. The [changelog](../CHANGELOG.md#upgrading-from-02) says so, and names the input that must be sent again.
