@@ -10,6 +10,15 @@ use crate::{Changeset, Chunk};
 /// With more, the terms of each would be looked for in too many dictionaries.
 const PORTIONS_MAX: u64 = 8;
 
+/// How a changeset is cut.
+#[derive(Clone, Copy)]
+pub(crate) struct Portions {
+    /// Portions are about equal, and have about so many triples or more.
+    pub triples_min: u64,
+    /// Whether the first is cut in two, so that it shows whether the members' speeds last.
+    pub halves_the_first: bool,
+}
+
 /// The changeset that a run's checkpoint has in part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loading {
@@ -45,10 +54,12 @@ impl Loaded {
         }
     }
 
-    /// With one more portion, unless that is the last. Portions are about equal, and have about `triples_min` or more.
-    pub(crate) fn and_a_portion(mut self, chunks: &[&Chunk], triples_min: u64) -> Option<Self> {
-        let portions = (self.all_triples / triples_min.max(1)).min(PORTIONS_MAX);
-        let end = (1..portions).map(|it| self.all_triples * it / portions).find(|&end| end > self.triples)?;
+    /// With one more portion, unless that is the last.
+    pub(crate) fn and_a_portion(mut self, chunks: &[&Chunk], portions: Portions) -> Option<Self> {
+        let count = (self.all_triples / portions.triples_min.max(1)).min(PORTIONS_MAX);
+        let half = (portions.halves_the_first && count > 1).then(|| self.all_triples / count / 2);
+        let mut ends = half.into_iter().chain((1..count).map(|it| self.all_triples * it / count));
+        let end = ends.find(|&end| end > self.triples)?;
         while self.triples < end {
             self.triples += chunks[self.chunks as usize].triples;
             self.chunks += 1;

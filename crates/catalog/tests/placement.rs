@@ -307,34 +307,64 @@ fn voters_are_on_different_machines_and_keep_their_votes() {
     assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 2, 9, 11, 13]));
 }
 
-#[test]
-fn a_run_that_is_loading_goes_on_with_other_shares_only_if_a_member_is_much_slower() {
+/// Loads eight portions on all nodes but the last, whose `speed` goes by node and portion. Returns the portions after which
+/// a new attempt began.
+fn load_portions(catalog: &mut Catalog, speed: impl Fn(u32, u32) -> f64) -> Vec<u32> {
     use tessera_catalog::coordinator::{Coordinator, Observation, Step};
     use tessera_catalog::{Checkpoint, Loaded};
 
-    // (the speed of one member of twelve, and how many partitions it then has)
-    for (percent, partitions) in [(85, 16), (50, 8)] {
-        let mut catalog = cluster(13, 1, &[4]);
-        let (members, attempt) = (current(&catalog).nodes(), catalog.attempt(Slot::Live).unwrap().id);
-        let loaded = Some(Loaded { chunks: 1, triples: 1, all_triples: 8, chunks_hash: 0 });
-        let checkpoint = Checkpoint { loaded, ..Checkpoint::default() };
-        catalog.apply(&Command::Checkpoint { term: 0, attempt, checkpoint }).unwrap();
-        catalog.apply(&Command::NoteSpeeds { percent: [(NodeId(0), percent)].into() }).unwrap();
-
-        let now = std::time::Instant::now();
-        let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };
-        let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
-        assert!(matches!(coordinator.next(&catalog, &observed), Step::Wait(_)));
-        coordinator.tracker().unwrap().speeds_noted(&catalog);
-        if let Step::Propose(end) = coordinator.next(&catalog, &observed) {
-            catalog.apply(&end).unwrap();
-            catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &members, 0).unwrap()).unwrap();
-            assert_eq!(catalog.attempt(Slot::Live).unwrap().begun, loaded);
+    let (members, now) = (current(catalog).nodes(), std::time::Instant::now());
+    let observed = Observation { now, at_ms: 0, slow: [].into(), straggler: None };
+    let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
+    let (mut efforts, mut restarts) = (BTreeMap::<NodeId, policy::Effort>::new(), Vec::new());
+    for round in 0..8 {
+        assert!(matches!(coordinator.next(catalog, &observed), Step::Wait(_)));
+        for node in &members {
+            let (effort, work) = (efforts.entry(*node).or_default(), partitions_of(catalog, *node) as f64);
+            effort.work += work;
+            effort.busy_seconds += work / speed(node.0, round);
         }
-        let count = |node: &NodeId| current(&catalog).homes.iter().filter(|homes| homes[0] == *node).count();
-        assert!(
-            count(&NodeId(0)) == partitions && members.iter().all(|node| count(node) <= 20),
-            "{percent}%"
-        );
+        let (attempt, number) = catalog.attempt(Slot::Live).map(|it| (it.id, it.checkpoints)).unwrap();
+        let loaded =
+            Some(Loaded { chunks: round + 1, triples: u64::from(round) + 1, all_triples: 9, chunks_hash: 0 });
+        let checkpoint = Checkpoint { number, round, loaded, ..Checkpoint::default() };
+        catalog.apply(&Command::Checkpoint { term: 0, attempt, checkpoint }).unwrap();
+        coordinator.tracker().unwrap().portion_loaded(catalog, &efforts);
+        catalog.apply(&policy::note_present_speeds(catalog, &efforts).unwrap()).unwrap();
+        if let Step::Propose(end) = coordinator.next(catalog, &observed) {
+            catalog.apply(&end).unwrap();
+            catalog.apply(&policy::next_attempt(catalog, Slot::Live, &members, 0).unwrap()).unwrap();
+            assert_eq!(catalog.attempt(Slot::Live).unwrap().begun, loaded);
+            efforts.clear();
+            restarts.push(round);
+        }
+    }
+    restarts
+}
+
+fn partitions_of(catalog: &Catalog, node: NodeId) -> usize {
+    current(catalog).homes.iter().filter(|homes| homes[0] == node).count()
+}
+
+#[test]
+fn a_run_that_is_loading_goes_on_with_other_shares_only_if_a_member_stays_much_slower() {
+    // (case, which of twelve members are slow in a portion, their speed, the portions that end an attempt, the first one's partitions)
+    type IsSlow = fn(u32, u32) -> bool;
+    let cases: [(&str, IsSlow, f64, &[u32], usize); 8] = [
+        ("a little slow", |node, _| node == 0, 0.85, &[], 16),
+        ("slow", |node, _| node == 0, 0.6, &[2], 12),
+        ("half speed", |node, _| node == 0, 0.5, &[1], 8),
+        ("only at first", |node, portion| (node, portion) == (0, 0), 0.3, &[], 16),
+        ("once, later", |node, portion| (node, portion) == (0, 3), 0.3, &[], 16),
+        ("every other time", |node, portion| node == 0 && portion % 2 == 0, 0.7, &[], 16),
+        ("each in its turn", |node, portion| node == portion, 0.5, &[], 16),
+        ("and always another too", |node, portion| node == 0 || node == portion + 1, 0.5, &[], 16),
+    ];
+    for (case, is_slow, speed, restarts, partitions) in cases {
+        let mut catalog = cluster(13, 1, &[4]);
+        let found =
+            load_portions(&mut catalog, |node, portion| if is_slow(node, portion) { speed } else { 1.0 });
+        assert_eq!((&found[..], partitions_of(&catalog, NodeId(0))), (restarts, partitions), "{case}");
+        assert!(current(&catalog).nodes().iter().all(|node| partitions_of(&catalog, *node) <= 20), "{case}");
     }
 }

@@ -1,53 +1,83 @@
-//! Gives a slow member less of a long run, as soon as the first portions have shown how quick each is.
+//! Gives a member less of a long run once the first portions have shown that it stays slow.
 //!
 //! Most of the work goes by partition, and an attempt cannot move one. But a new attempt loses only part of a portion, and a
-//! partition that goes to its backup needs no copying. See journal/portions.md.
+//! partition that goes to its backup needs no copying.
+//!
+//! Shares that fit the speeds just measured always look good, even if other machines are slow a minute later. So shares are made
+//! from the earlier portions, and judged by what they would have saved in the next. See journal/slow-machines.md.
 
 use std::collections::BTreeMap;
 
-use crate::{Catalog, NodeId, Placement, Slot, policy};
+use crate::loading::Portions;
+use crate::policy::{self, Effort};
+use crate::{Catalog, NodeId, Placement, Slot};
 
-/// A new attempt must promise to save this part of the time.
-const SAVING_MIN: f64 = 0.04;
-/// And so much more if a portion takes only a second. Speeds are then less certain, and a start costs more of the run.
-const SAVING_MIN_OF_SHORT_RUNS: f64 = 0.12;
+/// Other shares must save more than this part of a portion's time, or it counts against them.
+const SAVING_MIN: f64 = 0.12;
+/// What they save beyond that must add up to this. One portion is enough for a member at half speed.
+const EVIDENCE_MIN: f64 = 0.2;
 /// A run that has had so many attempts keeps its placement, so that speeds which swing cannot hold it up.
 const ATTEMPTS_MAX: usize = 4;
 /// Among so many members, one is likely to be slow or to fail. A rebuild then pays for portions that are so many times smaller.
 const MANY_MEMBERS: usize = 8;
 const SMALLER_AMONG_MANY: u64 = 4;
 
-/// The least that a portion of the open attempt has, if it is usually to have so many `triples` for each worker.
-pub(super) fn portion_triples(catalog: &Catalog, slot: Slot, triples: u64) -> u64 {
+/// The portions of the open attempt, if one is usually to have at least so many `triples` for each worker.
+pub(super) fn portions(catalog: &Catalog, slot: Slot, triples: u64) -> Portions {
     let members = &catalog.attempt(slot).expect("an attempt is open").participants;
     let workers = members.iter().map(|it| u64::from(catalog.nodes[it].profile.workers)).sum();
     // Each portion of a night would go through all the terms of the closure.
     let is_rebuild = catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild);
-    let divisor = if is_rebuild && members.len() >= MANY_MEMBERS { SMALLER_AMONG_MANY } else { 1 };
-    triples.saturating_mul(workers) / divisor
+    let is_wary = is_rebuild && members.len() >= MANY_MEMBERS;
+    let divisor = if is_wary { SMALLER_AMONG_MANY } else { 1 };
+    Portions { triples_min: triples.saturating_mul(workers) / divisor, halves_the_first: is_wary }
 }
 
-/// The member that holds up the others, if a new attempt would give it so much less that this is worth it.
-pub(super) fn overloaded_member(catalog: &Catalog, slot: Slot) -> Option<NodeId> {
-    let run = catalog.run(slot).filter(|run| slot == Slot::Live && run.loading.is_some())?;
-    let report = catalog.report(run.id).filter(|report| report.attempts.len() < ATTEMPTS_MAX)?;
-    let portion_seconds = report.rounds.iter().next_back().map_or(0.0, |round| round.micros as f64 / 1e6);
-    let saving_min = SAVING_MIN + SAVING_MIN_OF_SHORT_RUNS / portion_seconds.max(1.0);
-    let closure = catalog.checkpointed(slot);
-    let present = &catalog.layouts[&closure.layout];
-    let (member, time) = slowest(catalog, present)?;
-    let (_, time_after) =
-        slowest(catalog, &policy::place_with_the_files(catalog, closure, &present.nodes())?)?;
-    (time_after < (1.0 - saving_min) * time).then_some(member)
+/// How an attempt's shares have fared against those that the known speeds suggest.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The members' efforts up to the last portion that was judged.
+    judged: BTreeMap<NodeId, Effort>,
+    evidence: f64,
 }
 
-/// The node that takes longest over its partitions, and a measure of that time.
-fn slowest(catalog: &Catalog, placement: &Placement) -> Option<(NodeId, f64)> {
+impl Pace {
+    /// The member that holds up the others, if a new attempt is worth it. The `efforts` are those of the whole attempt, and the
+    /// speeds in the `catalog` must not know its last portion yet.
+    pub fn overloaded_member(
+        &mut self,
+        catalog: &Catalog,
+        slot: Slot,
+        efforts: &BTreeMap<NodeId, Effort>,
+    ) -> Option<NodeId> {
+        let run = catalog.run(slot).filter(|run| slot == Slot::Live && run.loading.is_some())?;
+        catalog.report(run.id).filter(|report| report.attempts.len() < ATTEMPTS_MAX)?;
+        let latest = efforts
+            .iter()
+            .map(|(id, all)| (*id, all.since(self.judged.get(id).copied().unwrap_or_default())));
+        let (speeds, _) = policy::measured_speeds(&latest.collect())?;
+        self.judged = efforts.clone();
+
+        let closure = catalog.checkpointed(slot);
+        let present = &catalog.layouts[&closure.layout];
+        let other = policy::place_with_the_files(catalog, closure, &present.nodes())?;
+        let (member, time) = slowest(catalog, present, &speeds)?;
+        let saving = 1.0 - slowest(catalog, &other, &speeds)?.1 / time;
+        self.evidence = (self.evidence + saving - SAVING_MIN).max(0.0);
+        (self.evidence >= EVIDENCE_MIN).then_some(member)
+    }
+}
+
+/// The node that takes longest over its partitions at these `speeds`, and a measure of that time.
+fn slowest(
+    catalog: &Catalog,
+    placement: &Placement,
+    speeds: &BTreeMap<NodeId, f64>,
+) -> Option<(NodeId, f64)> {
     let mut counts = BTreeMap::<NodeId, u32>::new();
     placement.homes.iter().for_each(|homes| *counts.entry(homes[0]).or_default() += 1);
     let time = |(id, partitions): (NodeId, u32)| {
-        let node = &catalog.nodes[&id];
-        (id, f64::from(partitions.div_ceil(node.profile.workers)) / f64::from(node.speed_percent.max(1)))
+        Some((id, f64::from(partitions.div_ceil(catalog.nodes[&id].profile.workers)) / speeds.get(&id)?))
     };
-    counts.into_iter().map(time).max_by(|a, b| a.1.total_cmp(&b.1))
+    counts.into_iter().filter_map(time).max_by(|a, b| a.1.total_cmp(&b.1))
 }

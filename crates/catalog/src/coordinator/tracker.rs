@@ -11,11 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use super::avoided::AvoidedNodes;
+use super::pace::Pace;
 use super::runaway::DiskUse;
 use super::shares::{ChunkShares, chunks_of, fingerprint, share_out};
 use super::step::LOOK_EVERY;
 use super::weighing::{UnsavedWork, others_have_room, saved_bytes};
 use super::{Fault, Observation, Portion, Saved, Share, Step, pace, runaway};
+use crate::loading::Portions;
+use crate::policy::Effort;
 use crate::{
     Attempt, Catalog, Changeset, Checkpoint, Command, JobId, Loaded, NodeId, Refusal, Slot, planted,
 };
@@ -39,8 +42,8 @@ pub struct AttemptTracker {
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     /// By the number of the changeset, and how many of its chunks came before in this attempt.
     portions: BTreeMap<(u32, Option<u32>), SharedOut>,
-    /// The least that a portion has, for all workers together.
-    portion_triples: u64,
+    cut: Portions,
+    pace: Pace,
     unsaved: UnsavedWork,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
@@ -81,7 +84,8 @@ impl AttemptTracker {
             waiting: BTreeMap::new(),
             unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
             portions: BTreeMap::new(),
-            portion_triples: pace::portion_triples(catalog, slot, portion_triples),
+            cut: pace::portions(catalog, slot, portion_triples),
+            pace: Pace::default(),
             faults: Vec::new(),
             disks: BTreeMap::new(),
             had_old_steps: catalog.has_old_large_steps(),
@@ -150,7 +154,7 @@ impl AttemptTracker {
                 return None;
             }
             // Only the members know the chunks of sealed batches.
-            let after = before.and_a_portion(&chunks, self.portion_triples).filter(|_| sealed.is_empty());
+            let after = before.and_a_portion(&chunks, self.cut).filter(|_| sealed.is_empty());
             let chunks = &chunks[before.chunks as usize..after.map_or(chunks.len(), |it| it.chunks as usize)];
             let shares = share_out(catalog, &self.members, before.chunks, chunks);
             let (fingerprint, starts) = (fingerprint(&shares), batches.iter().map(start).collect());
@@ -175,9 +179,9 @@ impl AttemptTracker {
         (catalog.attempt(self.slot)?.changesets_taken <= *changeset).then_some(latest.before)
     }
 
-    /// The catalog has just been told how quick the members have been in loading.
-    pub fn speeds_noted(&mut self, catalog: &Catalog) {
-        if let Some(slow) = pace::overloaded_member(catalog, self.slot) {
+    /// A portion has its checkpoint. The `efforts` are those of the whole attempt, and `catalog` has not been told of them yet.
+    pub fn portion_loaded(&mut self, catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) {
+        if let Some(slow) = self.pace.overloaded_member(catalog, self.slot, efforts) {
             let reason =
                 format!("{} is slower than the others, and gets less of the work", catalog.name(slow));
             self.ending.get_or_insert(Ending { reason, is_explained: true });

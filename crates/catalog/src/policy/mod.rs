@@ -19,8 +19,8 @@ pub(crate) use placement::place_with_the_files;
 pub use placement::{next_attempt, place, rebalance};
 pub use repair::{Repair, Watch, repair_time, spare_on_leaving};
 pub use room::{Room, Shortage};
-pub(crate) use speeds::capacities;
 pub use speeds::{Effort, median, note_present_speeds, note_speeds};
+pub(crate) use speeds::{capacities, measured_speeds};
 pub use voters::{keeps_quorum_without, voters};
 
 use crate::NodeId;

@@ -28,6 +28,21 @@ pub struct Effort {
     pub busy_seconds: f64,
 }
 
+impl Effort {
+    pub(crate) fn since(self, earlier: Self) -> Self {
+        Self { work: self.work - earlier.work, busy_seconds: self.busy_seconds - earlier.busy_seconds }
+    }
+}
+
+/// Each member's speed in percent of the typical one's, and for how many seconds that was busy. `None` if that is too short to tell.
+pub(crate) fn measured_speeds(efforts: &BTreeMap<NodeId, Effort>) -> Option<(BTreeMap<NodeId, f64>, f64)> {
+    let working = || efforts.iter().filter(|(_, effort)| effort.work > 0.0 && effort.busy_seconds > 0.0);
+    let seconds = median(working().map(|(_, effort)| effort.busy_seconds));
+    let typical = median(working().map(|(_, effort)| effort.work / effort.busy_seconds));
+    let speeds = working().map(|(node, effort)| (*node, 100.0 * effort.work / effort.busy_seconds / typical));
+    (seconds >= TELLING_SECONDS / 2.0).then(|| (speeds.collect(), seconds))
+}
+
 /// The command that takes a run's `efforts` into the nodes' speeds, unless the run was too short to tell.
 pub fn note_speeds(catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) -> Option<Command> {
     weighted_speeds(catalog, efforts, NOISE, |seconds| seconds / (seconds + TELLING_SECONDS))
@@ -46,18 +61,14 @@ fn weighted_speeds(
     noise: f64,
     weight: fn(f64) -> f64,
 ) -> Option<Command> {
-    let working = || efforts.iter().filter(|(_, effort)| effort.work > 0.0 && effort.busy_seconds > 0.0);
-    let seconds = median(working().map(|(_, effort)| effort.busy_seconds));
-    let typical = median(working().map(|(_, effort)| effort.work / effort.busy_seconds));
+    let (speeds, seconds) = measured_speeds(efforts)?;
     let weight = weight(seconds);
-    let speed = |(node, effort): (&NodeId, &Effort)| {
-        let measured = 100.0 * effort.work / effort.busy_seconds / typical;
-        let known = f64::from(catalog.nodes.get(node)?.speed_percent);
+    let speed = |(node, measured): (NodeId, f64)| {
+        let known = f64::from(catalog.nodes.get(&node)?.speed_percent);
         let weight = if (measured - known).abs() > noise * known { weight } else { 0.0 };
-        Some((*node, (known + weight * (measured - known)).round() as u16))
+        Some((node, (known + weight * (measured - known)).round() as u16))
     };
-    (seconds >= TELLING_SECONDS / 2.0)
-        .then(|| Command::NoteSpeeds { percent: working().filter_map(speed).collect() })
+    Some(Command::NoteSpeeds { percent: speeds.into_iter().filter_map(speed).collect() })
 }
 
 /// In what proportions `nodes` should share work that comes in so many equal `parts`, each of which is for one worker.

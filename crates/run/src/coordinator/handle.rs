@@ -166,10 +166,11 @@ impl CoordinatorHandle {
     pub async fn note_speeds_of_loading(&self, node: &Node) -> Option<()> {
         let (catalog, attempt) = (node.consensus.local(), (*self.tracked.borrow())?);
         catalog.run(self.slot)?.loading.as_ref()?;
-        let speeds =
-            self.with(attempt, |_, statistics| policy::note_present_speeds(&catalog, &statistics.efforts))??;
-        node.consensus.propose(speeds).await.ok()?;
-        self.with(attempt, |tracker, _| tracker.speeds_noted(&node.consensus.local()))
+        let speeds = self.with(attempt, |tracker, statistics| {
+            tracker.portion_loaded(&catalog, &statistics.efforts);
+            policy::note_present_speeds(&catalog, &statistics.efforts)
+        })??;
+        node.consensus.propose(speeds).await.ok().map(drop)
     }
 
     pub fn answering(&self, nodes: BTreeSet<NodeId>) {
