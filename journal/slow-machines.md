@@ -97,3 +97,34 @@ So neither target of 1.2 is shown to be met. The one for a lost machine cannot b
 With the default of four partitions a worker, which holds up to 64 million triples a worker, both still cost at least 1.25 times.
 
 Machines still do not take chunks as they are ready. From the second portion on, chunks are dealt by speed, so that would shorten only a part of the first.
+
+## Slowness that passes
+On [48 machines](forty-eight.md) a first run took three attempts, and then four. Each new one was begun because other shares would have saved 4% *at the speeds just measured*.
+Among 48 noisy measurements there are always such shares. The machines' own records of those two runs show how little a measurement says. Correlation of a machine's busy time in the first portions with that in the rest of the run:
+
+| portions seen | 1 | 2 | 3 | 5 | 7 |
+|---|--:|--:|--:|--:|--:|
+| the trial with three attempts | 0.17 | 0.24 | 0.29 | 0.42 | 0.59 |
+| the one with four | 0.27 | 0.29 | 0.29 | 0.41 | 0.46 |
+
+The shares changed during those runs, which lowers these figures, most of all in the second row. The new attempts lost 20 and 38 s. So they did not make the run take 24 minutes, and doing without them will not make it 20.
+
+| option | |
+|---|---|
+| a higher threshold | Not built. One bad portion still ends an attempt, and the threshold would have to grow with the number of machines. |
+| a machine must be slow in several portions | Not built. To relieve it gains nothing if some other machine is as slow each time. |
+| moving partitions within an attempt | Not built. Every step of the engine takes a partition's owner as fixed. |
+| **shares are made from the earlier portions, and judged on the next** | Built. What they would have saved there beyond 12% is summed, a lesser saving counts against them, and at 20% the attempt ends. |
+
+A machine at half speed is now relieved after two portions, where it was one. So among eight machines or more the first portion is cut in two, and the relief comes at the same point as before.
+`catalog/tests/placement.rs` has the cases: a machine that is slow once, every other time, or in turn with others ends no attempt. One that stays at 85% is no longer relieved until the next run.
+
+We replayed both trials through the coordinator. The records have no speeds, so we took six guesses at them: busy time, or busy time over user time, to the powers 1, 1.5 and 2.
+The first trial needs one attempt by five of those. The second needs one by three, and two by the three that allow for its changed shares. It did have a machine at about 60% from the upload to the end.
+
+### Uploads
+A client sent its batches to its nodes in turn, and each new command began with the first. So a loop of commands used one node, however slow or busy.
+Before a file of a mebibyte or more, the client now asks the node in turn for its uploads (`GET /uploads`), and seven more unless that one is free. It takes the one with the fewest for each worker.
+
+The count alone would not help the trial: when a slow machine begins its next file, its own node has just become free. So among equals, a node that has had no upload for ten seconds comes first.
+A node's measured speed of parsing would be a better guide, but it depends on what the files hold. A file is still not divided, so the last one on a slow node sets the end. This was not timed.

@@ -133,6 +133,22 @@ paths:
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }
+  /uploads:
+    get:
+      summary: How busy this node is with uploads, so that a client can send a large batch to a node that is free
+      responses:
+        "200":
+          description: The node's load.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uploads, workers]
+                properties:
+                  uploads: { type: integer, description: The uploads that it is working on. }
+                  workers: { type: integer, description: The cores that parse them. }
+                  seconds_since_last: { type: integer, description: "Since an upload last ended, if one has." }
+        default: { $ref: "#/components/responses/Problem" }
   /prefixes:
     servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Draft"]

@@ -90,6 +90,18 @@ pub struct Withdrawal {
     pub version: u64,
 }
 
+/// The answer to `GET /uploads`, about one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadLoad {
+    /// The uploads that it is working on.
+    pub uploads: u32,
+    /// The cores that parse them.
+    pub workers: u32,
+    /// Since an upload last ended, if one has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seconds_since_last: Option<u64>,
+}
+
 /// The answer to `GET /graphs`: a page of the graphs that hold any triple.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Graphs {

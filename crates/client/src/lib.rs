@@ -6,6 +6,7 @@
 mod calls;
 mod drafts;
 mod error;
+mod free_node;
 mod retry;
 mod stream;
 mod upload;
@@ -68,7 +69,7 @@ pub struct Client {
     nodes: Vec<Url>,
     /// The node to ask first. It changes when that node fails.
     preferred: AtomicUsize,
-    /// The node for the next upload. Uploads take turns, as each is work for the node that receives it.
+    /// The node whose turn it is to get an upload.
     next_upload: AtomicUsize,
     ever_answered: AtomicBool,
     http: reqwest::Client,

@@ -2,7 +2,6 @@
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
@@ -44,11 +43,21 @@ pub struct Target<'a> {
     pub again: Option<&'a str>,
     /// It is a 412 if a batch after this sequence needs the graph that is to be replaced.
     pub since: Option<u64>,
+    /// Whether it is worth asking the nodes which of them is free.
+    pub is_large: bool,
 }
 
 impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
     fn from(id: &'a T) -> Self {
-        Self { id: id.as_ref(), graph: None, replace: false, imports: &[], again: None, since: None }
+        Self {
+            id: id.as_ref(),
+            graph: None,
+            replace: false,
+            imports: &[],
+            again: None,
+            since: None,
+            is_large: false,
+        }
     }
 }
 
@@ -161,7 +170,7 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, imports, again, since } = target;
+        let Target { id, graph, replace, imports, again, since, is_large } = target;
         // A draft comes after all live batches, whenever those are saved.
         let since = since.filter(|_| self.draft().is_none()).map(|sequence| sequence.to_string());
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
@@ -172,7 +181,7 @@ impl Client {
             ("again", again),
             ("since", since.as_deref()),
         ];
-        self.put(&["batches", id], &parameters, coding, content)
+        self.put(self.node_for_upload(is_large), &["batches", id], &parameters, coding, content)
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.
@@ -180,7 +189,9 @@ impl Client {
     where
         C: Iterator<Item = io::Result<Bytes>>,
     {
-        self.put(&["admin", "restore", "batches", id], &[], BYTES, |body| write_framed(chunks(), body))
+        self.put(self.node_for_upload(false), &["admin", "restore", "batches", id], &[], BYTES, |body| {
+            write_framed(chunks(), body)
+        })
     }
 
     /// The same for one change of a draft.
@@ -197,28 +208,36 @@ impl Client {
         let content = |body: &mut dyn Write| {
             body.write_all(head.as_bytes()).and_then(|()| write_framed(chunks(), body))
         };
-        self.put_streamed(&["admin", "restore", "drafts", name], &[], BYTES, content).map(drop)
+        self.put_streamed(
+            self.node_for_upload(false),
+            &["admin", "restore", "drafts", name],
+            &[],
+            BYTES,
+            content,
+        )
+        .map(drop)
     }
 
     fn put(
         &self,
+        first: usize,
         path: &[&str],
         parameters: &[(&str, Option<&str>)],
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let (status, body) = self.put_streamed(path, parameters, coding, content)?;
+        let (status, body) = self.put_streamed(first, path, parameters, coding, content)?;
         Ok(Saved { batch: serde_json::from_slice(&body)?, already: status != StatusCode::CREATED })
     }
 
     fn put_streamed(
         &self,
+        first: usize,
         path: &[&str],
         parameters: &[(&str, Option<&str>)],
         (media_type, compression): (&str, Compression),
         mut content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<(StatusCode, Bytes), Error> {
-        let first = self.next_upload.fetch_add(1, Relaxed) % self.nodes.len();
         self.retrying(first, |node| {
             let (blocks, body) = channel();
             let request = self.request(node, Method::PUT, path).query(parameters).body(body);

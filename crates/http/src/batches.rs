@@ -36,6 +36,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(undone_by))
+        .route("/uploads", get(async |Extension(uploads): Extension<Arc<Uploads>>| Json(uploads.load())))
         .route("/prefixes", get(list_prefixes))
         .route("/admin/purge", post(start_purge))
 }

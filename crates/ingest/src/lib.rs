@@ -19,6 +19,7 @@ pub mod drafts;
 mod group;
 mod history;
 mod labels;
+mod load;
 mod pace;
 mod packs;
 pub mod prefixes;
@@ -135,6 +136,7 @@ impl Uploads {
             read_structures,
             find_graphs,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
+            receiving: load::Receiving::default(),
             spooled: spool::Spooled::new(),
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
@@ -189,7 +191,7 @@ impl Uploads {
         pace: Pace,
     ) -> Result<(bool, Batch), Error> {
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
-        let room = pieces.room();
+        let (_counted, room) = (self.receiving.one_more(), pieces.room());
         tokio::select! {
             saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
             error = pace.until_in_the_way(room) => Err(error),

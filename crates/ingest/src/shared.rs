@@ -26,6 +26,7 @@ pub struct Uploads {
     pub(crate) find_graphs: crate::reach::FindGraphs,
     pub(crate) read_structures: ReadStructures,
     pub(crate) turns: Turns,
+    pub(crate) receiving: crate::load::Receiving,
     pub(crate) spooled: Spooled,
     /// Pieces between being cut and having their copies.
     pub(crate) pieces: Arc<Semaphore>,

@@ -13,6 +13,7 @@ mod costly;
 mod costly_variants;
 mod etags;
 mod forks;
+mod free_nodes;
 mod full_catalog;
 mod hostile;
 mod imports;

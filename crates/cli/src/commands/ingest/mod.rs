@@ -35,6 +35,9 @@ use crate::parallel::in_parallel;
 use crate::progress::Progress;
 use crate::units::{count, size};
 
+/// A smaller file is saved in about the time that it takes to find a free node.
+const LARGE_BYTES: u64 = 1 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv) or patches (.rdfp), perhaps .gz,
@@ -198,8 +201,9 @@ impl Ingest {
         Ok(went_the_other_way.then_some(!is_filtered))
     }
 
-    fn target<'a>(&self, Upload { graph, imports, .. }: &'a Upload, id: &'a str) -> Target<'a> {
-        Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, again: None, since: None }
+    fn target<'a>(&self, Upload { path, graph, imports, .. }: &'a Upload, id: &'a str) -> Target<'a> {
+        let is_large = file_bytes(path).is_none_or(|bytes| bytes >= LARGE_BYTES);
+        Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, is_large, ..id.into() }
     }
 
     fn format_of(&self, upload: &Upload) -> anyhow::Result<(Format, Compression)> {
