@@ -21,7 +21,8 @@ pub(crate) struct Database {
     pub equal_iris: Option<Relation>,
     pub terms: Interner,
     kinds: Vec<Kind>,
-    seen: HashSet<(u32, Triple)>,
+    /// Each fact with its relation, in one number, which is quicker to hash and compare than four.
+    seen: HashSet<u128>,
     /// The next delta of each relation.
     pub new: Vec<Vec<Triple>>,
     /// Whether cliques have merged since outdated facts were last rewritten.
@@ -81,7 +82,7 @@ impl Database {
             }
         }
         let fact = fact.map(|term| self.cliques.representative(term));
-        if self.seen.insert((relation as u32, fact)) {
+        if self.seen.insert(fact.iter().fold(relation as u128, |key, &term| key << 32 | u128::from(term))) {
             self.new[relation].push(fact);
         }
     }
