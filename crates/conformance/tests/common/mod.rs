@@ -43,9 +43,15 @@ pub fn cramped(case: &Case, workers: usize, rng: &mut Rng) -> Setting {
     // A closure whose terms end up equal may be as large as its expanded form until then.
     let may_swell = closure.count(tessera_reference::Form::Expanded) > 5000;
     if may_swell || closure.count(tessera_reference::Form::Canonical) > facts_max {
-        setting.tuning.wave_bytes = setting.tuning.wave_bytes.max(1 << 16);
-        setting.tuning.memory_bytes = setting.tuning.memory_bytes.map(|_| 1 << 22);
+        return for_many_matches(setting);
     }
+    setting
+}
+
+/// The `setting` with waves and memory that hold thousands of matches at a time.
+pub fn for_many_matches(mut setting: Setting) -> Setting {
+    setting.tuning.wave_bytes = setting.tuning.wave_bytes.max(1 << 16);
+    setting.tuning.memory_bytes = setting.tuning.memory_bytes.map(|_| 1 << 22);
     setting
 }
 

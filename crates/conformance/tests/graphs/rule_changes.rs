@@ -7,8 +7,10 @@ use tessera_conformance::engine::Checkpoint;
 use tessera_conformance::history::{History, union};
 use tessera_conformance::{Case, check_cases};
 use tessera_engine::Header;
+use tessera_reference::Form;
 use tessera_rules::RuleSet;
 
+use super::common::for_many_matches;
 use super::{
     check, cramped, dataset, in_portions, run_night, take_a_few_steps, tangled, under_owl_el_and_owl_rl,
     upper, varied, workers,
@@ -49,7 +51,12 @@ fn check_changing_rules(case: &Case) -> Result<(), String> {
             take_a_few_steps(&mut history, 7, &mut rng);
             in_portions(history.changeset(), rng.u64(..))
         }));
-        let draw = |rng: &mut Rng| cramped(case, workers(rng), rng);
+        // Without one of the rules of equality, the others are plain rules, which write out all that cliques stood for.
+        let swells = !rules.equality && case.closure().count(Form::Expanded) > 2500;
+        let draw = |rng: &mut Rng| {
+            let setting = cramped(case, workers(rng), rng);
+            if swells { for_many_matches(setting) } else { setting }
+        };
         let setting = run_night(&rules, &mut closure, changesets, draw, &mut rng)?;
         assert_eq!(dataset(&closure), history.replay(), "night {night}");
         now.increments = vec![Vec::from_iter(union(&history.replay()))];
