@@ -121,10 +121,19 @@ fn check(inputs: &[PathBuf], rules: &str) {
     let closure = folder.path().join("closure.nt");
     let rules = Vec::from_iter(rules.split(' ').flat_map(|set| ["--rules", set]));
     for options in [&rules[..], &[&rules[..], &["--canonical"]].concat()] {
+        let mut accepted = None;
         for reasoner in REASONERS {
             tessera(&[reasoner, options, &["-o", closure.to_str().unwrap()]].concat(), inputs);
+            let mut lines =
+                Vec::from_iter(std::fs::read_to_string(&closure).unwrap().lines().map(str::to_owned));
+            lines.sort_unstable();
+            // The oracle takes far longer than either reasoner, and would say the same of the same lines.
+            if accepted.as_ref() == Some(&lines) {
+                continue;
+            }
             let mut check = Command::new(&python);
             succeed(check.arg(&oracle).args(["check", "--closure"]).arg(&closure).args(options).args(inputs));
+            accepted = Some(lines);
         }
     }
 }

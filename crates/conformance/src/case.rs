@@ -1,7 +1,9 @@
 //! One reasoning problem, and the search for a smallest one on which a check fails.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
@@ -14,7 +16,7 @@ use tessera_rules::{RuleFile, RuleSet};
 pub type Triple = [String; 3];
 
 /// Rules, and triples that arrive in increments.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Case {
     /// What the case was drawn from. Checks draw their further choices from it, so that these survive shrinking.
     pub seed: u64,
@@ -56,7 +58,21 @@ impl Case {
     }
 
     /// What the reference reasoner makes of them.
-    pub fn closure(&self) -> ReferenceClosure {
+    pub fn closure(&self) -> Rc<ReferenceClosure> {
+        // A history asks in turn for the closure of its whole case and for that of the night, which is often last night's.
+        thread_local!(static LATEST: RefCell<Vec<(Case, Rc<ReferenceClosure>)>> = RefCell::default());
+        LATEST.with_borrow_mut(|latest| {
+            let entry = match latest.iter().position(|(case, _)| case == self) {
+                Some(position) => latest.remove(position),
+                None => (self.clone(), Rc::new(self.close())),
+            };
+            latest.insert(0, entry);
+            latest.truncate(2);
+            latest[0].1.clone()
+        })
+    }
+
+    fn close(&self) -> ReferenceClosure {
         let mut reasoner = Reasoner::for_files(&self.rule_files()).expect("valid rules");
         reasoner.load(&chunk(&self.triples()));
         reasoner.close(|_| ()).expect("data within the limits")

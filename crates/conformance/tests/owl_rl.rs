@@ -236,7 +236,7 @@ fn check_against_the_oracle(seeds: Range<u64>) {
     // The oracle is cubic in cliques.
     let cases = seeds.map(Case::random_owl).map(|case| (case.closure(), case));
     let cases = Vec::from_iter(cases.filter(|(closure, _)| closure.count(Form::Expanded) < 5000));
-    let text = |(_, case): &(ReferenceClosure, Case)| {
+    let text = |(_, case): &(_, Case)| {
         let triples = case.triples();
         let lines = naive::lines(triples.iter().map(|triple| triple.each_ref().map(String::as_str)));
         [vec![case.rules.join(" ")], lines].concat().join("\n")

@@ -36,8 +36,20 @@ fn nights_equal_the_reference_and_a_rebuild() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn thirty_nights_equal_the_reference_and_a_rebuild() {
-    [1, 3, 8].into_iter().for_each(|nodes| check_nights(nodes, 100_000, 30));
+fn thirty_nights_equal_the_reference_and_a_rebuild_on_one_node() {
+    check_nights(1, 100_000, 30);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn thirty_nights_equal_the_reference_and_a_rebuild_on_three_nodes() {
+    check_nights(3, 100_000, 30);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn thirty_nights_equal_the_reference_and_a_rebuild_on_eight_nodes() {
+    check_nights(8, 100_000, 30);
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn pages_of_random_queries_fit_together() {
 #[test]
 #[ignore = "takes a minute"]
 fn pages_of_many_more_random_queries_fit_together() {
-    (120..600).for_each(check_random);
+    crate::random::in_threads(120..600, check_random);
 }
 
 fn check_random(seed: u64) {

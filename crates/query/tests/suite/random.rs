@@ -25,7 +25,7 @@ fn many_more_answers_are_those_of_the_plain_graph() {
     in_threads(150..2000, check);
 }
 
-fn in_threads(seeds: std::ops::Range<u64>, check: fn(u64)) {
+pub fn in_threads(seeds: std::ops::Range<u64>, check: fn(u64)) {
     std::thread::scope(|scope| {
         for share in (0..8).map(|first| seeds.clone().skip(first).step_by(8)) {
             scope.spawn(move || share.for_each(check));
