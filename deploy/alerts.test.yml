@@ -46,7 +46,9 @@ tests:
       - { series: tessera_pending_rules, values: 0x3400 }
     alert_rule_test:
       - { eval_time: 55h, alertname: TesseraVersionOld, exp_alerts: [] }
-      - { eval_time: 56h10m, alertname: TesseraVersionOld, exp_alerts: [{}] }
+      - eval_time: 56h10m
+        alertname: TesseraVersionOld
+        exp_alerts: [exp_annotations: { runbook: "docs/operating/runbooks.md#tesseraversionold" }]
 
   - name: a busy cluster always has a run in progress and changes waiting
     interval: 1m

@@ -160,3 +160,21 @@ filler and range were ignored, is now read like any other. Failing the run would
 
 Giving each restriction of 200 random ontologies an alias changes no pair. Before, it did.
 The closures of GO, RO, PATO, OBIB and six other ontologies are what they were, and take up to two rounds more.
+
+## The totals, against ELK 0.6.0 and relation-graph 2.3.2
+
+| ontology | subclass pairs | ELK's | edges | relation-graph's |
+|---|---|---|---|---|
+| Gene Ontology, 2013-07-13 | 479,236 | the same | 534,277 | the same |
+| RO, 2025-06-24; 2025-12-17 | 161; 158 | the same | 181; 187 | the same |
+| PATO base, 2025-02-01; 2025-05-14 | 12,382; 12,433 | the same | 2,256; 2,287 | the same |
+| OBIB, 2021-11-12; 2023-04-05 | 10,238; 9,648 | the same | 10,638; 10,499 | 10,228; 10,146 |
+
+On the sources of the Cell Ontology it has ELK's 30,612 pairs, and on those of OBI all of ELK's 21,245 and 29 more. The same holds together with `owl-rl`, which by itself lacks 14% and 25% of those pairs.
+
+On the Gene Ontology it takes under a sixth of the time of ELK, and about a twentieth of that of relation-graph, on the same four cores.
+
+On OBIB, `owl-el` has 488 and 431 edges that relation-graph lacks, and lacks 78 in each release. HermiT confirms that all of them are entailed.
+relation-graph does not use ranges, and drops a whole axiom if it cannot read one part. The 78 need reasoning by cases over a union on
+the right of an axiom, which is not in OWL 2 EL, and which ELK does not do either. Without those axioms and the ranges, the two give the same
+edges.

@@ -178,7 +178,7 @@ No answer was wrong, no batch that a disk still had was lost, nothing purged sta
   A leader does not learn what its followers remember. In three tries 20,000 batches were taken where 1,300 fit, and the node came back to 161, 121 and 143 MiB of its 128. New, and since fixed:
   each node notes the rooms on its disk and tells the leader the least, and the script's 30 restarts no longer make any forget.
 - **P60 and P90**, once by the judge, and the same stopped a scene in the first check. After `admin recover` a purge did not end, since a chunk of the lost side had come late and without its record.
-  It named the nodes to start, as [documented](../docs/operating/runbooks.md#lost-history). The scene now accepts that wait only if a node has, byte for byte, a chunk that only the lost side wrote,
+  It named the nodes to start, as [documented](../docs/operating/lost-history.md). The scene now accepts that wait only if a node has, byte for byte, a chunk that only the lost side wrote,
   which was so in 15 of 28 further forks. It still demands the exact closure and the erasure after the restore.
   A second reader agrees that **the wait is right**: to delete the chunk could lose a saved batch (P15), to call the purge done could break P73, and three nodes were still away, so P60 did not apply.
   But **the changed scene was not as strict**: it no longer demanded that a run publishes meanwhile, or that the purge ends once all is restored. With both put back, in four forks with such a wait

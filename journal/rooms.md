@@ -99,7 +99,7 @@ Each has a test that fails without its change.
 
 A hash join also compared all pairs of rows if these left a shared variable unbound. It now has an index for each set of variables that the probing rows bind, up to four (c2891b4).
 On 6,000 rows against 6,000, the evaluator had passed its check of the time limit 35,231 times; the test now allows 580. `FILTER(?k = ?j)` on two computed values still compares all pairs:
-the planner would have to make each side a subplan, and [the guide](../docs/reference/sparql.md#what-is-fast) says how to write it as a join.
+the planner would have to make each side a subplan, and [the guide](../docs/guides/querying.md#speed-up-a-slow-query) says how to write it as a join.
 
 ## Later: a last reading
 Someone who had not seen the code read the guides, the crates' front pages and the module headers of `engine`, `store`, `proof`, `query` and `rules`. About 30 passages and 55 headers were rewritten.

@@ -1,4 +1,4 @@
-//! Lets a test make a real process fail at an exact moment. `docs/testing.md` lists the names.
+//! Lets a test make a real process fail at an exact moment. `docs/internals/testing.md` lists the names.
 //!
 //! Failpoints are in every build, so that the fault tests run the binary that users run. They
 //! can only crash or delay a process, which the cluster must survive anyway. Planted bugs do
