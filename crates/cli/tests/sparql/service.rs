@@ -62,6 +62,9 @@ impl Scripted {
             "failing" => ("500 Oops", "out of order".into()),
             "page" => ("200 OK\r\ncontent-type: text/html", "<html/>".into()),
             "qlever" => (JSON, format!(r#"{OPENING}{SOLUTION}]}}, "meta": {{"result-size-total": 1}}}}"#)),
+            "qlever-capped" => {
+                (JSON, format!(r#"{OPENING}{SOLUTION}]}}, "meta": {{"result-size-total": 2}}}}"#))
+            }
             "capped" => (&format!("{JSON}\r\nx-sparql-maxrows: 1")[..], whole),
             "below-cap" => (&format!("{JSON}\r\nx-sparql-maxrows: 2")[..], whole),
             "interrupted" => (&format!("{JSON}\r\nx-sql-state: S1TAT")[..], whole),
@@ -155,6 +158,7 @@ fn an_endpoint_gets_batches_and_nothing_else_and_can_only_fail_its_query() {
         ("/public/cut", 424, "cannot be read"),
         ("/public/cut-xml", 424, "cannot be read"),
         ("/public/qlever", 200, "e:far"),
+        ("/public/qlever-capped", 424, "short at 1 rows"),
         ("/public/capped", 424, "short at 1 rows"),
         ("/public/below-cap", 200, "e:far"),
         ("/public/interrupted", 424, "only a part"),

@@ -10,11 +10,12 @@ use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visito
 
 use super::solution::{self, Take};
 
-/// Fails unless `body` is one whole document.
-pub(super) fn read(body: impl Read, take: Take) -> solution::Result<()> {
+/// Fails unless `body` is one whole document. Gives the number of solutions that the endpoint found, if it says so as QLever does.
+pub(super) fn read(body: impl Read, take: Take) -> solution::Result<Option<u64>> {
     let mut json = serde_json::Deserializer::from_reader(BufReader::new(body));
-    Solutions { path: &["results", "bindings"], take }.deserialize(&mut json)?;
-    Ok(json.end()?)
+    let total = Solutions { path: &["results", "bindings"], take }.deserialize(&mut json)?;
+    json.end()?;
+    Ok(total)
 }
 
 /// A value that has the array of solutions under the keys of `path`.
@@ -24,24 +25,26 @@ struct Solutions<'a> {
 }
 
 impl<'de> DeserializeSeed<'de> for Solutions<'_> {
-    type Value = ();
+    type Value = Option<u64>;
 
-    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<(), D::Error> {
+    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<Self::Value, D::Error> {
         if self.path.is_empty() { json.deserialize_seq(self) } else { json.deserialize_map(self) }
     }
 }
 
 impl<'de> Visitor<'de> for Solutions<'_> {
-    type Value = ();
+    type Value = Option<u64>;
 
     fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str("SPARQL results")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-        let (wanted, mut is_found) = (self.path[0], false);
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+        let (wanted, mut is_found, mut total) = (self.path[0], false, None);
         while let Some(key) = map.next_key::<String>()? {
-            if key != wanted {
+            if (wanted, &*key) == ("results", "meta") {
+                total = map.next_value::<serde_json::Value>()?["result-size-total"].as_u64();
+            } else if key != wanted {
                 map.next_value::<IgnoredAny>()?;
             } else if std::mem::replace(&mut is_found, true) {
                 return Err(Error::duplicate_field(wanted));
@@ -49,14 +52,14 @@ impl<'de> Visitor<'de> for Solutions<'_> {
                 map.next_value_seed(Solutions { path: &self.path[1..], take: self.take })?;
             }
         }
-        if is_found { Ok(()) } else { Err(Error::missing_field(wanted)) }
+        if is_found { Ok(total) } else { Err(Error::missing_field(wanted)) }
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut solutions: A) -> Result<(), A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut solutions: A) -> Result<Self::Value, A::Error> {
         while let Some(solution) = solutions.next_element()? {
             (self.take)(solution).map_err(Error::custom)?;
         }
-        Ok(())
+        Ok(None)
     }
 }
 

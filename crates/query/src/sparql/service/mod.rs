@@ -62,9 +62,9 @@ impl ServiceRequest<'_> {
         let send = ServiceCall::Send { endpoint: self.endpoint().into(), query: self.query(lists) };
         let AnswerHead { media_type, rows_max } =
             postcard::from_bytes(&closure.call_service(send)?).expect("the node wrote a head");
-        let read = match QueryResultsFormat::from_media_type(&media_type) {
+        let read: fn(_, solution::Take) -> _ = match QueryResultsFormat::from_media_type(&media_type) {
             Some(QueryResultsFormat::Json) => json::read,
-            Some(QueryResultsFormat::Xml) => xml::read,
+            Some(QueryResultsFormat::Xml) => |body, take| xml::read(body, take).map(|()| None),
             _ => return Err(failure(format!("answered with `{media_type}`, and not with SPARQL results"))),
         };
         // A label means something only within one answer.
@@ -88,12 +88,12 @@ impl ServiceRequest<'_> {
             accepted = accept(solution);
             if accepted.is_ok() { Ok(()) } else { Err("no more is wanted".into()) }
         });
-        accepted.and(outcome.map_err(unreadable))?;
-        Ok(match rows_max {
-            Some(most) if count >= most => Extent::Capped(failure(format!(
-                "cut its answer short at {most} rows; make the pattern narrower, or bind its variables before the SERVICE"
+        let total = accepted.and(outcome.map_err(unreadable))?;
+        Ok(match rows_max.is_some_and(|most| count >= most) || total > Some(count) {
+            true => Extent::Capped(failure(format!(
+                "cut its answer short at {count} rows; make the pattern narrower, or bind its variables before the SERVICE"
             ))),
-            _ => Extent::Whole,
+            false => Extent::Whole,
         })
     }
 }
