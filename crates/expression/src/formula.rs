@@ -114,6 +114,11 @@ impl Formula {
         parts.iter().filter_map(FormulaNode::as_comparison).collect()
     }
 
+    /// The constants whose values it compares or computes with.
+    pub fn operands_by_value(&self) -> Vec<&Value<'static>> {
+        self.0.root.operands_by_value(false)
+    }
+
     /// The name of a function in it that gives another result each time.
     pub fn volatile_function(&self) -> Option<&'static str> {
         self.0.volatile.map(|position| crate::functions::VOLATILE[position])
@@ -196,6 +201,21 @@ impl FormulaNode {
     pub fn as_inequality(&self) -> Option<[usize; 2]> {
         let Self::Call(Function { name: "!", .. }, operands) = self else { return None };
         operands[0].as_comparison().filter(|it| it.1 == "=").map(|(left, _, right)| [left, right])
+    }
+
+    fn operands_by_value(&self, is_one: bool) -> Vec<&Value<'static>> {
+        let (parts, by_value): (Vec<&Self>, _) = match self {
+            Self::Constant(value) => return Vec::from_iter(is_one.then_some(value)),
+            Self::Argument(_) | Self::Bound(_) => return Vec::new(),
+            Self::Call(function, operands) => (operands.iter().collect(), function.reads == Needs::Values),
+            Self::In(value, list) => (list.iter().chain([&**value]).collect(), true),
+            Self::Regex(_, operands) | Self::Replace(_, operands) | Self::Logical { operands, .. } => {
+                (operands.iter().collect(), false)
+            }
+            Self::If(parts) => (parts.iter().collect(), is_one),
+            Self::Coalesce(choices) => (choices.iter().collect(), is_one),
+        };
+        parts.into_iter().flat_map(|part| part.operands_by_value(by_value)).collect()
     }
 
     fn may_give_resources(&self) -> bool {

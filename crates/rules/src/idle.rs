@@ -4,11 +4,13 @@
 
 use std::collections::HashSet;
 
+use tessera_expression::Value;
+
 use crate::helpers::{Helpers, NAMESPACE as HELPERS};
-use crate::{RuleError, RuleFile, Slot, srl};
+use crate::{Element, Group, RuleError, RuleFile, Slot, Test, is_ill_typed, srl};
 
 impl RuleFile {
-    /// Fails if a rule reads a helper relation that nothing concludes.
+    /// Fails if a rule reads a helper relation that nothing concludes, or needs the value of a constant that has none.
     pub fn check_none_idle(files: &[Self]) -> Result<(), RuleError> {
         let (upper, lower): (Vec<_>, Vec<_>) = files.iter().cloned().partition(Self::is_upper);
         lower.iter().try_for_each(check_lower)?;
@@ -16,6 +18,7 @@ impl RuleFile {
         let heads = upper.rules().flat_map(|(_, rule)| &rule.head).filter_map(|atom| atom[1].constant());
         let concluded = HashSet::<&str>::from_iter(heads.chain(upper.data.iter().map(|[_, p, _]| &**p)));
         for (_, rule) in upper.rules() {
+            check_expressions(&rule.name, &rule.body)?;
             let mut read = rule.atoms().into_iter().filter_map(|(atom, _)| atom[1].constant());
             if let Some(name) = read.find(|it| it[1..].starts_with(HELPERS) && !concluded.contains(it)) {
                 return idle(
@@ -40,6 +43,11 @@ fn check_lower(file: &RuleFile) -> Result<(), RuleError> {
     let concluded =
         HashSet::<u32>::from_iter(rules.iter().flat_map(|it| &it.head).filter_map(|it| relation(&it[1])));
     for rule in &rules {
+        for test in &rule.tests {
+            if let Test::Values(test) = test {
+                test.operands_by_value().try_for_each(|it| check_value(&rule.name, &it))?;
+            }
+        }
         if let Some(unknown) =
             rule.body.iter().filter_map(|it| relation(&it[1])).find(|it| !concluded.contains(it))
         {
@@ -53,6 +61,28 @@ fn check_lower(file: &RuleFile) -> Result<(), RuleError> {
         }
     }
     Ok(())
+}
+
+fn check_expressions(rule: &str, body: &[Element]) -> Result<(), RuleError> {
+    body.iter().try_for_each(|element| match element {
+        Element::Atom(_) => Ok(()),
+        Element::Filter(expression) | Element::Set(_, expression) => {
+            expression.formula.operands_by_value().into_iter().try_for_each(|it| check_value(rule, it))
+        }
+        Element::Not(_, body) | Element::Group(Group { body, .. }) => check_expressions(rule, body),
+    })
+}
+
+fn check_value(rule: &str, constant: &Value) -> Result<(), RuleError> {
+    match constant.lexical().zip(constant.datatype()) {
+        Some((text, datatype)) if is_ill_typed(constant) => idle(
+            rule,
+            format!(
+                "{text:?} is not a valid <{datatype}>, and has no value. To match that very term, write it in a triple pattern"
+            ),
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn idle(rule: &str, why: String) -> Result<(), RuleError> {

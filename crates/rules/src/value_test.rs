@@ -203,6 +203,13 @@ impl ValueTest {
         })
     }
 
+    /// Its constant literals, if it compares their values.
+    pub(crate) fn operands_by_value(&self) -> impl Iterator<Item = Value<'_>> {
+        let constants =
+            [&self.left, &self.right].into_iter().filter_map(|side| literal(side.constant()?.as_bytes()));
+        constants.filter(|it| self.operator.by_values(it, it).is_some())
+    }
+
     fn key(&self) -> (&Slot, BuiltIn, &Slot) {
         (&self.left, self.operator, &self.right)
     }

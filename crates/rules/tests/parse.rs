@@ -291,3 +291,36 @@ fn a_rule_that_can_never_fire_is_refused_when_it_is_given() {
         RuleFile::check_none_idle(&RuleFile::resolve(set).unwrap()).unwrap();
     }
 }
+
+#[test]
+fn a_rule_that_needs_the_value_of_an_ill_typed_constant_is_refused_when_it_is_given() {
+    for (name, condition, needs_value) in [
+        ("a.n3", "?b math:greaterThan DAY", true),
+        ("a.n3", "DAY math:notLessThan ?b", true),
+        ("a.n3", "?b math:equalTo DAY", true),
+        ("a.n3", "?a <e:p> DAY", false),
+        ("a.srl", "FILTER(?b > DAY)", true),
+        ("a.srl", "FILTER(isLiteral(?b) && ?b NOT IN (1, DAY))", true),
+        ("a.srl", "NOT { ?a <e:r> ?c FILTER(COALESCE(?c, DAY) != ?b) }", true),
+        ("a.srl", "SET(?c := ?b - DAY)", true),
+        ("a.srl", "FILTER(sameTerm(?b, DAY))", false),
+    ] {
+        for (day, is_valid) in [("2020-12-01", true), ("2020-13", false)] {
+            let day = format!("\"{day}\"^^<http://www.w3.org/2001/XMLSchema#date>");
+            let (body, head) =
+                (format!("{{ ?a <e:p> ?b . {} }}", condition.replace("DAY", &day)), "{ ?a <e:q> ?b }");
+            let text = match name {
+                "a.n3" => {
+                    format!("@prefix math: <http://www.w3.org/2000/10/swap/math#> . {body} => {head} .")
+                }
+                _ => format!("RULE {head} WHERE {body}"),
+            };
+            let files = [RuleFile { name: name.into(), text }];
+            // A cluster that has stored such a rule goes on.
+            RuleSet::parse(&files).unwrap();
+            let refusal = RuleFile::check_none_idle(&files).err().map(|it| it.to_string());
+            assert_eq!(refusal.is_some(), needs_value && !is_valid, "{body}: {refusal:?}");
+            assert!(refusal.is_none_or(|it| it.contains("\"2020-13\" is not a valid")));
+        }
+    }
+}

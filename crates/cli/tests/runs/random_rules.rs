@@ -7,7 +7,12 @@ use super::*;
 
 /// Each increment of each case is a night. The last one is then done again as a rebuild.
 fn check(nodes: usize, seeds: std::ops::Range<u64>) {
-    for case in seeds.map(Case::random_large) {
+    for mut case in seeds.map(Case::random_large) {
+        // A cluster refuses a rule that compares with an ill-typed constant. One of an unknown datatype has no value either.
+        for text in case.rules.iter_mut().chain(case.increments.iter_mut().flatten().flatten()) {
+            *text =
+                text.replace(r#""one"^^<http://www.w3.org/2001/XMLSchema#integer>"#, r#""one"^^<v:unknown>"#);
+        }
         let site = Site::start(nodes);
         let rules = site.directory().join("case.n3");
         fs::write(&rules, String::from_iter(case.rule_files().into_iter().map(|file| file.text + "\n")))
