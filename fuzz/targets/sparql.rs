@@ -23,5 +23,6 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let (view, dataset) = (View::Expanded, &Dataset::default());
     let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());
     let update = Update { text, base_iri: None, view, dataset, deletes_only_unnamed: false };
-    let _ = update.changes(text.len() % 2, &CLOSURE, limits, &Scope::of_batch("fuzz"), &mut |_| Ok(()));
+    let _ =
+        update.changes(text.len() % 2, (&CLOSURE, true), limits, &Scope::of_batch("fuzz"), &mut |_| Ok(()));
 });

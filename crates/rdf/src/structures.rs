@@ -117,9 +117,22 @@ pub struct Relabelling {
 
 impl Relabelling {
     /// The `chunks` must hold every triple of the release that has a blank node. No node is kept until [`Self::pair`].
-    pub fn new(chunks: &[Chunk], mut stored: Structures) -> Self {
+    pub fn new(chunks: &[Chunk], stored: Structures) -> Self {
         let mut new = Structures::default();
         chunks.iter().flat_map(Chunk::added_with_blank_nodes).for_each(|(_, triple)| new.add(triple));
+        Self::between(new, stored)
+    }
+
+    /// For a release that is stored already, and is `moved` over the other. Its withheld structures keep their own nodes.
+    pub fn of_move(moved: Structures, stored: Structures) -> Self {
+        let mut this = Self::between(moved, stored);
+        let (moved, Shapes { structures, nodes }) = &mut this.new;
+        structures.retain(|(_, range)| nodes[range.clone()].iter().all(|&node| moved.is_free(node as usize)));
+        this.pair();
+        this
+    }
+
+    fn between(mut new: Structures, mut stored: Structures) -> Self {
         let of_stored = stored.shapes();
         let of_new = if of_stored.nodes.is_empty() { Shapes::default() } else { new.shapes() };
         Self { kept: vec![None; new.nodes().len()], new: (new, of_new), stored: (stored, of_stored) }
@@ -155,6 +168,12 @@ impl Relabelling {
     /// Whether any new node is to be a stored one.
     pub fn keeps_any(&self) -> bool {
         self.kept.iter().any(Option::is_some)
+    }
+
+    /// The stored node that `term` is to be, if it is a new node that has one.
+    pub fn partner(&self, term: &[u8]) -> Option<&[u8]> {
+        let node = is_blank(term).then(|| self.new.0.nodes.position(term))??;
+        Some(self.stored.0.nodes().get(self.kept[node as usize]? as usize))
     }
 
     /// One of the release's chunks, with the labels that are kept, and otherwise with new ones in `scope`.

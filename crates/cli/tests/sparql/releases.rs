@@ -140,3 +140,34 @@ fn a_release_beyond_the_uploads_room_for_blank_nodes_borrows_more() {
     let written = send(&cluster, "PUT", "/store?graph=e:g", &(release + "[] a <e:New> ."));
     assert_eq!([&written["added"], &written["deleted"]], [1, 0]);
 }
+
+#[test]
+fn a_release_that_is_moved_from_a_staging_graph_changes_only_what_differs() {
+    let cluster = Cluster::start(BINARY, 2);
+    let held = |graph: &str| rows(&cluster, 0, "", &format!("SELECT * FROM <{graph}> {{ ?s ?p ?o }}"));
+    for (parameter, name, graph) in [("default", "DEFAULT", crate::UNNAMED), ("graph=e:g", "<e:g>", "e:g")] {
+        replace(&cluster, parameter);
+        let before = held(graph);
+        send(&cluster, "PUT", "/store?graph=e:staging", &RELEASE.replace("<e:tag> 2", "<e:tag> 3"));
+        apply(&cluster, &format!("MOVE <e:staging> TO {name}"));
+        let after = held(graph);
+        assert_eq!((after.len(), after.iter().filter(|it| before.contains(it)).count()), (10, 7), "{name}");
+        assert_eq!(held("e:staging").len(), 0);
+    }
+
+    // A node that another graph speaks of is neither taken over nor given up.
+    apply(&cluster, NOTE);
+    replace(&cluster, "graph=e:staging");
+    apply(&cluster, "MOVE <e:staging> TO <e:g>");
+    assert_eq!(noted(&cluster), 0);
+    replace(&cluster, "graph=e:staging");
+    apply(&cluster, &format!("{} ; MOVE <e:staging> TO <e:g>", NOTE.replace("e:g", "e:staging")));
+    assert_eq!((noted(&cluster), held("e:g").len()), (1, 10));
+
+    // Nor is it if the update cannot see that graph.
+    cluster.tessera(&["dataset", "create", "own", "--graphs", "e:g", "e:staging"]);
+    replace(&cluster, "graph=e:staging");
+    let (path, text) = ("/datasets/own/sparql", "MOVE <e:staging> TO <e:g>");
+    assert_eq!(retried(|| cluster.send(0, "POST", path, "application/sparql-update", text)).status, 200);
+    assert_eq!((noted(&cluster), held("e:g").len()), (0, 10));
+}

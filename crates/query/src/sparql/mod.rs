@@ -20,6 +20,7 @@ mod results;
 mod row;
 pub(crate) mod service;
 mod shuffle;
+mod transfer;
 mod update;
 
 use std::io::Write;

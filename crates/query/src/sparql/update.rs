@@ -9,13 +9,12 @@ use std::mem::take;
 use hashbrown::HashMap;
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
 use spargebra::GraphUpdateOperation as Operation;
-use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
-use spargebra::term::{
-    GraphNamePattern, GroundQuad, GroundQuadPattern, NamedNodePattern, Quad, QuadPattern, TermPattern,
-};
+use spargebra::algebra::{GraphTarget, QueryDataset};
+use spargebra::term::{GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern};
 use tessera_api::BatchKind;
 use tessera_rdf::{
-    Action, Chunk, ChunkBuilder, Kind, Scope, UNNAMED_GRAPH, check_terms, means_unnamed_graph, to_text,
+    Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, UNNAMED_GRAPH, check_terms, means_unnamed_graph,
+    to_text,
 };
 
 use super::budget::{Budget, Limits};
@@ -24,6 +23,7 @@ use super::dataset::Dataset;
 use super::evaluate::Evaluator;
 use super::parse::{UpdateStatement, parse_update};
 use super::plan::QueryForm;
+use super::transfer::{delete_only_what_is_moved, has_source, nodes_to_keep, resolve_unnamed_graph};
 use crate::error::Result;
 use crate::{Closure, Error, Footprint, View};
 
@@ -102,10 +102,12 @@ impl Update<'_> {
     }
 
     /// Hands `take` the chunks of one `step` of the batch whose new blank nodes are in `scope`. After an error they are no batch.
+    ///
+    /// Unless the closure `has_all_graphs`, a `MOVE` cannot tell which of its target's blank nodes it may keep.
     pub fn changes(
         self,
         step: usize,
-        closure: &Closure,
+        (closure, has_all_graphs): (&Closure, bool),
         limits: Limits,
         scope: &Scope,
         take: &mut dyn FnMut(Chunk) -> Result<()>,
@@ -118,6 +120,7 @@ impl Update<'_> {
             deletes_only_unnamed: self.deletes_only_unnamed,
             step: if step == 0 { String::new() } else { format!("s{step}x") },
             blank_nodes: 0,
+            kept: None,
             chunk: ChunkBuilder::default(),
             take,
         };
@@ -133,6 +136,10 @@ impl Update<'_> {
                 }
                 false => self.dataset.given(),
             };
+            batch.kept = None;
+            if statement.copies && has_all_graphs {
+                batch.kept = nodes_to_keep(&statement, closure, limits.memory_bytes / 2)?;
+            }
             for operation in statement.operations {
                 batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
             }
@@ -176,72 +183,6 @@ impl Update<'_> {
     }
 }
 
-/// Has an `ADD`, `COPY` or `MOVE` read the unnamed graph under any of its names, and do nothing if it also writes there.
-/// The parser knows that graph only as `DEFAULT`, and would have it cleared with nothing copied.
-fn resolve_unnamed_graph(statement: &mut UpdateStatement) {
-    let mut is_onto_itself = false;
-    for operation in &mut statement.operations {
-        let Operation::DeleteInsert { insert, pattern, .. } = operation else { continue };
-        if let GraphPattern::Graph { name: NamedNodePattern::NamedNode(from), inner } = &mut **pattern
-            && means_unnamed_graph(from.as_str())
-        {
-            *pattern = take(inner);
-        }
-        let writes_unnamed = |quad: &QuadPattern| match &quad.graph_name {
-            GraphNamePattern::NamedNode(to) => means_unnamed_graph(to.as_str()),
-            other => *other == GraphNamePattern::DefaultGraph,
-        };
-        is_onto_itself = matches!(**pattern, GraphPattern::Bgp { .. }) && insert.iter().all(writes_unnamed);
-    }
-    if is_onto_itself {
-        statement.operations.clear();
-    }
-}
-
-/// The parser ends a `MOVE` by emptying its source. That would also take the triples that a later withdrawal brings back.
-fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
-    let [.., Operation::DeleteInsert { pattern, .. }, last] = &mut statement.operations[..] else { return };
-    let source = match last {
-        Operation::Drop { graph: GraphTarget::NamedNode(iri), .. } => iri.clone(),
-        _ => NamedNode::new_unchecked(UNNAMED_GRAPH),
-    };
-    let [subject, predicate, object] = ["s", "p", "o"].map(oxrdf::Variable::new_unchecked);
-    let moved = GroundQuadPattern {
-        subject: subject.into(),
-        predicate: predicate.into(),
-        object: object.into(),
-        graph_name: source.into(),
-    };
-    *last = Operation::DeleteInsert {
-        delete: vec![moved],
-        insert: Vec::new(),
-        using: None,
-        pattern: pattern.clone(),
-    };
-}
-
-/// Whether an `ADD`, `COPY` or `MOVE` has anything to copy. If not it fails, unless it is `SILENT`, and does not empty its target:
-/// the source is more likely misspelt, or has been moved already.
-fn has_source(statement: &UpdateStatement, closure: &Closure) -> Result<bool> {
-    let source = statement.operations.iter().find_map(|operation| match operation {
-        Operation::DeleteInsert { pattern, .. } => Some(match &**pattern {
-            GraphPattern::Graph { name: NamedNodePattern::NamedNode(iri), .. } => Some(iri.as_str()),
-            _ => None,
-        }),
-        _ => None,
-    });
-    let Some(source) = source else { return Ok(false) };
-    // The unnamed graph always exists, so adding it is no error.
-    let is_harmless = source.is_none() && statement.operations.len() == 1;
-    match closure.holds_any_in(source)? {
-        false if !statement.is_silent && !is_harmless => Err(Error::BadQuery(format!(
-            "nothing was changed, as {} holds nothing to copy. To empty a graph, use CLEAR",
-            source.map_or("the unnamed graph".into(), |iri| format!("the graph <{iri}>"))
-        ))),
-        holds_any => Ok(holds_any),
-    }
-}
-
 fn reads(statement: &UpdateStatement) -> bool {
     statement.operations.iter().any(|operation| match operation {
         Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => {
@@ -261,6 +202,8 @@ struct BatchBuilder<'a> {
     step: String,
     /// How many have been made. Numbering them makes a repeated request give the same content.
     blank_nodes: u64,
+    /// During a `MOVE`, the nodes of its target that are added in the place of its source's.
+    kept: Option<Relabelling>,
     chunk: ChunkBuilder,
     take: &'a mut dyn FnMut(Chunk) -> Result<()>,
 }
@@ -369,12 +312,13 @@ impl BatchBuilder<'_> {
         chunk: &mut ChunkBuilder,
     ) -> Result<()> {
         let mut nodes = HashMap::<&BlankNode, Vec<u8>>::new();
+        let kept = self.kept.as_ref().filter(|_| action == Action::Add);
         // A node that the query has made, with BNODE, becomes one of this batch.
         let stored = |text: Vec<u8>| match text.strip_prefix(b"_:") {
             Some(label) if !Scope::is_stored_label(label) => {
                 self.scope.label(&[self.step.as_bytes(), b"q", label].concat())
             }
-            _ => text,
+            _ => kept.and_then(|it| it.partner(&text)).map_or(text, <[u8]>::to_vec),
         };
         for QuadPattern { subject, predicate, object, graph_name } in template {
             let [subject, object] = [subject, object].map(|place| match place {

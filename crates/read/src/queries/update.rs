@@ -68,7 +68,13 @@ impl Task for OutlineEvaluation {
 
 /// The task of finding the changes of one of its steps.
 #[derive(Serialize, Deserialize)]
-pub(super) struct UpdateEvaluation(Arc<UpdateRequest>, usize, ReadGrant, Scope);
+pub(super) struct UpdateEvaluation {
+    request: Arc<UpdateRequest>,
+    step: usize,
+    grant: ReadGrant,
+    has_all_graphs: bool,
+    scope: Scope,
+}
 
 impl Task for UpdateEvaluation {
     const NAME: &'static str = "update";
@@ -76,12 +82,14 @@ impl Task for UpdateEvaluation {
     type Outcome = Result<(), Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let Self(request, step, grant, scope) = self;
+        let Self { request, step, grant, has_all_graphs, scope } = self;
         let send = &mut |chunk| {
             parent.call::<()>(&SandboxCall::Part(chunk));
             Ok(())
         };
-        grant.read(parent, |closure, limits| request.update().changes(step, closure, limits, &scope, send))
+        grant.read(parent, |closure, limits| {
+            request.update().changes(step, (closure, has_all_graphs), limits, &scope, send)
+        })
     }
 }
 
@@ -116,7 +124,8 @@ impl Queries {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
             let outcome =
                 Supervisor::new(&queries, &reader, permit, request.time_limit).and_then(|supervisor| {
-                    supervisor.run(&UpdateEvaluation(request, step, supervisor.grant(), scope), send)
+                    let (grant, has_all_graphs) = (supervisor.grant(), reader.name.dataset.is_none());
+                    supervisor.run(&UpdateEvaluation { request, step, grant, has_all_graphs, scope }, send)
                 });
             failpoint("update-evaluated");
             drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));

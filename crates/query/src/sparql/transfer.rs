@@ -1,0 +1,112 @@
+//! `ADD`, `COPY` and `MOVE`, which the parser turns into other operations.
+
+use std::cell::Cell;
+use std::mem::take;
+
+use oxrdf::NamedNode;
+use spargebra::GraphUpdateOperation as Operation;
+use spargebra::algebra::{GraphPattern, GraphTarget};
+use spargebra::term::{GraphNamePattern, GroundQuadPattern, NamedNodePattern, QuadPattern};
+use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, means_unnamed_graph, to_text};
+
+use super::parse::UpdateStatement;
+use crate::error::Result;
+use crate::{Closure, Error};
+
+/// Has an `ADD`, `COPY` or `MOVE` read the unnamed graph under any of its names, and do nothing if it also writes there.
+/// The parser knows that graph only as `DEFAULT`, and would have it cleared with nothing copied.
+pub(super) fn resolve_unnamed_graph(statement: &mut UpdateStatement) {
+    let mut is_onto_itself = false;
+    for operation in &mut statement.operations {
+        let Operation::DeleteInsert { insert, pattern, .. } = operation else { continue };
+        if let GraphPattern::Graph { name: NamedNodePattern::NamedNode(from), inner } = &mut **pattern
+            && means_unnamed_graph(from.as_str())
+        {
+            *pattern = take(inner);
+        }
+        let writes_unnamed = |quad: &QuadPattern| match &quad.graph_name {
+            GraphNamePattern::NamedNode(to) => means_unnamed_graph(to.as_str()),
+            other => *other == GraphNamePattern::DefaultGraph,
+        };
+        is_onto_itself = matches!(**pattern, GraphPattern::Bgp { .. }) && insert.iter().all(writes_unnamed);
+    }
+    if is_onto_itself {
+        statement.operations.clear();
+    }
+}
+
+/// The parser ends a `MOVE` by emptying its source. That would also take the triples that a later withdrawal brings back.
+pub(super) fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
+    let [.., Operation::DeleteInsert { pattern, .. }, last] = &mut statement.operations[..] else { return };
+    let source = match last {
+        Operation::Drop { graph: GraphTarget::NamedNode(iri), .. } => iri.clone(),
+        _ => NamedNode::new_unchecked(UNNAMED_GRAPH),
+    };
+    let [subject, predicate, object] = ["s", "p", "o"].map(oxrdf::Variable::new_unchecked);
+    let moved = GroundQuadPattern {
+        subject: subject.into(),
+        predicate: predicate.into(),
+        object: object.into(),
+        graph_name: source.into(),
+    };
+    *last = Operation::DeleteInsert {
+        delete: vec![moved],
+        insert: Vec::new(),
+        using: None,
+        pattern: pattern.clone(),
+    };
+}
+
+/// Whether an `ADD`, `COPY` or `MOVE` has anything to copy. If not it fails, unless it is `SILENT`, and does not empty its target:
+/// the source is more likely misspelt, or has been moved already.
+pub(super) fn has_source(statement: &UpdateStatement, closure: &Closure) -> Result<bool> {
+    let source = statement.operations.iter().find_map(|operation| match operation {
+        Operation::DeleteInsert { pattern, .. } => Some(match &**pattern {
+            GraphPattern::Graph { name: NamedNodePattern::NamedNode(iri), .. } => Some(iri.as_str()),
+            _ => None,
+        }),
+        _ => None,
+    });
+    let Some(source) = source else { return Ok(false) };
+    // The unnamed graph always exists, so adding it is no error.
+    let is_harmless = source.is_none() && statement.operations.len() == 1;
+    match closure.holds_any_in(source)? {
+        false if !statement.is_silent && !is_harmless => Err(Error::BadQuery(format!(
+            "nothing was changed, as {} holds nothing to copy. To empty a graph, use CLEAR",
+            source.map_or("the unnamed graph".into(), |iri| format!("the graph <{iri}>"))
+        ))),
+        holds_any => Ok(holds_any),
+    }
+}
+
+/// The blank nodes of its target that a `MOVE` keeps, as a replacement would. The `closure` must have all graphs.
+///
+/// Only structures that no other graph has a node of are paired, so the outcome is the standard's but for labels. That only spares changes,
+/// so none is paired if they do not fit in `memory_bytes`.
+pub(super) fn nodes_to_keep(
+    statement: &UpdateStatement,
+    closure: &Closure,
+    memory_bytes: usize,
+) -> Result<Option<Relabelling>> {
+    let [_, Operation::DeleteInsert { insert, .. }, Operation::DeleteInsert { delete, .. }] =
+        &statement.operations[..]
+    else {
+        return Ok(None);
+    };
+    let triples_left = Cell::new(memory_bytes / Structures::TRIPLE_BYTES);
+    let take_room =
+        |triples| triples_left.get().checked_sub(triples).map(|left| triples_left.set(left)).is_some();
+    let structures_of = |graph: &GraphNamePattern| {
+        let term = match graph {
+            GraphNamePattern::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => Some(to_text(iri)),
+            _ => None,
+        };
+        let mut structures = Structures::default();
+        match closure.add_structures(term.as_deref(), &mut structures, take_room) {
+            Err(Error::OverLimit(_)) => Ok(None),
+            read => read.map(|()| (!structures.nodes().is_empty()).then_some(structures)),
+        }
+    };
+    let Some(stored) = structures_of(&insert[0].graph_name)? else { return Ok(None) };
+    Ok(structures_of(&delete[0].graph_name)?.map(|moved| Relabelling::of_move(moved, stored)))
+}
