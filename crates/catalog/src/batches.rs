@@ -142,7 +142,17 @@ pub struct NewChunk {
 impl Batch {
     /// How many triples it was sent with.
     pub fn triples(&self) -> u64 {
-        self.purged.map_or_else(|| self.chunks.iter().map(|chunk| chunk.triples).sum(), |it| it.triples_sent)
+        match self.purged {
+            Some(purged) => purged.triples_sent,
+            // It may have been lost, and given up.
+            None if self.withdrawn.is_some() && self.chunks.is_empty() => self.triples_hashed(),
+            None => self.chunks.iter().map(|chunk| chunk.triples).sum(),
+        }
+    }
+
+    /// How many triples its content hash is of. The second half of that hash is their number.
+    pub fn triples_hashed(&self) -> u64 {
+        u64::from_le_bytes(*self.content_hash[16..].first_chunk().expect("16 bytes"))
     }
 
     /// The last version that is the first to hold it, or to leave it out.

@@ -58,7 +58,7 @@ impl Detail {
 
 /// Whether the chunks of a batch hold all that it was sent with.
 pub(crate) fn has_all_rows(saved: &Batch) -> bool {
-    saved.chunks.iter().map(|chunk| chunk.triples).sum::<u64>() == ContentHash::triples_in(saved.content_hash)
+    saved.chunks.iter().map(|chunk| chunk.triples).sum::<u64>() == saved.triples_hashed()
         && (saved.purged_in().is_none() || saved.source.kind != BatchKind::Patch)
 }
 

@@ -80,11 +80,6 @@ impl ContentHash {
         self.triples
     }
 
-    /// How many triples a `recorded` hash is of.
-    pub fn triples_in(recorded: [u8; 32]) -> u64 {
-        u64::from_le_bytes(*recorded[16..].first_chunk().expect("16 bytes"))
-    }
-
     /// Whether `other` is the hash of as many triples.
     pub fn has_size_of(self, other: [u8; 32]) -> bool {
         self.to_bytes()[16..] == other[16..]

@@ -209,6 +209,17 @@ fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
     assert_eq!(["lost_batches", "under_replicated_files"].map(|name| metric(&cluster, 0, name)), [0, 0]);
     let (place, other) = (salvaged(&cluster), Cluster::start(TESSERA, 1));
     cluster.tessera(&["backup", &place]);
-    other.tessera(&["restore", &place, "--last-seen", "9"]);
+    let restored = tried(&other, &["restore", &place, "--last-seen", "9"]);
+    assert_says(restored, true, "ends at version 2, but clients may have seen version 9");
     assert_eq!(exported(&other), exported(&cluster));
+    let assert_listed_as_sent = |cluster: &Cluster| {
+        let listed = cluster.get(0, "/batches").json();
+        let sizes = Vec::from_iter(listed["batches"].as_array().unwrap().iter().map(|it| &it["triples"]));
+        assert_eq!(sizes, [1, 1, 1, 1, 0], "{listed}");
+    };
+    for cluster in [&cluster, &other] {
+        assert_listed_as_sent(cluster);
+        cluster.tessera(&["admin", "purge"]);
+        assert_listed_as_sent(cluster);
+    }
 }

@@ -76,6 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ))
     })?;
 
+    let backed_up = manifest.version();
     let Manifest { history, chunks } = manifest;
     let rules = (!args.rules.is_empty()).then(|| rule_sets(&args.rules)).transpose()?;
     let restore = |part: Option<RestorePart>, history| Restore {
@@ -108,6 +109,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     super::drafts::restore(&drafts, &chunks, &client, &archive, &progress)?;
     crate::commands::tag::lost_tags(&client)?.for_each(|it| progress.line(it));
+    if backed_up < last_seen {
+        progress.line(format!(
+            "warning: backup {backup} ends at version {backed_up}, but clients may have seen version {last_seen}. \
+             It has not brought back what was saved, withdrawn or purged after it was made: repeat those changes"
+        ));
+    }
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))
