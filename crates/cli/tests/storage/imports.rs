@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tessera_testkit::cluster::Cluster;
 
 use crate::TESSERA;
@@ -125,4 +126,34 @@ fn a_file_is_sent_again_only_if_something_has_undone_it() {
         let saved = String::from_utf8_lossy(&output.stdout).matches(": saved as").count();
         assert_eq!((saved, &*published(&cluster)), (sent, expected), "step {step}");
     }
+}
+
+#[test]
+fn a_parser_that_is_killed_while_it_looks_for_imports_empties_none() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let write = |name: &str, text: &str| fs::write(cluster.directory().join(name), text).unwrap();
+    let axioms = String::from_iter((0..20_000).map(|n| format!("Declaration(Class(<e:{n}>))\n")));
+    write("main.ofn", &format!("Ontology(<e:main> Import(<e:upper>) {axioms})"));
+    write("catalog-v001.xml", "<catalog><uri name='e:upper' uri='upper.ttl'/></catalog>");
+    write("upper.ttl", "<e:upper> <e:is> <e:here> .");
+    let mut ingest = cluster.command(&["ingest", "main.ofn", "--graph", "e:main", "--replace"]);
+    assert!(ingest.current_dir(cluster.directory()).status().unwrap().success());
+
+    let mut again = ingest.spawn().unwrap();
+    let (id, mut parser) = (Pid::from_child(&again), None);
+    while parser.is_none() {
+        // While it is stopped it reaps no child, so no id can pass to another process.
+        kill_process(id, Signal::STOP).unwrap();
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        assert!(waitid(WaitId::Pid(id), options).unwrap().unwrap().stopped(), "it has started no parser");
+        let threads = fs::read_dir(format!("/proc/{}/task", again.id())).unwrap().flatten();
+        let children =
+            String::from_iter(threads.flat_map(|it| fs::read_to_string(it.path().join("children"))));
+        parser = children.split_whitespace().find_map(|it| Pid::from_raw(it.parse().ok()?));
+        parser.iter().for_each(|it| kill_process(*it, Signal::KILL).unwrap());
+        kill_process(id, Signal::CONT).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    let status = again.wait().unwrap();
+    assert_eq!(published(&cluster), "upper", "{status}");
 }
