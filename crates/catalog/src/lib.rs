@@ -71,8 +71,8 @@ pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use datasets::{Dataset, DatasetDefinition};
 pub use drafts::{
-    DRAFT_OVERTAKEN, Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate,
-    Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
+    Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
+    PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
 };
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};

@@ -193,8 +193,10 @@ impl Catalog {
     /// Records a run that has nothing to do. Several in a row are one, so that they displace no other reports.
     pub(crate) fn add_idle_report(&mut self, at_ms: u64) -> u64 {
         let version = self.latest().version;
+        let is_idle =
+            |it: &Report| it.state == RunState::Published && !it.has_made_version() && it.changes.is_none();
         match self.reports.get_max() {
-            Some((run, last)) if last.state == RunState::Published && !last.has_made_version() => *run,
+            Some((run, last)) if is_idle(last) => *run,
             _ => self.add_report(Report {
                 state: RunState::Published,
                 version,

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tessera_catalog::{
-    Catalog, Command, DRAFT_OVERTAKEN, DraftChange, Outcome, PublishedDraft, Purpose, Refusal, RunState,
-};
+use tessera_catalog::{Catalog, Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal, RunState};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node, now_ms};
@@ -150,7 +148,7 @@ impl Publication<'_> {
         let version =
             match self.node.propose(Command::PublishDraft { job, draft, preview, at_ms: now_ms() }).await {
                 Ok(Outcome::Version(version)) => Some(version),
-                Ok(Outcome::Run(run)) => self.wait_for_datasets(run).await?,
+                Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base).await?,
                 Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
                 Err(Error::Refused(Refusal::Outdated)) => None,
                 Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
@@ -165,16 +163,16 @@ impl Publication<'_> {
         }))
     }
 
-    /// Gives the version that `run` makes of the draft, or `None` if the draft is to be tried again.
-    async fn wait_for_datasets(&self, run: u64) -> Result<Option<u64>, Problem> {
+    /// Gives the version that `run` makes of the draft on its `base`, or `None` if the draft is to be tried again.
+    async fn wait_for_datasets(&self, run: u64, base: u64) -> Result<Option<u64>, Problem> {
         let report = until_ended(self.node, run).await?.report(run).cloned();
         let report = report.ok_or_else(|| Problem::retry(format!("the report of run {run} is gone")))?;
         match &report.state {
+            RunState::Published if report.version == base => Ok(None),
             RunState::Published => {
                 self.node.consensus.confirm_history(None).await?;
                 Ok(Some(report.version))
             }
-            RunState::Failed(why) if why == DRAFT_OVERTAKEN => Ok(None),
             RunState::Failed(why) | RunState::Runaway(why) => {
                 Err(self.refusal(&format!("run {run} failed: {why}")))
             }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::history::{DraftIds, DraftRecord};
 pub use self::previews::{Preview, is_preview};
-pub use self::publication::{DRAFT_OVERTAKEN, PublishedDraft};
+pub use self::publication::PublishedDraft;
 pub use self::purge::DraftBatchKey;
 pub(crate) use self::purge::DraftPurge;
 pub(crate) use self::queue::WaitingRun;

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::Slot::Live;
 use crate::{Batch, Catalog, Draft, JobId, Outcome, Purpose, Refusal, Report, Run, RunState};
 
-/// Why the run of a publication has failed, if the draft need only be checked and published again.
-pub const DRAFT_OVERTAKEN: &str =
+/// Why the run of a publication has made no version, if the draft need only be checked and published again.
+const DRAFT_OVERTAKEN: &str =
     "the draft, its base or the copies of its closure changed before it was published";
 
 /// What the record of a version says of the draft that it came from.
@@ -183,11 +183,15 @@ impl Catalog {
         None
     }
 
-    /// Ends the run for which a draft waits, if one does.
+    /// Ends the run for which a draft waits, if one does. The log has been sealed, so the latest version has every live change.
+    /// To a client that has joined the run, it is therefore one that had nothing to do.
     pub(crate) fn give_up_publication(&mut self, at_ms: u64) {
         if self.main.next_draft.is_some() {
             self.abandon_dataset_run(DRAFT_OVERTAKEN);
-            self.end_run(Live, DRAFT_OVERTAKEN, RunState::Failed(DRAFT_OVERTAKEN.to_owned()), at_ms);
+            let version = self.latest().version;
+            let report = self.report_mut(Live);
+            (report.version, report.changes) = (version, serde_json::to_string(DRAFT_OVERTAKEN).ok());
+            self.end_run(Live, DRAFT_OVERTAKEN, RunState::Published, at_ms);
         }
     }
 

@@ -69,10 +69,13 @@ fn a_draft_stays_a_draft_until_its_datasets_are_ready() {
 
     // A change that the draft gets meanwhile reaches even the dataset that was ready.
     let publisher = site.begin_to_publish();
+    let joined = format!("/runs/{}", site.json("POST", "/runs")["run"]);
     let late =
         site.ask("PUT", "/batches/b?graph=x:g&draft=night", "application/n-triples", "<x:b> <x:p> <x:o> .");
     assert!(late.status < 300, "{late:?}");
     assert!(publisher.wait_with_output().unwrap().status.success());
+    let overtaken = site.json("GET", &joined);
+    assert_eq!((&overtaken["state"], &overtaken["version"]), (&json!("published"), &json!(1)), "{overtaken}");
     let record = site.json("GET", "/versions/latest");
     assert_eq!((&record["version"], &record["batches"]), (&json!(2), &json!(["a", "b"])));
     assert_eq!(
