@@ -62,6 +62,8 @@ pub(crate) struct Admission {
     owner_permits: [Arc<Semaphore>; 5],
     /// Together, the heavy queries of one sender get their share of the node's memory.
     pub query_memory_bytes: usize,
+    /// Whether that share has room for no more than one task beside its query.
+    pub fits_one_task: bool,
     /// For queries and updates. They hold all of these to that share, whatever they do.
     pub sandboxes: Pool,
 }
@@ -88,6 +90,7 @@ impl Admission {
             owner_permits: [light, light, heavy_permits(config.workers), config.workers, config.workers]
                 .map(semaphore),
             query_memory_bytes,
+            fits_one_task: share_bytes < 2 * TASK_BYTES,
             // A query counts only its rows, and not what growing tables and the allocator add.
             sandboxes: Pool::new(share_bytes, (2 * query_memory_bytes).min(share_bytes / 4 * 3)),
         }

@@ -18,6 +18,11 @@ use crate::{Ended, Message, Sandbox, Task, Usage};
 const START_EVERY: Duration = Duration::from_millis(10);
 /// Checked whenever a task ends.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
+/// What the allocator keeps to itself saves page faults, but counts against the task. So it keeps freed memory for a millisecond
+/// for so much of the task's room.
+const ROOM_BYTES_PER_MS: usize = 6 << 20;
+/// In a smaller pool it keeps nothing. It would give that back only when it is next called, and a task that waits for others does not call it.
+const CRAMPED_BYTES: usize = 128 << 20;
 
 /// See the module's description.
 pub struct Pool {
@@ -61,7 +66,11 @@ impl Pool {
 
     /// An idle sandbox, or else a new one.
     pub fn lease(&self) -> Result<Lease<'_>, Ended> {
-        let sandbox = self.take_idle().map_or_else(|| Sandbox::with_room(self.task_bytes_max), Ok)?;
+        let kept_ms = match self.bytes_max {
+            ..CRAMPED_BYTES => 0,
+            _ => (self.task_bytes_max / ROOM_BYTES_PER_MS).clamp(10, 100),
+        };
+        let sandbox = self.take_idle().map_or_else(|| Sandbox::keeping_freed_memory(kept_ms), Ok)?;
         self.members.lock().sizes.entry(sandbox.id()).or_insert((State::Working, 0));
         Ok(Lease {
             pool: self,

@@ -22,9 +22,6 @@ use crate::{Ended, Message, Task, Usage, wire};
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The parent holds a message as it came, decoded, and perhaps encoded for a peer.
 const MESSAGE_COPIES: usize = 3;
-/// What the allocator keeps to itself saves page faults, but counts against the task. So it keeps freed memory for a millisecond
-/// for so much of the task's room.
-const ROOM_BYTES_PER_MS: usize = 6 << 20;
 
 static EXECUTABLE: OnceLock<PathBuf> = OnceLock::new();
 
@@ -65,12 +62,12 @@ impl Drop for Reaped {
 impl Sandbox {
     /// A new one.
     pub fn start() -> Result<Self, Ended> {
-        Self::with_room(0)
+        Self::keeping_freed_memory(10)
     }
 
-    /// The same, for tasks that may each take at least `bytes`.
-    pub(crate) fn with_room(bytes: usize) -> Result<Self, Ended> {
-        let delay = (bytes / ROOM_BYTES_PER_MS).clamp(10, 100).to_string();
+    /// The same, with an allocator that keeps what is freed for at least so long.
+    pub(crate) fn keeping_freed_memory(ms: usize) -> Result<Self, Ended> {
+        let delay = ms.to_string();
         let allocator_settings = [("MIMALLOC_PURGE_DELAY", &*delay), ("MIMALLOC_ALLOW_THP", "0")];
         let start = || {
             let (socket, theirs) = UnixStream::pair()?;

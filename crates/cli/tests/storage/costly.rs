@@ -166,6 +166,14 @@ fn long_labels_are_searched_and_audited_a_few_at_a_time() {
             422,
             "of memory",
         );
+        // Its tasks must not crowd it out, which would be a 503 at every try.
+        let spread = "SELECT (GROUP_CONCAT(?o) AS ?all) { ?s ?p ?o }";
+        assert_refused(
+            spread,
+            retried(|| cluster.send(0, "POST", "/sparql", QUERY, spread)),
+            422,
+            "of memory",
+        );
         cluster.tessera(&["verify"]);
     });
 }

@@ -2,7 +2,7 @@
 //!
 //! A task is in one place at a time, either waiting or awaited from one node, so its output is taken once however often it is run.
 //! Nodes take tasks as they have slots: first those of their own partitions, then those whose copy they hold. So a slow node gets
-//! fewer. The query also has one slot of its own, for what other nodes have been too busy for.
+//! fewer. The query also has one slot of its own, for what other nodes have been too busy for. On a small node that is its only one.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -164,8 +164,9 @@ impl<'a> Dispatch<'a> {
             let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
             let to = addressee(&routes.catalog, worker);
             let slot = TaskSlot { worker, lost: self.lease(&to), to, is_own: false };
-            slots
-                .extend((0..task_permits(profile.workers as usize)).map(|position| (position, slot.clone())));
+            let has_only_its_own = worker == me && self.queries.versions.admission.fits_one_task;
+            let shared = if has_only_its_own { 0 } else { task_permits(profile.workers as usize) };
+            slots.extend((0..shared).map(|position| (position, slot.clone())));
             slots.extend((worker == me).then_some((0, TaskSlot { is_own: true, ..slot })));
         }
         // So that a few tasks go to as many nodes.
@@ -308,7 +309,8 @@ impl TaskQueue {
     /// Waits for a task that suits `slot`.
     async fn take(&self, slot: &TaskSlot) -> WaitingTask {
         let rank = |task: &WaitingTask| match task.holders.iter().position(|&holder| holder == slot.worker) {
-            position if slot.is_own => task.is_overdue.then_some(position.unwrap_or(usize::MAX)),
+            position if slot.is_own && task.is_overdue => position.or(Some(usize::MAX)),
+            _ if slot.is_own && !self.queries.versions.admission.fits_one_task => None,
             position => position.or(task.holders.is_empty().then_some(usize::MAX)),
         };
         loop {
