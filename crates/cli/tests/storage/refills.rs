@@ -1,6 +1,8 @@
 //! A batch that has lost every copy is named, and is not acknowledged again until a resend or a backup has refilled it.
 
 use std::fs;
+use std::io::Write;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::Output;
 
@@ -214,7 +216,7 @@ fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
     assert_eq!(exported(&other), exported(&cluster));
     let assert_listed_as_sent = |cluster: &Cluster| {
         let listed = cluster.get(0, "/batches").json();
-        let sizes = Vec::from_iter(listed["batches"].as_array().unwrap().iter().map(|it| &it["triples"]));
+        let sizes = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| &it["triples"]));
         assert_eq!(sizes, [1, 1, 1, 1, 0], "{listed}");
     };
     for cluster in [&cluster, &other] {
@@ -222,4 +224,37 @@ fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
         cluster.tessera(&["admin", "purge"]);
         assert_listed_as_sent(cluster);
     }
+}
+
+#[test]
+fn an_update_is_evaluated_again_if_a_refill_and_its_rebuild_come_while_it_reads() {
+    // The update waits for this endpoint, after it has opened its version.
+    let endpoint = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/", endpoint.local_addr().unwrap());
+    let answer = |mut socket: TcpStream| {
+        let head = "HTTP/1.1 200 OK\r\ncontent-type: application/sparql-results+json\r\nconnection: close";
+        socket.peek(&mut [0]).unwrap();
+        write!(socket, "{head}\r\n\r\n{}", json!({"results": {"bindings": [{}]}})).unwrap();
+        socket.shutdown(Shutdown::Write).unwrap();
+        std::io::copy(&mut socket, &mut std::io::sink()).unwrap();
+    };
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_ALLOW_SERVICE", &url)]);
+    cluster.init();
+    let release = || put(&cluster, "lost?graph=x:g&replace=true", TURTLE, RELEASE);
+    let files = made_by(&cluster, || assert_eq!(release(), 201));
+    cluster.tessera(&["run"]);
+    lose(&cluster, files, 1);
+
+    let text = format!(
+        "DELETE {{ ?node <x:q> 1 }} WHERE {{ ?node <x:q> 1 SERVICE <{url}> {{ <x:a> <x:b> <x:c> }} }}"
+    );
+    let mut update = cluster.command(&["update", &text]).spawn().unwrap();
+    let (waiting, _) = endpoint.accept().unwrap();
+    assert_eq!(release(), 200);
+    cluster.tessera(&["run"]);
+    answer(waiting);
+    std::thread::spawn(move || endpoint.incoming().flatten().for_each(answer));
+    assert!(update.wait().unwrap().success());
+    assert_eq!(exported(&cluster).len(), 2, "the deletion has named an old label");
 }
