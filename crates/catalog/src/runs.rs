@@ -232,7 +232,7 @@ impl Catalog {
 
     /// The run of a dataset ends together with the live run that waits for it.
     pub(crate) fn end_run(&mut self, slot: Slot, reason: &str, mut state: RunState, at_ms: u64) {
-        if let Some(dataset) = self.dataset_in(slot) {
+        if let Some(dataset) = self.dataset_in(slot).filter(|_| slot == Live) {
             if let RunState::Failed(why) | RunState::Runaway(why) = &mut state {
                 *why = format!("in dataset {}, {why}", dataset.name);
             }

@@ -94,7 +94,7 @@ impl Catalog {
         match slot {
             Slot::Live if self.main.dataset_run.is_some() => self.start_of_running_dataset(),
             Slot::Live => self.main.closures.get(&self.latest().version).cloned(),
-            Slot::Side => self.main.closures.get(&self.running_draft().0.base).cloned(),
+            Slot::Side => self.start_of_running_draft(),
         }
     }
 
@@ -115,21 +115,15 @@ impl Catalog {
 
     /// The sequence number and the chunks with which the run loads a batch.
     pub(crate) fn input(&self, slot: Slot, id: &str) -> (u64, &[Chunk]) {
-        match slot {
-            Slot::Live => {
-                let (sequence, batch) = match self.waiting_draft() {
-                    Some(draft) => self.input_of_draft(draft, id),
-                    None => (self.batches[id].sequence, &*self.batches[id]),
-                };
-                let chunks = if batch.is_in_draft() { &batch.chunks } else { self.chunks_to_load(id) };
-                let is_wanted = self.dataset_in(slot).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
-                (sequence, if is_wanted { chunks } else { &[] })
-            }
-            Slot::Side => {
-                let (sequence, batch) = self.input_of_draft(self.running_draft().0, id);
-                (sequence, &batch.chunks)
-            }
-        }
+        let (sequence, batch) = match (slot, self.waiting_draft()) {
+            (Slot::Live, Some(draft)) => self.input_of_draft(draft, id),
+            (Slot::Live, None) => (self.batches[id].sequence, &*self.batches[id]),
+            (Slot::Side, _) => self.input_of_draft(self.running_draft().0, id),
+        };
+        let chunks =
+            if slot == Slot::Side || batch.is_in_draft() { &batch.chunks } else { self.chunks_to_load(id) };
+        let is_wanted = self.dataset_in(slot).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
+        (sequence, if is_wanted { chunks } else { &[] })
     }
 
     pub(crate) fn run_mut(&mut self, slot: Slot) -> &mut Run {

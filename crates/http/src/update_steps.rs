@@ -37,12 +37,6 @@ impl Evaluation<'_> {
         if self.outline.steps == 1 {
             return self.step(0, reader).await;
         }
-        if reader.name.dataset.is_some() {
-            return Err(Error::bad_input(
-                "in a dataset, an operation after the first cannot have a WHERE, be COPY, MOVE or ADD, or name ALL or NAMED: \
-                 send it as a request of its own",
-            ));
-        }
         let base = reader.name.version;
         Box::pin(self.in_scratch_draft(reader)).await.map_err(|error| match error {
             Error::Refused(Refusal::UnknownDraft(_)) => Refusal::Changed(base).into(),
@@ -69,12 +63,10 @@ impl Evaluation<'_> {
                     catalog.draft(&name)?.batch(&id).expect("it has been saved").chunks.iter().copied(),
                 );
                 drop(catalog);
-                reader = Arc::new(
-                    self.reads
-                        .versions
-                        .open(Wanted { draft: Some(name.clone()), ..Wanted::default() })
-                        .await?,
-                );
+                let wanted = Wanted { draft: Some(name.clone()), ..Wanted::default() };
+                let mut next = self.reads.versions.open(wanted).await?;
+                next.name.dataset.clone_from(&reader.name.dataset);
+                reader = Arc::new(next);
                 stop = Some(reader.stop_on_drop());
             }
             if began.elapsed() > self.request.time_limit {

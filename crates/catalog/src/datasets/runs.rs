@@ -23,7 +23,10 @@ pub(crate) struct DatasetRun {
 impl Catalog {
     /// The dataset that the run in a slot is of.
     pub fn dataset_in(&self, slot: Slot) -> Option<&Arc<DatasetDefinition>> {
-        self.running_dataset().filter(|_| slot == Live).map(|dataset| &dataset.definition)
+        match slot {
+            Live => self.running_dataset().map(|dataset| &dataset.definition),
+            Slot::Side => self.dataset_of_running_draft().map(|dataset| &dataset.definition),
+        }
     }
 
     pub(super) fn running_dataset(&self) -> Option<&Dataset> {

@@ -110,10 +110,19 @@ impl Catalog {
         (&self.drafts[&side.draft], side.changes)
     }
 
+    /// The closure of its base. That of a dataset stands for all of the base's batches.
+    pub(crate) fn start_of_running_draft(&self) -> Option<Arc<ClosureFiles>> {
+        let base = self.main.closures.get(&self.running_draft().0.base)?;
+        let Some(dataset) = self.dataset_of_running_draft() else { return Some(base.clone()) };
+        let own = ClosureFiles::clone(self.kept_closure(dataset.closure)?);
+        Some(Arc::new(ClosureFiles { batches: base.batches.clone(), ..own }))
+    }
+
     pub(crate) fn rules_of_running_draft(&self) -> &Rules {
         let (draft, changes) = self.running_draft();
         let of_base = || self.rules_of(self.version(draft.base).expect("a base has been published"));
-        draft.contents_after(changes).rules.unwrap_or_else(of_base)
+        let of_dataset = self.dataset_of_running_draft().map(|dataset| &dataset.rules);
+        of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base)
     }
 
     /// A batch of a draft or of its base, with the sequence number that it has in the draft's closure.

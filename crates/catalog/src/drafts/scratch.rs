@@ -1,4 +1,4 @@
-//! A *scratch draft* lets the operations of one update see the earlier ones. It begins as a version or as another draft's closure, and is
+//! A *scratch draft* lets the operations of one update see the earlier ones. It begins as a version, or as the closure of a dataset or of another draft, and is
 //! never published, listed or backed up.
 //!
 //! Invariant: it is gone in the very command that ends its job, accepts a purge, or changes what it began with. So it may share
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::previews::FIRST_NUMBER;
 use super::{DRAFTS_MAX, Draft, DraftChange, Preview};
-use crate::{Catalog, JobId, Purpose, Refusal, Version};
+use crate::{Catalog, DatasetDefinition, JobId, Purpose, Refusal, Rules, Version};
 
 /// No client can name a draft that begins with this.
 const MARK: char = '~';
@@ -23,6 +23,17 @@ pub(crate) struct Scratch {
     /// The draft whose first so many changes it has, unless that number is 0.
     parent: String,
     inherited: usize,
+    #[serde(default)]
+    dataset: Option<ScratchDataset>,
+}
+
+/// The dataset whose graphs are all that a scratch draft has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ScratchDataset {
+    pub definition: Arc<DatasetDefinition>,
+    pub rules: Rules,
+    /// The number of its closure in the draft's base.
+    pub closure: u64,
 }
 
 /// The name of a job's scratch draft.
@@ -56,10 +67,23 @@ impl Catalog {
         } else if self.drafts.len() >= 2 * DRAFTS_MAX {
             return Err(Refusal::Busy);
         }
-        let (id, base) = (self.new_job_id().0, self.base_of(read));
+        let dataset = preview.as_ref().and_then(|it| {
+            Some(ScratchDataset {
+                definition: it.dataset.clone()?,
+                rules: it.files.rules.clone(),
+                closure: read,
+            })
+        });
+        let (latest, preview) = (self.latest().version, preview.filter(|_| dataset.is_none()));
+        let base = match &dataset {
+            Some(it) if self.closure_in(latest, Some(&it.definition.name))? == read => latest,
+            Some(_) => return Err(Refusal::Changed(latest)),
+            None => self.base_of(read),
+        };
+        let id = self.new_job_id().0;
         let (parent, inherited) =
             preview.as_ref().map(|it| (it.draft.clone(), it.changes)).unwrap_or_default();
-        let scratch = Some(Scratch { job, base, parent, inherited });
+        let scratch = Some(Scratch { job, base, parent, inherited, dataset });
         let mut draft =
             Draft { id, base, base_sequence: self.last_published_sequence(), scratch, ..Draft::default() };
         if let Some(preview) = preview {
@@ -78,15 +102,21 @@ impl Catalog {
         Ok(())
     }
 
+    /// The dataset of the run in the side slot, if it has one.
+    pub(crate) fn dataset_of_running_draft(&self) -> Option<&ScratchDataset> {
+        self.drafts[&self.side.as_ref()?.draft].scratch.as_ref()?.dataset.as_ref()
+    }
+
     pub(super) fn discard_scratch_drafts(&mut self) {
         for (name, draft) in self.drafts.clone().range(MARK.to_string()..) {
-            let Some(Scratch { job, base, parent, inherited }) = &draft.scratch else { continue };
+            let Some(Scratch { job, base, parent, inherited, dataset }) = &draft.scratch else { continue };
             let theirs = self.drafts.get(parent).into_iter().flat_map(|it| it.changes.values());
             let shared = draft.changes.values().zip(theirs).take_while(|(own, theirs)| own == theirs).count();
             if !self.jobs.contains_key(job)
                 || self.purge.is_some()
                 || draft.base != *base
                 || shared < *inherited
+                || dataset.as_ref().is_some_and(|it| !self.is_closure_wanted(&it.definition.name, it.closure))
             {
                 self.discard_draft(name, draft.id).expect("it exists");
             }

@@ -50,7 +50,7 @@ fn in_a_draft_they_see_that_too_and_are_tried_again_on_a_later_base() {
 }
 
 /// Two counters that only a whole request leaves equal.
-const COUNT: &str = "DELETE { :a :is ?n } INSERT { :a :is ?m } WHERE { :a :is ?n BIND(?n + 1 AS ?m) } ;
+pub const COUNT: &str = "DELETE { :a :is ?n } INSERT { :a :is ?m } WHERE { :a :is ?n BIND(?n + 1 AS ?m) } ;
     DELETE { :b :is ?n } INSERT { :b :is ?m } WHERE { :b :is ?n . :a :is ?m }";
 
 #[test]

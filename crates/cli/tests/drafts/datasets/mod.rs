@@ -4,6 +4,7 @@ pub mod changes;
 mod histories;
 mod keeping;
 mod reading;
+mod steps;
 mod twins;
 mod waiting;
 
