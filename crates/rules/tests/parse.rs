@@ -301,7 +301,7 @@ fn a_rule_that_needs_the_value_of_an_ill_typed_constant_is_refused_when_it_is_gi
         ("a.n3", "?a <e:p> DAY", false),
         ("a.srl", "FILTER(?b > DAY)", true),
         ("a.srl", "FILTER(isLiteral(?b) && ?b NOT IN (1, DAY))", true),
-        ("a.srl", "NOT { ?a <e:r> ?c FILTER(COALESCE(?c, DAY) != ?b) }", true),
+        ("a.srl", "NOT { ?a <e:r> ?c FILTER(IF(?c, ?c, DAY) != ?b) }", true),
         ("a.srl", "SET(?c := ?b - DAY)", true),
         ("a.srl", "FILTER(sameTerm(?b, DAY))", false),
     ] {

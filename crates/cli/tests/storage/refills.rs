@@ -217,7 +217,7 @@ fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
     let assert_listed_as_sent = |cluster: &Cluster| {
         let listed = cluster.get(0, "/batches").json();
         let sizes = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| &it["triples"]));
-        assert_eq!(sizes, [1, 1, 1, 1, 0], "{listed}");
+        assert_eq!(sizes, [0, 1, 1, 1, 1], "{listed}");
     };
     for cluster in [&cluster, &other] {
         assert_listed_as_sent(cluster);
