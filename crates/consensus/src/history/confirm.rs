@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, FileId, NodeId, Upload};
 use tokio::time::{sleep, timeout};
 
+use super::progress::Confirmed;
 use crate::calls::Request;
-use crate::recovery::Epoch;
 use crate::replica::Position;
 use crate::{Consensus, Error};
 
@@ -18,25 +18,7 @@ use crate::{Consensus, Error};
 const STAND_IN_EVERY: Duration = Duration::from_millis(200);
 pub(super) const CONFIRM_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// The batches up to `sequence` are in the history files of enough machines, so their retries need not wait for one that has gone down.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Confirmed {
-    /// The group, and the last restore. After a recovery or another restore, the same numbers may be those of other batches.
-    numbering: (Epoch, Option<u64>),
-    sequence: u64,
-}
-
 impl Confirmed {
-    /// `None` during a restore, whose batches come in any order.
-    fn through(batch: &str, epoch: Epoch, catalog: &Catalog) -> Option<Self> {
-        let sequence = catalog.batches.get(batch).filter(|_| !catalog.is_restoring())?.sequence;
-        Some(Self { numbering: (epoch, catalog.restore.as_ref().map(|it| it.last_seen)), sequence })
-    }
-
-    fn covers(self, other: Self) -> bool {
-        self.numbering == other.numbering && self.sequence >= other.sequence
-    }
-
     fn note(self, node: &Consensus) {
         node.0.history_progress.send_modify(|it| it.confirmed = it.confirmed.max(self));
     }
@@ -164,30 +146,5 @@ impl Consensus {
             answer = self.call_member(&to, request, CONFIRM_TIME_MAX) => answer.ok(),
             () = async { drop(watched.wait_for(|now| !now.is_up(node)).await) } => None,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tessera_catalog::{Batch, Restore, Version};
-
-    use super::*;
-
-    #[test]
-    fn a_confirmation_says_nothing_of_batches_that_a_restore_has_numbered() {
-        let through = |sequence, last_seen: Option<u64>, version| {
-            let mut catalog = Catalog::default();
-            catalog.batches.insert("batch".into(), Arc::new(Batch { sequence, ..Batch::default() }));
-            catalog.main.versions.insert(version, Arc::new(Version { version, ..Version::default() }));
-            catalog.restore = last_seen.map(|last_seen| Restore { last_seen, ..Restore::default() });
-            Confirmed::through("batch", Epoch::default(), &catalog)
-        };
-        let known = through(7, None, 1).unwrap();
-        let is_covered =
-            [through(7, None, 2), through(8, None, 2), through(3, Some(5), 1), through(3, Some(5), 6)]
-                .map(|batch| batch.is_some_and(|it| known.covers(it)));
-        assert_eq!(is_covered, [true, false, false, false]);
     }
 }

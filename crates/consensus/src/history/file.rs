@@ -10,7 +10,7 @@ use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
     Batch, Catalog, DraftIds, DraftRecord, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId,
-    StandingShapes, Version,
+    StandingShapes, Version, Volume,
 };
 
 use super::end::End;
@@ -55,6 +55,18 @@ pub struct Record {
 /// The records of a history file, the oldest first, with `None` in the place of damaged ones.
 pub fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
     record_file::read(path, |bytes| checked::decode(bytes, tessera_legacy::history_record))
+}
+
+/// The volumes that the `records` of a history file name, each with its ledger and the time of that.
+pub fn volumes_of(records: &[Record]) -> Vec<(Rank, &Ledger, &Volume)> {
+    let mut volumes = Vec::new();
+    for record in records {
+        if let Item::Ledger(ledger) = &record.item {
+            let written = ledger.volumes.iter().filter(|volume| !volume.labels.is_empty());
+            volumes.extend(written.map(|volume| (record.at, &**ledger, &**volume)));
+        }
+    }
+    volumes
 }
 
 /// Whether a node's disk shows that both copies of its history file lack records, sound as they may look.
@@ -126,7 +138,7 @@ impl HistoryFile {
             Item::Draft(record) => &record.labels,
             _ => &[],
         });
-        let volumes = super::volumes_of(&self.earlier).into_iter().flat_map(|(_, _, volume)| &volume.labels);
+        let volumes = volumes_of(&self.earlier).into_iter().flat_map(|(_, _, volume)| &volume.labels);
         labels.chain(volumes).map(|label| label.id.job).collect()
     }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::Event;
 use tokio::time::sleep;
 
-use super::{RETRY_PAUSE, compare};
+use super::keep::{RETRY_PAUSE, compare};
 use crate::calls::Request;
 use crate::commit::{PATIENCE, ReadIndex};
 use crate::entry::Proposal;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Event, Ledger, Records, Volume};
 
-use super::{Item, Record, volume};
+use super::file::{Item, Record, volumes_of};
+use super::volume;
 use crate::recovery::Rank;
 use crate::system::blocking;
 use crate::{Consensus, Error};
@@ -28,18 +29,6 @@ pub fn records_in(
     let (rule_sets, versions) = (records.rule_sets.into_iter(), records.versions.into_iter());
     let items = batches.chain(rule_sets.map(Item::RuleSet)).chain(versions.map(Item::Version));
     items.map(|item| Record { at, item }).collect()
-}
-
-/// The volumes that the `records` of a history file name, each with its ledger and the time of that.
-pub fn volumes_of(records: &[Record]) -> Vec<(Rank, &Ledger, &Volume)> {
-    let mut volumes = Vec::new();
-    for record in records {
-        if let Item::Ledger(ledger) = &record.item {
-            let written = ledger.volumes.iter().filter(|volume| !volume.labels.is_empty());
-            volumes.extend(written.map(|volume| (record.at, &**ledger, &**volume)));
-        }
-    }
-    volumes
 }
 
 /// The batches among those records, each with its time.

@@ -1,6 +1,5 @@
 //! Raft's messages. Each is addressed to one instance of one group, so it can never reach that instance's successor.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::alias::SnapshotOf;
@@ -14,9 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_peer::{Call, Network};
 
-use super::Instance;
 use super::log::Log;
-use super::machine::{self, Machine};
+use super::machine::Machine;
 use crate::Error;
 use crate::entry::{LogId, Types, Vote};
 use crate::recovery::{Epoch, InstanceId, Location};
@@ -27,42 +25,14 @@ const TIME_MAX: Duration = Duration::from_secs(3);
 
 pub type Raft = openraft::Raft<Types, Machine>;
 
-/// Answers Raft's messages. `find` gives the instance with that id, if it is this node's live one.
-pub fn serve(
-    network: &Network,
-    find: impl Fn((Epoch, InstanceId)) -> Option<Arc<Instance>> + Clone + Send + Sync + 'static,
-) {
-    serve_one::<AppendEntriesRequest<Types>>(network, find.clone());
-    serve_one::<PassOn>(network, find.clone());
-    serve_one::<VoteCall>(network, find.clone());
-    serve_one::<Install>(network, find.clone());
-    serve_one::<TransferLeaderRequest<Types>>(network, find);
-}
-
-fn serve_one<M: Message>(
-    network: &Network,
-    find: impl Fn((Epoch, InstanceId)) -> Option<Arc<Instance>> + Send + Sync + 'static,
-) {
-    network.handle(move |To(instance, message): To<M>| {
-        let instance = find(instance).ok_or(Error::unavailable("that instance has stopped"));
-        async move {
-            let instance = instance?;
-            let reply = message.receive(&instance).await?;
-            Ok((reply, instance.log.passed_on()))
-        }
-    });
-}
-
-trait Message: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub(super) trait Message: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &'static str;
     const IS_FROM_LEADER: bool = true;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
-
-    fn receive(self, instance: &Instance) -> impl Future<Output = Result<Self::Reply, Error>> + Send;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct To<M>((Epoch, InstanceId), M);
+pub(super) struct To<M>(pub (Epoch, InstanceId), pub M);
 
 impl<M: Message> Call for To<M> {
     const NAME: &'static str = M::NAME;
@@ -72,7 +42,7 @@ impl<M: Message> Call for To<M> {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Appended {
+pub(super) enum Appended {
     Matching(Option<LogId>),
     Conflict(LogId),
     HigherVote(Vote),
@@ -81,33 +51,20 @@ enum Appended {
 impl Message for AppendEntriesRequest<Types> {
     const NAME: &'static str = "raft.append";
     type Reply = Appended;
-
-    async fn receive(self, instance: &Instance) -> Result<Appended, Error> {
-        Ok(match instance.raft.append_entries(self).await.map_err(Error::unavailable)? {
-            Ok(last) => Appended::Matching(last),
-            Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
-            Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
-        })
-    }
 }
 
 /// The leader's entries, from a follower that [stands in](super::stand_in) for it.
 #[derive(Clone, Serialize, Deserialize)]
-struct PassOn(AppendEntriesRequest<Types>);
+pub(super) struct PassOn(pub AppendEntriesRequest<Types>);
 
 impl Message for PassOn {
     const NAME: &'static str = "raft.pass-on";
     const IS_FROM_LEADER: bool = false;
     type Reply = Appended;
-
-    async fn receive(self, instance: &Instance) -> Result<Appended, Error> {
-        instance.log.note_passed_on(self.0.last_log_id());
-        self.0.receive(instance).await
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum VoteCall {
+pub(super) enum VoteCall {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
 }
@@ -116,40 +73,19 @@ impl Message for VoteCall {
     const NAME: &'static str = "raft.vote";
     const IS_FROM_LEADER: bool = false;
     type Reply = VoteResponse<Types>;
-
-    async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
-        let response = match self {
-            Self::PreVote(request) => instance.raft.pre_vote(request).await,
-            Self::Vote(request) => instance.raft.vote(request).await,
-        };
-        response.map_err(Error::unavailable)
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Install(Vote, Replica);
+pub(super) struct Install(pub Vote, pub Replica);
 
 impl Message for Install {
     const NAME: &'static str = "raft.snapshot";
     type Reply = SnapshotResponse<Types>;
-
-    async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
-        instance.log.note_arrived(self.1.applied);
-        instance
-            .raft
-            .install_full_snapshot(self.0, machine::snapshot(self.1))
-            .await
-            .map_err(Error::unavailable)
-    }
 }
 
 impl Message for TransferLeaderRequest<Types> {
     const NAME: &'static str = "raft.transfer";
     type Reply = TransferLeaderResponse<Types>;
-
-    async fn receive(self, instance: &Instance) -> Result<Self::Reply, Error> {
-        instance.raft.handle_transfer_leader(self).await.map_err(Error::unavailable)
-    }
 }
 
 #[derive(Clone)]
