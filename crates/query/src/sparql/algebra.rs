@@ -8,6 +8,8 @@ use spargebra::algebra::{
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 pub(super) const SEARCH: &str = "urn:tessera:search";
+/// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
+pub(super) const STORED_BLANK: &str = "urn:tessera:blank:";
 
 /// Any part of a query. What is inside a `SERVICE` is for another endpoint, and is no part of this one.
 #[derive(Clone, Copy)]
@@ -292,6 +294,23 @@ pub(super) fn as_exists(test: &Expression) -> Option<(&GraphPattern, bool)> {
     match test {
         Expression::Exists(pattern) => Some((pattern, true)),
         Expression::Not(inner) => as_exists(inner).map(|(pattern, is_wanted)| (pattern, !is_wanted)),
+        _ => None,
+    }
+}
+
+/// Whether it is `?a != ?b` or `!sameTerm(?a, ?b)`.
+pub(super) fn is_inequality(test: &Expression) -> bool {
+    matches!(test, Expression::Not(inner) if !matches!(**inner, Expression::Not(_)) && compared(inner).is_some())
+}
+
+/// The variables of `?a = ?b` or `sameTerm(?a, ?b)`, or of the negation of one.
+pub(super) fn compared(expression: &Expression) -> Option<[&Variable; 2]> {
+    match expression {
+        Expression::Not(inner) => compared(inner),
+        Expression::Equal(one, other) | Expression::SameTerm(one, other) => match (&**one, &**other) {
+            (Expression::Variable(one), Expression::Variable(other)) => Some([one, other]),
+            _ => None,
+        },
         _ => None,
     }
 }

@@ -10,8 +10,8 @@ use indexmap::IndexSet;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
-use super::Compiler;
 use super::builder::PlanBuilder;
+use super::compiler::Compiler;
 use super::proposal::{ValueProposal, bounded_variables};
 use crate::sparql::algebra::{Subtree, certain, conjuncts, exposed, in_scope, matched, restrictable};
 use crate::sparql::plan::Place;

@@ -4,9 +4,9 @@ use std::rc::Rc;
 
 use spargebra::algebra::{Expression, GraphPattern};
 
-use super::Compiler;
 use super::atoms::{AtomKind, Nested, QueryAtom};
 use super::builder::{Needed, PlanBuilder};
+use super::compiler::Compiler;
 use super::cost::{CHEAP, HEAVY, MANY_ROWS};
 use super::order::{JoinMethod, JoinOrder, OrderedAtom};
 use super::rewrite::is_marker;

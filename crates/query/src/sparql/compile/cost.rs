@@ -4,16 +4,14 @@ use std::rc::Rc;
 
 use spargebra::algebra::GraphPattern;
 
-use super::Compiler;
 use super::atoms::{AtomKind, Nested, QueryAtom};
 use super::builder::PlanBuilder;
 use super::cardinality::{Cardinality, CostEstimate, SELECTIVITY};
-use super::expression::is_inequality;
+use super::compiler::Compiler;
 use super::order::{JoinMethod, JoinOrder, Locality};
 use super::proposal::ValueProposal;
-use super::sample::Correction;
 use crate::error::Result;
-use crate::sparql::algebra::{Subtree, as_exists};
+use crate::sparql::algebra::{Subtree, as_exists, is_inequality};
 use crate::sparql::plan::Place;
 use crate::sparql::row::{Var, Vars};
 
@@ -149,6 +147,12 @@ impl Compiler<'_> {
     fn has_room_for(&self, plan: &PlanBuilder, table: &CostEstimate, is_next: bool) -> bool {
         plan.can_shuffle(is_next) || table.size.rows <= TABLE_ROWS_MAX
     }
+}
+
+/// The join of these atoms has so many times the rows that are expected.
+pub(super) struct Correction {
+    pub atoms: Vec<usize>,
+    pub factor: f64,
 }
 
 pub(super) struct CostModel<'a> {

@@ -4,9 +4,9 @@ use std::rc::Rc;
 
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
-use super::Compiler;
 use super::builder::PlanBuilder;
 use super::cardinality::{Cardinality, CostEstimate};
+use super::compiler::Compiler;
 use super::cost::ROW;
 use crate::error::Result;
 use crate::sparql::algebra::in_scope;

@@ -8,9 +8,9 @@ use indexmap::IndexSet;
 use oxrdf::Variable;
 use spargebra::algebra::GraphPattern;
 
-use super::Compiler;
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
+use super::compiler::Compiler;
 use crate::error::Result;
 use crate::sparql::algebra::{Subtree, certain, ends_of_empty_path, exposed};
 use crate::sparql::plan::{Source, Step};

@@ -6,12 +6,12 @@ use tessera_expression::{CompileOptions, Formula, Needs};
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::Compiler;
 use super::builder::PlanBuilder;
+use super::compiler::Compiler;
 use super::cost::MANY_ROWS;
 use crate::View;
 use crate::error::Result;
-use crate::sparql::algebra::{Subtree, as_exists, operands_mut};
+use crate::sparql::algebra::{Subtree, as_exists, compared, is_inequality, operands_mut};
 use crate::sparql::plan::{Computation, Input, Match, Step};
 use crate::sparql::row::{Var, Vars, some_term_of};
 
@@ -178,23 +178,6 @@ impl Extracted {
     fn add(&mut self, input: Input) -> Expression {
         self.inputs.push(Some(input));
         Variable::new_unchecked(format!("#{}", self.inputs.len() - 1)).into()
-    }
-}
-
-/// Whether it is `?a != ?b` or `!sameTerm(?a, ?b)`.
-pub(super) fn is_inequality(test: &Expression) -> bool {
-    matches!(test, Expression::Not(inner) if !matches!(**inner, Expression::Not(_)) && compared(inner).is_some())
-}
-
-/// The variables of `?a = ?b` or `sameTerm(?a, ?b)`, or of the negation of one.
-fn compared(expression: &Expression) -> Option<[&Variable; 2]> {
-    match expression {
-        Expression::Not(inner) => compared(inner),
-        Expression::Equal(one, other) | Expression::SameTerm(one, other) => match (&**one, &**other) {
-            (Expression::Variable(one), Expression::Variable(other)) => Some([one, other]),
-            _ => None,
-        },
-        _ => None,
     }
 }
 

@@ -9,8 +9,8 @@ use spargebra::algebra::GraphPattern;
 use spargebra::term::{NamedNodePattern, TermPattern};
 use tessera_rdf::means_unnamed_graph;
 
-use super::Compiler;
 use super::builder::PlanBuilder;
+use super::compiler::Compiler;
 use crate::View;
 use crate::error::Result;
 use crate::request::search::Scope;

@@ -7,10 +7,10 @@ use oxrdf::vocab::rdf;
 use spargebra::algebra::{GraphPattern, PropertyPathExpression};
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
-use super::Compiler;
 use super::atoms::{AtomKind, Labels, QueryAtom};
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
+use super::compiler::Compiler;
 use super::cost::LABEL_ROWS;
 use crate::Error;
 use crate::error::Result;

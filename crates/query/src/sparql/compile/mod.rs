@@ -8,6 +8,7 @@
 mod atoms;
 mod builder;
 mod cardinality;
+mod compiler;
 mod conjunction;
 mod cost;
 mod estimate;
@@ -26,33 +27,25 @@ mod service;
 mod statistics;
 mod top_k;
 
-use std::cell::Cell;
 use std::collections::HashMap;
-use std::rc::Rc;
 
-use oxiri::Iri;
-use oxrdf::{BlankNode, Variable};
 use spargebra::Query;
 use spargebra::algebra::{GraphPattern, QueryDataset};
-use spargebra::term::{GroundTerm, TermPattern, TriplePattern};
 
 use self::builder::PlanBuilder;
-use self::cardinality::{Cardinality, CostEstimate};
+use self::compiler::Compiler;
 pub(super) use self::rewrite::parts_mut;
 use self::statistics::Statistics;
-use super::algebra::{Subtree, positions};
+use super::algebra::Subtree;
 use super::budget::Budget;
 use super::dataset::DatasetIds;
-use super::plan::{CompiledQuery, Join, Place, QueryForm, Source, Step};
-use super::row::{Term, Var, Vars};
+use super::plan::{CompiledQuery, QueryForm};
+use super::row::Vars;
 use crate::error::Result;
-use crate::request::counts::{Aliases, CliqueRanges};
 use crate::request::search::Scope;
 use crate::{Closure, Error, View};
 
 const VARIABLES_MAX: usize = 2000;
-/// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
-pub(super) const STORED_BLANK: &str = "urn:tessera:blank:";
 
 /// What a plan is for.
 #[derive(Clone, Copy)]
@@ -146,145 +139,4 @@ pub(super) fn compile(
     }
     let Compiler { names, now, sorted_as_terms, .. } = compiler;
     Ok(CompiledQuery { view, dataset, plan: plan.steps, output, names, now, sorted_as_terms })
-}
-
-struct Compiler<'a> {
-    statistics: Statistics<'a>,
-    /// Those of the other side of `GRAPH`, if the two sides read different views.
-    other_statistics: Option<Statistics<'a>>,
-    /// What the triple patterns that are being compiled match.
-    active: Scope,
-    budget: &'a Budget<'a>,
-    base_iri: Option<Iri<String>>,
-    now: oxsdatatypes::DateTime,
-    names: Vec<String>,
-    numbers: HashMap<String, Var>,
-    joins: usize,
-    is_shown: bool,
-    is_sampling: bool,
-    sorted_as_terms: Vars,
-    /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
-    relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
-    /// Whether a LIMIT may stop what is being compiled. Its size has no say, since the order of rows follows from the plan.
-    wants_first_rows: bool,
-    /// Whether that has ruled out a hash join.
-    has_refused_table: Cell<bool>,
-    /// What is known of the closure's cliques. Only for a large query is it worth asking.
-    cliques: Option<&'a (Aliases, CliqueRanges)>,
-    /// Whether some join is expected to cost much, and no LIMIT will cut it short.
-    is_heavy: bool,
-}
-
-impl<'a> Compiler<'a> {
-    fn named(&mut self, name: String) -> Var {
-        *self.numbers.entry(name).or_insert_with_key(|name| {
-            self.names.push(name.clone());
-            self.names.len() - 1
-        })
-    }
-
-    fn variable(&mut self, variable: &Variable) -> Var {
-        self.named(variable.to_string())
-    }
-
-    fn variables<'v>(&mut self, variables: impl IntoIterator<Item = &'v Variable>) -> Vars {
-        variables.into_iter().map(|variable| self.variable(variable)).collect()
-    }
-
-    /// A variable that the query does not have.
-    fn fresh(&mut self) -> Var {
-        self.named(format!("#{}", self.names.len()))
-    }
-
-    fn place(&mut self, term: &TermPattern) -> Place {
-        match term {
-            TermPattern::Variable(variable) => Place::Variable(self.variable(variable)),
-            TermPattern::BlankNode(node) => Place::Variable(self.named(node.to_string())),
-            TermPattern::NamedNode(iri) => Place::Constant(self.statistics.constant(iri)),
-            TermPattern::Literal(literal) => Place::Constant(self.statistics.constant(literal)),
-        }
-    }
-
-    fn measure(&self, plan: &mut PlanBuilder) {
-        let expected = plan.size.solutions();
-        plan.steps.extend(self.is_shown.then(|| Step::Measure { expected, found: 0.into() }));
-    }
-
-    /// Appends a join with a plan that does not see the rows of `plan`.
-    fn join(&mut self, plan: &mut PlanBuilder, other: PlanBuilder, overlap: Option<Vars>) {
-        if plan.is_at_start() {
-            (plan.steps, plan.decoded) = (other.steps, other.decoded);
-        } else {
-            let keys = (&plan.certain & &other.certain).into_iter().collect();
-            let shared = (&plan.maybe & &other.maybe).into_iter().collect();
-            let overlap = overlap.map(|variables| variables.into_iter().collect());
-            plan.steps.push(Step::Join(Join {
-                number: self.joins,
-                other: other.steps,
-                keys,
-                seeds: other.seeds.into_iter().collect(),
-                shared,
-                overlap,
-            }));
-            plan.may_bind(&other.maybe);
-            self.joins += 1;
-        }
-        plan.maybe_decoded.extend(&other.maybe_decoded & &other.maybe);
-        plan.maybe.extend(other.maybe);
-        plan.certain.extend(other.certain);
-    }
-
-    fn values(&mut self, variables: &[Variable], bindings: &[Vec<Option<GroundTerm>>]) -> PlanBuilder {
-        let term = |term: &GroundTerm| match term {
-            GroundTerm::NamedNode(iri)
-                if let Some(Ok(node)) = iri.as_str().strip_prefix(STORED_BLANK).map(BlankNode::new) =>
-            {
-                Term::new(&node)
-            }
-            _ => Term::new(&oxrdf::Term::from(term.clone())),
-        };
-        let rows = bindings.iter().map(|row| row.iter().map(|cell| cell.as_ref().map(term)).collect());
-        self.table(variables, rows.collect())
-    }
-
-    fn table(&mut self, variables: &[Variable], rows: Vec<Vec<Option<Term>>>) -> PlanBuilder {
-        let variables: Vec<Var> = variables.iter().map(|variable| self.variable(variable)).collect();
-        let always = (0..variables.len()).filter(|&column| rows.iter().all(|row| row[column].is_some()));
-        let all: Vars = variables.iter().copied().collect();
-        PlanBuilder {
-            size: Cardinality::of(rows.len() as f64, all.clone()),
-            certain: always.map(|column| variables[column]).collect(),
-            steps: vec![Step::Source(Source::Values { variables, rows })],
-            maybe: all.clone(),
-            maybe_decoded: all.clone(),
-            decoded: all,
-            ..PlanBuilder::default()
-        }
-    }
-
-    fn construct(&mut self, template: &[TriplePattern]) -> QueryForm {
-        let mut fresh = HashMap::<BlankNode, Var>::new();
-        let mut place = |term| match term {
-            TermPattern::BlankNode(node) => {
-                Place::Variable(*fresh.entry(node).or_insert_with(|| self.fresh()))
-            }
-            term => self.place(&term),
-        };
-        let template: Vec<_> = template.iter().map(|triple| positions(triple).map(&mut place)).collect();
-        QueryForm::Construct { template, fresh: fresh.into_values().collect() }
-    }
-
-    /// The description of a resource is the triples that have it as subject.
-    fn describe(&mut self, plan: &mut PlanBuilder) -> QueryForm {
-        let triple = [(); 3].map(|()| self.fresh());
-        plan.decode(plan.maybe.clone());
-        let copy = |&variable: &Var| vec![Step::Bind(triple[0], self.copy(variable))];
-        plan.steps.push(Step::Union(plan.maybe.iter().map(copy).collect()));
-        plan.steps.push(Step::Filter(self.is_bound(triple[0])));
-        plan.binds([triple[0]].into());
-        plan.keep_only(&[triple[0]].into(), false);
-        plan.distinct();
-        self.match_triple(plan, triple.map(Place::Variable));
-        QueryForm::Construct { template: vec![triple.map(Place::Variable)], fresh: Vec::new() }
-    }
 }

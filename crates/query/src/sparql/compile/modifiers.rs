@@ -7,8 +7,8 @@ use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, Gra
 use spargebra::term::{TermPattern, TriplePattern};
 use tessera_expression::Aggregate as Function;
 
-use super::Compiler;
 use super::builder::{Needed, PlanBuilder};
+use super::compiler::Compiler;
 use super::cost::MANY_ROWS;
 use super::rewrite::is_marker;
 use crate::Error;

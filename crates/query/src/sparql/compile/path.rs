@@ -5,9 +5,9 @@ use spargebra::algebra::PropertyPathExpression as Expression;
 use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::Compiler;
 use super::atoms::QueryAtom;
 use super::builder::PlanBuilder;
+use super::compiler::Compiler;
 use crate::error::Result;
 use crate::sparql::plan::{Automaton, Edge, EdgeLabel, Path, Place, Step};
 use crate::sparql::row::{Term, Vars};

@@ -9,8 +9,8 @@ use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::GroundTerm;
 use tessera_expression::{CompileOptions, Formula, ValueRange};
 
-use super::Compiler;
 use super::builder::PlanBuilder;
+use super::compiler::Compiler;
 use crate::error::Result;
 use crate::sparql::algebra::{Subtree, certain, ends_of_empty_path, exposed};
 use crate::sparql::plan::{Seek, Step};

@@ -11,7 +11,7 @@ use tessera_store::Id;
 
 use super::atoms::{AtomKind, Nested};
 use super::cardinality::Cardinality;
-use super::cost::CostModel;
+use super::cost::{Correction, CostModel};
 use super::order::JoinOrder;
 use crate::error::Result;
 use crate::sparql::plan::Place;
@@ -21,12 +21,6 @@ use crate::sparql::row::{Term, Var, Vars};
 const WALKS: usize = 64;
 /// An estimate that is off by less than this factor is left alone.
 const ERROR_MAX: f64 = 3.0;
-
-/// The join of these atoms has so many times the rows that are expected.
-pub(super) struct Correction {
-    atoms: Vec<usize>,
-    factor: f64,
-}
 
 type Walk = BTreeMap<Var, Id>;
 

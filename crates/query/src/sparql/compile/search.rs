@@ -9,10 +9,10 @@ use std::rc::Rc;
 
 use hashbrown::HashSet;
 
-use super::Compiler;
 use super::atoms::{AtomKind, QueryAtom};
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
+use super::compiler::Compiler;
 use super::cost::{CHEAP, CostModel, HEAVY, LOOK_UP, MANY_ROWS, StepCost};
 use super::order::{JoinMethod, JoinOrder, OrderedAtom};
 use super::proposal::ValueProposal;

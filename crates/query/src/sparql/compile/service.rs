@@ -3,8 +3,8 @@
 use spargebra::algebra::GraphPattern;
 use spargebra::term::NamedNodePattern;
 
-use super::Compiler;
 use super::builder::PlanBuilder;
+use super::compiler::Compiler;
 use crate::error::Result;
 use crate::sparql::algebra::{certain, in_scope};
 use crate::sparql::parse::{decode_name, pattern_and_text};

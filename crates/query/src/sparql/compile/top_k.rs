@@ -6,10 +6,10 @@
 
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 
-use super::Compiler;
 use super::atoms::AtomKind;
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
+use super::compiler::Compiler;
 use super::cost::CHEAP;
 use crate::error::Result;
 use crate::request::search::Scope;

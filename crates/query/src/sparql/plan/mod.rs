@@ -4,6 +4,7 @@
 //! follows. The others are *sources*: they run a plan of their own and only ever come first.
 
 mod path;
+mod place;
 
 use std::cell::Cell;
 
@@ -12,8 +13,9 @@ use tessera_expression::{Formula, ValueRange};
 use tessera_store::Id;
 
 pub(super) use self::path::{Automaton, Edge, EdgeLabel, Path};
+pub(super) use self::place::Place;
 use super::dataset::DatasetIds;
-use super::row::{Row, Term, Value, Var, Vars};
+use super::row::{Term, Var, Vars};
 use super::shuffle::TaskShare;
 use crate::View;
 use crate::request::counts::CliqueRanges;
@@ -53,26 +55,6 @@ impl QueryForm {
             Self::Construct { template, .. } => {
                 template.iter().flatten().filter_map(Place::variable).collect()
             }
-        }
-    }
-}
-
-/// One position of a pattern.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Place {
-    Constant(Term),
-    Variable(Var),
-}
-
-impl Place {
-    pub fn variable(&self) -> Option<Var> {
-        if let Self::Variable(variable) = self { Some(*variable) } else { None }
-    }
-
-    pub fn value(&self, row: &Row) -> Value {
-        match self {
-            Self::Constant(term) => Value::Term(term.clone()),
-            Self::Variable(variable) => row.values[*variable].clone(),
         }
     }
 }

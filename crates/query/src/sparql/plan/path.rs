@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_store::Id;
 
-use super::Place;
+use super::place::Place;
 use crate::sparql::row::Var;
 
 /// A property path that repeats or may be skipped, between two ends.

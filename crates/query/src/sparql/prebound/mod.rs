@@ -14,9 +14,9 @@ use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::GroundTerm;
 
 pub use self::reads::Chain;
-use super::algebra::{SEARCH, Subtree, has_predicate};
+use super::algebra::{SEARCH, STORED_BLANK, Subtree, has_predicate};
 use super::budget::{Budget, Limits};
-use super::compile::{Purpose, STORED_BLANK, compile, parts_mut};
+use super::compile::{Purpose, compile, parts_mut};
 use super::evaluate::Evaluator;
 use super::parse::{has_nested_star, parse};
 use super::plan::QueryForm;
