@@ -108,7 +108,7 @@ pub enum Command {
     Salvage(backup::salvage::Args),
     /// Make a token for a cluster that has a secret
     Token(token::Args),
-    /// Drain or remove a node, or change the rules, the numbers of copies or how many versions are kept
+    /// Change a cluster's nodes, rules, shapes, access or archive, or what it keeps; or purge it
     #[command(subcommand)]
     Admin(admin::Args),
     /// Time the nightly job on a generated graph, here or on a running cluster, and check its answers

@@ -9,6 +9,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use regex::{Captures, Regex};
 use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::BINARY;
@@ -22,10 +23,10 @@ fn script(page: &Page, cluster: &Cluster) -> String {
         // Bash goes on after a failure to the left of `&&`.
         _ => line.replace(" && ", "; "),
     });
-    let address = cluster.address(0);
-    let (_, port) = address.split_once(':').unwrap();
-    let commands = Vec::from_iter(lines).join("\n").replace("localhost:7400", &address);
-    let commands = commands.replace("tessera up ", &format!("tessera up --port {port} "));
+    let [first, second] = [0, 10].map(|node| cluster.address(node).replace("127.0.0.1:", ""));
+    let commands = Vec::from_iter(lines).join("\n").replace("up --data", "up --port 7400 --data");
+    let port = |found: &Captures| if &found[0] == "7400" { &first } else { &second };
+    let commands = Regex::new("7400|7500").unwrap().replace_all(&commands, port);
     format!("trap 'jobs -pr | xargs -r kill; wait' EXIT\nset -exo pipefail\n{commands}\ntouch ended\ncat")
 }
 
