@@ -44,7 +44,7 @@ The first round, which loads, takes 19 s and ships 10.6 of the run's 12.9 GB. Ev
 | Keeping quads with their subjects, to spare a trip and a sort | Not built. It would save about 6%, but one worker would sort all the quads of a giant subject. |
 
 ## Where that leaves the nightly job
-[BENCHMARKS.md](../BENCHMARKS.md) has the runs on 16 machines at ebeef50 and 04d3e34. On the same machines 29ef0f3 took 44.7 s for the first run, 3.1, 2.5 and 2.4 for its nights, and 17.8 to delete 0.5%.
+[figures-of-0.2.md](figures-of-0.2.md) has the runs on 16 machines at ebeef50 and 04d3e34. On the same machines 29ef0f3 took 44.7 s for the first run, 3.1, 2.5 and 2.4 for its nights, and 17.8 to delete 0.5%.
 So **an ordinary night and a first run are as they were**, for all that has been changed. Deleting is 1.5 times as quick, and a night with dependent equalities 1.8 times as quick as in 0.1.
 
 Savings of processor time do not show, because a worker computes for less than half of a night. Two things would:

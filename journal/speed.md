@@ -48,7 +48,7 @@ All in all, at 4c3a091 the nightly job on six local nodes was as fast as the bas
 
 ## What then paid
 With machines to measure on, a rebuild of 3 billion triples became about 1.6 times as fast as the baseline's, and a night nearly twice.
-[BENCHMARKS.md](../BENCHMARKS.md) has the runs, and the graphs that became slower.
+[figures-of-0.2.md](figures-of-0.2.md) has the runs, and the graphs that became slower.
 
 | | where it shows |
 |---|---|
@@ -84,7 +84,7 @@ What lost, of which only the last was committed:
 - *x86-64-v3* and *one unit with full link-time optimisation* gained under 2% each.
 - *A hash table* from predicates to plans (4dca8b3) missed the cache as often as the tree before it. A sorted list (e431eae) gained 3%.
 
-The gain depends on the machine. On the quiet one of [BENCHMARKS.md](../BENCHMARKS.md)'s other graphs, a copy of LUBM(1) 133 times over took
+The gain depends on the machine. On the quiet one of [figures-of-0.2.md](figures-of-0.2.md)'s other graphs, a copy of LUBM(1) 133 times over took
 5.58, 5.61 and 6.56 s against the baseline's 6.09, 6.53 and 6.08, and the same as it on 16 cores. On the first machine, 16 cores took 0.97,
 0.83 and 0.94 s in turn with 1.24, 1.19 and 1.33 before these changes; but in turn with Soufflé they took 1.2 s, which is no gain.
 

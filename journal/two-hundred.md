@@ -1,6 +1,6 @@
 # Two hundred machines, and the figures of 0.2
 
-All at f62ce1d, on virtual machines of 4 cores. [BENCHMARKS.md](../BENCHMARKS.md) has the main tables. Each night began about a second after the last was published, so
+All at f62ce1d, on virtual machines of 4 cores. [figures-of-0.2.md](figures-of-0.2.md) has the main tables. Each night began about a second after the last was published, so
 merges were still under way, and there was little time to [touch memory ahead](thin-rounds.md#memory-that-is-touched-ahead). Nights were slower than in that entry for 0.1 too.
 
 ## What 200 machines lose
@@ -63,7 +63,7 @@ Those lists do not grow with the graph, so the third row is harsher than the rea
 A reserve within the one allowance would have avoided that, but would have lowered the size up to which a whole predicate is broadcast.
 
 **This may not be what happened on 200 machines.** It gives way in the last join, and there only rounds 0 and 1 were seen to be saved. We have not run that size again.
-On 16 machines the change shows neither gain nor loss ([BENCHMARKS.md](../BENCHMARKS.md#against-earlier-releases)).
+On 16 machines the change shows neither gain nor loss ([figures-of-0.2.md](figures-of-0.2.md#against-earlier-releases)).
 
 The heavy queries had seemed twice as slow at f62ce1d as before (4.5 s for the grouped join, 1.8 for the top ten). At 2cc3b04, with the same planner, they took 2.1 to 3.5 and 0.9 to 1.2.
 
