@@ -235,3 +235,24 @@ fn unfit_places_are_refused() {
     cluster.tessera(&["admin", "archive", "--off"]);
     assert_eq!(cluster.status(0)["archive"], Value::Null);
 }
+
+#[test]
+fn a_purge_says_that_it_waits_for_a_full_archive_and_goes_on_once_there_is_room() {
+    let cluster = cluster(1, &[]);
+    let disk = cluster.directory().join("small");
+    let Some(_mounted) = tessera_testkit::cluster::SmallDisk::mount(&disk, "1m") else { return };
+    cluster.tessera(&["admin", "archive", disk.join("archive").to_str().unwrap()]);
+    save(&cluster, "mistake", MISTAKE);
+    catch_up(&cluster);
+    fs::write(disk.join("filling"), vec![1; 1 << 20]).unwrap_err();
+    cluster.tessera(&["withdraw", "mistake"]);
+    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+    let report = || cluster.get(0, &format!("/runs/{run}")).json();
+    wait_until("the report names the archive and the cause", || {
+        report()["waiting_for"]
+            .as_str()
+            .is_some_and(|it| it.contains("archive") && it.contains("No space left"))
+    });
+    fs::remove_file(disk.join("filling")).unwrap();
+    wait_until("the purge is done", || report()["state"] == "published");
+}

@@ -9,6 +9,7 @@ mod deletion;
 mod disks;
 mod erase;
 mod failures;
+mod false_alarms;
 mod followers;
 mod graphs;
 mod integrity;

@@ -68,6 +68,7 @@ async fn repair(
     // The catalog is read before the disk, so whatever it says is here had arrived by then.
     let catalog = node.consensus.local();
     let look = node.files.on_disk(move |store| {
+        tessera_failpoints::failpoint("repair-before-listing");
         let present = store.list_sound()?;
         let mut watch = watch.lock();
         let mut repair = watch.look(&catalog);

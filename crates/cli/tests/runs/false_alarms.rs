@@ -1,0 +1,15 @@
+//! A cluster that is well reports no damage.
+
+use super::*;
+
+#[test]
+fn a_file_that_is_replaced_while_its_disk_is_listed_is_not_reported_missing() {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "repair-before-listing=sleep:1000")]);
+    let looks = || site.log(0).matches("failpoint repair-before-listing").count();
+    wait_until("the disk has been listed amid runs", || {
+        site.tessera(&["update", "INSERT DATA { [] <e:p> 1 }"]);
+        looks() > 6
+    });
+    assert!(!site.log(0).contains("copies are missing"));
+}
