@@ -99,6 +99,27 @@ def wrong_mtu(t):
     t.progress.export(others)
 
 
+def wrong_mtu_amid_cancellations(t):
+    """A follower receives no large packet, and a client cancels each run that hangs for 8 s."""
+    victim, name = t.ranked()[-1], f"wide-{len(t.history.events)}"
+    others = t.others(victim)
+    t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
+    version = t.progress.save(others, name, data.deep(name, lanes=500))["body"]["version"]
+    t.strike("wrong MTU amid cancellations", victim)
+    large = f"tcp dport {PORT + 1}-{PORT + 9} meta length > 1400"
+    t.network.drop([node.number for node in t.nodes], [victim.number], large)
+    for _ in range(5):
+        run = t.progress.start_run(others, rebuild=False)
+        report = t.progress.report("the run ends or hangs", others, run, lambda report: report["seconds"] > 8)
+        if report["state"] != "running" or len(report["attempts"]) > 1:
+            break
+        t.progress.answer("the run is cancelled", others, lambda node: t.client.cancel(node, run))
+    t.progress.finish(others, run)
+    t.require("progress", "five runs get around a wrong MTU", t.progress.latest(others) >= version)
+    t.network.heal()
+    t.progress.export(others)
+
+
 def wrong_mtu_of_dataflow(t):
     """One node's workers receive no large packet. Connections open, and all other ports work."""
     victim, name = t.ranked()[-1], f"wide-{len(t.history.events)}"

@@ -1,8 +1,11 @@
 //! Notices that this member cannot reach another. The coordinator may reach both, and they would wait for ever.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tessera_catalog::NodeId;
 use tessera_peer::{PeerError, offset_port};
 use tokio::net::TcpStream;
@@ -22,6 +25,11 @@ const CHECKS_AT_ONCE: usize = 16;
 const LARGE_QUIET_MAX: Duration = Duration::from_secs(4);
 const LARGE_BYTES: usize = 10_000;
 const LARGE_TIME_MAX: Duration = Duration::from_secs(12);
+/// For so long a stall that was found too late for its own attempt counts against a later one that hangs.
+const STALL_REMEMBERED: Duration = Duration::from_secs(30);
+
+/// When each peer's last large packet was found to have stalled. A client may cancel every run before that.
+pub(super) type Stalls = Arc<Mutex<BTreeMap<NodeId, Instant>>>;
 
 impl Member {
     pub(super) async fn watch_links(&self) -> Result<(), Fault> {
@@ -47,16 +55,35 @@ impl Member {
         Ok(())
     }
 
-    /// Any failure but a stall is left to the other check.
+    /// Any failure but a stall is left to the other check. This one goes on after the attempt has ended.
     async fn check_large_packets(&self, peer: NodeId) -> Result<(), Fault> {
-        match self.node.network.call(&self.addressee(peer), &Ping(vec![0; LARGE_BYTES]), LARGE_TIME_MAX).await
-        {
-            Err(PeerError::TimedOut) => Err(Fault::Unreachable(peer)),
-            _ => Ok(()),
+        let (network, to, stalls) = (self.node.network.clone(), self.addressee(peer), self.stalls.clone());
+        let check = tokio::spawn(async move {
+            match network.call(&to, &Ping(vec![0; LARGE_BYTES]), LARGE_TIME_MAX).await {
+                Err(PeerError::TimedOut) => {
+                    stalls.lock().insert(peer, Instant::now());
+                    Err(Fault::Unreachable(peer))
+                }
+                _ => Ok(()),
+            }
+        });
+        check.await.unwrap_or(Ok(()))
+    }
+
+    /// A link that has stalled lately gets less time.
+    async fn check_earlier_stall(&self, peer: NodeId) -> Result<(), Fault> {
+        if self.stalls.lock().get(&peer).is_some_and(|at| at.elapsed() < STALL_REMEMBERED) {
+            let (to, ping) = (self.addressee(peer), Ping(vec![0; LARGE_BYTES]));
+            if let Err(PeerError::TimedOut) = self.node.network.call(&to, &ping, CHECK_TIME_MAX).await {
+                return Err(Fault::Unreachable(peer));
+            }
+            self.stalls.lock().remove(&peer);
         }
+        Ok(())
     }
 
     async fn check_link(&self, peer: NodeId) -> Result<(), Fault> {
+        self.check_earlier_stall(peer).await?;
         let to = self.addressee(peer);
         let ping = async || self.node.network.call(&to, &Ping::default(), CHECK_TIME_MAX).await.is_ok();
         // The peer's kernel answers a knock, however busy its workers are. Even a refusal is an answer.

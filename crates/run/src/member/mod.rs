@@ -26,6 +26,7 @@ use tessera_peer::Addressee;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{mpsc, watch};
 
+use self::links::Stalls;
 use self::process::Process;
 use self::resting::Resting;
 use super::attempt_ended;
@@ -51,6 +52,7 @@ struct Member {
     /// Whether to check all segments before they are used. Where one file was bad more may be, and to
     /// find them by reasoning would cost an attempt each.
     is_wary: bool,
+    stalls: Stalls,
 }
 
 /// How far the member's workers have got.
@@ -66,7 +68,7 @@ struct Pace {
 pub async fn take_part(node: Arc<Node>, slot: Slot) {
     let id = node.consensus.ready().await.node;
     let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
-    let mut resting = None;
+    let (mut resting, stalls) = (None, Stalls::default());
     loop {
         let is_new = |catalog: &Arc<Catalog>| {
             catalog.attempt(slot).is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
@@ -82,7 +84,7 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
         let (attempt, is_beside) =
             catalog.attempt(slot).map(|it| (it.id, it.is_beside)).expect("it was waited for");
         last = Some(attempt);
-        let (mut member, mut orders) = Member::new(&node, &catalog, slot, id, is_wary);
+        let (mut member, mut orders) = Member::new(&node, &catalog, slot, id, is_wary, &stalls);
 
         is_wary = false;
         let memory = node.loans.begin_attempt(node.memory(), &node.audits, is_beside).await;
@@ -107,7 +109,7 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
                 () = attempt_ended(&node, attempt) => break,
                 () = work => process.take().expect("it was resting").kill().await,
             }
-            (member, orders) = Member::new(&node, &catalog, slot, id, member.is_wary);
+            (member, orders) = Member::new(&node, &catalog, slot, id, member.is_wary, &stalls);
         }
         if let (Some(process), Ok(spec)) = (process, spec) {
             resting = Resting::keep(&node, process, spec).await;
@@ -125,6 +127,7 @@ impl Member {
         slot: Slot,
         id: NodeId,
         is_wary: bool,
+        stalls: &Stalls,
     ) -> (Self, mpsc::UnboundedReceiver<Order>) {
         let (orders, pending) = mpsc::unbounded_channel();
         let member = Self {
@@ -139,6 +142,7 @@ impl Member {
             sharings: Mutex::default(),
             measurement: watch::Sender::default(),
             is_wary,
+            stalls: stalls.clone(),
         };
         (member, pending)
     }
