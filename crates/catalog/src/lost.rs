@@ -299,7 +299,8 @@ impl Catalog {
 
     /// The backup's records of the cluster's batches that a lost purge has rewritten.
     ///
-    /// The two sides number their versions alike, so from `forked_at` on a number does not say which purge is the later.
+    /// The two sides number their versions alike, so from `forked_at` on a number does not say which purge is the later. But if no node
+    /// knows of a lost purge, and all those records are the same as the cluster's, the backup has only learnt of the cluster's own.
     fn rewritten_there<'a>(
         &self,
         old: &'a History,
@@ -312,7 +313,17 @@ impl Catalog {
                         || forked_at.is_some() && theirs.purged_in() >= forked_at)
             })
         };
-        old.batches.iter().map(|(id, batch)| (id, batch)).filter(is_rewritten).collect()
+        let found =
+            BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)).filter(is_rewritten));
+        let is_as_ours = |(id, theirs): (&&String, &&Batch)| {
+            self.batches.get(*id).is_some_and(|ours| ours.purged == theirs.purged)
+        };
+        let is_any_purge_lost = self.lost.events.iter().any(|event| matches!(event, Event::Purged { .. }));
+        if is_any_purge_lost || self.restore.is_some() || !found.iter().all(is_as_ours) {
+            found
+        } else {
+            BTreeMap::new()
+        }
     }
 
     /// Such a batch is taken from the backup even if the cluster has it, since the backup's other

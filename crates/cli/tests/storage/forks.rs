@@ -262,3 +262,29 @@ fn a_disk_is_salvaged_although_only_one_of_its_history_files_knows_of_the_cluste
     cluster.files(KNOWING).into_iter().filter(is_our_base).for_each(|path| fs::remove_file(path).unwrap());
     assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "batch base may hold purged triples");
 }
+
+#[test]
+fn a_restore_needs_no_batch_that_only_the_clusters_own_purge_has_rewritten() {
+    let common = |cluster: &Cluster| {
+        save(cluster, "base", &["kept", "erased"]);
+        save(cluster, "objection", &["D erased"]);
+    };
+    let theirs = |cluster: &Cluster| {
+        save(cluster, "lost", &["lost"]);
+        cluster.tessera(&["run"]);
+    };
+    let ours = |cluster: &Cluster| {
+        cluster.tessera(&["admin", "purge"]);
+        save(cluster, "since", &["since"]);
+    };
+    let mut cluster = forked_by(common, theirs, ours);
+    wait_until("the node that returns has the records of both sides", || on_record(&cluster).len() == 4);
+    cluster.kill(KNOWING);
+    let is_of_base = |path: &PathBuf| chunk_terms(path).iter().any(|term| term == "\"kept\"");
+    cluster.files(KNOWING).into_iter().filter(is_of_base).for_each(|path| fs::remove_file(path).unwrap());
+    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "base has a chunk with no good");
+    cluster.start_all();
+    cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "9"]);
+    let held = BTreeSet::from_iter(words(&cluster.tessera(&["export"])));
+    assert_eq!(held, ["kept", "lost", "since"].map(String::from).into());
+}
