@@ -48,7 +48,19 @@ An attempt that begins meanwhile makes do with the rest. If one is under way, th
 | five copies of GO 2013 | 885,035 | 0 | 297 MiB |
 | eight copies | 1,416,056 | all | 330 MiB |
 
+## `MOVE` from a staging graph
+We first thought that an update must keep the nodes that it reads. But after a `MOVE` nothing tells a node of the source from its twin in the target, unless a third graph has one of the two.
+So `MOVE` pairs the structures that no other graph has a node of, by the same code as a replacement, and adds the target's nodes in the place of the source's. It reads the whole version, so any change
+that comes before it is saved has it evaluated again, and it needs no catching up. It may take half of a query's memory for this, and beyond that pairs nothing.
+
+| for `COPY` | why not |
+|---|---|
+| keep the target's nodes in the target alone | The standard has both graphs share their nodes. A join between them would lose rows, and the union would have each axiom twice. |
+| give the source the target's nodes too | It is right but for labels. But it writes to a graph that the request only reads, which may be protected, or outside the token's rights. |
+
+In a dataset the third graph may be hidden, and to ask would tell of it.
+
 ## What is left
 - Only what other graphs hold *now* counts. Copy a graph, drop the copy, replace the graph, and withdraw the drop: the copy then shares the unchanged structures with the new release. To see that coming would take reading every patch ever saved.
-- A release that comes by `MOVE` from a staging graph has the staging graph's nodes, since an update must keep the nodes that it reads.
+- A release that comes by `COPY`, or by a `MOVE` in a dataset, has the staging graph's nodes.
 - Both releases' triples with blank nodes must fit in memory, as one had to before.

@@ -28,3 +28,9 @@ Four of the W3C tests then counted 0 for 1. The fault was the test's: it named t
 ## Not done
 - A step that changes nothing costs no run, but every other does, even if it cannot reach what the next one reads. `query/influence` could tell.
 - Datasets have no drafts, so in a dataset it is still a 400.
+
+## In a dataset
+At first a later operation that reads got 400 there, since a draft's closure has all graphs. Now the scratch draft notes the dataset. Its run begins from the dataset's closure, follows its rules, and
+leaves out other graphs by the filter that a dataset's own run uses. To evaluate on all graphs and hide rows afterwards was no option: what follows from a hidden triple would show.
+
+One wrong guess: that dropping a dataset drops its closure at once, and would so end the scratch draft. The update's own job holds that closure, and the update ran to its end. The draft now goes when the dataset does.

@@ -17,3 +17,13 @@ The console's edits also sent a bare number in `If-Match`, and no page named a l
 
 **What held.** 1,040 random updates from four clients on three nodes, under four rule sets, gave the same closures as a replay one by one. They read through paths, negation, graphs,
 searches and cliques. Pages of ten kinds of query from three nodes fitted their whole answers. So did the refusals of cut archives, patches and `SERVICE` answers, and of text that is not UTF-8.
+
+## The last ones
+| input | what happened | now |
+|---|---|---|
+| a rule that compares or computes with an ill-typed constant, in either syntax | It never fired for real data. | Refused when it is given, after all. That it holds for that very term is no reason to take it: a triple pattern says that better. The random rule sets that go through a cluster use an unknown datatype, which has no value either. The engine's own random tests keep the ill-typed one. |
+| QLever's answer with a `result-size-total` above its rows | It was taken for whole. | It counts as capped, like Virtuoso's. This was tried on a scripted endpoint, and not on QLever. |
+| a lost batch that is withdrawn | It was listed with 0 triples, since the count came from its chunks. | The count comes from its content hash, whose second half it is. A new field would have had to pass through backups, salvages and volumes, and would not have helped batches that are already given up. |
+| `restore` of a backup that ends below `--last-seen` | No word of what is missing. | A warning. It cannot be an error, since the manual says to give a higher number if in doubt. |
+
+`input-failed-import-pass-is-ignored` lost its scene when Turtle stopped using a sandbox. `cli/tests/storage/imports.rs` now kills the parser of a file in OWL's functional syntax.

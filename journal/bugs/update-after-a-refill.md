@@ -9,4 +9,4 @@ reads, so the update has the run done first.
 
 Reading showed two races that this left: a refill between an update's last test and its saving, and one that is followed by a whole rebuild during one evaluation.
 The catalog now remembers the first version with the new labels. That number is part of the position at which an update is saved, and an update that has read an earlier version is evaluated again.
-`catalog/tests/refusals.rs` has the first race. No test has the second.
+`catalog/tests/refusals.rs` has the first race. `cli/tests/storage/refills.rs` has the second: a `SERVICE` that does not answer yet holds the update while the refill and its rebuild are done.
