@@ -1,12 +1,9 @@
-# An audit took more than a tiny node could lend
+# An audit takes more than a tiny node can lend (not mended)
 
-**How it showed.** On a node of 192 MiB, reasoning lends an audit 48 MiB. One check took up to 230 MiB, whatever the node had.
+**How it shows.** `memory-audit-on-tiny-node`: on a node of 192 MiB, reasoning lends an audit 48 MiB. An audit of 1.5 million triples took 122.
 
-**Cause.** Its portions had fixed sizes: 2 million hashes of terms before any went to disk, half a million triples for each round trip, and 8 million hashes of quads for each sorted run.
+**Tried and taken back.** A check's portions have fixed sizes: 2 million hashes of terms before any go to disk, half a million triples for each round trip, and 8 million hashes of quads for each sorted run.
+We guessed that these make the peak, and made all of them 16 times smaller on such a node (the commit "Audit in smaller portions on a small node"). The audit then took 121 MiB.
+With `--fingerprint-only` it took 40, so the peak lies in what only a full audit does: checking quads, applying the rules again, proving, and reading the chunks. Each figure is one run.
 
-**Fix.** Where half of reasoning's share is under 230 MiB, all portions are 4 to 16 times smaller. That is about twice the ratio of the memories, since pages and chunks do not shrink.
-Larger nodes work as before. To refuse audits on small nodes was the other option, and would have taken `verify` from every test cluster.
-
-**Test.** `an_audit_on_a_tiny_node_takes_no_more_than_reasoning_can_lend`.
-
-**Cost.** More round trips on such a node. That was not timed.
+**Next.** Measure those steps apart. A chunk is decoded whole, and gets several lists with an item for each triple.

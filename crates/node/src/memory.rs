@@ -141,11 +141,6 @@ impl MemoryShares {
         self.audit_part().min((self.reasoning / 2).saturating_sub(AUDIT_CHECK_PEAK_BYTES) / AUDITS_MAX as u64)
     }
 
-    /// How many times smaller the portions of a check must be, to fit what reasoning can lend. Some of its memory does not shrink with them.
-    pub fn audit_thrift(self) -> u64 {
-        2 * AUDIT_CHECK_PEAK_BYTES.div_ceil((self.reasoning / 2).max(1)) - 1
-    }
-
     /// How many checks of one audit may be made at once.
     pub fn audit_checks(self) -> u64 {
         (self.audit_part() / AUDIT_CHECK_BYTES).max(1)

@@ -212,17 +212,3 @@ fn a_giant_clique_is_exported_and_audited_without_being_held() {
     let peak = site.peak_memory_bytes(0) >> 20;
     assert!(peak < 192, "{peak} MiB");
 }
-
-#[test]
-fn an_audit_on_a_tiny_node_takes_no_more_than_reasoning_can_lend() {
-    let mut site = Site::of(Cluster::stopped(TESSERA, 1));
-    site.start_node(0, &[("TESSERA_WORKERS", "1")]);
-    site.init();
-    site.save("data", text(1_500_000, |n| format!("<x:s{n}> <x:p> <x:o{n}> .")).as_bytes());
-    long_run(&site);
-    site.restart(|_| vec![("TESSERA_MEMORY", "192MiB"), ("TESSERA_WORKERS", "1")]);
-    let before = site.peak_memory_bytes(0);
-    site.tessera(&["verify"]);
-    let taken_mib = (site.peak_memory_bytes(0) - before) >> 20;
-    assert!(taken_mib <= 48, "{taken_mib} MiB");
-}

@@ -51,11 +51,7 @@ impl Audit<'_> {
                 waiting.push(quad);
             }
             report(self.closure, "a triple's graphs lie in the wrong partition", astray, findings)?;
-            if waiting.len() >= self.tables.portion(HASHED_AT_ONCE) {
-                self.write_hashes(&mut waiting, &mut lines)
-            } else {
-                Ok(())
-            }
+            if waiting.len() >= HASHED_AT_ONCE { self.write_hashes(&mut waiting, &mut lines) } else { Ok(()) }
         })?;
         self.write_hashes(&mut waiting, &mut lines)?;
         lines.finish()?;

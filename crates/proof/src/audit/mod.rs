@@ -110,7 +110,7 @@ pub struct Audit<'a> {
 impl Audit<'_> {
     /// Hashes the terms of a partition, and checks that each can be looked up. Fingerprints the lines of its cliques.
     pub fn hash_terms(&self, partition: usize) -> Result<Findings, Error> {
-        self.hash_terms_in_portions(partition, self.tables.portion(CLIQUES_AT_ONCE))
+        self.hash_terms_in_portions(partition, CLIQUES_AT_ONCE)
     }
 
     /// The same, holding the names of at most `cliques_max` cliques. If there are more, the cliques are read again for each portion.

@@ -55,7 +55,7 @@ impl Audit<'_> {
                     .filter(|triple| !triple[1].is_helper())
                     .for_each(|&triple| chosen.offer(triple));
                 waiting.extend(triples);
-                if waiting.len() >= self.tables.portion(REAPPLIED_AT_ONCE) {
+                if waiting.len() >= REAPPLIED_AT_ONCE {
                     reapply(take(&mut waiting), &mut findings)
                 } else {
                     Ok(())
@@ -123,7 +123,7 @@ impl Audit<'_> {
                 }
                 waiting.extend((entry.is_live() && triple[1].kind() == Kind::Iri).then_some(triple));
             }
-            if waiting.len() >= self.tables.portion(HASHED_AT_ONCE) { hash(&mut waiting) } else { Ok(()) }
+            if waiting.len() >= HASHED_AT_ONCE { hash(&mut waiting) } else { Ok(()) }
         })?;
         hash(&mut waiting)
     }

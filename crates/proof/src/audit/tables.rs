@@ -17,8 +17,6 @@ use tessera_store::{Blocks, Entry, Id, Reader, SortedRun, guarded};
 /// Bounds the memory that writing a table takes.
 const RUN_ENTRIES_MAX: usize = 1 << 23;
 const PART_TERMS: usize = 1 << 21;
-/// Beyond this, a check's memory is that of the pages and the chunk that it reads.
-const THRIFT_MAX: usize = 16;
 const BLOCK_TERMS: usize = 128;
 const HASHES_BYTES: usize = 24;
 
@@ -52,26 +50,13 @@ pub struct AuditTables {
     lines: Vec<OnceLock<Vec<SortedRun>>>,
     room_bytes: AtomicU64,
     scratch: PathBuf,
-    /// A check holds this many times less at once than it would like to.
-    thrift: usize,
 }
 
 impl AuditTables {
     /// Empty tables. Beyond `memory_bytes` they go to nameless files in `scratch`.
     pub fn new(partitions: usize, memory_bytes: u64, scratch: PathBuf) -> Self {
         let (terms, lines) = (vec![OnceLock::new(); partitions], vec![OnceLock::new(); partitions]);
-        Self { terms, lines, room_bytes: memory_bytes.into(), scratch, thrift: 1 }
-    }
-
-    /// Has each check work in portions that are at least this `factor` smaller, as far as that is of use. It takes more round trips.
-    #[must_use]
-    pub fn in_smaller_portions(self, factor: usize) -> Self {
-        Self { thrift: factor.min(THRIFT_MAX).next_power_of_two(), ..self }
-    }
-
-    /// The size of a portion that is `usual` if there is memory enough.
-    pub(super) fn portion(&self, usual: usize) -> usize {
-        usual / self.thrift
+        Self { terms, lines, room_bytes: memory_bytes.into(), scratch }
     }
 
     pub(super) fn write_terms(&self, partition: usize) -> TermWriter<'_> {
@@ -97,8 +82,8 @@ impl AuditTables {
                     if together.iter().any(|&sequence| sequence as usize >= *terms) {
                         return None;
                     }
-                    let (first, part_terms) = (together[0] as usize, self.portion(PART_TERMS));
-                    let block = parts[first / part_terms].get(first % part_terms / BLOCK_TERMS);
+                    let first = together[0] as usize;
+                    let block = parts[first / PART_TERMS].get(first % PART_TERMS / BLOCK_TERMS);
                     let hashes = block.as_chunks::<HASHES_BYTES>().0;
                     together
                         .iter()
@@ -145,7 +130,7 @@ impl TermWriter<'_> {
         self.block.extend(hashes.own.to_le_bytes());
         self.block.extend(hashes.canonical.0);
         self.terms += 1;
-        if self.terms.is_multiple_of(self.tables.portion(PART_TERMS)) {
+        if self.terms.is_multiple_of(PART_TERMS) {
             self.close_part()?;
         } else if self.terms.is_multiple_of(BLOCK_TERMS) {
             self.open.push(&take(&mut self.block));
@@ -184,7 +169,7 @@ pub(super) struct LineWriter<'a> {
 impl LineWriter<'_> {
     pub fn push(&mut self, hash: u64) -> Result<(), Error> {
         self.hashes.push(hash);
-        if self.hashes.len() == self.tables.portion(RUN_ENTRIES_MAX) { self.close_run() } else { Ok(()) }
+        if self.hashes.len() == RUN_ENTRIES_MAX { self.close_run() } else { Ok(()) }
     }
 
     fn close_run(&mut self) -> Result<(), Error> {
@@ -260,8 +245,8 @@ pub(super) fn unseen(
 #[test]
 fn every_term_is_found_across_blocks_and_parts_in_memory_or_not() {
     let terms = PART_TERMS as u32 + 200;
-    for (memory_bytes, factor) in [(0, 1), (u64::MAX, 1), (0, 5)] {
-        let tables = AuditTables::new(1, memory_bytes, std::env::temp_dir()).in_smaller_portions(factor);
+    for memory_bytes in [0, u64::MAX] {
+        let tables = AuditTables::new(1, memory_bytes, std::env::temp_dir());
         let mut writer = tables.write_terms(0);
         for own in 0..terms.into() {
             writer.push(Hashes { own, canonical: TermDigest([0; 16]) }).unwrap();

@@ -172,8 +172,7 @@ impl Auditor {
         let dataset = catalog.dataset_of(reader.version).cloned();
         let rules = RuleSet::parse(catalog.rules_of(record)).map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
-        let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone())
-            .in_smaller_portions(node.memory().audit_thrift() as usize);
+        let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
         let removing = chunks(node, (catalog, spec.version), |number, batch, chunk| {
             batch.may_remove_in(chunk).then_some(number)
         });
