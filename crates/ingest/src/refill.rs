@@ -42,7 +42,13 @@ impl Uploads {
     ) -> Result<tessera_api::Batch, Error> {
         let batch = catalog.batch_in(draft, id)?;
         if !self.can_read(catalog, batch).await {
-            return Err(self.unreadable(id, ""));
+            let hindrance = batch
+                .source
+                .traces
+                .request
+                .as_ref()
+                .map(|_| "no resend can refill an update that reads, and ");
+            return Err(self.unreadable(id, hindrance.unwrap_or_default()));
         }
         // The first try may have ended between the catalog's yes and the history files.
         self.node.consensus.confirm_history(Some(id)).await?;

@@ -160,6 +160,7 @@ fn a_backup_refills_what_no_resend_may() {
     assert_eq!(put(&cluster, release, TURTLE, RELEASE), 410, "the edit names its blank node");
     lose(&cluster, edits, 4);
     assert_eq!(edit().status, 410);
+    assert!(edit().text.contains("no resend can refill"));
     assert_says(tried(&cluster, &["restore", "early"]), false, "the lost batches edit, people, release");
     assert_eq!(metric(&cluster, 0, "lost_batches"), 3);
     assert_says(tried(&cluster, &["restore", "late"]), true, "");
