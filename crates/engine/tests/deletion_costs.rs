@@ -263,3 +263,22 @@ fn a_reason_about_a_hub_is_found_without_trying_all_its_triples() {
         (0..600).flat_map(|it| [(format!(":d :takes :e{it}"), true), (":d a :Doctoral".into(), false)]);
     assert_at_most(0.16, &delete_among(&owl_horst(), schema, takes.chain(doctoral).chain(others)));
 }
+
+/// Between machines a small change costs what its exchanges do.
+#[test]
+fn one_triple_takes_few_exchanges() {
+    let rules = RuleSet::parse(&owl_horst()).unwrap();
+    let (lost, others) = (turtle(":x a :A ."), turtle(":A rdfs:subClassOf :B . :y owl:sameAs :z ."));
+    let mut patch = ChunkBuilder::default();
+    lost.iter().for_each(|triple| patch.push(Action::Delete, None, triple));
+    let closure = extend(&rules, StoredClosure::empty(4), vec![lost, others]).0.unwrap();
+
+    let (patch, mut rounds) = (Mutex::new(Some(patch.finish())), Vec::new());
+    let report = |_, workers: &[Statistics], _: &StoredClosure| {
+        rounds.push((workers.iter().map(|it| it.retired).sum::<u64>(), workers[0].exchanges));
+    };
+    closure.extend(&rules, 2, Tuning::default(), || Ok(patch.lock().unwrap().take()), report).unwrap();
+    let (retired, exchanges): (Vec<u64>, Vec<u64>) = rounds.into_iter().unzip();
+    assert_eq!(retired, [1, 1, 0]);
+    assert!(exchanges.iter().sum::<u64>() <= 26, "{exchanges:?}");
+}

@@ -37,6 +37,7 @@ const RESERVE_FACTOR: u64 = 3;
 const TRIPLES_PER_RETIRED_MIN: u64 = 5;
 
 /// What one worker may still spend.
+#[derive(Clone)]
 pub(crate) struct Allowance {
     /// With the reserve.
     work: u64,

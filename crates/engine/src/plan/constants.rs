@@ -79,6 +79,10 @@ impl Constants {
         self.ids[position] != self.written[position]
     }
 
+    pub fn any_is_alias(&self) -> bool {
+        self.ids != self.written
+    }
+
     /// Takes the ids and the representatives of [`Constants::terms`].
     pub fn set(&mut self, numbered: Vec<(Id, Id)>) {
         let representatives;

@@ -86,6 +86,16 @@ impl Cardinalities {
         generation: u64,
         exchange: &mut Exchange,
     ) -> Self {
+        Self::of_beside((), partitions, generation, exchange).0
+    }
+
+    /// The same, with what a `port` brings in the same exchange.
+    pub fn of_beside<'p, P: Port>(
+        port: P,
+        partitions: impl IntoIterator<Item = &'p Partition>,
+        generation: u64,
+        exchange: &mut Exchange,
+    ) -> (Self, P::Output) {
         let mut cardinalities = Self::default();
         for segment in partitions.into_iter().flat_map(|partition| &partition.segments) {
             for (predicate, entries) in segment.by_subject.predicate_sizes() {
@@ -93,12 +103,13 @@ impl Cardinalities {
                 (if segment.generation < generation { old } else { delta }).add(predicate, entries);
             }
         }
-        loop {
+        let counts = cardinalities.send(exchange);
+        let (mut is_pending, brought) = exchange.complete((counts, port));
+        while is_pending {
             let counts = cardinalities.send(exchange);
-            if !exchange.complete(counts) {
-                return cardinalities;
-            }
+            is_pending = exchange.complete(counts);
         }
+        (cardinalities, brought)
     }
 
     /// The counts of the delta alone.

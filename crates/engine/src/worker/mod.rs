@@ -212,7 +212,7 @@ impl<'a> Worker<'a> {
         let columns = self.pending.as_ref().map_or(Vec::new(), |it| it.change.lost_columns.clone());
         let mut deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
         let first = self.lend(LOAD, |it| deletion.start(&columns, lost, it))?;
-        self.retract(deletion, first, gained)
+        self.retract(deletion, Some(first), gained)
     }
 
     /// Rounds that retire triples, until all that is left is true. Returns the candidates that make it complete again, with
@@ -220,7 +220,7 @@ impl<'a> Worker<'a> {
     fn retract(
         &mut self,
         mut deletion: Deletion,
-        mut next: Retirements,
+        mut next: Option<Retirements>,
         gained: Option<Candidates>,
     ) -> Result<Candidates, Error> {
         loop {

@@ -23,7 +23,10 @@ impl Worker<'_> {
         self.replicated.broadcast.forget_births();
         self.store.merge_retirements();
         let Self { program, store, exchange, statistics, .. } = self;
-        drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
+        // A deletion makes no term an alias.
+        if program.constants.any_is_alias() || self.pending.is_some() {
+            drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
+        }
         self.program.forget_schema();
         self.update_program();
         self.keep_closed(self.program.closed().to_vec());

@@ -19,11 +19,13 @@ use super::{
     terms,
 };
 use crate::{
-    dataflow::{Any, Exchange, Outbox},
+    dataflow::{Any, Channel, Exchange, Outbox, Port},
     equality::{for_each_live, for_each_value},
     maintain::{Context, Triples},
     state::Store,
 };
+
+const HUB_CLIQUES: Channel<Vec<Id>> = Channel::new("hubs that were cliques");
 
 /// Each step along functional predicates takes an exchange. After so many they are left to the rounds, which have a limit.
 const FOLLOWED_STEPS_MAX: usize = 512;
@@ -42,10 +44,11 @@ pub(super) struct Dissolved {
 
 impl Dissolved {
     /// All that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`, and that is still live.
-    pub fn extend(&mut self, retired: &Triples, before: &Store, worker: &mut Context) -> Retirements {
+    /// `None` if no worker has retired a `sameAs` triple.
+    pub fn extend(&mut self, retired: &Triples, before: &Store, worker: &mut Context) -> Option<Retirements> {
         let mut retirements = Retirements::none(worker.store);
         let same_as = worker.program.constants.same_as().filter(|&it| retired.counts.get(it).all() > 0);
-        let Some(same_as) = same_as.filter(|_| !planted("clique-stays-whole")) else { return retirements };
+        let same_as = same_as.filter(|_| !planted("clique-stays-whole"))?;
         let mut found = Vec::new();
         for reader in retired.readers() {
             reader.requiring(Flags::AMENDS).for_each(Span::predicate(same_as), |entry| {
@@ -60,7 +63,7 @@ impl Dissolved {
         // Otherwise no rule can derive them from what is left, since a term gets into a conclusion from a premise.
         retirements.doubtful.extend(has_constant.then(|| mentions.share()));
         retirements.all = mentions;
-        retirements
+        Some(retirements)
     }
 
     /// Those of the `found` cliques that are new, and the cliques that are their values under functional predicates, and so on.
@@ -102,23 +105,28 @@ fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
     by_subject.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live)
 }
 
-/// Hands over, by subject, those of the `retired` facts whose object was a clique `before`. Takes an exchange if there are hubs.
+/// The port that brings the hubs that were cliques `before`.
+pub(super) fn among_hubs(
+    before: &Store,
+    same_as: Id,
+    exchange: &mut Exchange,
+) -> impl Port<Output = HashSet<Id>> + use<> {
+    let mut hubs = Vec::new();
+    for stored in before.stored() {
+        let mut reader = stored.stored_reader(Order::BySubject);
+        let own = before.layout.hubs.keys().filter(|hub| hub.partition() == stored.index);
+        hubs.extend(own.filter(|&&hub| is_clique(hub, same_as, &mut reader)));
+    }
+    exchange.broadcast(HUB_CLIQUES, hubs).map(|hubs| hubs.into_items().into_iter().collect())
+}
+
+/// Hands over, by subject, those of the `retired` facts whose object was a clique `before`, as these `hubs` were.
 pub(super) fn for_each_with_clique_as_object(
     (retired, before): (&Triples, &Store),
     same_as: Id,
-    exchange: &mut Exchange,
-    mut take: impl FnMut(Entry, &mut Exchange),
+    hubs: &HashSet<Id>,
+    mut take: impl FnMut(Entry),
 ) {
-    let mut hubs = Vec::new();
-    if !before.layout.hubs.is_empty() {
-        for stored in before.stored() {
-            let mut reader = stored.stored_reader(Order::BySubject);
-            let own = before.layout.hubs.keys().filter(|hub| hub.partition() == stored.index);
-            hubs.extend(own.filter(|&&hub| is_clique(hub, same_as, &mut reader)));
-        }
-        hubs = exchange.all_gather(hubs);
-    }
-    let hubs = HashSet::<Id>::from_iter(hubs);
     for (stored, retired) in before.stored().zip(&retired.partitions) {
         let mut reader = stored.stored_reader(Order::BySubject);
         retired.stored_reader(Order::ByObject).for_each(Span::FACTS, |entry| {
@@ -127,7 +135,7 @@ pub(super) fn for_each_with_clique_as_object(
                 false => hubs.contains(&entry.key()),
             };
             if was_clique {
-                take(entry.flipped(), exchange);
+                take(entry.flipped());
             }
         });
     }

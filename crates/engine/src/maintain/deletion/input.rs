@@ -14,7 +14,7 @@ use super::{
     terms,
 };
 use crate::{
-    algorithms::for_each_key,
+    algorithms::{Tallies, for_each_key},
     dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Error,
     load::{Numbered, assert_triple, for_each_numbered},
@@ -54,17 +54,20 @@ pub(super) fn retract(
     retirements.add([Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
 }
 
-/// The candidates for the asserted triples that the `retired` ones stood for in the closure `before`, and for what the changeset adds.
+/// The candidates for the asserted triples that the `retired` ones, which have these `predicates`,
+/// stood for in the closure `before`, and for what the changeset adds.
 ///
 /// A deletion makes no term an alias. So of the candidates that were `gained` before it, only those with an alias are made anew.
 pub(super) fn reassert(
-    retired: &Triples,
+    (retired, predicates): (&Triples, &Tallies),
     before: &Store,
     mut gained: Option<Candidates>,
     worker: &mut Context,
 ) -> Result<Candidates, Error> {
-    let mut arrivals =
-        worker.has_aliases().then(|| find_written_terms(retired, before, worker)).transpose()?;
+    let mut arrivals = worker
+        .has_aliases()
+        .then(|| find_written_terms((retired, predicates), before, worker))
+        .transpose()?;
     let everywhere = arrivals.as_mut().map_or(Vec::new(), |it| it.take_items(Address::Everyone));
     let Context { store, exchange, statistics, .. } = worker;
     let of_partition = |(stored, since): (&Partition, &Partition)| {
@@ -111,14 +114,16 @@ pub(super) fn reassert(
     }
     let (triples, layout) = (Vec::from_iter(triples.iter().map(|runs| &runs[..])), store.layout.clone());
     let mut outbox = CandidateOutbox::new(&layout, exchange);
-    with_representatives(&triples, worker, |it, exchange| assert_triple(it, &mut outbox, exchange));
-    Ok(gained.unwrap_or_else(|| Candidates::none(worker.store)).with(outbox.deliver(worker.exchange)))
+    let may_be_any =
+        with_representatives(&triples, worker, |it, exchange| assert_triple(it, &mut outbox, exchange));
+    let gained = gained.unwrap_or_else(|| Candidates::none(worker.store));
+    Ok(if may_be_any { gained.with(outbox.deliver(worker.exchange)) } else { gained })
 }
 
 /// Sends the predicate and the subject of each retired triple that mentions a clique, under all their aliases, to the partitions
 /// that hold such triples. Those spellings can be the square of a clique's size, so it fails if they are more than the allowance.
 fn find_written_terms(
-    retired: &Triples,
+    (retired, predicates): (&Triples, &Tallies),
     before: &Store,
     worker: &mut Context,
 ) -> Result<Arrivals<Vec<(Id, Id)>>, Error> {
@@ -128,7 +133,7 @@ fn find_written_terms(
         true => Address::Everyone,
         false => Address::Partition(term.partition()),
     };
-    let aliases = aliases_of_predicates(retired, before, exchange);
+    let aliases = aliases_of_predicates(predicates, before, exchange);
     allowance.top_up();
     let mut is_exhausted = false;
     let mut can_afford = |spellings: usize| {
@@ -150,11 +155,12 @@ fn find_written_terms(
             }
         }
     });
-    let mut arrivals = exchange.complete(outbox);
+    let hubs = cliques::among_hubs(before, same_as, exchange);
+    let (mut arrivals, hubs) = exchange.complete((outbox, hubs));
 
     let (mut outbox, everywhere) = (Outbox::new(WRITTEN, exchange), arrivals.take_items(Address::Everyone));
     let mut sent_to_all = HashSet::new();
-    cliques::for_each_with_clique_as_object((retired, before), same_as, exchange, |triple, exchange| {
+    cliques::for_each_with_clique_as_object((retired, before), same_as, &hubs, |triple| {
         let (pair, holders) = ((triple.predicate(), triple.key()), holders(Order::BySubject, triple.key()));
         if holders != Address::Everyone || sent_to_all.insert(pair) {
             outbox.push_to(exchange, holders, pair);
@@ -185,9 +191,10 @@ fn find_written_terms(
     if is_exhausted { Err(Error::NeedsRebuild) } else { Ok(written) }
 }
 
-/// Each predicate of the retired triples with each of its aliases that some triple was written with, in order.
-fn aliases_of_predicates(retired: &Triples, before: &Store, exchange: &mut Exchange) -> Vec<(Id, Id)> {
-    let (mut predicates, mut aliases) = (retired.counts.within(Span::FACTS).map(|it| it.0), Vec::new());
+/// Each of the `predicates` with each of its aliases that some triple was written with, in order.
+fn aliases_of_predicates(predicates: &Tallies, before: &Store, exchange: &mut Exchange) -> Vec<(Id, Id)> {
+    let of_facts = Span::FACTS.start.predicate()..Span::FACTS.end.predicate();
+    let (mut predicates, mut aliases) = (predicates.within(of_facts).map(|it| it.0), Vec::new());
     while let some @ [_, ..] = &Vec::from_iter(predicates.by_ref().take(exchange.budget.links))[..] {
         before.stored().for_each(|it| for_each_alias(it, some, |at, alias| aliases.push((some[at], alias))));
     }
@@ -237,11 +244,12 @@ fn take_pairs(
 }
 
 /// Hands over the `triples` of each of this worker's partitions, with their terms' representatives.
+/// Returns false only if no worker had any, and then on all.
 fn with_representatives(
     triples: &[&[SortedRun]],
     worker: &mut Context,
     mut take: impl FnMut([Numbered; 3], &mut Exchange),
-) {
+) -> bool {
     let (readers, has_aliases) = (triples.iter().map(|&runs| Reader::new(runs)), worker.has_aliases());
     let ask = || {
         terms::ask(readers, worker.store, worker.exchange, |stored, terms| {
@@ -252,10 +260,12 @@ fn with_representatives(
                 .collect()
         })
     };
-    let aliases = has_aliases.then(ask).flatten().unwrap_or_else(|| Triples::none(worker.store).partitions);
+    let aliases = if has_aliases { ask() } else { Some(Triples::none(worker.store).partitions) };
+    let Some(aliases) = aliases else { return false };
     for (runs, aliases) in triples.iter().zip(&aliases) {
         for_each_numbered(aliases, worker.exchange, &mut take, |take| {
             runs.iter().for_each(|run| Reader::new([run]).for_each(Span::ALL, &mut *take));
         });
     }
+    true
 }

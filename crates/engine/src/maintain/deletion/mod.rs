@@ -21,7 +21,7 @@ mod terms;
 use std::mem;
 
 use tessera_failpoints::planted;
-use tessera_store::{Id, SortedRun};
+use tessera_store::{Id, SortedRun, Span};
 
 use self::{
     cliques::Dissolved,
@@ -29,6 +29,7 @@ use self::{
 };
 pub(crate) use self::{retirements::Retirements, support::unsupported};
 use crate::{
+    algorithms::Tallies,
     dataflow::Sum,
     execution::Error,
     maintain::{Allowance, Context, Earlier, InputSize, Triples},
@@ -37,13 +38,21 @@ use crate::{
     state::Broadcast,
 };
 
+/// What the next round has to retire. `None` if all workers know that there is nothing, which spares them an exchange.
+type Next = Result<Option<Retirements>, Error>;
+
 /// A deletion that is still retiring triples.
 pub(crate) struct Deletion<'a> {
     before: Earlier<'a>,
     overdeleting: Joins,
     support: Support,
     /// The suspects that stay unless they turn out to have a clique among their terms.
-    spared: Triples,
+    /// `None` only if no worker has any, and then on all.
+    spared: Option<Triples>,
+    /// Of the triples that all workers have retired.
+    predicates: Tallies,
+    /// Whether one worker's allowance would be enough for all the lost triples.
+    are_few_lost: bool,
     dissolved: Dissolved,
     /// The retired triples that may follow from what stays: by any rule, and only by those that the support has left out.
     doubtful: Triples,
@@ -65,7 +74,9 @@ impl<'a> Deletion<'a> {
             before: Earlier { store: worker.store.as_of(from), broadcast },
             overdeleting: Joins::overdeleting(worker.program),
             support: Support::default(),
-            spared: Triples::none(worker.store),
+            spared: None,
+            predicates: Tallies::default(),
+            are_few_lost: worker.allowance.clone().spend_on_retiring(lost_triples),
             dissolved: Dissolved::default(),
             doubtful: Triples::since(from + 1, worker.store),
             unsupported: Triples::none(worker.store),
@@ -79,43 +90,46 @@ impl<'a> Deletion<'a> {
         lost: &[SortedRun],
         worker: &mut Context,
     ) -> Result<Retirements, Error> {
-        worker.afford(lost.iter().map(SortedRun::len).sum())?;
-        let mut retirements = match self.derived_by_removed_rules(worker)? {
-            Some(derived) => self.judge(derived, Retirements::none(worker.store), worker)?,
-            None => Retirements::none(worker.store),
-        };
+        let own = lost.iter().map(SortedRun::len).sum();
+        if self.are_few_lost {
+            worker.allowance.spend_on_retiring(own);
+        } else {
+            worker.afford(own)?;
+        }
+        let of_rules = self.judge_removed_rules(None, worker)?;
+        let mut retirements = of_rules.unwrap_or_else(|| Retirements::none(worker.store));
         input::retract(lost, lost_columns, &mut retirements, worker);
         Ok(retirements)
     }
 
-    fn derived_by_removed_rules(&mut self, worker: &mut Context) -> Result<Option<Candidates>, Error> {
+    /// [Judges](Self::judge) all that the removed rules derive.
+    fn judge_removed_rules(&mut self, retirements: Option<Retirements>, worker: &mut Context) -> Next {
         if worker.program.removed.is_empty() {
-            return Ok(None);
+            return Ok(retirements);
         }
         let joins = Joins::of_removed_rules(worker.program);
         let plans =
             worker.plan_tasks(joins.tasks_for_all(&worker.replicated.cardinalities), Some(&mut self.before));
-        worker.join(&plans, &Triples::none(worker.store), Some(&self.before)).map(Some)
-    }
-
-    /// All that it has retired, in this execution and in earlier ones. Takes an exchange.
-    fn retired(&self, worker: &mut Context) -> Triples {
-        Triples::since(self.before.store.generation + 1, worker.store).counted(worker.exchange)
-    }
-
-    /// What an execution that resumes this deletion has to retire next.
-    pub fn resume(&mut self, worker: &mut Context) -> Result<Retirements, Error> {
-        if planted("resume-without-suspects") {
-            return Ok(Retirements::none(worker.store));
-        }
-        let retirements = self.consequences(&self.retired(worker), worker)?;
-        let Some(derived) = self.derived_by_removed_rules(worker)? else { return Ok(retirements) };
+        let derived = worker.join(&plans, &Triples::none(worker.store), Some(&self.before))?;
         self.judge(derived, retirements, worker)
     }
 
+    /// All that it has retired, in this execution and in earlier ones.
+    fn retired(&self, worker: &Context) -> Triples {
+        Triples::since(self.before.store.generation + 1, worker.store)
+    }
+
+    /// What an execution that resumes this deletion has to retire next.
+    pub fn resume(&mut self, worker: &mut Context) -> Next {
+        let retired = self.retired(worker).counted(worker.exchange);
+        let retirements = self.consequences(&retired, worker)?;
+        Ok(self.judge_removed_rules(retirements, worker)?.filter(|_| !planted("resume-without-suspects")))
+    }
+
     /// What has to go because these triples were `retired`.
-    pub fn consequences(&mut self, retired: &Triples, worker: &mut Context) -> Result<Retirements, Error> {
+    pub fn consequences(&mut self, retired: &Triples, worker: &mut Context) -> Next {
         worker.allowance.spend_on_round();
+        self.predicates.extend(retired.counts.within(Span::ALL).map(|(it, count)| (it, count.all())));
         let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
         let derived = worker.join(&plans, retired, Some(&self.before))?;
         let retirements = self.dissolved.extend(retired, &self.before.store, worker);
@@ -123,34 +137,40 @@ impl<'a> Deletion<'a> {
     }
 
     /// Adds to the `retirements` those of the `derived` triples that are live and cannot be spared.
-    fn judge(
-        &mut self,
-        derived: Candidates,
-        mut retirements: Retirements,
-        worker: &mut Context,
-    ) -> Result<Retirements, Error> {
+    fn judge(&mut self, derived: Candidates, retirements: Option<Retirements>, worker: &mut Context) -> Next {
+        if derived.are_nowhere {
+            return Ok(retirements);
+        }
+        let mut retirements = retirements.unwrap_or_else(|| Retirements::none(worker.store));
         let mut gone = Triples::since(self.before.store.generation + 1, worker.store);
         gone.extend([retirements.all.share()]);
         let Suspects { asserted, derived, hopeless } =
             Suspects::among(derived, (&self.before.store, &gone), worker);
+        let any_derived = !derived.is_empty();
         let Reasons { older, younger, none } = self.support.divide(derived, worker)?;
-        self.spared.extend([asserted, older]);
+        for spared in asserted.into_iter().chain(any_derived.then_some(older)) {
+            self.spared.get_or_insert_with(|| Triples::none(worker.store)).extend([spared]);
+        }
         self.unsupported.extend([none.share()]);
         retirements.all.extend([none]);
         retirements.add([hopeless, younger]);
-        Ok(retirements)
+        Ok(Some(retirements))
     }
 
     /// Makes the round's delta of the `retirements`, and returns it.
-    pub fn retire(&mut self, retirements: Retirements, worker: &mut Context) -> Result<Triples, Error> {
-        self.doubtful.extend([retirements.file(worker)?]);
+    pub fn retire(
+        &mut self,
+        retirements: Option<Retirements>,
+        worker: &mut Context,
+    ) -> Result<Triples, Error> {
+        self.doubtful.extend(retirements.map(|it| it.file(worker)).transpose()?);
         // This takes up to three exchanges. So it is done only in rounds 1, 2, 4, 8 and so on, and in the last.
         let is_last = worker.replicated.cardinalities.total.delta == 0;
-        if is_last || (worker.store.generation - self.before.store.generation).is_power_of_two() {
-            let spared = mem::replace(&mut self.spared, Triples::none(worker.store));
-            if let Some(more) = cliques::find_among(&spared, &self.before.store, worker) {
-                self.doubtful.extend([more.file(worker)?]);
-            }
+        let is_due = is_last || (worker.store.generation - self.before.store.generation).is_power_of_two();
+        if let Some(spared) = self.spared.take_if(|_| is_due)
+            && let Some(more) = cliques::find_among(&spared, &self.before.store, worker)
+        {
+            self.doubtful.extend([more.file(worker)?]);
         }
         Ok(Triples::delta(worker))
     }
@@ -159,7 +179,7 @@ impl<'a> Deletion<'a> {
     /// what is left.
     pub fn rederive(self, gained: Option<Candidates>, worker: &mut Context) -> Result<Candidates, Error> {
         let (retired, mut candidates) = (self.retired(worker), Candidates::none(worker.store));
-        let Self { doubtful, unsupported: mut both, support, before, .. } = self;
+        let Self { doubtful, unsupported: mut both, support, before, predicates, .. } = self;
         let doubtful = doubtful.compacted(worker.store);
         both.extend([doubtful.share()]);
         worker.allowance.top_up();
@@ -178,6 +198,6 @@ impl<'a> Deletion<'a> {
             let mut found = retired.find_tuples(tuples, |entries| retired.find_stored(entries)).into_iter();
             tuples.retain(|_| true, |_| found.next().flatten().is_some());
         });
-        Ok(input::reassert(&retired, &before.store, gained, worker)?.with(candidates))
+        Ok(input::reassert((&retired, &predicates), &before.store, gained, worker)?.with(candidates))
     }
 }

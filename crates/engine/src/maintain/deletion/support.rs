@@ -13,11 +13,12 @@ use tessera_failpoints::planted;
 use tessera_store::{Births, Entry, Flags, Order, SortedRun, SortedRunWriter};
 
 use crate::{
+    dataflow::Any,
     execution::Error,
     maintain::{Context, Triples, for_each_portion},
     operators::Candidates,
     plan::{Joins, OLDER},
-    state::{Broadcast, DIRECT, Purpose, Replicated, Store},
+    state::{Broadcast, Cardinalities, DIRECT, Purpose, Replicated, Store},
 };
 
 /// Finding all reasons for a suspect takes about as long as deriving this many triples, since each reads another block.
@@ -25,7 +26,8 @@ const SEARCH_COST: u64 = 128;
 
 /// The live triples that were derived from retired ones, in three kinds.
 pub(super) struct Suspects {
-    pub asserted: Triples,
+    /// Unless no worker has any.
+    pub asserted: Option<Triples>,
     /// Those that stay if they have an older reason, with their births. They are counted.
     pub derived: Triples,
     /// Those that are retired in any case.
@@ -73,7 +75,10 @@ impl Suspects {
             let all = [&mut asserted, &mut derived, &mut hopeless].into_iter().zip(writers);
             all.for_each(|(triples, writer)| triples.push(place, writer.finish(), store));
         });
-        Self { asserted, derived: derived.counted(worker.exchange), hopeless }
+        let any_asserted;
+        (derived.counts, any_asserted) =
+            Cardinalities::of_beside(Any(asserted.own_len() > 0), &derived.partitions, 0, worker.exchange);
+        Self { asserted: any_asserted.then_some(asserted), derived, hopeless }
     }
 }
 

@@ -36,6 +36,8 @@ pub(crate) struct Candidates {
     pub withheld: Waiting,
     /// What a join that reduces has found in place of candidates.
     pub members: Members,
+    /// Whether all workers know that none of them has any.
+    pub are_nowhere: bool,
 }
 
 #[derive(Default)]
@@ -61,13 +63,13 @@ impl Candidates {
             let withheld = waiting(triples.take(Address::Everyone), Vec::new());
             let both = triples.by_partition().zip(products.by_partition());
             let by_partition = both.map(|((_, triples), (_, products))| waiting(triples, products)).collect();
-            Self { by_partition, withheld, members: Members::default() }
+            Self { by_partition, withheld, members: Members::default(), are_nowhere: false }
         })
     }
 
     pub fn none(store: &Store) -> Self {
         let by_partition = store.stored().map(|_| Waiting::default()).collect();
-        Self { by_partition, withheld: Waiting::default(), members: Members::default() }
+        Self { by_partition, withheld: Waiting::default(), members: Members::default(), are_nowhere: false }
     }
 
     pub fn with(mut self, other: Self) -> Self {
@@ -83,6 +85,7 @@ impl Candidates {
             own.products.extend(other.products);
         }
         self.members.append(other.members);
+        self.are_nowhere &= other.are_nowhere;
     }
 
     /// Drops the duplicates among derived candidates, and the known triples unless it `keeps_known`. Returns how many are left.

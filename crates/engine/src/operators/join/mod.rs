@@ -236,14 +236,16 @@ impl Join<'_, '_, '_> {
             Any(self.index_rows.size() > self.exchange.budget.sorted_entries.min(INDEX_CELLS_MAX)),
             Any(!self.index_rows.texts.fit()),
         );
-        let ((candidates, members), (mut rows, cells, requests), votes) =
-            self.exchange.complete(((candidates, members), (ROWS, cells, requests.port()), votes));
+        let found = (candidates, members, Any(self.derivations.total > 0));
+        let ((candidates, members, any_derived), (mut rows, cells, requests), votes) =
+            self.exchange.complete((found, (ROWS, cells, requests.port()), votes));
         let (any_paused, any_exhausted, any_flooding, any_index_full, index_needs_parts) = votes;
         self.index_needs_parts = index_needs_parts;
 
         self.is_given_up |= any_exhausted;
         self.peak_cells = self.peak_cells.max(cells);
         self.candidates.append(Candidates { members, ..candidates });
+        self.candidates.are_nowhere = !any_derived;
         if any_flooding {
             let (keeps_known, work) = (self.input.given.is_some(), &mut self.statistics.work);
             let left = self.candidates.reduce(self.store, keeps_known, self.exchange, work);
