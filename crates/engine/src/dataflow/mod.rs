@@ -11,6 +11,7 @@
 //! when it is more waves ahead of the slowest than its budget allows.
 
 mod abandon;
+mod cork;
 mod grid;
 mod inbox;
 mod line;
@@ -46,6 +47,7 @@ use self::{
 };
 pub(crate) use self::{
     abandon::{Abandoned, unwind_if},
+    cork::Corked,
     inbox::{Arrivals, Delivery},
     line::Line,
     message::{Address, Channel, Item, Payload, decode, encode},

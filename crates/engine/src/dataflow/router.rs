@@ -19,6 +19,7 @@ use timely::worker::Worker;
 
 use super::{
     abandon::{ABANDON_CHECK, unwind_if},
+    cork,
     grid::{Grid, Hop},
     message::Recipient,
     transport::{END, Packet, Transport},
@@ -73,6 +74,11 @@ pub(crate) fn route(
     let join = |(hop, mut timely): (Hop, Worker)| {
         let members = grid.members(hop, process);
         let relay = Relay::new(Transport::new(&mut timely, 0..members.len(), 0..members.len()));
+        assert_eq!(
+            relay.transport.channel,
+            cork::PACKETS,
+            "the links must not hold back reports of progress"
+        );
         (hop, members, relay, timely)
     };
     // Dropped while unwinding, these would make the transport panic, and that would hide the failure's cause.

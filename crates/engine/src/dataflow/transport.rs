@@ -69,19 +69,22 @@ pub(super) struct Transport {
     /// Held by each sender until the [`END`].
     clock: Option<InputHandleVec<u64, ()>>,
     probe: ProbeHandle<u64>,
+    /// Timely's number for the channel.
+    pub channel: usize,
 }
 
 impl Transport {
     pub fn new(worker: &mut Worker, senders: Range<usize>, receivers: Range<usize>) -> Self {
         let (mut clock, probe) = (InputHandleVec::new(), ProbeHandle::new());
-        let (mut everyone, arrivals) = worker.dataflow(|scope| {
+        let (channel, (mut everyone, arrivals)) = worker.dataflow(|scope| {
             scope.input_from(&mut clock).probe_with(&probe);
-            scope.worker().allocate(scope.worker().new_identifier(), scope.addr())
+            let channel = scope.worker().new_identifier();
+            (channel, scope.worker().allocate(channel, scope.addr()))
         });
         // Until it has first run, the probe knows of no frontier at all.
         worker.step();
         let clock = senders.contains(&worker.index()).then_some(clock);
-        Self { receivers: everyone.drain(receivers).collect(), arrivals, clock, probe }
+        Self { receivers: everyone.drain(receivers).collect(), arrivals, clock, probe, channel }
     }
 
     /// The time at which this end sends.

@@ -30,7 +30,7 @@ use xxhash_rust::const_xxh32::xxh32;
 
 use super::{Shared, Worker};
 use crate::{
-    dataflow::{Abandoned, Exchange, Grid, Line, Neighbour, Sum, route},
+    dataflow::{Abandoned, Corked, Exchange, Grid, Line, Neighbour, Sum, route},
     execution::{Error, Execution, Host},
 };
 
@@ -117,7 +117,7 @@ pub fn run_in_turn<S: Stream + 'static, A: Assignment>(
     let (mut remote, mut connections) = (Vec::new(), Vec::new());
     for hop in grid.hops() {
         let members = grid.members(hop, process);
-        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)));
+        let sockets = members.iter().map(|&member| sockets.remove(&(hop, member)).map(Corked::new));
         let position = members.binary_search(&process).expect("a process is in its own row and column");
         let (builders, guard) =
             initialize_networking_from_sockets(allocators(1), sockets.collect(), position, 1, hooks())
