@@ -160,20 +160,12 @@ fn long_labels_are_searched_and_audited_a_few_at_a_time() {
         let search = "ASK { ?thing <urn:tessera:search> 'word' }";
         assert_eq!(retried(|| cluster.send(0, "POST", "/sparql", QUERY, search)).json()["boolean"], true);
         let search = "SELECT (GROUP_CONCAT(?label) AS ?all) { ?thing <urn:tessera:search> ('word' ?label) }";
-        assert_refused(
-            search,
-            retried(|| cluster.send(0, "POST", "/sparql", QUERY, search)),
-            422,
-            "of memory",
-        );
         // Its tasks must not crowd it out, which would be a 503 at every try.
         let spread = "SELECT (GROUP_CONCAT(?o) AS ?all) { ?s ?p ?o }";
-        assert_refused(
-            spread,
-            retried(|| cluster.send(0, "POST", "/sparql", QUERY, spread)),
-            422,
-            "of memory",
-        );
+        for query in [search, spread] {
+            let answer = retried(|| cluster.send(0, "POST", "/sparql", QUERY, query));
+            assert_refused(query, answer, 422, "of memory");
+        }
         cluster.tessera(&["verify"]);
     });
 }
