@@ -155,7 +155,7 @@ Its second reader (see 3af2d0b) wrote it, and a third has compared it with the o
 - **P61**, once. With a wrong MTU on one node, nothing was published for 100 s. That takes [18 s to notice in an attempt](bugs/leader-that-could-not-be-called-stayed.md), and the check's own clients
   ended every attempt sooner: they cancelled all 11 runs, and set some back by a withdrawal. So a steady stream of cancels can keep such a node in the runs. It is not new: with six more seeds the scene took 39 to 80 s, at 3af2d0b and here alike to within a second.
   Staged on four nodes, three times each with the fault on a follower and on the leader, a cancel every 8 s left no version in 56 s. Without cancels the run published after 18 s and 29 s, and with that node killed instead within 2 s.
-  Withdrawals alone, every 4 s, cost at most 4 s more, since the run is guarded after the first. It is [open](../known_issues/run-cancels-hide-wrong-mtu.py), and its script showed it in 24 of 24 tries.
+  Withdrawals alone, every 4 s, cost at most 4 s more, since the run is guarded after the first. It is [open](bugs/cancelled-runs-hid-a-wrong-mtu.md), and its script showed it in 24 of 24 tries.
 - **P59**, twice, and both times most likely by the check. A node panicked as it read a frame from its reasoning process. The search for erased terms had been reading from that node for 165 s, from the start of the attempt, which hung meanwhile, to within 3 ms of the panic.
   It reads deleted files by their descriptors' numbers, and one had probably gone to the new pipe. Staged at 3af2d0b and here alike, reading that pipe hung the run in 6 of 6 tries, and taking parts of frames aborted the node in 8 of 10.
   The search now takes a handle of its own and checks that.
