@@ -256,6 +256,7 @@ class Cluster:
         environment = os.environ | {
             "TESSERA_URL": f"http://{node}",
             "TESSERA_TOKEN": self.token,
+            "TESSERA_SECRET_FILE": str(self.secret),
             "TESSERA_PATIENCE": "60",
             **({"TESSERA_FAILPOINTS": failpoints} if failpoints else {}),
         }

@@ -166,7 +166,7 @@ paths:
     post:
       x-confined: [graphs, datasets]
       summary: Start a run, or name the one in progress
-      description: With nothing waiting, and unless it is a rebuild, the run ends at once as `published` with the version that there is.
+      description: With nothing waiting, and unless it is a rebuild, the run ends at once as `published` with the version that there is. A token that is confined to datasets knows a run by the number of its version.
       security: [token: [write]]
       parameters:
         - { name: rebuild, in: query, schema: { type: boolean }, description: Start from the saved batches alone. }
@@ -360,8 +360,9 @@ paths:
     servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Version"]
     post:
-      x-confined: [graphs]
+      x-confined: [graphs, datasets]
       summary: Check a version against its checksums, its batches and its rules
+      description: For a token that is confined to datasets, only the copies of the dataset's own files are checked, `copies` is 0, and no step or problem is named.
       security: [token: [write]]
       parameters:
         - { name: sample, in: query, schema: { type: integer, default: 1000 }, description: About how many facts to prove. }
@@ -617,6 +618,7 @@ paths:
     get:
       x-confined: [graphs]
       summary: This node's metrics for Prometheus, even when the cluster cannot answer
+      description: If the cluster has a secret, a node that cannot ask a quorum whether the token is revoked gives only `tessera_ready`.
       responses:
         "200": { description: The metrics., content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Problem" }
@@ -970,7 +972,7 @@ paths:
   /admin/recover:
     post:
       summary: Go on without voters or seeds that are gone for good, losing what only they knew
-      description: Changes nothing if any node reports a leader. A node that was removed answers 409.
+      description: Changes nothing if any node reports a leader. A node that was removed answers 409. Without a quorum, a token that can be revoked gets 403. `tessera admin recover --secret-file` makes one that cannot.
       security: [token: [admin]]
       responses:
         "200": { $ref: "#/components/responses/Status" }

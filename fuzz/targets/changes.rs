@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(init: xxhash_rust::use_real_hashes(), |bytes: &[u8]|
 
 /// One step, and then a patch that arrives in pieces.
 fn add_up(packed: &[u8], form: Form, is_reversed: bool, patch: &[u8]) -> io::Result<Vec<u8>> {
-    let rows = StepRows::Small(PackedRows { count: 0, bytes: packed.into() });
+    let rows = StepRows::Small(PackedRows { bytes: packed.into(), ..PackedRows::default() });
     let (steps, mut sum) = ([Arc::new(ChangeStep { since: 0, version: 1, at_ms: 0, rows, datasets: Vec::new() })], Vec::new());
     let mut changes = NetChanges::new(&steps, form, is_reversed, &mut sum)?;
     patch.chunks(7).try_for_each(|piece| changes.write_all(piece))?;

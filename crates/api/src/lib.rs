@@ -156,7 +156,7 @@ pub struct Verification {
     pub version: u64,
     /// The first few things that are wrong with it.
     pub problems: Vec<String>,
-    /// How many copies of its segments and of its batches' files passed their checksums.
+    /// How many copies of its segments and of its batches' files passed their checksums. A token that is confined to datasets is told 0.
     pub copies: u64,
     /// How many triples of its batches were looked for in it.
     pub asserted: u64,

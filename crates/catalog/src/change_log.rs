@@ -33,7 +33,7 @@ pub struct ChangeStep {
     pub at_ms: u64,
     /// Its rows, if it is small.
     pub rows: StepRows,
-    /// If it is small: the rows of the datasets whose closures differ, by their ids.
+    /// If it is small, or a purge waits for it: the rows of the datasets whose closures differ, by their ids.
     #[serde(default)]
     pub datasets: Vec<(u64, PackedRows)>,
 }
@@ -67,13 +67,35 @@ impl ChangeStep {
 }
 
 /// The patches of a step in both forms, compressed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedRows {
     /// How many rows they have together.
     pub count: u64,
     /// Only nodes know how to read them.
     #[serde(with = "crate::stored::shared_bytes")]
     pub bytes: Arc<[u8]>,
+    /// Whether a purge may keep them.
+    #[serde(default)]
+    pub kind: RowsKind,
+}
+
+/// What some rows do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowsKind {
+    /// They may delete, and so quote what a purge must erase.
+    #[default]
+    Any,
+    /// Every fact that held before them holds after them.
+    Additions,
+    /// They are not there, though others of their step are.
+    Gone,
+}
+
+impl PackedRows {
+    /// Stands for rows that are not there.
+    pub fn gone() -> Self {
+        Self { kind: RowsKind::Gone, ..Self::default() }
+    }
 }
 
 /// The steps that are kept.
@@ -100,9 +122,21 @@ pub struct ChangeRoute {
     pub compared: Option<(u64, u64)>,
 }
 
+impl ChangeRoute {
+    fn is_whole(&self) -> bool {
+        self.steps.iter().filter_map(|step| step.packed()).all(|rows| rows.kind != RowsKind::Gone)
+    }
+}
+
 impl ChangeLog {
     pub fn starting_at(head: u64) -> Self {
         Self { head, ..Self::default() }
+    }
+
+    pub fn add_small(&mut self, step: Arc<ChangeStep>) {
+        let (rows, bytes) = step.size();
+        (self.rows, self.bytes) = (self.rows + rows, self.bytes + bytes);
+        self.small.insert(step.since, step);
     }
 
     /// Forgets the steps that are too old at `now_ms`, or too many.
@@ -143,7 +177,12 @@ impl Catalog {
 
     /// The way from version `since` to a later `version`, if their changes are still kept at `now_ms`.
     pub fn change_route(&self, since: u64, version: u64, now_ms: u64) -> Option<ChangeRoute> {
-        self.route_in(None, since, version, now_ms)
+        self.route_in(None, since, version, now_ms).filter(ChangeRoute::is_whole)
+    }
+
+    pub(crate) fn step_from(&self, since: u64) -> Option<Arc<ChangeStep>> {
+        let ChangeLog { small, large, .. } = &self.main.change_log;
+        small.get(&since).or(large.iter().find(|step| step.since == since)).cloned()
     }
 
     /// With the closures of a `dataset` if one is given, and with the steps of all graphs.
@@ -168,9 +207,8 @@ impl Catalog {
                 compared: Some((closure(since)?, closure(version)?)),
             });
         }
-        let ChangeLog { head, small, large, .. } = &self.main.change_log;
-        let first = small.get(&since).or(large.iter().find(|step| step.since == since));
-        let is_recent = |step: &Arc<ChangeStep>| now_ms < step.at_ms.saturating_add(self.changes_kept_ms);
+        let (ChangeLog { head, small, .. }, first) = (&self.main.change_log, self.step_from(since));
+        let is_recent = |step: Arc<ChangeStep>| now_ms < step.at_ms.saturating_add(self.changes_kept_ms);
         if !first.map_or(since >= *head && self.changes_kept_ms > 0, is_recent) {
             return None;
         }
@@ -208,6 +246,7 @@ impl Catalog {
             steps: route.steps.iter().filter_map(|it| it.of_dataset(dataset.id)).collect(),
             compared,
         })
+        .filter(ChangeRoute::is_whole)
     }
 
     /// Whether the closure of a version is kept for the sake of a step.
@@ -231,9 +270,7 @@ impl Catalog {
         let (large_max, log) = (self.large_steps_max(), &mut self.main.change_log);
         log.head = step.version;
         if step.packed().is_some() {
-            let (rows, bytes) = step.size();
-            (log.rows, log.bytes) = (log.rows + rows, log.bytes + bytes);
-            log.small.insert(step.since, step.clone());
+            log.add_small(step.clone());
         } else {
             log.large.push(step.clone());
             log.large.drain(..log.large.len().saturating_sub(large_max));
@@ -249,8 +286,7 @@ impl Catalog {
         let step =
             |rows| Arc::new(ChangeStep { since: version - 1, version, at_ms, rows, datasets: Vec::new() });
         if changes_nothing {
-            let nothing = PackedRows { count: 0, bytes: Arc::default() };
-            self.main.change_log.small.insert(version - 1, step(StepRows::Small(nothing)));
+            self.main.change_log.add_small(step(StepRows::Small(PackedRows::default())));
         } else if self.changes_kept_ms > 0 && self.previews.values().any(|it| it.is_stand_in) {
             self.main.change_log.large.push(step(StepRows::Large));
         }

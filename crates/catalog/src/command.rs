@@ -171,7 +171,13 @@ pub enum Command {
 
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
-    Purge { at_ms: u64, drop_tags: bool },
+    /// With `runs_first`, the changes that are waiting get a version of their own before it.
+    Purge {
+        at_ms: u64,
+        drop_tags: bool,
+        #[serde(default)]
+        runs_first: bool,
+    },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.

@@ -64,12 +64,12 @@ use tessera_failpoints::planted;
 pub use archive::{ArchiveNote, ArchiveState};
 pub use batches::{Batch, Chunk, NewChunk, Part, Position, Upload, texts_bytes};
 pub use branch::Branch;
-pub use change_log::{ChangeRoute, ChangeStep, PackedRows, StepRows};
+pub use change_log::{ChangeRoute, ChangeStep, PackedRows, RowsKind, StepRows};
 pub use changes::ChangeOfRules;
 pub use changesets::{Changeset, SealedChanges};
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
-pub use datasets::{Dataset, DatasetDefinition};
+pub use datasets::{Company, Dataset, DatasetDefinition};
 pub use drafts::{
     Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
     PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,

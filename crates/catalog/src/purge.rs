@@ -33,6 +33,9 @@ pub struct Purge {
     /// And the [graphs that they name](RewrittenVolumes::graphs).
     #[serde(default)]
     pub sealed_graphs: Arc<BTreeSet<String>>,
+    /// The latest version when it was accepted, if it has let the changes that were waiting go first for the sake of followers.
+    #[serde(default)]
+    pub found: Option<u64>,
 }
 
 /// What a purge has made of the sealed records.
@@ -123,12 +126,17 @@ impl Catalog {
     }
 
     /// A second purge joins one that has not published, which starts again if there are new batches.
-    pub(crate) fn accept_purge(&mut self, at_ms: u64) -> Result<u64, Refusal> {
+    pub(crate) fn accept_purge(&mut self, at_ms: u64, runs_first: bool) -> Result<u64, Refusal> {
         if self.is_restoring() {
             return Err(Refusal::Restoring);
         }
         self.give_up_publication(at_ms);
         let through = self.last_sequence;
+        let mut found = self.purge.as_ref().and_then(|purge| purge.found);
+        if runs_first && self.purge.is_none() && self.has_news() {
+            found = Some(self.latest().version);
+            self.start_run(false, at_ms);
+        }
         let run = match self.purge.clone() {
             Some(purge) if purge.through == through && !self.have_drafts_outgrown_purge() => {
                 return Ok(purge.run);
@@ -158,7 +166,7 @@ impl Catalog {
         }
         self.make_sealed_final();
         let (volumes, sealed_graphs) = Default::default();
-        self.purge = Some(Purge { run, through, rewritten: None, volumes, sealed_graphs });
+        self.purge = Some(Purge { run, through, rewritten: None, volumes, sealed_graphs, found });
         self.accept_purge_of_drafts();
         Ok(run)
     }
@@ -220,7 +228,7 @@ impl Catalog {
         drop(packed);
         let (rewritten, volumes, sealed_graphs) =
             (Some(Arc::new(rewritten)), volumes.clone(), graphs.clone());
-        self.purge = Some(Purge { run, through, rewritten, volumes, sealed_graphs });
+        self.purge = self.purge.take().map(|purge| Purge { rewritten, volumes, sealed_graphs, ..purge });
         Ok(())
     }
 
@@ -247,7 +255,7 @@ impl Catalog {
 
     /// For the purge whose run has just recorded `version`.
     pub(crate) fn publish_purge(&mut self, version: u64, changes_nothing: bool) {
-        let Some(Purge { through, volumes, sealed_graphs, .. }) = self.running_purge().cloned() else {
+        let Some(Purge { through, volumes, sealed_graphs, found, .. }) = self.running_purge().cloned() else {
             return;
         };
         for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.sequence <= through) {
@@ -262,8 +270,10 @@ impl Catalog {
         self.publish_purge_of_drafts();
         self.purge = None;
         self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
+        let before = found.and_then(|found| self.step_from(found)).filter(|step| step.version + 1 == version);
         self.drop_all_before(version);
         self.record_step_to_purge(changes_nothing);
+        before.inspect(|step| self.keep_additions_of(step, changes_nothing));
         self.drop_old_previews();
     }
 

@@ -3,16 +3,49 @@
 //! If the purge's version changes nothing, the step to it is empty. If it only adds, each rebuild leaves the additions for a second attempt.
 //! What it has before that, its *stand-in*, equals the closure of the version before, and has no triple or term that the purge's version lacks.
 //! So it can be kept, and is compared in that closure's place.
+//!
+//! Changes that may delete can be given an ordinary version first, which a follower that is waiting reads at once. That also shows whether
+//! they did delete, in each closure by itself. Where they did not, their rows outlast the purge.
 
 use std::sync::Arc;
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, Reach};
 use tessera_rules::RuleFile;
 
 use crate::Slot::Live;
-use crate::{Batch, Catalog, Changeset, ClosureFiles, DatasetDefinition, Preview};
+use crate::{
+    Batch, Catalog, ChangeStep, Changeset, ClosureFiles, DatasetDefinition, PackedRows, Preview, RowsKind,
+    StepRows,
+};
 
 impl Catalog {
+    /// Whether a purge that took in the waiting changes might leave no patch from the latest version of some dataset.
+    /// That is a guess, which depends on other graphs too. So it may decide how many versions there are, and nothing else that a reader sees.
+    pub fn may_purge_cut_off_a_dataset(&self) -> bool {
+        let mut published = self.datasets.values().filter(|dataset| dataset.since.is_some());
+        self.changes_kept_ms > 0 && published.any(|dataset| !self.next_only_adds(Some(&dataset.definition)))
+    }
+
+    /// The same for the closure of all graphs. The purge would also follow closely on a run in progress.
+    pub fn may_purge_cut_off_followers(&self) -> bool {
+        self.changes_kept_ms > 0 && (self.main.run.is_some() || !self.next_only_adds(None))
+    }
+
+    /// For a purge that has just published: keeps those rows of the `step` before its own that have only what its version has.
+    pub(crate) fn keep_additions_of(&mut self, step: &ChangeStep, purge_changes_nothing: bool) {
+        let kept = |rows: Option<&PackedRows>, dataset| {
+            let still_hold = purge_changes_nothing || self.stand_in(step.version + 1, dataset).is_some();
+            rows.filter(|it| it.kind == RowsKind::Additions && still_hold)
+                .cloned()
+                .unwrap_or_else(PackedRows::gone)
+        };
+        let datasets = self.datasets.values().filter_map(|dataset| {
+            Some((dataset.id, kept(step.of_dataset(dataset.id)?.packed(), Some(&dataset.definition))))
+        });
+        let (rows, datasets) = (StepRows::Small(kept(step.packed(), None)), datasets.collect());
+        self.main.change_log.add_small(Arc::new(ChangeStep { rows, datasets, ..*step }));
+    }
+
     /// The number of the stand-in that the purge of `version` has made, of a `dataset` or else of all graphs.
     pub(crate) fn stand_in(&self, version: u64, dataset: Option<&Arc<DatasetDefinition>>) -> Option<u64> {
         let is_it = |it: &Preview| it.is_stand_in && it.base == version && it.dataset.as_ref() == dataset;
@@ -23,7 +56,12 @@ impl Catalog {
     /// A dataset's reader sees the outcome, so that does not go by the kind of a batch, which may have rows for other graphs.
     fn next_only_adds(&self, dataset: Option<&Arc<DatasetDefinition>>) -> bool {
         let latest = self.latest();
-        let is_addition = |it: &Batch| it.source.kind == BatchKind::Add;
+        let removes_nothing = |it: &Reach| {
+            it.everywhere.is_none() && it.removes_from.as_ref().is_some_and(|from| from.0.is_empty())
+        };
+        let is_addition = |it: &Batch| {
+            it.source.kind == BatchKind::Add || it.source.traces.reach.as_deref().is_some_and(removes_nothing)
+        };
         let mut pending =
             Vec::from_iter(self.pending_batches().map(|(_, batch)| (batch, is_addition(batch))));
         let (mut rules, mut last_rules) = (self.main.rules.clone(), self.rules_of(latest));

@@ -810,7 +810,7 @@ fn only_large_steps_and_those_not_yet_recorded_keep_closures() {
     use tessera_catalog::{ChangeStep, PackedRows, StepRows};
     let mut catalog = running();
     let record = |(since, version), is_small: bool| {
-        let rows = is_small.then(|| PackedRows { count: 1, bytes: Arc::default() });
+        let rows = is_small.then(|| PackedRows { count: 1, ..PackedRows::default() });
         let rows = rows.map_or(StepRows::Large, StepRows::Small);
         RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() }) }
     };

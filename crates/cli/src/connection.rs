@@ -15,6 +15,9 @@ const DEFAULT_URL: &str = "127.0.0.1:7400";
 /// The same reason for a retry is printed no more often than this.
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
+/// How far a node's clock may be ahead of this machine's.
+const CLOCK_SLACK: Duration = Duration::from_secs(900);
+
 /// How to reach a cluster.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reaching the cluster")]
@@ -37,6 +40,12 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Has its requests show that their sender has the cluster's secret, in the place of any token.
+    pub fn prove(&mut self, secret: &tessera_peer::Secret) {
+        let lifetime = CLOCK_SLACK.saturating_add(Duration::from_secs(self.patience));
+        self.token = Some(tessera_http::token_of_the_secret(secret, lifetime));
+    }
+
     /// A client that says on stderr why it is retrying.
     pub fn client(&self) -> anyhow::Result<Client> {
         let read = |path: &PathBuf| {

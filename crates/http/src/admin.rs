@@ -17,7 +17,11 @@ use crate::{Caller, InDraft, Problem};
 pub(crate) type WithCaller = Extension<Arc<Caller>>;
 pub(crate) type StatusAnswer = Result<Json<Status>, Problem>;
 
-pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) -> StatusAnswer {
+pub(crate) async fn init(
+    State(node): State<Arc<Node>>,
+    caller: WithCaller,
+    Json(init): Json<Init>,
+) -> StatusAnswer {
     if init.nodes == 0 || init.batch_copies == Some(0) || init.segment_copies == Some(0) {
         return Err(Problem::bad_request("the numbers of nodes and copies must be at least 1"));
     }
@@ -29,6 +33,7 @@ pub(crate) async fn init(State(node): State<Arc<Node>>, Json(init): Json<Init>) 
         Ok(()) | Err(Error::Refused(Refusal::AlreadyCreated)) => {}
         Err(error) => return Err(error.into()),
     }
+    caller.confirm(&node).await?;
     let catalog = node.catalog().await?;
     let (batch, segment) = (init.batch_copies, init.segment_copies);
     let changes_copies = batch.is_some_and(|it| it != catalog.copies.batch)
@@ -122,7 +127,13 @@ pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -
 }
 
 /// The operator's override for a cluster that has lost too many voters to recover by itself.
-pub(crate) async fn recover(State(node): State<Arc<Node>>) -> StatusAnswer {
+pub(crate) async fn recover(State(node): State<Arc<Node>>, caller: WithCaller) -> StatusAnswer {
+    if caller.holder().is_some() && node.consensus.read().await.is_err() {
+        return Err(Problem::forbidden(
+            "without a quorum this node cannot tell whether the token is revoked. Give `tessera admin recover` the cluster's --secret-file",
+        ));
+    }
+    caller.confirm(&node).await?;
     tracing::warn!("an operator is forcing recovery");
     node.consensus.force_recovery().await?;
     Ok(Json(describe(&node, &node.consensus.local())))

@@ -20,6 +20,7 @@ use tessera_node::{Node, now_ms};
 use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
+use crate::batch_ids::StoredId;
 use crate::body::{in_turn, while_wanted};
 use crate::confinement::unknown_batch;
 use crate::if_match::if_match;
@@ -36,9 +37,17 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(undone_by))
-        .route("/uploads", get(async |Extension(uploads): Extension<Arc<Uploads>>| Json(uploads.load())))
+        .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))
         .route("/admin/purge", post(start_purge))
+}
+
+async fn load(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+) -> Result<impl IntoResponse, Problem> {
+    caller.confirm(&uploads.node).await?;
+    Ok(Json(uploads.load()))
 }
 
 /// A misspelt parameter must not turn a replacement into an addition.
@@ -95,9 +104,14 @@ async fn save(
             ));
         }
     };
-    let sender = caller.sender();
+    let (sender, sent_as) = (caller.sender(), Some(again.as_ref().unwrap_or(&id).clone()));
+    let again = match again {
+        Some(first) => Some(caller.stored_id(&uploads.node, &first).await?),
+        None => None,
+    };
     let new = NewBatch {
-        id,
+        id: caller.id_to_save(&uploads.node, &id).await?,
+        sent_as,
         kind,
         graph,
         sender,
@@ -193,7 +207,7 @@ async fn list(
     let wanted = move |id: &str, batch: &tessera_catalog::Batch| {
         viewer.knows(&batch.source)
             && kind.is_none_or(|kind| kind == batch.source.kind)
-            && id.starts_with(&prefix)
+            && viewer.shown_id(id).starts_with(&prefix)
             && adding.as_ref().is_none_or(|adding| adding.contains(id))
     };
     let ranking = tessera_read::Ranking {
@@ -223,7 +237,7 @@ struct LookUpOptions {
 
 async fn look_up(
     Extension(uploads): Extension<Arc<Uploads>>,
-    Path(id): Path<String>,
+    StoredId(id): StoredId,
     Query(LookUpOptions { confirmed }): Query<LookUpOptions>,
     (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Batch>, Problem> {
@@ -238,7 +252,7 @@ async fn look_up(
 
 async fn look_up_withdrawal(
     State(node): State<Arc<Node>>,
-    Path(id): Path<String>,
+    StoredId(id): StoredId,
     (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Withdrawal>, Problem> {
     let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
@@ -251,20 +265,15 @@ async fn content(
     draft: InDraft,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Path(id): Path<String>,
+    StoredId(id): StoredId,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     // It shows what has been withdrawn or deleted, which only a writer could otherwise bring back.
     caller.role.require(Role::Write)?;
     let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
     let batch = caller.batch(&catalog, None, &id)?;
-    for graphs in [&caller.readable, &caller.writable] {
-        match graphs.check_batch(&node, batch).await {
-            Err(tessera_node::Error::Forbidden(_)) => {
-                caller.require_unconfined("the content of a batch for other graphs")?
-            }
-            checked => checked?,
-        }
+    if !caller.reads_all_of(&node, batch).await? || !caller.writable.has_all_of(&node, batch).await? {
+        caller.require_unconfined("the content of a batch for other graphs")?;
     }
     Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&catalog, &id).await?, http)?))
 }
@@ -278,16 +287,16 @@ async fn undone_by(
     State(node): State<Arc<Node>>,
     draft: InDraft,
     Extension(reads): Extension<Arc<Reads>>,
-    Path(id): Path<String>,
+    StoredId(id): StoredId,
     Query(UndoneOptions { limit }): Query<UndoneOptions>,
     Extension(caller): Extension<Arc<Caller>>,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?.with_draft(draft.name());
-    let is_purged =
-        caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?.has_lost_triples();
-    if is_purged && caller.datasets.is_some() {
-        // Any later batch may have undone it, and to list those would count the hidden ones.
+    let batch = caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?.clone();
+    let is_purged = batch.has_lost_triples() && caller.datasets.is_some();
+    if is_purged || (caller.writes_unseen() && !caller.reads_all_of(&node, &batch).await?) {
+        // To list the later batches would count the hidden ones, or tell what they did to a hidden graph.
         return Ok(Json(Vec::from_iter((limit != Some(0)).then(unknown_batch))).into_response());
     }
     let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
@@ -302,7 +311,7 @@ async fn undone_by(
 
 async fn withdraw(
     State(node): State<Arc<Node>>,
-    Path(batch): Path<String>,
+    StoredId(batch): StoredId,
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     draft: InDraft,
@@ -333,9 +342,13 @@ struct PurgeOptions {
 
 async fn start_purge(
     State(node): State<Arc<Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags }).await? {
+    let catalog = node.catalog().await?;
+    let runs_first = catalog.may_purge_cut_off_a_dataset()
+        || (catalog.may_purge_cut_off_followers() && reads.followers.are_there_any(&catalog).await);
+    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags, runs_first }).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }

@@ -1,7 +1,7 @@
 //! What the routes must mind for a confined caller, beside the rows of its own batches.
 //!
 //! A caller that is confined to datasets *knows* the batches that it has sent, and the replacements of graphs that it may read. Any other
-//! batch does not exist for it, except that the id is taken. To show those with no hidden rows would tell which have some.
+//! batch does not exist for it. To show those with no hidden rows would tell which have some.
 
 use tessera_api::{BatchKind, ListedBatch, Source};
 use tessera_catalog::{Batch, Catalog, Draft, Refusal};
@@ -9,8 +9,8 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Action, Chunk, ChunkBuilder, UNNAMED_GRAPH};
 use tessera_read::VersionReader;
 
-use crate::Caller;
 use crate::sequences::Sequences;
+use crate::{Caller, Role};
 
 /// Stands in a list for a batch that the caller does not know.
 pub(crate) fn unknown_batch() -> ListedBatch {
@@ -33,8 +33,22 @@ impl Caller {
         draft: Option<&str>,
         id: &str,
     ) -> Result<&'a Batch, Refusal> {
-        let known = Some(catalog.batch_in(draft, id)?).filter(|batch| self.knows(&batch.source));
-        known.ok_or_else(|| Refusal::UnknownBatch(id.to_owned()))
+        let known = match catalog.batch_in(draft, id) {
+            Err(Refusal::UnknownBatch(_)) => None,
+            found => Some(found?).filter(|batch| self.knows(&batch.source)),
+        };
+        known.ok_or_else(|| Refusal::UnknownBatch(self.shown_id(id).to_owned()))
+    }
+
+    /// Whether it may change graphs that it may not read.
+    pub fn writes_unseen(&self) -> bool {
+        self.role >= Role::Write && !self.readable.include(&self.writable)
+    }
+
+    /// Whether it may read every graph that a batch changed. After a purge the rows that are left do not tell.
+    pub async fn reads_all_of(&self, node: &Node, batch: &Batch) -> Result<bool, Error> {
+        let is_unsure = batch.purged.is_some() && batch.source.kind != BatchKind::Replace;
+        Ok(!(is_unsure && self.writes_unseen()) && self.readable.has_all_of(node, batch).await?)
     }
 
     /// What it is shown of a batch in a list. Of one that it does not know, that is nothing.
@@ -46,6 +60,11 @@ impl Caller {
             // They are those that no earlier batch had declared.
             listed.source.prefixes.0.clear();
         }
+        if let Some(purged) = listed.purged.as_mut().filter(|_| self.writes_unseen()) {
+            // What is left tells what others have deleted.
+            (purged.triples_left, listed.bytes) = (purged.triples_sent, 0);
+        }
+        listed.batch.batch = self.shown_id(&listed.batch.batch).to_owned();
         // They include what its imports import.
         listed.source.imports.retain(|iri| self.readable.has(Some(iri)));
         listed.batch.sequence = sequences.shown(listed.batch.sequence);
@@ -58,7 +77,15 @@ impl Caller {
             return Ok(());
         }
         let catalog = node.catalog_with_batch(id).await?;
-        self.writable.check_batch(node, self.batch(&catalog, draft, id)?).await
+        let batch = self.batch(&catalog, draft, id)?;
+        self.writable.check_batch(node, batch).await?;
+        let removes = batch.source.kind != BatchKind::Add;
+        if removes && self.writes_unseen() && !self.reads_all_of(node, batch).await? {
+            // It might bring back a blocked term, and to be refused for that would tell what the graph held.
+            let why = "nothing was withdrawn, as that may bring triples back to a graph that this token may not read";
+            return Err(Error::Forbidden(why.into()));
+        }
+        Ok(())
     }
 
     /// Refuses to publish or discard a draft in which anybody has changed other graphs.

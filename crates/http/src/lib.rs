@@ -7,6 +7,7 @@ mod access;
 mod admin;
 mod backup;
 mod bad_head;
+mod batch_ids;
 mod batches;
 mod blocking;
 mod body;
@@ -60,7 +61,7 @@ use tessera_peer::Secret;
 use tessera_read::Reads;
 
 pub(crate) use self::access::Caller;
-pub use self::access::{Rights, Role, issue_token, provider_url};
+pub use self::access::{Rights, Role, issue_token, provider_url, token_of_the_secret};
 pub(crate) use self::in_dataset::Reading;
 pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;

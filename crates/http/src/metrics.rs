@@ -1,5 +1,5 @@
 //! `/metrics`, in Prometheus's text format. It reads this node's own copy of the catalog, so it
-//! still answers when the cluster cannot.
+//! still answers when the cluster cannot. But a node that cannot ask whether a token is revoked shows it only what `/readyz` shows anybody.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use tessera_node::counters::Counters;
 use tessera_read::Reads;
 use tokio::time::timeout;
 
+use crate::admin::WithCaller;
 use crate::runs::restarts;
 use crate::status::{describe, ready};
 
@@ -29,20 +30,33 @@ type Metric = (&'static str, &'static str, u64);
 pub(crate) async fn metrics(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
+    caller: WithCaller,
 ) -> impl IntoResponse {
-    let is_ready = timeout(READY_TIME_MAX, ready(State(node.clone()))).await.is_ok_and(|it| it.is_ok());
-    let catalog = node.consensus.local();
-    let mut metrics = vec![("ready", "Whether /readyz answers 200.", is_ready.into())];
-    metrics.extend(of_node(&node, &reads));
-    let status = catalog.is_created().then(|| describe(&node, &catalog));
+    let (ready, confirmed) = tokio::join!(
+        timeout(READY_TIME_MAX, ready(State(node.clone()))),
+        timeout(READY_TIME_MAX, caller.confirm(&node))
+    );
+    let mut text = lines([("ready", "Whether /readyz answers 200.", matches!(ready, Ok(Ok(_))).into())]);
+    if let Ok(Ok(())) = confirmed {
+        text += &details(&node, &reads);
+    }
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+}
+
+fn details(node: &Node, reads: &Reads) -> String {
+    let (catalog, mut metrics) = (node.consensus.local(), of_node(node, reads));
+    let status = catalog.is_created().then(|| describe(node, &catalog));
     metrics.extend(status.iter().flat_map(|status| of_cluster(status, &catalog)));
     let lost = status.and_then(|status| status.lost_batches).unwrap_or_default().batches;
+    lines(metrics) + &lost_batches(&lost) + &query_durations(node)
+}
+
+fn lines(metrics: impl IntoIterator<Item = Metric>) -> String {
     let lines = metrics.into_iter().map(|(name, help, value)| {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         format!("# HELP tessera_{name} {help}\n# TYPE tessera_{name} {kind}\ntessera_{name} {value}\n")
     });
-    let text = lines.collect::<String>() + &lost_batches(&lost) + &query_durations(&node);
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
+    lines.collect()
 }
 
 /// A series for each, so that an alert can name it. An id has no line breaks.

@@ -1,4 +1,7 @@
 //! Starting, following and cancelling runs, on any node.
+//!
+//! The numbers of runs would count those of drafts and of other datasets. So a caller that is confined to datasets knows a run by the number
+//! of the version that it is to publish.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +42,11 @@ async fn start(
         caller.require_unconfined("a rebuild")?;
     }
     let run = match draft.name() {
+        None if caller.datasets.is_some() => {
+            let run = start_run(&node, false).await?;
+            let catalog = node.consensus.local();
+            catalog.reports.get(&run).map_or(catalog.latest().version, |report| report.version)
+        }
         None => start_run(&node, rebuild).await?,
         Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
         Some(name) => tessera_read::start_draft_run(&node, name, true, None).await?,
@@ -48,11 +56,7 @@ async fn start(
 
 /// The report of a run. To a caller who may not see them, those of drafts do not exist.
 fn find_report<'a>(catalog: &'a Catalog, caller: &Caller, run: u64) -> Result<&'a Arc<Report>, Refusal> {
-    let report = if caller.role >= Role::Write && caller.datasets.is_none() {
-        catalog.report(run)
-    } else {
-        catalog.reports.get(&run)
-    };
+    let report = if caller.role >= Role::Write { catalog.report(run) } else { catalog.reports.get(&run) };
     report.ok_or(Refusal::UnknownRun(run))
 }
 
@@ -100,6 +104,35 @@ impl Awaited {
     }
 }
 
+/// The first catalog, from this one on, in which nothing `is_pending`, or the last when the time is up.
+async fn wait_while(
+    node: &Node,
+    catalog: Arc<Catalog>,
+    wait_ms: u64,
+    is_pending: impl Fn(&Catalog) -> bool,
+) -> Arc<Catalog> {
+    if wait_ms == 0 || !is_pending(&catalog) {
+        return catalog;
+    }
+    let mut catalogs = node.consensus.watch();
+    let happened = catalogs.wait_for(|it| !is_pending(it));
+    _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), happened).await;
+    node.consensus.local()
+}
+
+/// How the last try to publish a `version` stands, if there has been one.
+fn state_of_version(catalog: &Catalog, version: u64) -> Option<api::RunState> {
+    match version.saturating_sub(catalog.latest().version) {
+        0 => Some(api::RunState::Published),
+        1 if catalog.main.run.is_some() => Some(api::RunState::Running),
+        1 => {
+            let (run, report) = catalog.reports.iter().rev().find(|(_, it)| it.version == version)?;
+            Some(describe(*run, report, api::Run::default()).state)
+        }
+        _ => None,
+    }
+}
+
 async fn report(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Arc<Caller>>,
@@ -107,21 +140,18 @@ async fn report(
     Query(WaitOptions { wait_ms, wait_for }): Query<WaitOptions>,
 ) -> Result<Json<api::Run>, Problem> {
     let is_running = |catalog: &Arc<Catalog>| catalog.main.run.as_ref().is_some_and(|it| it.id == run);
-    let mut catalog = node.catalog().await?;
-    find_report(&catalog, &caller, run)?;
-    if wait_ms > 0 && wait_for.is_pending(&catalog, run) {
-        let mut catalogs = node.consensus.watch();
-        let happened = catalogs.wait_for(|it| !wait_for.is_pending(it, run));
-        _ = timeout(Duration::from_millis(wait_ms).min(WAIT_MAX), happened).await;
-        catalog = node.consensus.local();
-    }
-    let report = find_report(&catalog, &caller, run)?;
+    let catalog = node.catalog().await?;
     if caller.datasets.is_some() {
+        let is_pending = |it: &Catalog| state_of_version(it, run) == Some(api::RunState::Running);
+        let catalog = wait_while(&node, catalog, wait_ms, is_pending).await;
+        let state = state_of_version(&catalog, run).ok_or(Refusal::UnknownRun(run))?;
         // All else in a report is of all graphs.
-        let api::Run { state, version, .. } = describe(run, report, api::Run::default());
         let no_changes_because = Some("the token is confined to datasets; see `tessera diff`".into());
-        return Ok(Json(api::Run { run, state, version, no_changes_because, ..api::Run::default() }));
+        return Ok(Json(api::Run { run, state, version: run, no_changes_because, ..api::Run::default() }));
     }
+    find_report(&catalog, &caller, run)?;
+    let catalog = wait_while(&node, catalog, wait_ms, |it| wait_for.is_pending(it, run)).await;
+    let report = find_report(&catalog, &caller, run)?;
     let details = match catalog.slot_of_run(run).ok().and_then(|slot| catalog.attempt(slot)) {
         Some(attempt) => details_so_far(&node, attempt.id).await,
         None => Some(report.details.clone()),

@@ -58,6 +58,10 @@ impl Caller {
     /// What it is shown of the acknowledgement of a batch that this node's catalog has.
     pub async fn acknowledgement(&self, node: &Node, batch: Batch) -> Result<Batch, Error> {
         let sequences = Sequences::of(self, node, node.consensus.local(), batch.version).await?;
-        Ok(Batch { sequence: sequences.shown(batch.sequence), ..batch })
+        Ok(Batch {
+            batch: self.shown_id(&batch.batch).to_owned(),
+            sequence: sequences.shown(batch.sequence),
+            ..batch
+        })
     }
 }

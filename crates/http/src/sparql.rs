@@ -61,7 +61,10 @@ async fn endpoint(
             (&Method::POST, _) | (_, Some(_)) => {
                 Err(Problem::bad_request("the parameter `query` or `update` is missing"))
             }
-            _ => Ok(([(CONTENT_TYPE, "text/turtle")], DESCRIPTION).into_response()),
+            _ => {
+                Caller::of(&head).confirm(&node).await?;
+                Ok(([(CONTENT_TYPE, "text/turtle")], DESCRIPTION).into_response())
+            }
         };
     };
     Caller::of(&head).audit.note_question(text);

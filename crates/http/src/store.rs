@@ -87,7 +87,7 @@ pub(crate) async fn write(
     let is_dataset =
         has_quads && head.method == Method::POST && target.graph.is_none() && target.default.is_none();
     let graph = if is_dataset { None } else { graph_named(target.graph, target.default)? };
-    let write = WriteRequest::new(&head, InDraft::of(&head), target.wait.unwrap_or(true))?;
+    let write = WriteRequest::new(&head, InDraft::of(&head), target.wait.unwrap_or(true)).await?;
     let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
     let is_readable = write.caller.readable.has(graph.as_deref());

@@ -72,7 +72,7 @@ pub(crate) async fn update(
     text: String,
     parameters: Parameters,
 ) -> Result<Response, Problem> {
-    let write = WriteRequest::new(head, parameters.draft.clone(), parameters.wait)?;
+    let write = WriteRequest::new(head, parameters.draft.clone(), parameters.wait).await?;
     parameters.check_for_update()?;
     check_conditions(head)?;
     write.caller.confirm(node).await?;

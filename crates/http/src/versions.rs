@@ -81,7 +81,7 @@ async fn changes(
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
     if let Some(seconds) = options.wait {
         let after = since.map(|it| it.saturating_add(1));
-        let published = wait_for(&node, after.max(version.parse().ok()).unwrap_or(0), seconds);
+        let published = wait_for(&node, &reads, after.max(version.parse().ok()).unwrap_or(0), seconds);
         closing.run_until_cancelled(published).await.transpose()?;
     }
     let (name, output) = reads
@@ -94,13 +94,15 @@ async fn changes(
 }
 
 /// Waits until this node has heard of a version, but not for more than so many seconds.
-async fn wait_for(node: &Node, version: u64, seconds: f64) -> Result<(), Problem> {
+async fn wait_for(node: &Node, reads: &Reads, version: u64, seconds: f64) -> Result<(), Problem> {
     let time = Duration::try_from_secs_f64(seconds)
-        .map_err(|_| Problem::bad_request("`wait` is a number of seconds"))?;
+        .map_err(|_| Problem::bad_request("`wait` is a number of seconds"))?
+        .min(TIME_LIMIT_MAX);
+    reads.followers.note(time);
     node.catalog().await?;
     let mut catalogs = node.consensus.watch();
     let published = catalogs.wait_for(|catalog| !catalog.is_created() || catalog.latest().version >= version);
-    _ = timeout(time.min(TIME_LIMIT_MAX), published).await;
+    _ = timeout(time, published).await;
     Ok(())
 }
 
@@ -129,11 +131,16 @@ async fn verify(
     reads: WithReads,
     Path(version): Path<u64>,
     Query(options): Query<VerifyOptions>,
+    caller: WithCaller,
     reading: Reading,
 ) -> Result<Response, Problem> {
     let (progress, watched) = watch::channel(Verifying::Step { step: String::new(), done: 0, total: 0 });
     let sample = (!options.fingerprint_only).then(|| options.sample.unwrap_or(SAMPLE));
-    let verification = reads.versions.clone().audit(version, reading.dataset, sample, progress).await?;
+    let verification = reads
+        .versions
+        .clone()
+        .audit(version, reading.dataset, caller.datasets.is_some(), sample, progress)
+        .await?;
     if !options.progress {
         return Ok(Json(verification.await?).into_response());
     }

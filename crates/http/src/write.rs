@@ -10,7 +10,7 @@ use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_api::{BATCH_HEADER, Batch, BatchKind, DRAFT_HEADER, VERSION_HEADER, Written};
 use tessera_catalog::{Catalog, Refusal};
-use tessera_ingest::{Condition, NewBatch, Uploads, check_id};
+use tessera_ingest::{Condition, NewBatch, Uploads};
 use tessera_node::{Error, Node};
 use tessera_read::Reads;
 use tessera_run::join_run;
@@ -28,7 +28,7 @@ pub(crate) const TRIES_MAX: usize = 20;
 /// A request that writes.
 pub(crate) struct WriteRequest {
     pub uploads: Arc<Uploads>,
-    /// That of its batch.
+    /// That of its batch, as the catalog has it.
     pub id: String,
     pub caller: Arc<Caller>,
     pub if_match: Option<u64>,
@@ -49,6 +49,7 @@ impl Caller {
             sender: self.sender(),
             imports: Vec::new(),
             again: None,
+            sent_as: None,
             request: None,
             condition: None,
             is_patient: true,
@@ -61,7 +62,7 @@ impl Caller {
 }
 
 impl WriteRequest {
-    pub fn new(head: &Parts, draft: InDraft, wait: bool) -> Result<Self, Problem> {
+    pub async fn new(head: &Parts, draft: InDraft, wait: bool) -> Result<Self, Problem> {
         let missing = || Problem::internal("the request has bypassed a layer");
         let caller = Caller::of(head);
         let text = |value: &HeaderValue| String::from_utf8(value.as_bytes().to_vec());
@@ -70,12 +71,13 @@ impl WriteRequest {
             .get(BATCH_HEADER)
             .map_or_else(|| Ok(format!("update-{}", oxrdf::BlankNode::default().as_str())), text)
             .map_err(|_| Problem::bad_request("the batch's id is not UTF-8"))?;
-        check_id(&id)?;
+        let uploads = head.extensions.get::<Arc<Uploads>>().ok_or_else(missing)?.clone();
+        let id = caller.id_to_save(&uploads.node, &id).await?;
         caller.changes(format!("batch {id}"));
         caller.role.require(Role::Write)?;
         draft.check_unconditional(head)?;
         Ok(Self {
-            uploads: head.extensions.get::<Arc<Uploads>>().ok_or_else(missing)?.clone(),
+            uploads,
             id,
             caller: caller.clone(),
             if_match: if_match(&head.headers)?,
@@ -87,13 +89,15 @@ impl WriteRequest {
 
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
         let (condition, draft) = (self.if_match.map(Condition::Unchanged), self.draft.0.clone());
-        NewBatch { graph, condition, draft, ..self.caller.new_batch(self.id.clone(), kind) }
+        let sent_as = Some(self.caller.shown_id(&self.id).to_owned());
+        NewBatch { graph, sent_as, condition, draft, ..self.caller.new_batch(self.id.clone(), kind) }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.
     pub async fn respond(self, reads: &Reads, batch: Batch, status: StatusCode) -> Result<Response, Problem> {
         tracing::info!(batch = batch.batch, triples = batch.triples, "saved an update");
-        let id = HeaderValue::from_bytes(self.id.as_bytes()).map_err(Problem::internal)?;
+        let id =
+            HeaderValue::from_bytes(self.caller.shown_id(&self.id).as_bytes()).map_err(Problem::internal)?;
         if batch.version == 0 {
             return Ok(
                 ([(BATCH_HEADER, id)], self.respond_from_draft(reads, batch, status).await?).into_response()

@@ -68,9 +68,7 @@ impl Blocked {
     /// Why a chunk must be refused. It may delete what it likes.
     pub(crate) fn objection(&self, chunk: &Chunk) -> Option<String> {
         let term = self.first_in(chunk, |action, _| action == Action::Add)?;
-        Some(format!(
-            "{term:.200} has been erased and blocked, so nothing was saved. Take it out at its source"
-        ))
+        Some(format!("{term:.200} is blocked, so nothing was saved. Take it out at its source"))
     }
 
     /// A blocked term of a row that `counts`, by its action and its graph.

@@ -55,6 +55,19 @@ impl Graphs {
         })
     }
 
+    /// Whether every graph of `other` is among them.
+    pub fn include(&self, other: &Self) -> bool {
+        self.is_all() || other.patterns().is_some_and(|all| all.iter().all(|it| self.has(Some(it))))
+    }
+
+    /// Whether [`Self::check_batch`] lets a batch pass.
+    pub async fn has_all_of(&self, node: &Node, batch: &Batch) -> Result<bool, Error> {
+        match self.check_batch(node, batch).await {
+            Err(Error::Forbidden(_)) => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
     /// For a batch that has been saved. Withdrawing or publishing it changes the graphs that it changes.
     pub async fn check_batch(&self, node: &Node, batch: &Batch) -> Result<(), Error> {
         self.check_target(batch.source.kind, batch.source.graph.as_deref())?;

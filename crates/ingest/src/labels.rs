@@ -2,6 +2,7 @@
 //!
 //! The graph's structures are read from the latest version and from the batches that wait, however they came there.
 //! A structure is kept only if no other graph has one of its nodes, since that graph speaks of the earlier release.
+//! A graph counts for that only if it is in the [`Company`] of the replaced one, or a new label would tell a dataset's readers of a hidden graph.
 //! For that to hold at the replacement's place in the order, it is saved on condition that it knows of every batch before it.
 //!
 //! Keeping a node only spares changes. So if anything cannot be read, or does not fit in memory, all nodes are new ones.
@@ -12,10 +13,10 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Catalog};
+use tessera_catalog::{Batch, Catalog, Company};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
-use tessera_rdf::{Chunk, Relabelling, Scope, Structures};
+use tessera_rdf::{Chunk, Relabelling, Scope, Structures, graph_iri};
 use tokio::task::spawn_blocking;
 
 use crate::Uploads;
@@ -40,6 +41,7 @@ pub type TakeRoom = Box<dyn Fn(usize) -> bool + Send>;
 pub(crate) struct Labels {
     held: Held,
     graph: Option<Vec<u8>>,
+    company: Company,
     scope: Scope,
     relabelling: Mutex<Relabelling>,
     /// The version that was read.
@@ -100,11 +102,12 @@ impl Uploads {
             (catalog.latest().version, Structures::default())
         });
         let (scope, waiting) = (Scope::of_batch(id), waiting.iter().map(|batch| batch.sequence).collect());
+        let company = catalog.company_of(&graph_iri(graph.as_deref()));
         let label = move || {
             let mut relabelling = Relabelling::new(&held.chunks, stored);
             relabelling.pair();
             failpoint("upload-labelled");
-            Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting, draft }
+            Labels { held, graph, company, scope, relabelling: relabelling.into(), version, waiting, draft }
         };
         spawn_blocking(label).await.map_err(Error::internal)
     }
@@ -179,6 +182,7 @@ impl Uploads {
                 let mut relabelling = shared.relabelling.lock();
                 let elsewhere =
                     chunk.added_with_blank_nodes().filter(|(to, _)| *to != shared.graph.as_deref());
+                let elsewhere = elsewhere.filter(|(to, _)| shared.company.has(&graph_iri(*to)));
                 let terms = elsewhere.flat_map(|(_, triple)| triple);
                 let has_news = terms.fold(false, |any, term| relabelling.stored().withhold(term) | any);
                 if has_news {

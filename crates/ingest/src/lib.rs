@@ -60,6 +60,8 @@ pub use self::turns::Turn;
 use self::turns::Turns;
 
 const ID_BYTES_MAX: usize = 255;
+/// An id may go on with an *ending*, which says whose it is: `~` and so many hexadecimal digits.
+pub const ENDING_DIGITS: usize = 16;
 
 /// The least in which uploads can work, whatever their share.
 const MEMORY_BYTES_MIN: usize = 32 << 20;
@@ -82,6 +84,8 @@ pub struct NewBatch {
     pub imports: Vec<String>,
     /// The id under which the same file was first sent, so that its blank nodes are the same ones.
     pub again: Option<String>,
+    /// What its sender calls that id, or else its own, if the sender may have made chunks.
+    pub sent_as: Option<String>,
     /// If it is an update that reads: the digest of the request.
     pub request: Option<String>,
     /// What must be so for it to be saved.
@@ -118,6 +122,7 @@ impl NewBatch {
         self.graph.as_deref().map_or(Ok(()), record::check_graph)?;
         let scope =
             Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).in_graph(self.graph.as_deref())?;
+        let scope = scope.sent_as(self.sent_as.as_deref());
         self.writable.check_target(self.kind, self.graph.as_deref()).map(|()| scope)
     }
 }
@@ -217,9 +222,18 @@ impl Uploads {
     }
 }
 
+/// An id as its sender chose it.
+pub fn without_ending(id: &str) -> &str {
+    let is_ending = |it: &str| it.len() == ENDING_DIGITS && it.bytes().all(|byte| byte.is_ascii_hexdigit());
+    id.rsplit_once('~').filter(|(_, rest)| is_ending(rest)).map_or(id, |(chosen, _)| chosen)
+}
+
 /// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
 pub fn check_id(id: &str) -> Result<(), Error> {
-    if id.len() > ID_BYTES_MAX || id.contains(char::is_control) || matches!(id, "" | "." | "..") {
+    if without_ending(id).len() > ID_BYTES_MAX
+        || id.contains(char::is_control)
+        || matches!(id, "" | "." | "..")
+    {
         let rule = format!(
             "a batch's id has 1 to {ID_BYTES_MAX} bytes and no control characters, and is not . or .."
         );

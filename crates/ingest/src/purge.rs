@@ -30,6 +30,9 @@ use crate::content_hash::ContentHash;
 use crate::packs::NewFiles;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long followers have for the version that was published for them. The rebuild adds to that.
+const GRACE: Duration = Duration::from_secs(2);
+const RECORDING_TIME_MAX: Duration = Duration::from_secs(30);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
 const HASHES_PER_COMMAND_MAX: usize = 1000;
 
@@ -84,6 +87,11 @@ enum Left {
 }
 
 async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+    if purge.found.is_some_and(|found| found < catalog.latest().version) {
+        tokio::time::sleep(GRACE).await;
+        let mut catalogs = uploads.node.consensus.watch();
+        _ = tokio::time::timeout(RECORDING_TIME_MAX, catalogs.wait_for(|it| it.next_step().is_none())).await;
+    }
     Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run)).await?;
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);
     let (files, volumes) = (NewFiles::new(uploads, catalog, job.id()), catalog.ledger.volumes.to_vec());

@@ -258,9 +258,10 @@ impl Piece {
     /// The same, with the [encoding](Chunk::encode) of the chunk if it came as that.
     pub fn parse_with_encoding(self) -> Result<(Chunk, Option<Vec<u8>>), Error> {
         match self.content {
-            Content::Sent(sent, scope) => {
-                Ok((sent.check(&scope).map_err(Error::unusable)?, Some(sent.bytes)))
-            }
+            Content::Sent(sent, scope) => Ok((
+                sent.check(&scope).map_err(Error::unusable)?,
+                scope.of_sender().is_none().then_some(sent.bytes),
+            )),
             _ => Ok((self.parse()?, None)),
         }
     }

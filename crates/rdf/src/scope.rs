@@ -20,6 +20,8 @@ pub struct Scope {
     graph: Option<Arc<[u8]>>,
     /// How many blank nodes without a label the file has before the part that is read.
     anonymous_before: usize,
+    /// What a client puts before the labels in its chunks, if that is not `prefix`. It is just as long.
+    sent_prefix: Option<String>,
 }
 
 /// The terms of a chunk that 0.1 saved, whose labels lack the [`STORED`] prefix.
@@ -37,13 +39,32 @@ pub(crate) fn with_current_labels(old: &Terms) -> Terms {
 impl Scope {
     /// The scope of the file at `index` among the inputs of one command.
     pub fn of_file(index: usize) -> Self {
-        Self { prefix: format!("f{index}"), graph: None, anonymous_before: 0 }
+        Self { prefix: format!("f{index}"), graph: None, anonymous_before: 0, sent_prefix: None }
     }
 
     /// The scope of the batch `id`. Its 96 bits keep a billion batches apart.
     pub fn of_batch(id: &str) -> Self {
         let hash = xxhash_rust::xxh3::xxh3_128(id.as_bytes()) >> 32;
-        Self { prefix: format!("{STORED}b{hash:024x}"), graph: None, anonymous_before: 0 }
+        Self { prefix: format!("{STORED}b{hash:024x}"), graph: None, anonymous_before: 0, sent_prefix: None }
+    }
+
+    /// For a batch that its sender may know by another `id`.
+    #[must_use]
+    pub fn sent_as(self, id: Option<&str>) -> Self {
+        let sent_prefix = id.map(|id| Self::of_batch(id).prefix).filter(|it| *it != self.prefix);
+        Self { sent_prefix, ..self }
+    }
+
+    /// The scope in which a client makes chunks, unless it is this one.
+    pub(crate) fn of_sender(&self) -> Option<Self> {
+        Some(Self { prefix: self.sent_prefix.clone()?, sent_prefix: None, ..self.clone() })
+    }
+
+    /// Makes a term of that scope one of this.
+    pub(crate) fn adopt(&self, term: &mut [u8]) {
+        if let [b'_', b':', label @ ..] = term {
+            label[..self.prefix.len()].copy_from_slice(self.prefix.as_bytes());
+        }
     }
 
     /// Whether a batch gave the blank node `term` its label, and not a rule. Those with a `g` are from replacements of 0.2 and 0.3.

@@ -11,6 +11,13 @@ pub fn means_unnamed_graph(iri: impl AsRef<[u8]>) -> bool {
     DEFAULT_GRAPH_NAMES.iter().chain([&UNNAMED_GRAPH]).any(|name| name.as_bytes() == iri.as_ref())
 }
 
+/// The IRI of a graph that is given as a term, or else of the unnamed one.
+pub fn graph_iri(term: Option<&[u8]>) -> std::borrow::Cow<'_, str> {
+    term.map_or(UNNAMED_GRAPH.into(), |it| {
+        String::from_utf8_lossy(it.get(1..it.len() - 1).unwrap_or_default())
+    })
+}
+
 /// The canonical text of a graph's IRI, unless that means the unnamed graph.
 pub(crate) fn named_graph(text: &[u8]) -> Option<&[u8]> {
     Some(text).filter(|text| !means_unnamed_graph(&text[1..text.len() - 1]))

@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows, StepRows};
+use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows, RowsKind, StepRows};
 use tessera_node::{Error, now_ms};
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
@@ -42,17 +42,22 @@ pub(crate) async fn keep_recording(versions: Arc<Versions>) {
 async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error> {
     let Some((since, version)) = catalog.next_step() else { return Ok(()) };
     let (mut rows, mut datasets) = (small_rows(versions, catalog, since, version).await?, Vec::new());
+    // A purge keeps no closures, and the size of other graphs must not decide whether a dataset keeps its rows.
+    let is_before_purge = catalog.purge.as_ref().is_some_and(|purge| purge.found == Some(since));
     for (name, dataset) in &catalog.datasets {
         match [since, version].map(|it| catalog.closure_in(it, Some(name))) {
-            _ if rows.is_none() || dataset.since.is_none_or(|first| first > since) => {}
+            _ if (rows.is_none() && !is_before_purge) || dataset.since.is_none_or(|first| first > since) => {}
             [Ok(from), Ok(to)] if from == to => {}
             [Ok(from), Ok(to)] if let Some(its_rows) = small_rows(versions, catalog, from, to).await? => {
                 datasets.push((dataset.id, its_rows))
             }
-            _ => rows = None,
+            _ => {
+                rows = None;
+                datasets.push((dataset.id, PackedRows::gone()));
+            }
         }
     }
-    datasets.retain(|_| rows.is_some());
+    datasets.retain(|_| rows.is_some() || is_before_purge);
     let rows = rows.map_or(StepRows::Large, StepRows::Small);
     let step = Arc::new(ChangeStep { since, version, at_ms: now_ms(), rows, datasets });
     versions.node.propose(Command::RecordStep { step }).await.map(drop)
@@ -97,9 +102,11 @@ fn pack(versions: VersionPair) -> Result<Option<PackedRows>, QueryError> {
             }
         }
     }
+    let deletes = patches[0].split_inclusive(|&byte| byte == b'\n').any(|row| sign(row) < 0);
+    let kind = if deletes { RowsKind::Any } else { RowsKind::Additions };
     // No row is empty, so an empty line parts them.
     let bytes = zstd::encode_all(&patches.join(&b'\n')[..], 3)?;
-    Ok((bytes.len() <= PACKED_BYTES_MAX).then(|| PackedRows { count, bytes: bytes.into() }))
+    Ok((bytes.len() <= PACKED_BYTES_MAX).then(|| PackedRows { count, bytes: bytes.into(), kind }))
 }
 
 /// Fails if the text is longer than two patches and the line between them can be.
@@ -214,7 +221,11 @@ fn hash(row: &[u8], seed: u64) -> [u64; 2] {
 #[test]
 fn rows_that_no_leader_records_are_refused() {
     let is_refused = |text: &[u8]| {
-        let rows = StepRows::Small(PackedRows { count: 1, bytes: zstd::encode_all(text, 1).unwrap().into() });
+        let rows = StepRows::Small(PackedRows {
+            count: 1,
+            bytes: zstd::encode_all(text, 1).unwrap().into(),
+            kind: RowsKind::Any,
+        });
         let steps = [Arc::new(ChangeStep { since: 0, version: 1, at_ms: 0, rows, datasets: Vec::new() })];
         NetChanges::new(&steps, Form::Expanded, false, io::sink()).is_err()
     };

@@ -11,6 +11,7 @@ mod change_log;
 mod draft_checks;
 mod explain;
 mod export;
+mod followers;
 mod gate;
 mod graphs;
 mod queries;
@@ -32,6 +33,7 @@ pub use self::change_log::NetChanges;
 pub use self::{
     batches::{Batches, Ranking},
     explain::ProofFormat,
+    followers::Followers,
     queries::{Chunks, Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
     stream::Output,
     validation::Failing,
@@ -50,6 +52,8 @@ pub struct Reads {
     pub queries: Arc<Queries>,
     /// What the batches contain.
     pub batches: Arc<Batches>,
+    /// Those who wait for changes.
+    pub followers: Arc<Followers>,
 }
 
 impl Reads {
@@ -62,6 +66,7 @@ impl Reads {
         let reads = Arc::new(Self {
             queries: queries::start(&versions),
             batches: Batches::start(&versions),
+            followers: Followers::start(node),
             versions,
         });
         validation::start(&reads.queries);

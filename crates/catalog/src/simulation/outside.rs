@@ -141,7 +141,7 @@ pub async fn keep_changes(world: World) {
         let next = world.catalog().next_step();
         world.idle(60).await;
         if let Some((since, version)) = next {
-            let rows = world.one_in(2).then(|| PackedRows { count: 0, bytes: Arc::default() });
+            let rows = world.one_in(2).then(PackedRows::default);
             let rows = rows.map_or(StepRows::Large, StepRows::Small);
             let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() });
             world.propose(Command::RecordStep { step }).await;

@@ -26,7 +26,8 @@ pub struct Purges {
 pub async fn request(world: World) {
     while world.has_faults() {
         world.idle(200).await;
-        world.propose(Command::Purge { at_ms: 0, drop_tags: false }).await;
+        let runs_first = world.state().catalog.may_purge_cut_off_a_dataset();
+        world.propose(Command::Purge { at_ms: 0, drop_tags: false, runs_first }).await;
     }
 }
 

@@ -1,5 +1,7 @@
 //! `tessera admin`: changes to the cluster itself. Each prints the status that results.
 
+use std::path::PathBuf;
+
 use tessera_api::{CopyCounts, Status};
 use tessera_client::{Client, Method};
 
@@ -117,6 +119,9 @@ pub enum Args {
         /// Required: the missing voters are gone for good, and the loss is accepted
         #[arg(long, required = true)]
         accept_data_loss: bool,
+        /// The file that the nodes were given, if any. No token will do, since nodes without a quorum cannot tell whether it is revoked
+        #[arg(long, env = "TESSERA_SECRET_FILE", value_name = "FILE")]
+        secret_file: Option<PathBuf>,
         #[command(flatten)]
         connection: Connection,
     },
@@ -174,7 +179,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .line(format!("purged as of version {}; every node that is up has erased", report.version));
             client.status()?
         }
-        Args::Recover { connection, .. } => {
+        Args::Recover { mut connection, secret_file, .. } => {
+            if let Some(path) = secret_file {
+                connection.prove(&super::token::read_secret(&path)?);
+            }
             connection.client()?.call(Method::POST, &["admin", "recover"], |it| it)?
         }
     };

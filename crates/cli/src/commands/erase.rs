@@ -110,8 +110,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         found.records.extend((!found.records.contains(record)).then(|| record.clone()));
     }
     if !found.unknown.is_empty() && !note.exists() {
-        let records =
+        let mut records =
             Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
+        // If only those were blocked who had been here, a refusal would tell a writer who has.
+        if args.block {
+            if !args.yes {
+                eprintln!("No batch has {}, so it can only be blocked.", found.unknown.join(", "));
+                confirm()?;
+            }
+            change_block(&client, "block", &found.unknown)?;
+            records.push(" It is blocked all the same; `tessera admin block --undo` lifts that.".into());
+        }
         return Err(bad_input(format!(
             "nothing was erased, as no batch has a triple with {}. Check the spelling, unless a purge has erased it already.{}",
             found.unknown.join(", "),

@@ -1,7 +1,7 @@
 //! `tessera token`: makes a token from the cluster's secret, without asking the cluster.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tessera_http::{Rights, issue_token};
@@ -17,7 +17,7 @@ pub struct Args {
     secret_file: PathBuf,
     #[command(flatten)]
     rights: Rights,
-    /// Whose it is, for the audit log and the list of batches [default: a random name]
+    /// Whose it is, for the audit log and the list of batches. NAME~2 is revoked apart from NAME, and has the same batches [default: a random name]
     #[arg(long, value_parser = parse_name)]
     name: Option<String>,
     /// How long it is accepted, such as 12h or 90d
@@ -26,12 +26,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let secret = Secret::read(&args.secret_file)
-        .map_err(|error| bad_input(format!("{}: {error}", args.secret_file.display())))?;
+    let secret = read_secret(&args.secret_file)?;
     let rights = args.rights.checked().map_err(bad_input)?;
     let mut output = Output::stdout();
     writeln!(output, "{}", issue_token(&secret, rights, args.name, args.expires_in))?;
     output.finish()
+}
+
+pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
+    Secret::read(path).map_err(|error| bad_input(format!("{}: {error}", path.display())))
 }
 
 fn parse_name(text: &str) -> Result<String, &'static str> {

@@ -51,8 +51,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return print(found.fingerprint);
     }
 
-    progress
-        .line(format!("{} copies of files are whole, and no file is short of copies", count(found.copies)));
+    let copies = if found.copies == 0 { "all".into() } else { count(found.copies) };
+    progress.line(format!("{copies} copies of files are whole, and no file is short of copies"));
     progress.line(format!("all {} triples of its batches are in it", count(found.asserted)));
     progress.line("applying every rule once more gives nothing new");
     progress.line(format!("{} random facts were proved from its batches", count(found.proved)));

@@ -142,6 +142,39 @@ fn followers_go_on_across_a_purge_whose_version_adds_triples() {
 }
 
 #[test]
+fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
+    let cluster = Cluster::start(BINARY, 3);
+    cluster.tessera(&["update", "--id", "donors", DONORS]);
+    let mut follower = Follower::start(&cluster, &[]);
+    let send = |method, target: &str, media_type, body| {
+        retried(|| cluster.send(1, method, target, media_type, body))
+    };
+    let (release, larger) = ("<x:zed> <x:gave> 1 .", "<x:zed> <x:gave> 1, 2 .");
+    // (method, target, media type, body, whether it deletes)
+    let cases = [
+        ("PUT", "/batches/a", "application/rdf-patch", "D <x:bob> <x:gave> <x:s2> .", true),
+        ("PUT", "/batches/b", "application/rdf-patch", "A <x:eve> <x:gave> <x:s2> .", false),
+        ("PUT", "/batches/c?graph=x:g&replace=true", "text/turtle", larger, false),
+        ("PUT", "/batches/d?graph=x:g&replace=true", "text/turtle", "", true),
+        ("DELETE", "/batches/release-4", "", "", true),
+        ("PUT", "/admin/rules", "application/json", r#"[{"name": "rdfs"}]"#, true),
+    ];
+    for (number, (method, target, media_type, body, deletes)) in cases.into_iter().enumerate() {
+        send("PUT", &format!("/batches/release-{number}?graph=x:g&replace=true"), "text/turtle", release);
+        cluster.tessera(&["run"]);
+        follower.catch_up(&cluster);
+        let found = follower.version;
+        assert!(send(method, target, media_type, body).status < 300, "{target}");
+        cluster.tessera(&["admin", "purge", "--url", &cluster.url(2, "")]);
+        follower.catch_up(&cluster);
+        let late = send("GET", &format!("/versions/latest/changes?since={found}"), "", "");
+        assert_eq!(late.status, if deletes { 410 } else { 200 }, "{target}");
+        assert!(deletes || late.text.starts_with("A "), "{late:?}");
+    }
+    (0..3).for_each(|node| assert!(crate::purge::files_with(&cluster.data(node), "x:bob").is_empty()));
+}
+
+#[test]
 fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
     let cluster = Cluster::start(BINARY, 1);
     cluster.tessera(&["update", DONORS]);
@@ -191,7 +224,7 @@ fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
         let (method, target) = case.split_once(' ').unwrap();
         let answer = retried(|| cluster.send(0, method, target, media_type, body));
         assert_eq!((answer.status, answer.json()["line"].as_u64()), (400, line), "{body}: {}", answer.text);
-        assert!(answer.text.contains("erased and blocked"), "{}", answer.text);
+        assert!(answer.text.contains("is blocked"), "{}", answer.text);
     }
     // These are cut into pieces, and the command makes the chunks of the first itself.
     let many = String::from_iter((0..400_000).map(|it| {

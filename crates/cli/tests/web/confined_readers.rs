@@ -129,9 +129,11 @@ fn a_follower_goes_on_across_a_purge_that_withdraws_a_hidden_deletion() {
         Holder::new(&cluster, "admin").update("DELETE DATA { <x:donor> <x:note> 'secret' }").json();
     cluster.tessera(&["withdraw", deletion["batch"].as_str().unwrap()]);
     cluster.tessera(&["admin", "purge"]);
-    let [lab, secret] = ["lab", "secret"]
-        .map(|it| Holder::new(&cluster, &format!("read --dataset {it}")).get("/versions/latest/changes"));
-    assert_eq!((lab.status, &*lab.text, secret.status), (200, "", 410));
+    let changes = format!("/versions/latest/changes?since={}", deletion["version"]);
+    let [lab, secret] =
+        ["lab", "secret"].map(|it| Holder::new(&cluster, &format!("read --dataset {it}")).get(&changes));
+    assert_eq!((lab.status, &*lab.text), (200, ""));
+    assert_eq!(secret.text, "A <x:donor> <x:note> \"secret\" .\n");
 }
 
 #[test]

@@ -7,6 +7,8 @@ mod console;
 mod holder;
 mod login;
 mod openapi;
+mod own_ids;
+mod without_quorum;
 
 use tessera_testkit::cluster::Cluster;
 

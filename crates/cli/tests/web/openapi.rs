@@ -246,6 +246,7 @@ fn routed_paths(source: &Path) -> BTreeSet<String> {
 #[test]
 fn every_route_is_described_with_its_methods_and_its_role() {
     let api = Described::start();
+    api.cluster.tessera(&["init", "--nodes", "3"]);
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../http/src");
     assert_eq!(routed_paths(&source), api.paths().map(|(path, _)| path.clone()).collect());
 

@@ -95,7 +95,10 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
         (Command::KeepVersions { count: 2 }, Command::KeepVersions { count: 9 }),
         (Command::KeepChanges { kept_ms: 1 }, Command::KeepChanges { kept_ms: 9 }),
         (drain(true), drain(false)),
-        (Command::Purge { at_ms: 0, drop_tags: false }, Command::KeepVersions { count: 8 }),
+        (
+            Command::Purge { at_ms: 0, drop_tags: false, runs_first: false },
+            Command::KeepVersions { count: 8 },
+        ),
     ];
     for (old, new) in cases {
         let held = tokio::select! {

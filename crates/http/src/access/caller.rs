@@ -9,6 +9,7 @@ use tessera_read::Principal;
 
 use super::audit::AuditEntry;
 use super::rights::{Identity, Reach};
+use super::tokens::holder_of;
 use crate::{Problem, Role};
 
 /// The sender of one request.
@@ -38,9 +39,14 @@ impl Caller {
         self.identity.name.as_ref().map_or(address.to_string(), |name| format!("{name} at {address}"))
     }
 
-    /// Whether a token of the same name has sent this batch.
+    /// Whose its token is.
+    pub fn holder(&self) -> Option<&str> {
+        self.identity.name.as_deref().map(holder_of)
+    }
+
+    /// Whether a token of the same holder has sent this batch.
     pub fn has_sent(&self, source: &tessera_api::Source) -> bool {
-        source.sender.rsplit_once(" at ").is_some_and(|(name, _)| Some(name) == self.identity.name.as_deref())
+        source.sender.rsplit_once(" at ").is_some_and(|(name, _)| Some(holder_of(name)) == self.holder())
     }
 
     /// As the list of running queries knows it.

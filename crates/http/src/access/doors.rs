@@ -55,10 +55,11 @@ impl Door {
                 | ["versions", _]
                 | ["versions", _, "triples" | "changes" | "report"],
             )
+            | ("POST", ["versions", _, "verify"])
             | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
             ("GET", ["metrics" | "tags" | "drafts"])
             | ("GET" | "DELETE", ["drafts", _])
-            | ("POST", ["drafts", _, "publish"] | ["versions", _, "verify"]) => Shows::Everything,
+            | ("POST", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,
         };
         Some(Self { role, shows, dataset: InDataset::of(&head.extensions).map(str::to_owned) })

@@ -37,7 +37,7 @@ use self::rights::{Entitlement, Identity};
 pub use self::rights::{Rights, Role};
 pub(crate) use self::routes::routes;
 use self::tokens::OwnTokens;
-pub use self::tokens::issue_token;
+pub use self::tokens::{issue_token, token_of_the_secret};
 use crate::Problem;
 use crate::connection::ClientConnection;
 use crate::in_dataset::InDataset;
@@ -114,7 +114,7 @@ impl Gate {
             client.admit(token.as_deref())?;
         }
         let must_be_sure = match (head.uri.path(), &identity.entitlement) {
-            // These are for a cluster that has no leader to ask.
+            // These are for a cluster that may have no leader to ask, and confirm their callers themselves.
             ("/admin/init" | "/admin/recover", _) => false,
             (_, Entitlement::Own(_)) if !seems_allowed => identity.is_revoked(&catalog),
             (_, Entitlement::Groups(_)) if !seems_allowed => true,
@@ -123,12 +123,7 @@ impl Gate {
             _ => identity.name.is_some() && audit.is_change(),
         };
         if must_be_sure {
-            match self.node.consensus.read().await {
-                Ok(latest) => catalog = latest,
-                // The route will say better what the node is waiting for.
-                Err(_) if !catalog.is_created() && seems_allowed => {}
-                Err(error) => return Err(error.into()),
-            }
+            catalog = self.node.consensus.read().await?;
         }
         let reach = identity.reach(&catalog)?;
         audit.role.get_or_init(|| reach.role);

@@ -1,10 +1,12 @@
 //! Tessera's own tokens: JSON Web Tokens (RFC 7519), signed with HMAC-SHA-256 under a key derived from the cluster's secret,
 //! so any node can check one without asking another.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jsonwebtoken::{DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tessera_peer::Secret;
 
 use super::rights::{Entitlement, Identity, Rights, Role};
@@ -27,14 +29,37 @@ struct Claims {
     exp: u64,
 }
 
+/// `alice` and `alice~2` are revoked apart, and have one *holder*, whose batches they share. The names of a provider count whole.
+pub(super) fn holder_of(name: &str) -> &str {
+    name.split_once('~').filter(|_| !name.starts_with("oidc:")).map_or(name, |(holder, _)| holder)
+}
+
 /// Makes a token that the cluster with this secret accepts for `lifetime`. Without a `name` it gets a random one.
 pub fn issue_token(secret: &Secret, rights: Rights, name: Option<String>, lifetime: Duration) -> String {
+    let name = name.unwrap_or_else(|| random_name(&rights));
+    sign(secret, rights, Some(name), lifetime)
+}
+
+/// A token for one command of somebody who has the secret. It has no name, so a node need not ask whether it has been revoked.
+pub fn token_of_the_secret(secret: &Secret, lifetime: Duration) -> String {
+    sign(secret, Role::Admin.into(), None, lifetime)
+}
+
+/// Tokens for the same datasets and graphs get one holder, so that a retry is still known as one after a renewal.
+fn random_name(Rights { datasets, graphs, .. }: &Rights) -> String {
+    let rights = [datasets, graphs].map(BTreeSet::from_iter);
+    let hash = Sha256::digest(serde_json::to_vec(&rights).expect("they are lists of texts"));
+    let holder = if datasets.is_empty() { String::new() } else { hex::encode(&hash[..6]) + "~" };
+    format!("token-{holder}{:08x}", fastrand::u32(..))
+}
+
+fn sign(secret: &Secret, rights: Rights, name: Option<String>, lifetime: Duration) -> String {
     let claims = Claims {
         aud: rights.is_confined().then(|| CONFINED_AUDIENCE.to_owned()),
         role: rights.role,
         datasets: rights.datasets,
         graphs: rights.graphs,
-        sub: name.or_else(|| Some(format!("token-{:08x}", fastrand::u32(..)))),
+        sub: name,
         exp: jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs()),
     };
     let key = EncodingKey::from_secret(&secret.derive_key(KEY_PURPOSE));

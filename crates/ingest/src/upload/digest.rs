@@ -84,9 +84,13 @@ impl Uploads {
         state: &UploadState,
     ) -> Result<(ContentHash, Option<NewChunk>), Error> {
         let (is_repeat, blocked) = (state.is_repeat, state.blocked.clone());
+        let is_found = state.has_blocked_term.clone();
+        let objection = move |chunk: &Chunk| {
+            blocked.as_ref()?.objection(chunk).inspect(|_| is_found.store(true, Relaxed))
+        };
         let parse = tokio::task::spawn_blocking(move || {
             let (_core, room) = (core, piece.take_room());
-            let (chunk, encoding) = piece.parse_unless(&|chunk| blocked.as_ref()?.objection(chunk))?;
+            let (chunk, encoding) = piece.parse_unless(&objection)?;
             let (sent_triples, (hash, chunk)) = (chunk.triples.len(), admit(chunk)?);
             let encoded = (!is_repeat && !chunk.is_empty()).then(|| {
                 let unchanged = encoding.filter(|_| chunk.triples.len() == sent_triples);

@@ -5,7 +5,7 @@ mod digest;
 mod saving;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -51,6 +51,7 @@ pub(crate) struct UploadState {
     writable: Graphs,
     /// The terms that it must not add, unless it was saved before or is being restored.
     blocked: Option<Arc<Blocked>>,
+    has_blocked_term: Arc<AtomicBool>,
 }
 
 /// A batch whose chunks have been written.
@@ -92,7 +93,7 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
         let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
-        let (id, graph) = (new.id.clone(), new.graph.clone());
+        let (id, graph, sender) = (new.id.clone(), new.graph.clone(), new.sender.clone());
         let outcome = match state.unreadable.as_deref() {
             Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
                 Err(Refusal::Conflict(id).into())
@@ -107,6 +108,9 @@ impl Uploads {
                 outcome => outcome,
             },
         };
+        if state.has_blocked_term.load(Relaxed) {
+            tracing::warn!(target: "tessera::audit", who = sender, "sent a blocked term");
+        }
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = state.job.get().filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
             _ = self.node.propose(Command::Close { job: job.id() }).await;
@@ -268,6 +272,7 @@ impl Uploads {
             files_made: AtomicU64::new(0),
             protection,
             blocked: (new.is_some() && saved.is_none()).then(|| self.blocked.of(&catalog)),
+            has_blocked_term: Arc::default(),
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,
         };

@@ -1,13 +1,11 @@
 //! The part of a chunk that concerns some graphs.
 
-use crate::{Action, Chunk, ChunkBuilder, Interner, Operation, UNNAMED_GRAPH};
+use crate::{Action, Chunk, ChunkBuilder, Interner, Operation};
 
 impl Chunk {
     /// The IRI of a graph that [`Chunk::changes`] gave.
     pub fn graph_iri(&self, graph: Option<u32>) -> std::borrow::Cow<'_, str> {
-        let iri =
-            |term| String::from_utf8_lossy(<[u8]>::get(term, 1..<[u8]>::len(term) - 1).unwrap_or_default());
-        self.graph(graph).map_or(UNNAMED_GRAPH.into(), iri)
+        crate::graph_iri(self.graph(graph))
     }
 
     /// Leaves out the rows of the graphs that are not `wanted`, with their terms. Deletions from every graph stay.

@@ -87,7 +87,8 @@ impl SentChunk {
         let (version, content) = open(&self.bytes)?;
         check(version == FORMAT_VERSION, "it is of an earlier format")?;
         let mut chunk = packed::read_whole(content, self.working_bytes, working_bytes)?;
-        let (tags, kinds) = tags_if_canonical(&mut chunk.terms, scope)
+        let of_sender = scope.of_sender();
+        let (tags, kinds) = tags_if_canonical(&mut chunk.terms, of_sender.as_ref().unwrap_or(scope))
             .ok_or(Corrupt("a term is not valid, or not canonical"))?;
         check(are_distinct(&chunk.terms, &tags), "it has a term twice")?;
 
@@ -99,6 +100,10 @@ impl SentChunk {
             action == Action::Add && chunk.graph(graph).is_none_or(|name| named_graph(name).is_some())
         };
         check(chunk.changes().all(adds), "it does something other than add to graphs")?;
+        if of_sender.is_some() {
+            let (Terms { text, ends }, mut start) = (&mut chunk.terms, 0);
+            ends.iter().for_each(|&end| scope.adopt(&mut text[std::mem::replace(&mut start, end)..end]));
+        }
         Ok(chunk)
     }
 }

@@ -30,6 +30,8 @@ pub(super) struct AuditCoordinator {
     pub closure: Arc<ClosureFiles>,
     pub version: u64,
     pub dataset: Option<String>,
+    /// Whether to leave out the files that all graphs share.
+    pub is_confined: bool,
     /// How many the closure was published with.
     pub triples: u64,
     pub progress: watch::Sender<Verifying>,
@@ -40,7 +42,7 @@ type Auditors = BTreeMap<NodeId, Channel>;
 
 impl AuditCoordinator {
     pub async fn run(self, versions: &Arc<Versions>, sample: Option<usize>) -> Result<Verification, Error> {
-        if sample.is_some() {
+        if sample.is_some() && !self.is_confined {
             self.check_catalog().await;
         }
         let copies = if sample.is_some() { self.check_files().await? } else { 0 };
@@ -91,10 +93,12 @@ impl AuditCoordinator {
     /// Has every copy of every file read whole. Returns the number of good ones.
     async fn check_files(&self) -> Result<u64, Error> {
         let mut files = self.closure.partitions.concat();
-        files.extend(
-            chunks(&self.node, (self.catalog.clone(), self.version), |_, _, it| Some(it.file)).await?,
-        );
-        files.extend(self.catalog.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
+        if !self.is_confined {
+            files.extend(
+                chunks(&self.node, (self.catalog.clone(), self.version), |_, _, it| Some(it.file)).await?,
+            );
+            files.extend(self.catalog.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
+        }
         files.sort_unstable();
         files.dedup();
         let copies: Vec<_> = files

@@ -22,10 +22,12 @@ use crate::{
 
 impl Versions {
     /// Prepares an audit, which the result carries out. It proves about `sample` facts; without that it only counts the triples.
+    /// If its asker `is_confined` to the dataset, the only files whose copies it checks are the dataset's, and it names no step or problem.
     pub async fn audit(
         self: Arc<Self>,
         version: u64,
         dataset: Option<String>,
+        is_confined: bool,
         sample: Option<usize>,
         progress: watch::Sender<Verifying>,
     ) -> Result<impl Future<Output = Result<Verification, Error>>, Error> {
@@ -42,6 +44,8 @@ impl Versions {
         let record = catalog.version(reader.version).ok_or_else(|| dropped(version))?;
         crate::explain::parse_stored(catalog.rules_of(record))?;
         let triples = record.triples;
+        // The steps count the chunks of all graphs.
+        let progress = if is_confined { watch::Sender::new(progress.borrow().clone()) } else { progress };
         Ok(async move {
             let _until_done = (permit, keeps_version);
             let audit = AuditCoordinator {
@@ -50,6 +54,7 @@ impl Versions {
                 closure,
                 version,
                 dataset,
+                is_confined,
                 triples,
                 progress,
                 findings: Mutex::default(),
@@ -57,7 +62,18 @@ impl Versions {
             let found = audit.run(&self, sample).await;
             // What a purge has erased meanwhile is no damage.
             check_kept(&*self.node.catalog().await?, version)?;
-            found
+            if is_confined { without_reasons(found) } else { found }
         })
     }
+}
+
+/// A reason may name the batches or the terms of other graphs.
+fn without_reasons(found: Result<Verification, Error>) -> Result<Verification, Error> {
+    let mut found = found.map_err(|_| Error::unavailable("the cluster cannot make all checks now"))?;
+    // Changes to other graphs can give a dataset a run, and so more files.
+    found.copies = 0;
+    if !found.problems.is_empty() {
+        found.problems = vec!["there are problems, which a token that is not confined can see".into()];
+    }
+    Ok(found)
 }

@@ -5,6 +5,7 @@ mod histories;
 mod keeping;
 mod reading;
 mod steps;
+mod twin_cases;
 mod twins;
 mod waiting;
 

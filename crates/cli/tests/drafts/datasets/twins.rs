@@ -29,18 +29,17 @@ const QUERIES: [&str; 11] = [
     "SELECT * { :hidden :p* ?end GRAPH :secret {} }",
     "DESCRIBE :t0 :hidden",
 ];
-/// Times, and the numbers of runs, which are common to all graphs.
-const COMMON: [&str; 3] = ["published_at", "saved_ms", "run"];
+const TIMES: [&str; 2] = ["published_at", "saved_ms"];
 
 /// A cluster, and all that a confined token has been told there.
-struct Twin {
-    site: Site,
-    token: String,
+pub(super) struct Twin {
+    pub site: Site,
+    pub token: String,
     told: Vec<(String, String)>,
 }
 
 impl Twin {
-    fn start(rules: &str) -> Self {
+    pub fn start(rules: &str) -> Self {
         let mut site = Site(Cluster::stopped(TESSERA, 1));
         let secret = site.file("secret", "");
         site.environment.push(("TESSERA_SECRET_FILE".into(), secret));
@@ -54,8 +53,14 @@ impl Twin {
         Self { site, token: format!("Bearer {}", token.trim()), told: Vec::new() }
     }
 
+    pub fn latest(&self) -> u64 {
+        let status =
+            retried(|| request("GET", &self.site.url(0, "/status"), &[("authorization", &self.token)], b""));
+        status.json()["version"].as_u64().unwrap()
+    }
+
     /// Gives the body.
-    fn fetch(&mut self, case: &str, media_type: &str, body: &str) -> String {
+    pub fn fetch(&mut self, case: &str, media_type: &str, body: &str) -> String {
         let (method, target) = case.split_once(' ').unwrap();
         let target = target.replace('<', "%3C").replace('>', "%3E").replace('#', "%23").replace('"', "%22");
         let id = format!("own-{}", self.told.len());
@@ -86,7 +91,7 @@ impl Twin {
         answer.text
     }
 
-    fn read_everything(&mut self) {
+    pub fn read_everything(&mut self) {
         let mut get = |target: &str| self.fetch(&format!("GET {target}"), "", "");
         let version = serde_json::from_str::<Value>(&get("/status")).unwrap()["version"].as_u64().unwrap();
         for target in [
@@ -133,6 +138,13 @@ impl Twin {
         self.fetch("POST /validation", "text/turtle", SHAPES);
     }
 
+    #[track_caller]
+    pub fn assert_told_the_same(&self, other: &Self, when: &str) {
+        for ((case, one), (_, other)) in self.told.iter().zip(&other.told) {
+            assert!(one == other, "{when}: {case}\n{one}\n\n{other}");
+        }
+    }
+
     /// It also asks about a batch that only one of the clusters has.
     fn write(&mut self, step: usize, triple: &str) {
         let (own, text) = (format!("mine-{step}"), format!("{triple} ."));
@@ -159,6 +171,14 @@ impl Twin {
                 .for_each(|end| _ = self.fetch(&format!("GET /batches/{id}{end}"), "", ""));
             self.fetch(&format!("DELETE /batches/{id}"), "", "");
         }
+        for _ in 0..2 {
+            self.fetch(
+                &format!("PUT /batches/hidden-{step}?graph=x:open/own"),
+                "text/turtle",
+                "[] a <x:C0> .",
+            );
+        }
+        self.fetch(&format!("POST /versions/{}/verify?progress=true", self.latest()), "", "");
         self.fetch("DELETE /queries/1f", "", "");
         self.site.ok("run", "");
     }
@@ -189,10 +209,18 @@ impl Twin {
     }
 }
 
+/// A purge may have published the waiting changes first in only one of the two. They are to have the same numbers of versions.
+pub(super) fn even_out_after_purge(mut twins: [&Twin; 2]) {
+    twins.sort_by_key(|twin| twin.latest());
+    if twins[0].latest() < twins[1].latest() {
+        twins[0].site.ok("admin purge", "");
+    }
+}
+
 fn blank_out_common(json: &mut Value) {
     match json {
         Value::Object(fields) => {
-            fields.retain(|name, _| !COMMON.contains(&name.as_str()));
+            fields.retain(|name, _| !TIMES.contains(&name.as_str()));
             fields.values_mut().for_each(blank_out_common);
         }
         Value::Array(items) => items.iter_mut().for_each(blank_out_common),
@@ -262,14 +290,17 @@ fn a_confined_token_cannot_tell_two_clusters_apart_that_differ_only_outside_its_
                     _ => {}
                 }
                 twin.site.ok("run", "");
+            }
+            if choice == 3 {
+                even_out_after_purge([&bare, &full]);
+            }
+            for twin in [&mut bare, &mut full] {
                 twin.read_everything();
                 if step % 5 == 1 {
                     twin.write(step, &triple);
                 }
             }
-            for ((case, one), (_, other)) in bare.told.iter().zip(&full.told) {
-                assert!(one == other, "seed {seed}, step {step}: {case}\n{one}\n\n{other}");
-            }
+            bare.assert_told_the_same(&full, &format!("seed {seed}, step {step}"));
         }
         assert_ne!(bare.site.lines("export"), full.site.lines("export"));
         assert!(
