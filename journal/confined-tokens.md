@@ -34,7 +34,7 @@ A writer who gets 409 learns that an id is taken. Two ways to hide that were tho
 - **A namespace for each token's name.** A token without `--name` has a random one. So after a renewal a retried id would take effect again, which breaks a promise that matters more.
 - **Another id only on a collision.** Proofs name their batches, so the changed id would tell the same.
 
-A namespace for each dataset would survive a renewal. But a pipeline that is given a confined token in the place of a free one would then send its files again, and double their blank nodes. So that was not built either.
+A namespace for each dataset would survive a renewal. But a pipeline that is given a confined token in the place of a free one would then send its files again, and double their blank nodes. So that was not built either. [The first was built later](closing-the-leaks.md#batch-ids).
 
 ## What a trial with a confined token found
 The test with two clusters tries each route, but not each parameter. Reading the routes' parameters, and trying them against hidden graphs, gave these.
