@@ -90,8 +90,10 @@ impl Catalog {
     }
 
     pub(crate) fn close(&mut self, job: JobId) {
-        if self.jobs.remove(&job).is_some_and(|job| matches!(job.purpose, Purpose::Read(_))) {
-            self.drop_old_versions();
+        if let Some(job) = self.jobs.remove(&job)
+            && let Purpose::Read(version) = job.purpose
+        {
+            self.drop_versions(version..=version);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Closures, the versions that have them, and where their partitions belong.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -267,13 +268,18 @@ impl Catalog {
 
     /// Drops the versions that nobody is reading and that are old, or superseded and beyond repair.
     pub(crate) fn drop_old_versions(&mut self) {
+        self.drop_versions(..);
+    }
+
+    /// The same, where only the `suspects` may be beyond repair. Finding that out takes a pass over all files for each.
+    pub(crate) fn drop_versions(&mut self, suspects: impl RangeBounds<u64>) {
         let latest = self.latest().version;
         for (version, closure) in self.main.closures.clone().range(..latest) {
             let is_old = *version < self.oldest_kept()
                 && !self.is_kept_for_changes(*version)
                 && !self.is_a_base(*version)
                 && !self.is_kept_by_name(*version);
-            if (is_old || self.is_beyond_repair(closure))
+            if (is_old || suspects.contains(version) && self.is_beyond_repair(closure))
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
                 let closure = self.main.closures.remove(version);
