@@ -17,6 +17,8 @@ use crate::{Closure, Estimate, Pattern, Reply, Request, View};
 const PARTITIONS_SAMPLED: usize = 4;
 /// They do not if they have fewer subjects of a predicate than this, since the few others may have any number of triples.
 const SUBJECTS_SAMPLED_MIN: f64 = 8.0;
+/// Among so many partitions a hub is counted exactly. To ask more would cost a look-up its priority at the owners.
+const HUB_COUNTED_IN_MAX: usize = 16;
 
 impl Closure {
     /// An estimate for each of `patterns`, which is exact where they have few matches.
@@ -44,20 +46,26 @@ impl Closure {
         Ok(estimates.into_iter().flatten().collect())
     }
 
-    /// Asks the partitions, of which so many are `sampled` for a whole predicate.
+    /// Asks the partitions. Of those over which a pattern's matches are spread, so many are `sampled`.
     fn measure(&self, patterns: &[Pattern], sampled: usize) -> Result<Vec<Estimate>> {
         let partitions = self.layout().partitions;
-        let (sampled, mut requests, mut askers) = (sampled.min(partitions), Vec::new(), Vec::new());
-        let scale = partitions as f64 / sampled as f64;
-        let is_whole = |pattern: Pattern| matches!(pattern, [None, _, None]);
+        let (mut requests, mut askers, mut scales) = (Vec::new(), Vec::new(), Vec::new());
         for (position, &pattern) in patterns.iter().enumerate() {
-            // The entries that a term had before it became a hub have stayed in one partition, which a sample would miss.
-            let (owners, scale) = match is_whole(pattern) {
-                true => ((0..sampled).collect(), scale),
-                false => (self.partitions(route(self.layout(), pattern).0), 1.0),
-            };
-            askers.extend(owners.iter().map(|_| (position, scale)));
-            requests.extend(owners.into_iter().map(|owner| (owner, Request::Estimate(pattern))));
+            // The entries that a term had before it became a hub have stayed in its own partition, which speaks for no other.
+            let own = route(self.layout(), pattern).0.or(pattern[2].or(pattern[0]).map(Id::partition));
+            let mut asked = Vec::from_iter(own.map(|own| (own, 1.0)));
+            if route(self.layout(), pattern).0.is_none() {
+                // Every node asks at once when a version appears, so each pattern has a sample of its own.
+                let first = own.map(|own| own + 1).or(pattern[1].map(Id::partition)).unwrap_or(0);
+                let others = partitions - asked.len();
+                let sampled =
+                    if own.is_some() && partitions <= HUB_COUNTED_IN_MAX { others } else { sampled };
+                let scale = others as f64 / sampled.min(others) as f64;
+                asked.extend((first..first + sampled.min(others)).map(|other| (other % partitions, scale)));
+                scales.extend((sampled < others).then_some((position, scale)));
+            }
+            askers.extend(asked.iter().map(|&(_, scale)| (position, scale)));
+            requests.extend(asked.into_iter().map(|(owner, _)| (owner, Request::Estimate(pattern))));
         }
         let mut estimates = vec![Estimate::default(); patterns.len()];
         for ((position, scale), reply) in askers.into_iter().zip(self.ask(requests)?) {
@@ -68,10 +76,9 @@ impl Closure {
             whole.subjects += part.subjects.max(0.1) * scale;
             whole.objects += part.objects.max(0.1) * scale;
         }
-        if sampled < partitions {
-            let is_unsure =
-                |&at: &usize| is_whole(patterns[at]) && estimates[at].subjects < SUBJECTS_SAMPLED_MIN * scale;
-            let unsure = Vec::from_iter((0..patterns.len()).filter(is_unsure));
+        scales.retain(|&(at, scale)| estimates[at].subjects < SUBJECTS_SAMPLED_MIN * scale);
+        if !scales.is_empty() {
+            let unsure = Vec::from_iter(scales.into_iter().map(|(at, _)| at));
             let exact = self.measure(&Vec::from_iter(unsure.iter().map(|&at| patterns[at])), partitions)?;
             unsure.into_iter().zip(exact).for_each(|(position, estimate)| estimates[position] = estimate);
         }

@@ -183,3 +183,12 @@ fn a_small_query_visits_each_partition_on_its_way_once() {
         cases.map(|(query, _, round_trips, requests)| (query, [round_trips, requests]))
     );
 }
+
+#[test]
+fn a_few_partitions_tell_the_size_of_a_large_class() {
+    let members = String::from_iter((0..20_000).map(|n| format!(":n{n} a :Large . ")));
+    let shards = Metered::build(&[chunk(&(members + ":start :to :n7 ."))], 64, 256);
+    let query = "SELECT ?n { ?n a :Large . :start :to ?n }";
+    assert_eq!(ask(&shards.reader(), View::Expanded, LIMITS, query).unwrap(), ["<http://e/n7>"]);
+    assert!(shards.requests.load(Relaxed) < 16, "{:?} requests", shards.requests);
+}
