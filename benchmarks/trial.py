@@ -72,8 +72,8 @@ class Machine:
     def __init__(self, options: argparse.Namespace, stack: ExitStack) -> None:
         self.options, self.ended = options, threading.Event()
         self.addresses = [f"{host}:{options.port}" for host in options.hosts]
-        # Its own node comes first, and the next stands in once that is lost.
-        self.urls = ",".join((self.addresses * 2)[options.index : options.index + 2])
+        # Its own node comes first. The others stand in once that is lost, or busier than they are.
+        self.urls = ",".join((self.addresses * 2)[options.index : options.index + min(8, len(self.addresses))])
         self.size = ["--triples", str(options.triples), "--seed", str(options.seed)]
         self.graph = [*self.size, "--real-nights"]
         hard_nights = range(options.hard_every, options.nights + 1, options.hard_every)

@@ -101,3 +101,6 @@ The three trials took 104 core-hours, which makes 114 with the [earlier ones](bu
 ## The fourth question for a cluster
 Do thirty real nights in a row stay as quick as the first, and right, at the target's size, and when do the disks fill? Merges, kept changes and hard nights add up only over weeks, and the slowest of 48 machines decides each night.
 These disks have no room for a rebuild beside night 30. So eight other machines run the same thirty nights with 140 million triples each, and compare the last with a rebuild's fingerprint.
+
+## The fifth question for a cluster
+Do the rule against passing slowness and the two changes above give one attempt, and queries without a stall, on the same 48 machines? The eight machines had not been started, so they run now, with 80 million triples each.
