@@ -110,11 +110,18 @@ impl Consensus {
         Ok(())
     }
 
+    /// A node that has only just heard of its leader has had no push from it yet.
+    async fn own_leader_answers(&self) -> bool {
+        let Some(own) = self.0.leader.borrow().clone() else { return false };
+        let read = self.call(&own.address, ReadIndex { cluster: own.epoch.cluster }, LEADER_LOST / 4).await;
+        read.is_ok_and(|read| read.position.epoch == own.epoch)
+    }
+
     /// They will if this node's group has a leader, and that calls theirs.
     async fn give_way_unless_they_will(&self, leader: &Leader) {
         let members = self.local().members();
         let is_stranger = !members.disks.is_empty() && !members.disks.contains_key(&leader.address);
-        if !is_stranger && self.was_pushed_within(LEADER_LOST) {
+        if !is_stranger && (self.was_pushed_within(LEADER_LOST) || self.own_leader_answers().await) {
             return;
         }
         self.give_way();
