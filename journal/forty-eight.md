@@ -102,5 +102,23 @@ The three trials took 104 core-hours, which makes 114 with the [earlier ones](bu
 Do thirty real nights in a row stay as quick as the first, and right, at the target's size, and when do the disks fill? Merges, kept changes and hard nights add up only over weeks, and the slowest of 48 machines decides each night.
 These disks have no room for a rebuild beside night 30. So eight other machines run the same thirty nights with 140 million triples each, and compare the last with a rebuild's fingerprint.
 
+| d189ad4b | seconds |
+|---|--:|
+| first version, in four attempts; its upload | **1,060**; 198 |
+| nights 1 to 5 (5 changes the ontology) | 120, 128, 106, 103, 138 |
+| nights 6 to 10 (7 is cold, and 10 merges) | 146, 145, 128, 133, 138 |
+
+All 30 answers were right after the base. The code for a first run was nearly that of the trial before, so the gain of 400 s is the hosts' doing. A node held 13.7 GiB after night 4, and 15.9 after night 7.
+
+**The rest of this trial was lost.** The borrowed machines were left unattended for half an hour while it ran, and were taken back with their logs. So nothing is known of the check of night 10, or of later nights. Fetch results as they come.
+
+### Why queries stall when a version appears
+Of 216,000 queries in the first 18 minutes none failed or was wrong. The p99 of a minute was 0.2 to 0.9 s in twelve of them, and **2.2 to 6.1 s** in six. A probe of three kinds of query, and a profile of the five seconds after a publication, showed two causes.
+- The guess about the sizes of hubs' cliques was near, and wrong. It is the *estimate* of `?x a :Class`, for which a query asked every partition. So many requests run at low priority, behind the merges that have just begun.
+  Every waiting query asked again, and each further call needed a TLS handshake. Now the hub's own partition and four others are asked. Each pattern also has a sample of its own, where all had used the first four partitions.
+- A publication makes each node hold the old version for its last reads. When such a hold ended, every node went through all files once for each kept version, on the thread that confirms reads. That thread took 16% of a voter's core. Now only the version that was read is examined.
+
+Keeping idle connections for longer than a night would save the handshakes here. But real nights are a day apart, so that would only suit the trial.
+
 ## The fifth question for a cluster
 Do the rule against passing slowness and the two changes above give one attempt, and queries without a stall, on the same 48 machines? The eight machines had not been started, so they run now, with 80 million triples each.
