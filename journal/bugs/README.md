@@ -1,7 +1,7 @@
 # The bugs fixed since 0.2
 
 One file for each cause. The names in backquotes are those of the 169 reproductions from the review of 948f3c0. At 111d3c93, after which the program did not change, all of them pass.
-The bugs that are open were found since, or are what a fix has left. They are in [`known_issues/`](../../known_issues/README.md), and the README [lists them](../../README.md#known-issues).
+The bugs that are open were found since, or are what a fix has left. They are in [`known_issues/`](../../known_issues/README.md), and the manual [lists them](../../docs/known-issues.md).
 `consensus-sole-voter-heard-a-leader` passes only because its node now waits for a stopped seed;
 a copy that keeps the seed running fails on 0.2 and passes too.
 
