@@ -37,12 +37,16 @@ fn loaded_terms(segments: &[Arc<Segment>]) -> usize {
 impl Store<'_> {
     /// Merges the delta's own segments if it has many, so that each of a round's passes need not search all that came before.
     pub fn merge_delta(&mut self, place: usize) {
+        self.merge_delta_beyond(place, 4 * self.execution.tuning.merge_fan_in);
+    }
+
+    fn merge_delta_beyond(&mut self, place: usize, segments_max: usize) {
         let (owned, fan_in) = (&self.partitions[place], self.execution.tuning.merge_fan_in);
         // An execution that resumes between two portions inherits some of the delta's segments.
         let (older, delta) =
             owned.stored.segments.split_at(self.split(&owned.stored).0.len().max(owned.inherited));
         let (older, delta) = owned.stored.segments.split_at(older.len() + loaded_terms(delta));
-        if delta.len() > 4 * fan_in {
+        if delta.len() > segments_max {
             let bytes = Vec::from_iter(delta.iter().map(|segment| segment.bytes()));
             if let Some(range) = segments_to_merge(&bytes, fan_in) {
                 self.merge(place, older.len() + range.start..older.len() + range.end);
@@ -52,10 +56,13 @@ impl Store<'_> {
 
     /// Merges older segments that are small beside the delta. Every look-up takes a step in each segment, but merging large
     /// ones would cost more than that saves. So they are left until after the execution, unless the stack grows tall.
+    ///
+    /// A delta of many passes would soon make it so. Its segments are merged at once, before they get files and copies.
     pub fn merge_segments(&mut self) {
         for place in 0..self.partitions.len() {
             if !self.split(&self.partitions[place].stored).1.is_empty() {
                 self.merge_older(place);
+                self.merge_delta_beyond(place, self.execution.tuning.merge_fan_in - 1);
             }
         }
     }
