@@ -6,7 +6,10 @@ use tessera_rdf::{Kind, Terms, packing::PackedTerms, prefetch};
 
 use crate::{
     Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, Strip, TermList,
-    Tuples, dictionary::WantedTerm, id::TERMS_MAX, sorted_run::Scan, term_list::Key,
+    Tuples,
+    dictionary::WantedTerm,
+    id::TERMS_MAX,
+    sorted_run::{Cursor, Scan},
 };
 
 /// The wanted terms are compared in the order of the stored ones, so each is brought into the core's cache so many terms before its turn.
@@ -154,17 +157,14 @@ impl Partition {
         }
         // Any number of terms may have one hash. So each stored one is listed once, and is then searched for among the wanted.
         let groups = Vec::from_iter(list.keys.chunk_by(|a, b| a.hash() == b.hash()));
-        let span_of = |group: &[Key]| Span::key(Id::MIN, Id::from_bits(group[0].hash().into()));
-        let mut index = self.term_index();
-        let (mut candidates, mut entries) = (Vec::new(), Vec::new());
-        for (number, group) in groups.iter().enumerate() {
-            let mut span = span_of(group);
-            index.announce(groups[number..].iter().map(|group| span_of(group).start));
-            // The position of the only term with this hash, or else the number of the group, after all positions.
-            let wanted = if let [only] = group { only.position() } else { ids.len() + number };
-            while index.read(&mut span, &mut entries) {
-                candidates.extend(entries.iter().map(|entry| (entry.value().bits() as u32, wanted)));
-            }
+        let hashes = Vec::from_iter(groups.iter().map(|group| Id::from_bits(group[0].hash().into())));
+        let mut candidates = Vec::new();
+        for index in self.segments.iter().map(|it| &it.dictionary.index).filter(|index| !index.is_empty()) {
+            Cursor::for_each_under(index, Id::MIN, &hashes, |number, entry| {
+                // The position of the only term with this hash, or else the number of the group, after all positions.
+                let wanted = if let [only] = groups[number] { only.position() } else { ids.len() + number };
+                candidates.push((entry.value().bits() as u32, wanted));
+            });
         }
         candidates.sort_unstable_by_key(|&(sequence, _)| sequence);
         let (mut buffer, mut visited) = (Vec::new(), 0);

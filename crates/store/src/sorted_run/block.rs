@@ -26,6 +26,7 @@ pub(super) const BLOCK_ENTRIES: usize = ROWS_MAX;
 const HITS_MAX: usize = 64;
 /// To find so many births one by one takes about as long as to unpack all those of a block.
 const SINGLE_BIRTHS_MAX: usize = 8;
+const SCANNED_AT_ONCE: usize = 16;
 /// Names the optional column of births.
 pub(super) const BIRTHS: u8 = 1;
 
@@ -156,6 +157,26 @@ impl<'a> Block<'a> {
             }
             None => self.columns[1].unpack(&self.bytes, self.entries, values),
         }
+    }
+
+    /// Calls `found` with each entry that has one of the rising `wanted` keys, and with that key's position.
+    pub fn scan_for(&self, wanted: &[Id], room: &mut [Vec<u64>; 2], mut found: impl FnMut(usize, Entry)) {
+        self.unpack_columns(room);
+        let [keys, values] = room;
+        keys.extend([u64::MAX; SCANNED_AT_ONCE]);
+        let (keys, mut row) = (&keys[..], 0);
+        dispatch!(level(), simd => for (place, &id) in wanted.iter().enumerate() {
+            let key = number_of(id);
+            while keys[row + SCANNED_AT_ONCE - 1] < key {
+                row += SCANNED_AT_ONCE;
+            }
+            row += count_below(simd, keys[row..].first_chunk().expect("the keys are padded"), key);
+            while keys[row] == key {
+                let bare = Entry::new(self.predicate, id, Id::MIN);
+                found(place, Entry::from_bits(bare.bits() | u128::from(values[row])));
+                row += 1;
+            }
+        });
     }
 
     /// The birth that is stored for the entry at `index`.

@@ -4,10 +4,12 @@ use super::{
     SortedRun,
     block::{BLOCK_ENTRIES, Block, BlockHeader, gallop},
 };
-use crate::{Entry, Flags, Span, blocks::ReadAhead};
+use crate::{Entry, Flags, Id, Span, blocks::ReadAhead};
 
 /// Fewer entries than this are not worth counting without reading them.
 const FEW_ENTRIES: usize = 128;
+/// To unpack all of a block's keys costs as much as to search it for so many.
+const KEYS_PER_BLOCK_MIN: usize = 8;
 
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
@@ -144,6 +146,33 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Calls `found` with each entry of a `run` that has the `predicate` and one of the rising `keys`, and with that key's position.
+    pub fn for_each_under(
+        run: &'a SortedRun,
+        predicate: Id,
+        keys: &[Id],
+        mut found: impl FnMut(usize, Entry),
+    ) {
+        let (mut cursor, span_of) =
+            (Self::new(run, Flags::NONE), |position: usize| Span::key(predicate, keys[position]));
+        let (mut next, mut entries, mut room) = (0, Vec::new(), Default::default());
+        while next < keys.len() {
+            cursor.announce((next..keys.len()).map(|it| span_of(it).start));
+            cursor.seek(span_of(next).start);
+            cursor.read_until(span_of(next).end, &mut entries);
+            entries.drain(..).for_each(|entry| found(next, entry));
+            next = gallop(next + 1, keys.len(), |it| span_of(it).end <= cursor.head);
+            let is_in_block = |it: usize| it < keys.len() && span_of(it).end <= cursor.block_end;
+            if cursor.index < cursor.block.entries && is_in_block(next + KEYS_PER_BLOCK_MIN - 1) {
+                let (start, end) = (next, gallop(next, keys.len(), is_in_block));
+                cursor
+                    .block
+                    .scan_for(&keys[start..end], &mut room, |place, entry| found(start + place, entry));
+                next = end;
+            }
+        }
+    }
+
     /// Says which rising `targets` come next, so that a disk can fetch their blocks together.
     #[inline]
     pub fn announce(&mut self, targets: impl Iterator<Item = Entry>) {
@@ -224,4 +253,27 @@ impl<'a> Cursor<'a> {
 #[inline(always)]
 fn passes(flags: Flags, needed: Flags) -> bool {
     flags.has(if flags.is_live() { needed } else { needed.without(Flags::MARKED) })
+}
+
+#[test]
+fn the_entries_under_many_keys_are_found_however_close_those_lie() {
+    let (mut random, id) = (fastrand::Rng::with_seed(7), Id::from_bits);
+    for (keys_max, wanted) in
+        [(10, 5), (300, 200), (5_000, 20), (5_000, 200), (5_000, 9_000), (1 << 32, 9_000)]
+    {
+        let entry = |_| Entry::new(id(random.u64(1..4)), id(random.u64(..keys_max)), id(random.u64(..9_999)));
+        let entries = std::collections::BTreeSet::from_iter((0..20_000).map(entry));
+        let mut keys = Vec::from_iter((0..wanted).map(|_| id(random.u64(..keys_max))));
+        keys.extend(entries.iter().step_by(BLOCK_ENTRIES).map(|entry| entry.key()));
+        keys.sort_unstable();
+        keys.dedup();
+        let run: SortedRun = entries.iter().copied().collect();
+        for predicate in (0..5).map(id) {
+            let mut found = Vec::new();
+            Cursor::for_each_under(&run, predicate, &keys, |position, entry| found.push((position, entry)));
+            let own = entries.iter().filter(|entry| entry.predicate() == predicate);
+            let expected = own.filter_map(|&entry| Some((keys.binary_search(&entry.key()).ok()?, entry)));
+            assert_eq!(found, Vec::from_iter(expected), "{wanted} of {keys_max} keys");
+        }
+    }
 }
