@@ -131,8 +131,8 @@ pub(crate) struct Index {
     /// The distinct rows of the inputs and then the outputs: sorted, and end to end.
     cells: Vec<Id>,
     pub(super) rows: usize,
-    /// The rows that have the same inputs, by a hash of those.
-    groups: HashTable<Range<usize>>,
+    /// The rows that have the same inputs, by a hash of those. Each group comes with its first cell, which mostly is the only input.
+    groups: HashTable<(Id, Range<usize>)>,
     /// A bit for each of those hashes. Most matches find no row, and a search that finds none ends in a branch that is guessed wrong.
     filter: Vec<u64>,
 }
@@ -146,11 +146,12 @@ impl Index {
         rows.sort_unstable();
         rows.dedup();
         let (mut start, mut groups, width) = (0, HashTable::new(), inputs.len());
-        let hash_of =
-            |group: &Range<usize>| hash_words(0, rows[group.start][..width].iter().map(|id| id.bits()));
+        let hash_of = |(_, group): &(Id, Range<usize>)| {
+            hash_words(0, rows[group.start][..width].iter().map(|id| id.bits()))
+        };
         for same in rows.chunk_by(|a, b| a[..width] == b[..width]) {
-            let group = start..start + same.len();
-            start = group.end;
+            let group = (same[0][0], start..start + same.len());
+            start += same.len();
             groups.insert_unique(hash_of(&group), group, hash_of);
         }
         let mut filter = vec![0; (groups.len() / 2).next_power_of_two()];
@@ -166,19 +167,32 @@ impl Index {
     pub fn find(&self, registers: &[Id]) -> Range<usize> {
         let bits = |register: usize| registers[register].bits();
         let hash = match self.inputs[..] {
-            [only] => hash_words(0, [bits(only)]),
+            [only] => return self.find_one(registers[only]),
             [first, second] => hash_words(0, [bits(first), bits(second)]),
             _ => hash_words(0, self.inputs.iter().copied().map(bits)),
         };
+        if self.may_have(hash) { self.search(hash, registers) } else { 0..0 }
+    }
+
+    #[inline(always)]
+    fn find_one(&self, input: Id) -> Range<usize> {
+        let hash = hash_words(0, [input.bits()]);
+        let found = self.may_have(hash).then(|| self.groups.find(hash, |group| group.0 == input));
+        found.flatten().map_or(0..0, |group| group.1.clone())
+    }
+
+    #[inline(always)]
+    fn may_have(&self, hash: u64) -> bool {
         let (word, bit) = place_in(&self.filter, hash);
-        if self.filter[word] & bit == 0 { 0..0 } else { self.search(hash, registers) }
+        self.filter[word] & bit != 0
     }
 
     #[inline(never)]
     fn search(&self, hash: u64, registers: &[Id]) -> Range<usize> {
         let key = || self.inputs.iter().map(|&register| registers[register]);
-        let is_same = |group: &&Range<usize>| key().zip(self.row(group.start)).all(|(id, &cell)| id == cell);
-        self.groups.iter_hash(hash).find(is_same).cloned().unwrap_or_default()
+        let is_same =
+            |(_, group): &(Id, Range<usize>)| key().zip(self.row(group.start)).all(|(id, &cell)| id == cell);
+        self.groups.find(hash, is_same).map_or(0..0, |group| group.1.clone())
     }
 
     #[inline]
