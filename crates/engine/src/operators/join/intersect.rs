@@ -1,7 +1,6 @@
 //! Carries out an [`Intersection`], in time that follows the shortest of its lists of matches.
 
-use tessera_rdf::prefetch;
-use tessera_store::{Entry, Id};
+use tessera_store::Id;
 
 use super::{
     lookup::{Lookup, Route, wanted},
@@ -10,29 +9,15 @@ use super::{
 };
 use crate::{
     dataflow::Address,
-    plan::{Intersection, Take, Visit},
+    plan::{Intersection, Take},
 };
 
 /// A register holds the lowest count so far, and in so many low bits the atom that has it.
 const ATOM_BITS: u32 = 8;
 /// The number of matches that a hub is supposed to have. Counting them is not worth a visit to every partition.
 const MANY: u64 = 1 << 32;
-/// One match is often enough, and the lists for the others are then fetched in vain.
-const FETCHED_LISTS_MAX: usize = 32;
 
 impl<'a> PartialMatch<'a> {
-    /// Fetches from memory, all at once, the broadcast lists that an `intersection` will need when the `register` has the value of
-    /// each of the `matches`. One by one, each list would cost three waits.
-    pub(super) fn fetch_lists(&self, intersection: &Intersection, register: usize, matches: &[Entry]) {
-        let (broadcast, visits) = (self.site.broadcast, &intersection.visits[..intersection.atoms]);
-        for Visit { probe, .. } in visits.iter().filter(|visit| visit.probe.registers[1] == register) {
-            let Some([predicate, ..]) = wanted(probe, &self.registers) else { return };
-            let (tables, keys) = (broadcast.tables_of(predicate), matches.iter().take(FETCHED_LISTS_MAX));
-            let lists = keys.map_while(|entry| broadcast.get(tables, probe.order, entry.value()));
-            lists.for_each(|list| prefetch(list, 0));
-        }
-    }
-
     #[inline]
     pub(super) fn intersect(
         &mut self,

@@ -325,11 +325,6 @@ impl<'a> PartialMatch<'a> {
         go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
         let step = &self.plan.steps[position];
-        if let Some(Step { operator: Operator::Intersect(next), .. }) = self.plan.steps.get(position + 1)
-            && let matches @ [_, _, ..] = lookup.matches()
-        {
-            self.fetch_lists(next, probe.registers[2], matches);
-        }
         let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
         let matches = lookup.matches().iter();
         let tries = if probe.tries_few { tries_among(matches.len()) } else { usize::MAX };
