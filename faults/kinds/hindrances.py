@@ -100,7 +100,7 @@ def wrong_mtu(t):
 
 
 def wrong_mtu_amid_cancellations(t):
-    """A follower receives no large packet, and a client cancels each run that hangs for 8 s."""
+    """A follower receives no large packet, and a client cancels each run whose attempt hangs for 8 s."""
     victim, name = t.ranked()[-1], f"wide-{len(t.history.events)}"
     others = t.others(victim)
     t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
@@ -108,10 +108,15 @@ def wrong_mtu_amid_cancellations(t):
     t.strike("wrong MTU amid cancellations", victim)
     large = f"tcp dport {PORT + 1}-{PORT + 9} meta length > 1400"
     t.network.drop([node.number for node in t.nodes], [victim.number], large)
+
+    def hangs(report):
+        begun_ms = max((attempt["started_after_ms"] for attempt in report["attempts"]), default=0)
+        return report["seconds"] - begun_ms / 1000 > 8
+
     for _ in range(5):
         run = t.progress.start_run(others, rebuild=False)
-        report = t.progress.report("the run ends or hangs", others, run, lambda report: report["seconds"] > 8)
-        if report["state"] != "running" or len(report["attempts"]) > 1:
+        report = t.progress.report("the run ends or hangs", others, run, hangs)
+        if report["state"] != "running":
             break
         t.progress.answer("the run is cancelled", others, lambda node: t.client.cancel(node, run))
     t.progress.finish(others, run)
