@@ -33,3 +33,39 @@ Each working copy's incremental cache was 3 to 5 GB.
 The engine's `thousands_more` is now six tests, and the query's and the oracle's long comparisons run in threads, all with the same seeds. They then ended within 14 minutes.
 Two others are now the tail, at over 17 minutes each: `rule_changes::hundreds_more`, and the one slow case of `more_long_histories`, which spends its time in the reference reasoner.
 The cluster tests wait behind them, although they take under 4 minutes, and found seven failures after a day's merges where the computing tests found none. They should come first.
+
+## Where the half hour goes
+At ba6cfde5 a run took 31 minutes, of which the long random tests took 19. **The 15 minutes are still missed.** Each stage now prints its CPU time. These are from a cold run of 29bcf693
+beside other work, at a load of up to 650, which makes each figure higher than it is alone. It took 46 minutes.
+
+| stage | CPU seconds |
+|---|--:|
+| the long random tests | 13,700 |
+| the other tests that compute, and the README's command | 6,100 |
+| the test build | 4,600 |
+| the optimised build for the long tests | 4,100 |
+| the wheel | 3,300 |
+| clippy, the documentation and `fuzz/` | 2,000 |
+| tests with clusters | 4,500 |
+| fault runs | 7,600 |
+
+That is 46,000 s, and 15 minutes of 32 cores are 28,800. So no order of the stages reaches the aim: the work has to shrink.
+
+**Wrong guesses.** I expected the reference reasoner, syncs or the allocator. A usual case spends about three quarters of its time in the engine's workers, with a flat profile and a quarter in the kernel,
+since up to 16 workers exchange a few bytes at a time. Over 28 histories that take 11 to 13 CPU seconds, none of these gained anything: temporary files in memory (13.1), tuning glibc's allocator (12.9),
+and mimalloc (14.1, or 13.1 without purging). Over 24 cases under OWL, neither did batch scheduling nor a single core (7.7 against 8.2 and 8.4).
+
+**The tails were single seeds.**
+
+| change | gain |
+|---|---|
+| The reference hashes a fact as one number, and a history keeps its last two closures. They were measured together. | Seed 10000 of `more_long_histories`: from 586 CPU seconds to 390. It is still nearly serial. |
+| A night that loses equality gets waves of 64 KiB if its expanded closure has over 2,500 facts. | Seeds 10025 and 10304 of `rule_changes` made an exchange for nearly each match, and had not ended after minutes. They take 13 and 8 CPU seconds. |
+| The oracle is not asked again about the same sorted lines. | Up to half of its calls. |
+| Thirty nights on one, three and eight nodes are three tests. | The long cluster tests: from 187 s to 112. |
+| A stage starts when its build has ended, and long tests with few threads get a higher priority. | Not measured alone. |
+
+The second makes that test slightly weaker: the smallest waves no longer meet a night without equality whose closure has at most 500 canonical facts and 2,501 to 5,000 expanded ones. No seed was dropped.
+
+**Not done.** A strict semi-naive order would make the reference faster, but its count of tries decides which rules a large case keeps, so the cases would change.
+Computing tests beside the cluster tests would use idle cores, but a run yields the cores to all else, and those tests have time limits.
