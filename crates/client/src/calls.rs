@@ -363,11 +363,11 @@ impl Client {
         })
     }
 
-    /// With a turn of its own, a try that a proxy delivers after a later one has no effect. A node of 0.2 gives none.
+    /// With a turn of its own, a try that a proxy delivers after a later one has no effect.
     async fn take_turn(&self, node: usize) -> Result<Option<Bytes>, Failure> {
         match self.send(self.request(node, Method::GET, &["admin", "turn"])).await {
             // If it is the token that is refused, the request itself should be, and so be in the audit log.
-            Err(Failure::Final(error)) if matches!(error.status(), Some(403 | 404)) => Ok(None),
+            Err(Failure::Final(error)) if error.status() == Some(403) => Ok(None),
             answer => Ok(Some(answer?.bytes().await?)),
         }
     }
