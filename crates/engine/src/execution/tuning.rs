@@ -9,7 +9,8 @@ pub struct Tuning {
     pub memory_bytes: Option<u64>,
     /// Where those files go. They have no names, so nothing is left behind.
     pub scratch: PathBuf,
-    /// Whether the closure's files are too large for the page cache.
+    /// Whether the closure's files are too large for the page cache. A night then drops the terms that it has read from
+    /// that cache, which halves its reads from the disk. Where all fits, it would only read them again. See journal/dense-nights.md.
     pub outgrows_page_cache: bool,
     /// Whether to compress the text of terms, which pays if segments are to be saved.
     pub compress_terms: bool,
@@ -60,7 +61,8 @@ pub struct Tuning {
     /// If a worker has no more groups than this, all store their state, since finding even a few members may take a large
     /// join.
     pub few_groups_max: usize,
-    /// Whether [`Statistics::plans`](super::Statistics::plans) describes each new plan.
+    /// Whether [`Statistics::plans`](super::Statistics::plans) describes each new plan. It shows why a rule is slow, and is off
+    /// except for `tessera reason --plan`, since nothing else reads the text.
     pub describe_plans: bool,
 }
 
