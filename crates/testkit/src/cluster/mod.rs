@@ -52,10 +52,11 @@ impl Cluster {
         cluster
     }
 
-    /// A cluster of which nothing runs yet.
+    /// A cluster of which nothing runs yet. `TESSERA_TEST_BINARY` may name another build to run in the place of `binary`.
     pub fn stopped(binary: impl AsRef<Path>, nodes: usize) -> Self {
         Self {
-            binary: binary.as_ref().to_owned(),
+            binary: std::env::var_os("TESSERA_TEST_BINARY")
+                .map_or_else(|| binary.as_ref().into(), PathBuf::from),
             directory: TempDir::with_prefix("tessera-").expect("a temporary folder"),
             ports: Ports::reserve(),
             seeds: nodes,
