@@ -1,0 +1,216 @@
+//! What the catalog keeps of a batch, and what an upload tells it.
+
+use serde::{Deserialize, Serialize};
+use tessera_api::{BatchKind, Purged, Source};
+
+use crate::{FileId, NewFile, Outcome, RulesId};
+
+/// What a string takes beside its text.
+const STRING_BYTES: usize = 48;
+/// What a map of strings takes once it has an entry.
+const MAP_BYTES: usize = 512;
+
+/// A saved batch. Its record is kept for good, and its files until a purge, even once it is withdrawn.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Tells a repeated upload from a conflicting one.
+    #[serde(with = "serde_bytes")]
+    pub content_hash: [u8; 32],
+    /// Its parts, in the order in which they take effect.
+    pub chunks: Vec<Chunk>,
+    /// Its place in the order of batches, from 1.
+    pub sequence: u64,
+    /// How it was sent.
+    pub source: Source,
+    /// The first version that holds it.
+    pub version: u64,
+    /// The first version that leaves it out.
+    pub withdrawn: Option<u64>,
+    /// What is left of it, if it is from before a purge.
+    pub purged: Option<Purged>,
+    /// If its chunks were once lost, the first of them. The present ones then have the same rows, unless it was given up.
+    #[serde(default)]
+    pub replaces: Option<FileId>,
+}
+
+/// A batch that is being saved.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// Tells a repeated upload from a conflicting one.
+    pub content_hash: [u8; 32],
+    /// Its parts, in order.
+    pub chunks: Vec<NewChunk>,
+    /// How it was sent.
+    pub source: Source,
+    /// It is refused if a batch or withdrawal is on record that this version lacks.
+    pub if_match: Option<u64>,
+    /// It is refused if a batch has been saved after the one with this sequence number.
+    pub if_after: Option<u64>,
+    /// It is refused unless the catalog is still at this position.
+    pub if_at: Option<Position>,
+    /// Its sender has found that no batch up to this sequence number has its id. It is refused if a later one has been sealed.
+    pub new_through: u64,
+    /// Its parts, if they are in the pack of a group.
+    pub packed: Vec<Chunk>,
+}
+
+/// A place in the order of changes. Two catalogs at one position have the same batches, labels, withdrawals and rules for their next version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub(super) version: u64,
+    pub(super) sequence: u64,
+    /// How many are waiting for the next version.
+    pub(super) withdrawals: usize,
+    pub(super) rules: RulesId,
+    #[serde(default)]
+    pub(super) labels_from: u64,
+}
+
+impl Upload {
+    /// Whether it is neither a replacement nor a patch.
+    pub fn only_adds(&self) -> bool {
+        self.source.kind == BatchKind::Add
+    }
+}
+
+/// A part of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Where it is.
+    pub file: FileId,
+    /// How many triples it has.
+    pub triples: u64,
+    /// Where in that file, if the file is a *pack*: small chunks, one after another.
+    #[serde(default)]
+    pub part: Option<Part>,
+}
+
+/// The place of a chunk in a pack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Where it begins.
+    pub offset: u32,
+    /// Its size.
+    pub bytes: u32,
+    /// That of `checksum`.
+    pub seed: u64,
+    /// Of its bytes. It stays the same when a chunk moves into a pack, so a backup knows the chunk again.
+    pub checksum: u64,
+}
+
+impl Chunk {
+    /// Tells it from any other, given the checksums of its `file`.
+    pub fn checksum(&self, file: crate::Checksums) -> u64 {
+        self.part.map_or(file.whole, |part| part.checksum)
+    }
+}
+
+impl Part {
+    /// Whether these are its bytes.
+    pub fn has(&self, bytes: &[u8]) -> bool {
+        xxhash_rust::xxh3::xxh3_64_with_seed(bytes, self.seed) == self.checksum
+    }
+}
+
+/// The memory of some strings.
+pub fn texts_bytes<'a>(texts: impl IntoIterator<Item = &'a String>) -> usize {
+    texts.into_iter().map(|text| STRING_BYTES + text.len()).sum()
+}
+
+/// A part of a batch that is being saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewChunk {
+    /// Its file and copies.
+    pub file: NewFile,
+    /// How many triples it has.
+    pub triples: u64,
+}
+
+impl Batch {
+    /// How many triples it was sent with.
+    pub fn triples(&self) -> u64 {
+        match self.purged {
+            Some(purged) => purged.triples_sent,
+            // It may have been lost, and given up.
+            None if self.withdrawn.is_some() && self.chunks.is_empty() => self.triples_hashed(),
+            None => self.chunks.iter().map(|chunk| chunk.triples).sum(),
+        }
+    }
+
+    /// How many triples its content hash is of. The second half of that hash is their number.
+    pub fn triples_hashed(&self) -> u64 {
+        u64::from_le_bytes(*self.content_hash[16..].first_chunk().expect("16 bytes"))
+    }
+
+    /// The last version that is the first to hold it, or to leave it out.
+    pub fn changed_in(&self) -> u64 {
+        self.withdrawn.unwrap_or(self.version)
+    }
+
+    /// The memory of one copy of this record under its `id`, with the records of its chunks.
+    pub fn record_bytes(&self, id: &String) -> usize {
+        let Source { graph, sender, prefixes, imports, traces, .. } = &self.source;
+        let names = prefixes.0.iter().flat_map(|(prefix, namespace)| [prefix, namespace]);
+        let texts = [id, sender]
+            .into_iter()
+            .chain(graph)
+            .chain(imports)
+            .chain(&traces.request)
+            .chain(names)
+            .chain(traces.reach.iter().flat_map(|it| it.texts()));
+        let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
+        size_of::<Self>() + texts_bytes(texts) + chunks + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
+    }
+
+    /// The version of the last purge that has rewritten it as a live batch.
+    pub fn purged_in(&self) -> Option<u64> {
+        self.purged?.version.filter(|version| *version > 0)
+    }
+
+    /// Whether purges have taken any triples out of it.
+    pub fn has_lost_triples(&self) -> bool {
+        self.purged.is_some_and(|purged| purged.triples_left < purged.triples_sent)
+    }
+
+    /// Whether its chunks are known to have all that it was sent with. A purge may have taken some away.
+    pub fn is_as_sent(&self) -> bool {
+        self.purged.is_none_or(|Purged { triples_sent, triples_left, version }| {
+            version.is_none() || (self.source.kind == BatchKind::Add && triples_left == triples_sent)
+        })
+    }
+
+    /// Whether its `chunk` may delete or clear. A replacement clears its graph in its first.
+    pub fn may_remove_in(&self, chunk: &Chunk) -> bool {
+        match self.source.kind {
+            _ if self.purged_in().is_some() => false,
+            BatchKind::Add => false,
+            BatchKind::Replace => self.chunks.first() == Some(chunk),
+            BatchKind::Patch => true,
+        }
+    }
+
+    /// What a client is told about it.
+    pub fn acknowledgement(&self, id: &str) -> tessera_api::Batch {
+        let Self { version, sequence, .. } = *self;
+        tessera_api::Batch { batch: id.to_owned(), triples: self.triples(), version, sequence }
+    }
+
+    /// Whether it is one of the changes of a draft, and so in no version yet.
+    pub fn is_in_draft(&self) -> bool {
+        self.version == 0
+    }
+
+    /// Whether `version` holds it.
+    pub fn is_held_by(&self, version: u64) -> bool {
+        (self.version..self.withdrawn.unwrap_or(u64::MAX)).contains(&version)
+    }
+
+    /// Whether `version` holds it, and an earlier one did.
+    pub(crate) fn is_carried_into(&self, version: u64) -> bool {
+        self.version < version && self.withdrawn.is_none_or(|withdrawn| withdrawn > version)
+    }
+
+    pub(crate) fn saved(&self, created: bool) -> Outcome {
+        Outcome::Saved { created, triples: self.triples(), version: self.version, sequence: self.sequence }
+    }
+}
