@@ -59,7 +59,7 @@ if a rule set's record is damaged on every disk, a salvage keeps no record of th
   at seed 818, and ignoring the history files at seed 14.
 - Wrong guess: that an acknowledgement could always wait for two history files. After `admin recover` on the last of three machines no
   withdrawal was answered, which `only_an_operator_goes_on_without_the_voters` showed. Only machines that are up count now.
-- All seven tests in `cli/tests/storage/catalog.rs` fail at 0.1, as do the five new scenarios of the fault suite.
+- All seven tests in `cli/tests/storage/catalog.rs` (now also `lost_history.rs`) fail at 0.1, as do the five new scenarios of the fault suite.
 - Not measured: what the extra fsync adds to an upload on real disks.
 
 ## Three losses that an independent check found

@@ -9,6 +9,6 @@ and `consensus-lone-purge-undone` (the report left out a purge).
 epoch that proves a live quorum, one of a later epoch that has never heard of the node, or one that refuses it. If the node's own group has no leader, or does not know the earlier one's, the node
 also stops serving until it is restarted. In the second case it tells the rest of its group. Otherwise the earlier group's nodes come over when they are called, and report as before.
 
-**Tests.** `consensus/tests/cluster/forks.rs`, and `a_paused_node_that_has_followed_a_later_group_raises_the_alarm_over_a_purge` in `storage/catalog.rs`.
+**Tests.** `consensus/tests/cluster/forks.rs`, and `a_paused_node_that_has_followed_a_later_group_raises_the_alarm_over_a_purge` in `storage/lost_history.rs`.
 
 **Cost.** A node that is turned away is sent the catalog once. One that has given way needs a restart.

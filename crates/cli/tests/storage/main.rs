@@ -22,6 +22,7 @@ mod large;
 mod last_copies;
 mod late;
 mod lost_chunks;
+mod lost_history;
 mod operations;
 mod purged_imports;
 mod refills;
