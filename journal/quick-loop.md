@@ -63,6 +63,7 @@ and mimalloc (14.1, or 13.1 without purging). Over 24 cases under OWL, neither d
 | A night that loses equality gets waves of 64 KiB if its expanded closure has over 2,500 facts. | Seeds 10025 and 10304 of `rule_changes` made an exchange for nearly each match, and had not ended after minutes. They take 13 and 8 CPU seconds. |
 | The oracle is not asked again about the same sorted lines. | Up to half of its calls. |
 | Thirty nights on one, three and eight nodes are three tests. | The long cluster tests: from 187 s to 112. |
+| The long cluster tests run the wheel's binary, so the optimised build needs no node, and it has 4 codegen units for 64. | That build: from 4,100 CPU seconds to 1,150, on a less busy machine. |
 | A stage starts when its build has ended, and long tests with few threads get a higher priority. | Not measured alone. |
 
 The second makes that test slightly weaker: the smallest waves no longer meet a night without equality whose closure has at most 500 canonical facts and 2,501 to 5,000 expanded ones. No seed was dropped.
