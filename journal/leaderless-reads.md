@@ -34,6 +34,28 @@ This change by itself. Six nodes and the load shared three cores of a crowded ma
 | leader killed; paused | 0.04; 0.05 | 0.22; 0.23 |
 | leader loses 2% of its packets | 0.04 | 0.11 |
 
+## A killed leader at full load: not mended
+One run with six nodes of one core each, 1,500 reads a second and a night, so that the nodes were near 100% CPU:
+
+| fault | the longest read | failed reads |
+|---|--:|--:|
+| leader paused, or cut off | 0.2 to 0.45 s | |
+| leader killed | 10 s, and no new version for 12 s | 2,002 of 18,142 |
+| rolling restart | 5 s | 32 |
+
+0.3 had stalled for about 2 s. Of the 2,002, 940 said "no leader answers" and 1,062 "too many queries at once". **The cause is not established.** What follows comes from reading the code.
+
+| guess | |
+|---|---|
+| A dead process refuses calls at once, so some retry spins. | Not on the path of a read in `consensus`: it pauses 50 ms before it asks the leader again, and 25 ms before it asks a voter again. Other callers were not read. |
+| A refused call to the leader ends the read before the voters can answer. | No. Its failure does end the read, but it comes only after 5 s of retries. |
+| Elections fail under load. | That does not fit the message. A member says "no leader answers" only if it has had a leader's heartbeat in the last second. Without a leader, it says after 4 s that it has no quorum. |
+| The callers of a shared read form a convoy. | Open. `SharedRead` keeps its result behind a fair mutex, so each caller fetches it only after the busy runtime has run the one before. The leader's path and the voters' both use it, which would explain why neither answered in 5 s. It does not explain why a pause costs so much less than a kill. |
+| Five nodes cannot carry what filled six. | Open. "Too many queries" means 2 s in the queue for a place. A closed port gets a node called down at once, so the recovery also starts sooner than after a pause. |
+
+A change against the convoy was built: the result goes out through a `watch` channel to all callers at once, and the mutex only picks who begins the next read. It passed the crate's tests,
+but was not measured under this load, and is not in 0.4. The next step is to kill the leader with and without it, at 1,500 reads a second and at a rate that five nodes can carry.
+
 ## Left
 - An export or an audit first holds its version by a command, so it waits for the election. A read of a numbered version waits at most 0.1 s for the command that keeps that version.
 - A look-up in over 32 partitions turns to another copy only after 0.25 s, and a heavy query after 1 s.
