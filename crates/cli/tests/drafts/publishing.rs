@@ -136,6 +136,21 @@ fn only_a_new_contradiction_stops_a_draft_and_force_is_recorded() {
 }
 
 #[test]
+fn parting_two_things_that_were_both_contradictory_brings_no_new_contradiction() {
+    let site = Site::start(1);
+    site.ok("admin rules owl-rl", "");
+    let both = String::from_iter([":a", ":b", ":c"].map(|it| format!("{it} a :A, :B . ")));
+    let others = String::from_iter((0..5000).map(|n| format!(":n{n} a :A . ")));
+    site.update(
+        "",
+        &format!("INSERT DATA {{ :A owl:disjointWith :B . :a owl:sameAs :b . {both} {others} }}"),
+    );
+    site.update("--draft part", "DELETE DATA { :a owl:sameAs :b }");
+    site.ok("draft publish part", "");
+    assert_eq!(site.select("", ":a owl:sameAs ?x FILTER(?x != :a)"), "");
+}
+
+#[test]
 fn only_a_new_violation_stops_a_draft() {
     let site = Site::start(1);
     let shapes = "PREFIX sh: <http://www.w3.org/ns/shacl#> :S sh:targetClass :Sample; sh:property [ sh:path :donor; sh:minCount 1 ] .";

@@ -95,7 +95,9 @@ impl Closure {
             let name = String::from_utf8_lossy(name);
             let short = name.strip_prefix("<urn:tessera:").and_then(|name| name.strip_suffix('>'));
             examples.sort();
-            let new = if violators.len() as u64 == count { new } else { new.max(gain) };
+            let are_all_compared =
+                violators.len() as u64 == count || perhaps_new.is_some() && known.is_some();
+            let new = if are_all_compared { new } else { new.max(gain) };
             found.push(Contradictions {
                 rule: shortened(short.unwrap_or(&name).as_bytes()),
                 count,
