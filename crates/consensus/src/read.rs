@@ -2,7 +2,6 @@
 //!
 //! A read is good for a caller only if it began after the caller arrived. So those who find every slot
 //! busy all wait for the next read in one of them, and however many they are, one read for each slot is in flight.
-//! They all get its result at once. Were it handed from each to the next, each would wait for a busy runtime to get to all before it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Catalog;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::Mutex;
 
 use crate::Error;
 use crate::replica::Position;
@@ -34,18 +33,15 @@ pub struct SharedRead<T>(Vec<Slot<T>>);
 
 struct Slot<T> {
     begun: AtomicU64,
-    in_flight: Arc<Mutex<()>>,
-    finished: watch::Sender<Option<Finished<T>>>,
+    finished: Arc<Mutex<Option<Finished<T>>>>,
 }
 
 /// The number and result of a read.
 type Finished<T> = (u64, Result<T, Error>);
 
-impl<T: Clone + Send + Sync + 'static> SharedRead<T> {
+impl<T: Clone + Send + 'static> SharedRead<T> {
     pub fn new(slots: usize) -> Self {
-        let slot =
-            |_| Slot { begun: 0.into(), in_flight: Arc::default(), finished: watch::Sender::new(None) };
-        Self((0..slots).map(slot).collect())
+        Self((0..slots).map(|_| Slot { begun: 0.into(), finished: Arc::default() }).collect())
     }
 
     /// A read that has begun keeps its slot until it ends, even if its caller gives up. So a silent node is not dialled over and over.
@@ -54,25 +50,14 @@ impl<T: Clone + Send + Sync + 'static> SharedRead<T> {
         runtime: &Handle,
         read: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Result<T, Error> {
-        let slot = self.0.iter().find(|slot| slot.in_flight.try_lock().is_ok()).unwrap_or(&self.0[0]);
+        let slot = self.0.iter().find(|slot| slot.finished.try_lock().is_ok()).unwrap_or(&self.0[0]);
         let begun_before = slot.begun.load(Ordering::SeqCst);
-        let shared = async {
-            let mut finished = slot.finished.subscribe();
-            let later = finished.wait_for(|it| it.as_ref().is_some_and(|(number, _)| *number > begun_before));
-            later.await.ok()?.clone()
-        };
-        let in_flight = tokio::select! {
-            biased;
-            Some((_, result)) = shared => return result,
-            in_flight = slot.in_flight.clone().lock_owned() => in_flight,
-        };
-        let (number, finished) = (slot.begun.fetch_add(1, Ordering::SeqCst) + 1, slot.finished.clone());
-        let read = runtime.spawn(async move {
-            let result = read.await;
-            finished.send_replace(Some((number, result.clone())));
-            drop(in_flight);
-            result
-        });
+        let mut finished = slot.finished.clone().lock_owned().await;
+        if let Some((_, result)) = finished.as_ref().filter(|(number, _)| *number > begun_before) {
+            return result.clone();
+        }
+        let number = slot.begun.fetch_add(1, Ordering::SeqCst) + 1;
+        let read = runtime.spawn(async move { finished.insert((number, read.await)).1.clone() });
         read.await.map_err(Error::unavailable)?
     }
 }
@@ -90,18 +75,5 @@ mod tests {
             let joined = (0..4).map(|_| shared.join(&runtime, read(reads.clone())));
             assert_eq!(futures::future::try_join_all(joined).await.unwrap(), expected);
         }
-    }
-
-    #[tokio::test]
-    async fn nobody_waits_for_another_caller_to_fetch_the_result_that_they_share() {
-        let (shared, runtime) = (SharedRead::new(1), Handle::current());
-        let mut callers =
-            [1, 2, 3, 4].map(|caller| Box::pin(shared.join(&runtime, async move { Ok(caller) })));
-        for caller in &mut callers {
-            assert!(futures::poll!(caller).is_pending());
-        }
-        let [first, second, _not_yet_run, last] = callers;
-        assert_eq!((first.await.unwrap(), second.await.unwrap()), (1, 2));
-        assert!(matches!(futures::poll!(last), std::task::Poll::Ready(Ok(2))));
     }
 }
