@@ -43,7 +43,7 @@ One run with six nodes of one core each, 1,500 reads a second and a night, so th
 | leader killed | 10 s, and no new version for 12 s | 2,002 of 18,142 |
 | rolling restart | 5 s | 32 |
 
-0.3 had stalled for about 2 s. Of the 2,002, 940 said "no leader answers" and 1,062 "too many queries at once". **The cause is not established.** What follows comes from reading the code.
+0.3 had stalled for about 2 s. Of the 2,002, 940 said "no leader answers" and 1,062 "too many queries at once". **The cause is not established.** The verdicts on these guesses come from reading the code.
 
 | guess | |
 |---|---|
@@ -53,8 +53,18 @@ One run with six nodes of one core each, 1,500 reads a second and a night, so th
 | The callers of a shared read form a convoy. | Open. `SharedRead` keeps its result behind a fair mutex, so each caller fetches it only after the busy runtime has run the one before. The leader's path and the voters' both use it, which would explain why neither answered in 5 s. It does not explain why a pause costs so much less than a kill. |
 | Five nodes cannot carry what filled six. | Open. "Too many queries" means 2 s in the queue for a place. A closed port gets a node called down at once, so the recovery also starts sooner than after a pause. |
 
-A change against the convoy was built: the result goes out through a `watch` channel to all callers at once, and the mutex only picks who begins the next read. It passed the crate's tests,
-but was not measured under this load, and is not in 0.4. The next step is to kill the leader with and without it, at 1,500 reads a second and at a rate that five nodes can carry.
+2014e069 is a change against the convoy: the result goes to all callers at once, and the mutex only picks who begins the next read. It passed the crate's tests.
+The same load was then run once with an earlier build and once with that change, on a crowded machine (a load of about 100 on 32 cores):
+
+| | no fault | follower killed |
+|---|---|---|
+| before | 751 of 19,075 reads got "no leader answers"; the longest took 10.6 s; no new version for 12 s | no status for 30 s, which ended the test |
+| with the change | no status for 30 s, which ended the test | not reached |
+
+**So it was a wrong guess that this takes a dead leader.** Nearly the same figures came with no fault, and the logs of that run show one leader in one term throughout. That points to a collapse under
+overload, which a lost node can set off. Neither run got as far as killing the leader. The change did not prevent the collapse, and may have made it worse, so it was taken back. It should have been measured before it was merged.
+
+Next, on a quiet machine: raise the rate without any fault until reads fail, and find where they spend those 5 s. Then see whether refusing excess reads before they ask the catalog keeps versions coming.
 
 ## Left
 - An export or an audit first holds its version by a command, so it waits for the election. A read of a numbered version waits at most 0.1 s for the command that keeps that version.
