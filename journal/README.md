@@ -23,6 +23,10 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [From the first byte: the first steps against 0.3](first-byte.md)
 - [The second measurement against 0.3](second-measurement.md)
 - [The third measurement against 0.3](third-measurement.md)
+- [The fourth measurement: release 0.4](fourth-measurement.md)
+- [The figures of 0.2](figures-of-0.2.md)
+- [A dense first run's bytes and CPU, and the roofline at 0.4](dense-first-run.md)
+- [Fewer exchanges, and why every round is still saved](fewer-exchanges.md)
 - [From a file to chunks: vectors, fewer wake-ups, and Turtle on all cores](upload-path.md)
 - [Terms packed once, from the chunk to the dictionary](packed-terms.md)
 - [Narrow tuples](narrow-tuples.md)
@@ -138,6 +142,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Confined tokens, the provider's tokens, and reads in the log](confined-tokens.md)
 
 ## Reading
+- [What a confined or revoked token could still learn](closing-the-leaks.md)
 - [SPARQL: our own evaluator, on rows in which a clique is one value](sparql-evaluation.md)
 - [A planner by cost for queries](query-planner.md)
 - [An index of values, in the dictionary](value-index.md)
@@ -169,6 +174,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [tessera from Python](python.md)
 
 ## The code
+- [The manual: tasks, messages, and tests that keep it true](manual.md)
 - [Layers and words outside the engine](layers-and-words.md)
 - [Code that a stranger can read: the account](readable-code.md)
 - [One job and one direction: `node` and `query`](rooms.md)

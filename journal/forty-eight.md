@@ -96,7 +96,7 @@ Shares are set during loading, and of the three busiest machines in the heavy ro
 - The slow minutes of queries that we looked at held a publication, and a join with a class suffered most. A guess, not tested: it waits for the new version's sizes of hubs, which every node asks of every partition (`read/versions`), and so for the slowest machine.
 - Thirty real nights need [about 91 bytes of disk a triple](around-the-cache.md), and a rebuild another 35. These machines have 96, so the full trial needs more disk or fewer triples.
 
-The three trials took 104 core-hours, which makes 114 with the [earlier ones](busy-nodes.md).
+These three trials took 104 core-hours, which makes 114 with the [earlier ones](busy-nodes.md).
 
 ## The fourth question for a cluster
 Do thirty real nights in a row stay as quick as the first, and right, at the target's size, and when do the disks fill? Merges, kept changes and hard nights add up only over weeks, and the slowest of 48 machines decides each night.
@@ -122,3 +122,25 @@ Keeping idle connections for longer than a night would save the handshakes here.
 
 ## The fifth question for a cluster
 Do the rule against passing slowness and the two changes above give one attempt, and queries without a stall, on the same 48 machines? The eight machines had not been started, so they run now, with 80 million triples each.
+
+| 29bcf693 with the two changes | 48 machines, 12 billion | must | 8 machines, 640 million |
+|---|--:|--:|--:|
+| first version, s; attempts | **1,018; 2** | 1,200; 1 | 222; 2 |
+| nights | 10 | 30 | 30 |
+| their median, s | **114** | 45 | 24 |
+| the others' range, s | 106 to 130 | | 17 to 32 |
+| the night that loses a machine, s | **197** | 90 | 50 |
+| the worst minute's p99 of queries, s | **0.61** | 1 | 0.35 |
+| queries that failed or were wrong | none in 25 minutes | none | none of 31,680 |
+| answers right after the base; the last night | 30; 47 | all | 30; 49 |
+
+On the eight machines **night 30 had the fingerprint of a rebuild from the batches**, and no night became a rebuild. Nights 26 to 30 took 23 to 26 s on seven machines, and nights 1 to 5 took 21 to 27 s on eight.
+
+**The stall is gone:** the worst minute fell from 6.1 s to 0.61. The two changes were tried only together. The second attempt of each first run relieved a slow node, and went on from the last checkpoint.
+The upload took 181 s against 198, which is within what the hosts vary by, so sending to the least busy node is not shown to gain.
+
+A night still takes 86 to 114 s of the first machine's CPU, half of it the kernel's, and its profile is flat. On a usual machine the worker had 13% of the core, the node 20%, the tunnel 6%, and 43% was idle.
+The five voters ran at 47 to 99% of the mean speed, probably because they also confirm every read. So the next gains are work that moves between rounds, and cheaper confirmations.
+The 200 machines were not tried, since the times on 48 do not hold.
+
+The last two trials took 111 core-hours, which makes 225 in all.
