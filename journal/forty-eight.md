@@ -143,4 +143,4 @@ A night still takes 86 to 114 s of the first machine's CPU, half of it the kerne
 The five voters ran at 47 to 99% of the mean speed, probably because they also confirm every read. So the next gains are work that moves between rounds, and cheaper confirmations.
 The 200 machines were not tried, since the times on 48 do not hold.
 
-The last two trials took 111 core-hours, which makes 225 in all.
+The last two trials took 114 core-hours, which makes 228 in all.
