@@ -20,7 +20,7 @@ fn the_chunks_of_a_lost_history_go_after_its_restore_however_high_their_ids() {
     let chunk = cluster.files(KNOWING).into_iter().find(|it| !chunk_terms(it).is_empty()).unwrap();
     let path = copy_chunk(&chunk, JobId(1 << 50));
     let reports = |cluster: &Cluster| {
-        cluster.log(KNOWING).matches("ERROR tessera_consensus::history: the cluster has lost").count()
+        cluster.log(KNOWING).matches("ERROR tessera_consensus::history::keep: the cluster has lost").count()
     };
     let before = reports(&cluster);
     cluster.start_all();
