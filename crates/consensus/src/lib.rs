@@ -61,6 +61,7 @@ pub use damage::{Damage, ScrubReport};
 pub use error::Error;
 pub use handle::Status;
 pub use jobs::OpenJob;
+pub use raft::earlier::check_logs;
 pub use state::Consensus;
 pub use system::now_ms;
 pub use turns::{HasLeft, Turn, for_client, in_turn, this_client};

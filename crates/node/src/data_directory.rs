@@ -7,16 +7,17 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use tessera_disk as disk;
 
 use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// Raised whenever anything under the data directory changes its encoding. The old release must still start on a directory
-/// whose log it has not folded, so from format 14 on a later number may be written only once the log has loaded.
-const FORMAT: &str = "tessera data format 14";
+/// Raised whenever anything under the data directory changes its encoding.
+const FORMAT: &str = "tessera data format 15";
+/// That of release 0.4, which lacks only fields that have defaults.
+const FORMAT_EXTENDED: u32 = 14;
 /// That of releases 0.2 and 0.3. Each of its files says so itself, and is converted when it is loaded.
 const FORMAT_CONVERTED: u32 = 13;
 const FORMAT_OF_FIRST_RELEASE: u32 = 7;
@@ -41,8 +42,14 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
     file.read_to_end(&mut found)?;
     let found = String::from_utf8_lossy(&found);
     if found.trim_end() != FORMAT {
-        if let Some(other) = number_of(&found).filter(|it| *it != FORMAT_CONVERTED) {
-            bail!("it holds {:?}, but this build reads {FORMAT:?}. {}", found.trim_end(), way_on(other));
+        match number_of(&found) {
+            None | Some(FORMAT_CONVERTED) => {}
+            // The old release must still start on a directory whose log it has not folded.
+            Some(FORMAT_EXTENDED) => tessera_consensus::check_logs(&directory.join(CATALOG))
+                .context("it cannot be upgraded yet, and nothing in it has been changed")?,
+            Some(other) => {
+                bail!("it holds {:?}, but this build reads {FORMAT:?}. {}", found.trim_end(), way_on(other))
+            }
         }
         // New, torn by a power loss, or about to be converted, after which its own release must not open it.
         // Everything else here is checked when it is read.

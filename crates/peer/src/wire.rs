@@ -15,7 +15,7 @@ use crate::lanes::Lane;
 use crate::secret::Tls;
 
 /// Raised whenever a message between nodes changes its encoding.
-const WIRE_FORMAT: u8 = 12;
+const WIRE_FORMAT: u8 = 13;
 
 /// The largest request or reply. Only a catalog with millions of batches comes near it; files travel in pieces.
 pub const FRAME_BYTES_MAX: usize = u32::MAX as usize;

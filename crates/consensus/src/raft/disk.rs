@@ -24,8 +24,8 @@ use crate::replica::Replica;
 
 /// A disk with less room than this is not given a log.
 const ROOM_BYTES_MIN: u64 = 1 << 20;
-/// Releases that differ only in their third number must have the same state machine.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION_MAJOR"), ".", env!("CARGO_PKG_VERSION_MINOR"));
+/// Names the state machine. Raise it with the first change since a release to what any command does.
+const RELEASE: &str = "0.5";
 const WAY_ON: &str = "Start the release that last ran on this directory once more, and stop it with SIGTERM";
 
 #[derive(Serialize, Deserialize)]

@@ -66,6 +66,13 @@ pub fn best_log(dir: &Path) -> io::Result<Option<Replica>> {
     Ok(best)
 }
 
+/// Fails if only the release that wrote them can read the logs in `dir`, as after it was killed.
+pub fn check_logs(dir: &Path) -> io::Result<()> {
+    let paths = instance_files(dir).unwrap_or_default();
+    let mut errors = paths.iter().filter_map(|path| disk::load(path).err());
+    errors.find(|error| error.kind() == io::ErrorKind::Unsupported).map_or(Ok(()), Err)
+}
+
 /// For a node that has stopped for good.
 pub fn fold_logs(dir: &Path) -> io::Result<()> {
     instance_files(dir)?.iter().map(|path| disk::fold(path)).fold(Ok(()), Result::and)
