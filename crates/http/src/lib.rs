@@ -15,6 +15,7 @@ mod confinement;
 mod connection;
 mod console;
 mod datasets;
+mod draft_checks;
 mod drafts;
 mod gathering;
 mod history_room;
