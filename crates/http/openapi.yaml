@@ -224,6 +224,13 @@ paths:
         "200": { $ref: "#/components/responses/Draft" }
         "404": { $ref: "#/components/responses/NoDraft" }
         default: { $ref: "#/components/responses/Problem" }
+    put:
+      x-confined: [graphs]
+      summary: Create a draft without changes, unless there is one of this name
+      security: [token: [write]]
+      responses:
+        "200": { $ref: "#/components/responses/Draft" }
+        default: { $ref: "#/components/responses/Problem" }
     delete:
       x-confined: [graphs]
       summary: Discard a draft
@@ -238,7 +245,7 @@ paths:
     post:
       x-confined: [graphs]
       summary: Publish all the changes of a draft in one version, or none of them
-      description: Live changes that are only saved are published first. A draft that changes the rules needs the role admin.
+      description: Live changes that are only saved are published first. A draft without changes ends, and gives the latest version. The publication goes on if the connection breaks, and the same request joins it. A draft that changes the rules needs the role admin.
       security: [token: [write]]
       parameters:
         - $ref: "#/components/parameters/DraftId"

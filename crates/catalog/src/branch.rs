@@ -43,4 +43,7 @@ pub struct Branch {
     /// The number of that draft's closure, as it was checked.
     #[serde(default)]
     pub(crate) next_preview: u64,
+    /// How long its version is to stay at least.
+    #[serde(default)]
+    pub(crate) draft_kept_ms: u64,
 }

@@ -132,6 +132,8 @@ pub enum Command {
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
 
+    /// Creates a draft without changes, unless it exists.
+    CreateDraft { draft: ToDraft },
     /// As [`SaveBatch`](Self::SaveBatch), but the batch goes to a draft, and its version is 0. An update that reads brings its `request`.
     SaveInDraft { draft: ToDraft, job: JobId, batch: String, upload: Box<Upload>, request: Option<String> },
     /// Leaves a batch out of a draft's closure, and out of the version that publishes the draft.
@@ -146,7 +148,8 @@ pub enum Command {
     CatchUpDraft { draft: String },
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
     /// If the draft changes datasets, it only starts the [`Outcome::Run`] that publishes the draft once they are ready.
-    PublishDraft { job: Option<JobId>, draft: PublishedDraft, preview: u64, at_ms: u64 },
+    /// The version and the one before it stay for `kept_ms`, so that there is time to tag it and to see what it changed.
+    PublishDraft { job: Option<JobId>, draft: PublishedDraft, preview: u64, kept_ms: u64, at_ms: u64 },
     /// Forgets the draft of this name and id, unless it has had more than so many `changes`.
     DiscardDraft {
         draft: String,

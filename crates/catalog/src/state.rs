@@ -170,6 +170,7 @@ impl Catalog {
             | C::Withdraw { .. }
             | C::SetRules { .. }
             | C::StartRun { .. }
+            | C::CreateDraft { .. }
             | C::SaveInDraft { .. }
             | C::WithdrawInDraft { .. }
             | C::SetRulesInDraft { .. }
@@ -233,13 +234,16 @@ impl Catalog {
             C::SaveInDraft { draft, job, batch, upload, request } => {
                 return self.save_in_draft(draft, (*job, batch), upload, request.as_ref());
             }
+            C::CreateDraft { draft } if self.drafts.contains_key(&draft.name) => {}
+            C::CreateDraft { draft } => _ = self.open_draft(draft)?,
             C::WithdrawInDraft { draft, batch } => self.withdraw_in_draft(draft, batch)?,
             C::SetRulesInDraft { draft, rules } => self.set_rules_in_draft(draft, rules)?,
             C::StartDraftRun { draft, rebase, changes, at_ms } => {
                 return self.start_draft_run(draft, (*rebase, *changes), *at_ms).map(Outcome::Run);
             }
             C::CatchUpDraft { draft } => self.catch_up_draft(draft)?,
-            C::PublishDraft { job, draft, preview, at_ms } => {
+            C::PublishDraft { job, draft, preview, kept_ms, at_ms } => {
+                self.main.draft_kept_ms = *kept_ms;
                 return self.publish_draft(*job, draft, *preview, *at_ms);
             }
             C::CreateDataset { definition, at_ms } => self.create_dataset(definition, *at_ms)?,

@@ -41,6 +41,11 @@ impl Client {
         self.get(&["drafts", name])
     }
 
+    /// Creates a draft without changes, unless there is one of this name.
+    pub fn create_draft(&self, name: &str) -> Result<Draft, Error> {
+        self.call(Method::PUT, &["drafts", name], |request| request)
+    }
+
     /// Publishes a draft, unless anything has changed since the version `if_match`. It names the draft's id, so a retry is safe.
     pub fn publish_draft(&self, draft: &Draft, if_match: Option<u64>, force: bool) -> Result<Version, Error> {
         self.call(Method::POST, &["drafts", &draft.draft, "publish"], |request| {

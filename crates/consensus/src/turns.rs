@@ -93,7 +93,9 @@ impl Ordering {
             }
             C::SaveBatches { batches, .. } => (Line::Clients, batches.iter().all(|(_, it)| it.only_adds())),
             C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
-            C::StartDraftRun { rebase: true, .. } | C::CatchUpDraft { .. } => (Line::Clients, true),
+            C::StartDraftRun { rebase: true, .. } | C::CatchUpDraft { .. } | C::CreateDraft { .. } => {
+                (Line::Clients, true)
+            }
             C::Withdraw { .. }
             | C::WithdrawInDraft { .. }
             | C::SetRulesInDraft { .. }
@@ -184,6 +186,7 @@ pub fn is_an_operators(command: &Command) -> bool {
             | C::CancelRun { .. }
             | C::SaveInDraft { .. }
             | C::WithdrawInDraft { .. }
+            | C::CreateDraft { .. }
             | C::StartDraftRun { .. }
             | C::SetTag { .. }
             | C::PublishDraft { .. }

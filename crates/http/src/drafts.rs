@@ -3,20 +3,23 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
-use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, RunState};
+use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal};
 use tessera_node::{Node, now_ms};
 use tessera_read::{Reads, until_ended};
 
 use crate::if_match::if_match;
 use crate::publication::Publication;
+use crate::publishers::{Asked, Publishers};
 use crate::status::{names, record};
-use crate::{Caller, Problem, Role};
+use crate::{Caller, InDraft, Problem, Role};
 
 /// A repeated publication is recognised among so many of the latest versions.
 const VERSIONS_SEARCHED: usize = 1_000;
@@ -24,7 +27,7 @@ const VERSIONS_SEARCHED: usize = 1_000;
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/drafts", get(list))
-        .route("/drafts/{name}", get(look_up).delete(discard))
+        .route("/drafts/{name}", get(look_up).put(create).delete(discard))
         .route("/drafts/{name}/publish", post(publish))
 }
 
@@ -40,6 +43,17 @@ async fn look_up(
 ) -> Result<Json<api::Draft>, Problem> {
     let catalog = node.catalog().await?;
     Ok(Json(describe(&catalog, &name, catalog.draft(&name)?)))
+}
+
+async fn create(
+    State(node): State<Arc<Node>>,
+    Path(name): Path<String>,
+    head: Parts,
+) -> Result<Json<api::Draft>, Problem> {
+    let mut named = InDraft::default();
+    named.set(&head, &name)?;
+    node.propose(Command::CreateDraft { draft: named.0.expect("it has been set") }).await?;
+    look_up(State(node), Path(name)).await
 }
 
 fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
@@ -69,12 +83,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
         changes: draft.changes.values().map(change).collect(),
         run: closure.and_then(|number| Some(catalog.previews.get(&number)?.run)),
         triples: closure.and_then(|number| Some(catalog.version(number)?.triples)),
-        running: draft
-            .reports
-            .iter()
-            .filter(|(_, it)| it.state == RunState::Running)
-            .map(|(run, _)| *run)
-            .collect(),
+        running: draft.running().collect(),
     }
 }
 
@@ -114,7 +123,7 @@ struct PublishOptions {
 }
 
 async fn publish(
-    State(node): State<Arc<Node>>,
+    Extension(publishers): Extension<Arc<Publishers>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(uploads): Extension<Arc<tessera_ingest::Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
@@ -123,10 +132,12 @@ async fn publish(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     caller.role.require(if force { Role::Admin } else { Role::Write })?;
-    let if_match = if_match(&headers)?;
+    let (if_match, node) = (if_match(&headers)?, uploads.node.clone());
     let published = async {
-        let id = *id.insert(id_of(&*node.catalog().await?, &name, id)?);
-        Publication {
+        let catalog = node.catalog().await?;
+        let id = *id.insert(id_of(&catalog, &name, id)?);
+        // Whoever joins a publication must be allowed to begin it.
+        let own = Publication {
             node: &node,
             reads: &reads,
             uploads: &uploads,
@@ -135,9 +146,23 @@ async fn publish(
             id,
             if_match,
             force,
-        }
-        .carry_out()
-        .await
+        };
+        own.check_records(&catalog)?;
+        caller.check_draft(&node, &catalog, &name).await?;
+        let (changes, holder) = (catalog.draft(&name)?.changes.len(), caller.holder().map(str::to_owned));
+        drop(catalog);
+        let (name, caller) = (name.clone(), caller.clone());
+        let begin = move |is_waiting| {
+            async move {
+                let (node, reads, uploads, caller, name) =
+                    (&*uploads.node, &*reads, &uploads, &caller, &*name);
+                Publication { node, reads, uploads, caller, name, id, if_match, force }
+                    .carry_out(is_waiting)
+                    .await
+            }
+            .boxed()
+        };
+        publishers.join(Asked { draft: id, changes, if_match, force, holder }, begin).await
     };
     let version = match published.await {
         Ok(version) => version,

@@ -29,6 +29,7 @@ mod parameters;
 mod problem;
 mod protection;
 mod publication;
+mod publishers;
 mod reservation;
 mod runs;
 mod sequences;
@@ -122,6 +123,7 @@ pub fn routes(
             Extension(uploads),
             Extension(reads),
             Extension(Arc::<update::Updates>::default()),
+            Extension(Arc::<publishers::Publishers>::default()),
             Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())),
         ))
         .layer(middleware::from_fn_with_state(

@@ -86,6 +86,11 @@ impl Problem {
         }
     }
 
+    /// Whether it is a 409.
+    pub fn is_conflict(&self) -> bool {
+        self.status == StatusCode::CONFLICT
+    }
+
     /// Whether trying again may help.
     fn is_retry(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE

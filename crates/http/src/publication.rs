@@ -3,11 +3,13 @@
 //! The catalog publishes only the closure that was checked, and only if nothing has changed since. Live changes go on meanwhile, and may
 //! overtake a try. Only once a try has been quick are they made to wait for the next. A draft whose run is long has its closure take in the live
 //! changes, so its later tries cost what those do.
+//!
+//! How far a publication has come is read off the catalog. So a request that is repeated on another node goes on with the same run.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessera_catalog::{Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal, RunState};
+use tessera_catalog::{Catalog, Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal, RunState};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node, now_ms};
@@ -22,8 +24,11 @@ const WAIT_FOR_COPIES: Duration = Duration::from_millis(250);
 const QUICK: Duration = Duration::from_secs(1);
 /// After so many tries they wait however long it takes, or they might keep the draft from ever being published.
 const FREE_TRIES_MAX: usize = 6;
-/// A draft with more is taken to be slow before it has been tried.
-const LARGE_TRIPLES: u64 = 10_000;
+/// A request that has waited so long for copies is asked to come back.
+const COPIES_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// Whether the draft may be published with so many changes.
+type MayPublish<'a> = &'a (dyn Fn(usize) -> bool + Sync);
 
 /// What one try leaves to the next.
 #[derive(Default)]
@@ -48,31 +53,37 @@ pub(crate) struct Publication<'a> {
 }
 
 impl Publication<'_> {
-    /// Gives the version.
-    pub async fn carry_out(&self) -> Result<u64, Problem> {
-        let catalog = self.node.catalog().await?;
-        self.check_records(&catalog)?;
-        self.caller.check_draft(self.node, &catalog, self.name).await?;
-        let triples: u64 = catalog.draft(self.name)?.contents().batches.iter().map(|it| it.1.triples()).sum();
-        drop(catalog);
-        let mut tries = Tries { catches_up: triples > LARGE_TRIPLES, ..Tries::default() };
-        let outcome = self.keep_trying(&mut tries).await;
+    /// Gives the version. It takes in changes that the draft gets meanwhile only while a request `is_waiting` for it.
+    pub async fn carry_out(&self, is_waiting: impl Fn() -> bool + Sync) -> Result<u64, Problem> {
+        let changes = self.node.consensus.local().draft(self.name)?.changes.len();
+        let may_publish = |count| count == changes || is_waiting();
+        let mut tries = Tries::default();
+        let outcome = self.keep_trying(&mut tries, &may_publish).await;
         if let Some(job) = tries.job {
             job.close().await;
         }
-        // Its difference from its base could only be found by reading both whole.
+        // Whoever mends it will ask for its difference from its base, which could only be found by reading both whole.
         let catalog = self.node.consensus.local();
-        if outcome.is_err() && catalog.draft(self.name).is_ok_and(|draft| catalog.has_caught_up(draft)) {
+        if outcome.as_ref().is_err_and(Problem::is_conflict)
+            && catalog.draft(self.name).is_ok_and(|draft| catalog.has_caught_up(draft))
+        {
             _ = start_draft_run(self.node, self.name, true, Some(0)).await;
         }
         outcome
     }
 
-    async fn keep_trying(&self, tries: &mut Tries) -> Result<u64, Problem> {
+    async fn keep_trying(&self, tries: &mut Tries, may_publish: MayPublish<'_>) -> Result<u64, Problem> {
         for count in 1..=TRIES_MAX {
+            if tries.job.is_none() {
+                self.finish_own_run().await?;
+            }
             self.finish_live_work().await?;
             let (started, catalog) = (Instant::now(), self.node.consensus.local());
             let draft = catalog.draft(self.name)?;
+            if draft.changes.is_empty() {
+                return self.end_empty_draft(&catalog).await;
+            }
+            tries.catches_up |= draft.is_slow(QUICK);
             let was_run =
                 draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
             let reads =
@@ -80,7 +91,7 @@ impl Publication<'_> {
             // To try an update again takes the closure of the changes before it, so no try would be any quicker.
             let free_max = if !self.force && draft.changes.values().any(reads) { 1 } else { FREE_TRIES_MAX };
             drop(catalog);
-            if let Some(version) = self.try_once(tries).await? {
+            if let Some(version) = self.try_once(tries, may_publish).await? {
                 return Ok(version);
             }
             let is_quick = started.elapsed() < QUICK;
@@ -94,7 +105,40 @@ impl Publication<'_> {
             }
             tries.catches_up |= !is_quick && tries.job.is_none();
         }
-        Err(Problem::retry("the draft keeps changing, or its closure is short of copies"))
+        Err(Problem::retry("the draft keeps changing"))
+    }
+
+    /// To move the base would send a run that is under way back to its start.
+    async fn finish_own_run(&self) -> Result<(), Error> {
+        if self.node.catalog().await?.draft(self.name)?.running().next().is_some() {
+            self.reads
+                .versions
+                .open(Wanted { draft: Some(self.name.to_owned()), ..Wanted::default() })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// The latest version has all that such a draft would bring.
+    async fn end_empty_draft(&self, catalog: &Catalog) -> Result<u64, Problem> {
+        let discard = Command::DiscardDraft { draft: self.name.to_owned(), id: self.id, changes: Some(0) };
+        self.node.propose(discard).await?;
+        Ok(catalog.latest().version)
+    }
+
+    /// That is no try, and no live change waits for it.
+    async fn wait_for_copies(&self, tries: &mut Tries, preview: u64) -> Result<(), Error> {
+        if let Some(job) = tries.job.take() {
+            job.close().await;
+        }
+        let started = Instant::now();
+        loop {
+            sleep(WAIT_FOR_COPIES).await;
+            let copied = self.node.consensus.local().check_copies_of_preview(preview);
+            if copied.is_ok() || started.elapsed() > COPIES_TIME_MAX {
+                return Ok(copied?);
+            }
+        }
     }
 
     async fn finish_live_work(&self) -> Result<(), Error> {
@@ -106,7 +150,7 @@ impl Publication<'_> {
     }
 
     /// `None` if something came between the checks and the publication.
-    async fn try_once(&self, tries: &mut Tries) -> Result<Option<u64>, Problem> {
+    async fn try_once(&self, tries: &mut Tries, may_publish: MayPublish<'_>) -> Result<Option<u64>, Problem> {
         let mut catalog = self.node.consensus.local();
         self.check_records(&catalog)?;
         if tries.catches_up || catalog.draft(self.name)?.base != catalog.latest().version {
@@ -139,22 +183,29 @@ impl Publication<'_> {
         if !objections.is_empty() {
             return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
         }
+        if !may_publish(checked.changes.len()) {
+            return Err(Problem::retry("the draft has changed since its publication was asked for"));
+        }
         failpoint("draft-before-publication");
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
         let job = tries.job.as_ref().map(OpenJob::id);
+        let kept_ms = self.node.config.keep_named.as_millis() as u64;
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
-        let version =
-            match self.node.propose(Command::PublishDraft { job, draft, preview, at_ms: now_ms() }).await {
-                Ok(Outcome::Version(version)) => Some(version),
-                Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base).await?,
-                Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
-                Err(Error::Refused(Refusal::Outdated)) => None,
-                Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
-                    sleep(WAIT_FOR_COPIES).await;
-                    None
-                }
-                Err(error) => return Err(error.into()),
-            };
+        let version = match self
+            .node
+            .propose(Command::PublishDraft { job, draft, preview, kept_ms, at_ms: now_ms() })
+            .await
+        {
+            Ok(Outcome::Version(version)) => Some(version),
+            Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base).await?,
+            Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
+            Err(Error::Refused(Refusal::Outdated)) => None,
+            Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
+                self.wait_for_copies(tries, preview).await?;
+                None
+            }
+            Err(error) => return Err(error.into()),
+        };
         Ok(version.inspect(|version| {
             tracing::info!(draft = self.name, version, forced = self.force, has_caught_up, "published");
             failpoint("draft-after-publication");

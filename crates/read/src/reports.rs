@@ -29,7 +29,7 @@ pub(crate) async fn keep_noting(versions: Arc<Versions>) {
         let catalog = catalogs.borrow_and_update().clone();
         if node.consensus.leader_address().as_ref() == Some(&node.config.advertise)
             && let Some((run, version)) = unnoted(&catalog)
-            && let Err(problem) = note(&versions, &catalog, run, version).await
+            && let Err(problem) = note_while_kept(&versions, &catalog, run, version).await
         {
             tracing::debug!(run, %problem, "cannot yet say what a run changed");
             tokio::time::sleep(RETRY_AFTER).await;
@@ -44,10 +44,31 @@ fn unnoted(catalog: &Catalog) -> Option<(u64, u64)> {
     lacking.filter_map(|(run, _)| Some((*run, catalog.closure_made_by(*run)?))).max()
 }
 
-async fn note(versions: &Arc<Versions>, catalog: &Catalog, run: u64, version: u64) -> Result<(), Error> {
-    let node = &versions.node;
+/// No job holds the closure, and reads of one that has been dropped may go on for long. Other reports would wait for them.
+async fn note_while_kept(
+    versions: &Arc<Versions>,
+    catalog: &Catalog,
+    run: u64,
+    version: u64,
+) -> Result<(), Error> {
     let before = || catalog.main.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
     let since = catalog.previews.get(&version).map_or_else(before, |preview| preview.base);
+    let is_dropped =
+        |now: &Arc<Catalog>| [since, version].iter().any(|it| *it > 0 && now.kept_closure(*it).is_none());
+    let mut catalogs = versions.node.consensus.watch();
+    tokio::select! {
+        noted = note(versions, catalog, run, [since, version]) => noted,
+        _ = catalogs.wait_for(is_dropped) => Ok(()),
+    }
+}
+
+async fn note(
+    versions: &Arc<Versions>,
+    catalog: &Catalog,
+    run: u64,
+    [since, version]: [u64; 2],
+) -> Result<(), Error> {
+    let node = &versions.node;
     let open = |version| versions.open_in(catalog, Some(version)).map(VersionReader::without_hold);
     let (earlier, later) = (open(since)?, open(version)?);
     [&earlier, &later].into_iter().for_each(|reader| reader.replicas.yields_to_runs.store(true, Relaxed));

@@ -235,9 +235,10 @@ impl Coordinator {
             }
         }
         if let Some(batch) = input_out_of_reach(catalog, self.slot) {
-            // Other drafts are waiting, and the next request for this one starts another run.
+            // A draft's run waits only for nodes that may come back. To refill a batch takes an operator.
+            let is_in_vain = self.slot == Slot::Side && catalog.lacks_input_for_good();
             let reason = format!("no node that is up has all of batch {batch}");
-            self.tries.failure = (self.slot == Slot::Side).then_some(reason);
+            self.tries.failure = is_in_vain.then_some(reason);
             return None;
         }
         policy::next_attempt(catalog, self.slot, &nodes, observed.at_ms).filter(|_| catalog.term == self.term)
@@ -268,7 +269,7 @@ fn patience(catalog: &Catalog, slot: Slot, run: &Run) -> Duration {
 
 /// A batch that the next attempt has to load, and of which some chunk is on no node that is up. The attempt
 /// could only fail, and might discard a checkpoint whose holders will return.
-fn input_out_of_reach(catalog: &Catalog, slot: Slot) -> Option<String> {
+pub(crate) fn input_out_of_reach(catalog: &Catalog, slot: Slot) -> Option<String> {
     let crate::Changeset { batches, sealed, .. } = catalog.input_of(slot);
     let mut volumes = catalog.volumes_to_load(slot).iter().filter(|volume| sealed.needs(volume));
     let of_volume = volumes.find(|volume| !catalog.is_within_reach(volume)).map(|volume| volume.sequences());

@@ -8,7 +8,7 @@ use super::Draft;
 use crate::{Batch, Catalog, Refusal};
 
 /// So many live batches can come before a draft's. Its publication leaves a gap in the numbers, which every later closure has to list.
-const ROOM: u64 = if cfg!(test) { 8 } else { 1 << 20 };
+pub(super) const ROOM: u64 = if cfg!(test) { 8 } else { 1 << 20 };
 
 impl Batch {
     /// Whether what a closure has stored of this batch may be wrong, once an `earlier` one is put before it.

@@ -236,6 +236,7 @@ impl Catalog {
         let (outcome, update) =
             (record.saved(true), request.map(|it| DraftUpdate { base, request: Some(it.clone()) }));
         self.draft_mut(&to.name).push(DraftChange::Batch { id: id.to_owned(), record, update });
+        self.make_room_if_large(&to.name);
         Ok(outcome)
     }
 
@@ -299,7 +300,7 @@ impl Catalog {
     }
 
     /// The draft that is about to get a change.
-    fn open_draft(&mut self, to: &ToDraft) -> Result<&mut Draft, Refusal> {
+    pub(crate) fn open_draft(&mut self, to: &ToDraft) -> Result<&mut Draft, Refusal> {
         self.check_restored(&to.name)?;
         if is_scratch_draft(&to.name) {
             self.draft(&to.name)?;

@@ -74,7 +74,7 @@ impl Catalog {
     /// The number of a closure that has at least so many `changes` of a draft.
     pub fn closure_with_at_least(&self, draft: &Draft, changes: usize) -> Option<u64> {
         let counts = draft.preview.iter().chain(&draft.earlier_preview).map(|it| self.previews[it].changes);
-        self.closure_of_draft(draft, Some(counts.max()?.max(changes)))
+        self.closure_of_draft(draft, Some(counts.fold(changes, usize::max)))
     }
 
     /// The version that a closure is, or builds on.

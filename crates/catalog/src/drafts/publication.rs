@@ -153,8 +153,9 @@ impl Catalog {
         }
     }
 
-    fn check_copies_of_preview(&self, preview: u64) -> Result<(), Refusal> {
-        let short = self.partition_short_of_copies(&self.previews[&preview].files);
+    /// Refuses a closure of a draft that has too few copies to be published.
+    pub fn check_copies_of_preview(&self, preview: u64) -> Result<(), Refusal> {
+        let short = self.previews.get(&preview).and_then(|it| self.partition_short_of_copies(&it.files));
         short.map_or(Ok(()), |partition| Err(Refusal::PartitionShortOfCopies(partition)))
     }
 
@@ -223,6 +224,10 @@ impl Catalog {
             ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.reports[&run.id]))
         };
         self.reports.insert(run.id, Arc::new(report));
+        let kept_ms = self.main.draft_kept_ms;
+        for kept in [draft.base, version].into_iter().filter(|kept| *kept > 0 && kept_ms > 0) {
+            _ = self.keep_named(kept, at_ms + kept_ms);
+        }
         self.drop_old_versions();
         version
     }

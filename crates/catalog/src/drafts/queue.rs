@@ -1,6 +1,7 @@
 //! Which draft's run has the side slot.
 //!
 //! Runs take it in the order in which they were asked for. A long run goes to the back of the queue at a checkpoint, and keeps that.
+//! So does a run that waits for the holders of a batch.
 //! A draft that is being published goes first, since live changes wait for it.
 
 use std::sync::Arc;
@@ -83,7 +84,7 @@ impl Catalog {
             self.pause_side_run();
         }
         if self.run_queue.iter().any(|it| may_go(it) && !self.is_running(&it.draft))
-            && self.has_had_its_turn()
+            && (self.has_had_its_turn() || self.input_awaited_beside().is_some())
         {
             self.pause_side_run();
         }
@@ -95,6 +96,19 @@ impl Catalog {
                 WaitingRun { paused, .. } => self.side = paused,
             }
         }
+    }
+
+    /// The batch without which the run in the side slot cannot go on, and that no node that is up has.
+    pub fn input_awaited_beside(&self) -> Option<String> {
+        self.run(Side).filter(|run| run.attempt.is_none())?;
+        crate::coordinator::input_out_of_reach(self, Side)
+    }
+
+    /// Whether that run needs a batch of which no copy is left.
+    pub(crate) fn lacks_input_for_good(&self) -> bool {
+        let is_lost =
+            |id: &String| self.input(Side, id).1.iter().any(|chunk| self.is_any_lost(&[chunk.file]));
+        self.input_of(Side).batches.iter().any(is_lost)
     }
 
     fn has_had_its_turn(&self) -> bool {

@@ -4,13 +4,18 @@
 //! changes that the run began with. So a draft takes further changes at any time, and needs no seal.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::catching_up::ROOM;
 use super::{Draft, DraftContents, Preview};
 use crate::Slot::Side;
 use crate::changesets::to_forget;
 use crate::{Batch, Catalog, Changeset, ClosureFiles, FileId, Rules, Run, RunState};
+
+/// A draft with more is taken to be slow before it has been run.
+const LARGE_TRIPLES: u64 = 10_000;
 
 /// The run in the side slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +35,26 @@ impl DraftContents<'_> {
     }
 }
 
+impl Draft {
+    /// Its runs that have not ended.
+    pub fn running(&self) -> impl Iterator<Item = u64> {
+        self.reports.iter().filter(|(_, it)| it.state == RunState::Running).map(|(run, _)| *run)
+    }
+
+    /// Whether it should catch up with live changes, since it would take more than `quick` to run it again on them.
+    pub fn is_slow(&self, quick: Duration) -> bool {
+        let was_slow = |it: &Arc<crate::Report>| {
+            Duration::from_micros(it.rounds.iter().map(|round| round.micros).sum()) >= quick
+        };
+        self.room > 0 || self.is_large() || self.reports.values().any(was_slow)
+    }
+
+    fn is_large(&self) -> bool {
+        let triples = || self.contents().batches.iter().map(|it| it.1.triples()).sum::<u64>();
+        self.scratch.is_none() && triples() > LARGE_TRIPLES
+    }
+}
+
 impl Catalog {
     /// The draft that a recent run is of, with its name.
     pub fn draft_of_run(&self, run: u64) -> Option<(&String, &Arc<Draft>)> {
@@ -38,7 +63,16 @@ impl Catalog {
 
     /// Makes the latest version the base of a draft, which loses its closure. A run of it starts again.
     pub(crate) fn rebase(&mut self, name: &str) {
-        self.rebase_with_room(name, 0);
+        self.rebase_with_room(name, if self.drafts[name].is_large() { ROOM } else { 0 });
+    }
+
+    /// So the closure that is made to validate a draft can catch up, and need not be made again to publish it.
+    pub(super) fn make_room_if_large(&mut self, name: &str) {
+        let draft = self.draft_mut(name);
+        if draft.room == 0 && draft.is_large() {
+            (draft.base_sequence, draft.room) = (draft.base_sequence + ROOM, ROOM);
+            self.forget_closure_of(name, "the draft has become large");
+        }
     }
 
     pub(super) fn rebase_with_room(&mut self, name: &str, room: u64) {

@@ -64,7 +64,14 @@ impl Process {
                 if let Some(preview) = view.closure_of_draft(draft, None) {
                     let draft =
                         PublishedDraft { name: name.to_owned(), id: draft.id, ..PublishedDraft::default() };
-                    self.propose(Command::PublishDraft { job: Some(job), draft, preview, at_ms: 0 }).await;
+                    self.propose(Command::PublishDraft {
+                        job: Some(job),
+                        draft,
+                        preview,
+                        kept_ms: 0,
+                        at_ms: 0,
+                    })
+                    .await;
                 }
             }
             None
@@ -82,7 +89,7 @@ pub async fn catch_up(world: World) {
         let preview = catalog.closure_of_draft(draft, None);
         if let Some(preview) = preview.filter(|_| catalog.has_caught_up(draft)) {
             let draft = PublishedDraft { name: name.clone(), id: draft.id, ..PublishedDraft::default() };
-            world.propose(Command::PublishDraft { job: None, draft, preview, at_ms: 0 }).await;
+            world.propose(Command::PublishDraft { job: None, draft, preview, kept_ms: 0, at_ms: 0 }).await;
         }
         if draft.preview.is_some() || draft.room == 0 {
             world.propose(Command::CatchUpDraft { draft: name.clone() }).await;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tessera_api::{Draft, DraftChange};
+use tessera_api::{Draft, DraftChange, Version};
+use tessera_client::{Client, Error};
 
 use crate::connection::Connection;
 use crate::output::print;
@@ -65,10 +66,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Args::Publish { name, if_match, force, json, connection } => {
             let client = connection.client()?;
-            let record = client.publish_draft(&client.find_draft(&name)?, if_match, force)?;
+            let draft = client.find_draft(&name)?;
+            let record = publish(&client, &draft, if_match, force)?;
             let (version, triples) = (record.version, count(record.triples));
             print(match json {
                 true => serde_json::to_string(&record)?,
+                false if draft.changes.is_empty() => format!(
+                    "draft {name} had no changes: version {version} stays, with {triples} triples in canonical form"
+                ),
                 false => format!(
                     "published draft {name} as version {version}: {triples} triples in canonical form"
                 ),
@@ -80,6 +85,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 Err(error) if error.status() == Some(404) => print(format!("draft {name} is gone already")),
                 outcome => print(outcome.map(|_| format!("discarded draft {name}"))?),
             }
+        }
+    }
+}
+
+fn publish(client: &Client, draft: &Draft, if_match: Option<u64>, force: bool) -> Result<Version, Error> {
+    // A run or its checks may outlast both the time limit of a proxy and the command's patience.
+    let is_under_way = |cause: &str| match client.find_draft(&draft.draft) {
+        Ok(now) => !now.running.is_empty() || cause.ends_with("504 Gateway Timeout"),
+        Err(error) => error.status() == Some(404) && cause.ends_with("504 Gateway Timeout"),
+    };
+    loop {
+        match client.publish_draft(draft, if_match, force) {
+            Err(Error::Unavailable { cause, .. }) if is_under_way(&cause) => {}
+            // No version tells of a try whose answer was lost.
+            Err(error) if error.status() == Some(404) && draft.changes.is_empty() => {
+                return client.version(None);
+            }
+            outcome => return outcome,
         }
     }
 }

@@ -50,7 +50,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if let Some(name) = client.draft() => {
             // Any read brings the draft's closure up to date, and leaves its base as it is.
             client.query(&Query { query: "ASK {}".into(), ..Query::default() }, "*/*")?;
-            client.find_draft(name)?.run.context("the draft has changed meanwhile")?
+            let draft = client.find_draft(name)?;
+            if draft.changes.is_empty() {
+                return print(if args.json { "null".into() } else { format!("draft {name} has no changes") });
+            }
+            draft.run.context("the draft has changed meanwhile")?
         }
         None => client.status()?.last_run.context("there has been no run yet")?,
     };

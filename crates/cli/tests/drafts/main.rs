@@ -5,6 +5,7 @@ mod datasets;
 mod histories;
 mod isolation;
 mod keeping;
+mod nights;
 mod protection;
 mod publishing;
 mod settings;

@@ -36,6 +36,7 @@ fn a_night_goes_live_as_one_version_and_a_retry_changes_nothing() {
 
     assert_eq!(site.json("POST", &publish), record);
     assert!(site.ok("ingest --draft night --replace --graph x:genes", &release(3)).contains("already saved"));
+    site.ok("draft publish night", "");
     assert_eq!((site.json("GET", "/drafts"), site.latest()), (json!([]), 3));
     site.ok("withdraw new", "");
     site.ok("run", "");

@@ -292,7 +292,8 @@ fn a_file_that_is_in_force_is_not_sent_again_and_none_gets_its_blank_nodes_twice
 
     // What the one deleted has been erased, so it may have been undone. The other is undone in part.
     scene.put("/batches/no-a?graph=e:g", "application/rdf-patch", &format!("D {}", here("a")));
-    assert_eq!([fixes, added].map(|it| scene.ingest(it)), [(0, 1); 2]);
+    assert_eq!([fixes, added].map(|it| scene.ingest(it)), [(0, 0); 2]);
+    assert_eq!([fixes, added].map(|it| scene.ingest(&format!("{it} --again"))), [(0, 1); 2]);
     assert_eq!(published(&scene.0), "a other");
     assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 4);
 }
@@ -304,7 +305,7 @@ fn skipping_bad_lines_only_once_doubles_no_blank_nodes() {
         scene.write("samples.nt", &format!("_:sample <e:of> <e:{name}> .\n{}", here(name)));
         assert_eq!(scene.ingest(&format!("samples.nt{}", options[0])), (0, 1));
         scene.put(&format!("/batches/no-{name}"), "application/rdf-patch", &format!("D {}", here(name)));
-        assert_eq!(scene.ingest(&format!("samples.nt{}", options[1])), (0, 1));
+        assert_eq!(scene.ingest(&format!("samples.nt --again{}", options[1])), (0, 1));
     }
     assert_eq!(published(&scene.0), "a b");
     assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 2);

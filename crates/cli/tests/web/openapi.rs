@@ -114,6 +114,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /admin/backup", "", "", 200),
     ("post /drafts/edit/publish", "", "", 200),
     ("post /drafts/edit/publish", "", "", 404),
+    ("put /drafts/other", "", "", 200),
     ("delete /drafts/other", "", "", 200),
     ("delete /admin/datasets/genes", "", "", 200),
     ("get /admin/restore", "", "", 200),

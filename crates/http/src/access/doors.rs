@@ -58,7 +58,7 @@ impl Door {
             | ("POST", ["versions", _, "verify"])
             | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
             ("GET", ["metrics" | "tags" | "drafts"])
-            | ("GET" | "DELETE", ["drafts", _])
+            | ("GET" | "PUT" | "DELETE", ["drafts", _])
             | ("POST", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,
         };

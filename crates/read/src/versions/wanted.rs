@@ -122,7 +122,13 @@ pub async fn until_ended(node: &Node, run: u64) -> Result<Arc<Catalog>, Error> {
         if let Ok(Ok(catalog)) = timeout(CHECK_EVERY, catalogs.wait_for(has_ended)).await {
             return Ok(catalog.clone());
         }
-        node.catalog().await?;
+        let catalog = node.catalog().await?;
+        // The run goes on waiting, but the request may be holding up others.
+        if let Some(batch) = catalog.draft_of_run(run).and_then(|_| catalog.input_awaited_beside()) {
+            return Err(Error::unavailable(format!(
+                "run {run} waits: no node that is up has all of batch {batch}"
+            )));
+        }
     }
 }
 

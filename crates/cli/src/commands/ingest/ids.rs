@@ -1,8 +1,7 @@
 //! Chooses the id of a file's batch, and so whether the file is sent.
 //!
 //! An id takes effect only once. It is derived from the file's name, its content and its graph, so a file that has been
-//! saved is passed over. But if a later batch has undone it, the file is sent again, with `-2`, `-3` and so on after that id.
-//! It keeps its blank nodes then, so no harm is done if the cluster could only tell that it may have been undone.
+//! saved is passed over. If it is to be [applied anew](super::repeat), it gets `-2`, `-3` and so on after that id, and keeps its blank nodes.
 
 use anyhow::Context;
 use tessera_api::{Batch, ListedBatch};
@@ -14,7 +13,7 @@ use crate::exit::bad_input;
 
 pub enum Choice {
     Send(String),
-    /// The file has been saved as this batch, and nothing has undone it.
+    /// The file has been saved as this batch, and is not to be applied anew.
     InForce(Batch),
 }
 
@@ -32,7 +31,7 @@ impl Ingest {
             last = Some(batch);
         };
         Ok(match last {
-            Some(batch) if !self.is_undone(upload, &batch.batch)? => Choice::InForce(batch),
+            Some(batch) if !self.is_due_again(upload, &batch)? => Choice::InForce(batch),
             _ => Choice::Send(unused),
         })
     }
@@ -44,21 +43,6 @@ impl Ingest {
             None => (self.derived_id(upload)?.to_owned(), u64::MAX),
         };
         Ok((1..=last).map(move |count| if count == 1 { first.clone() } else { format!("{first}-{count}") }))
-    }
-
-    fn is_undone(&self, upload: &Upload, id: &str) -> anyhow::Result<bool> {
-        if self.client.withdrawal(id)?.is_some() {
-            // Any other file is refused, with the advice to give it an `--id`.
-            return Ok(upload.is_import);
-        }
-        let (later_files, mut own) = (&self.uploads[upload.position + 1..], Vec::new());
-        let undoing = self.client.undone_by(id, later_files.len() + 1)?;
-        // A later file of this command is meant to undo it.
-        for file in later_files.iter().filter(|file| !undoing.is_empty() && file.id.is_none()) {
-            own.push(self.derived_id(file)?);
-        }
-        let is_own = |other: &ListedBatch| own.iter().any(|id| other.batch.batch.starts_with(id));
-        Ok(undoing.len() > own.len() || !undoing.iter().all(is_own))
     }
 
     /// To send a file under the id that it had before its graph was replaced would succeed, and do nothing.
@@ -81,7 +65,7 @@ impl Ingest {
         }
     }
 
-    fn derived_id<'a>(&self, upload: &'a Upload) -> anyhow::Result<&'a str> {
+    pub(super) fn derived_id<'a>(&self, upload: &'a Upload) -> anyhow::Result<&'a str> {
         if let Some(known) = upload.derived_id.get() {
             return Ok(known);
         }

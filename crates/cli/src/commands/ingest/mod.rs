@@ -8,6 +8,7 @@ mod ids;
 mod parsed;
 mod refill;
 mod release;
+mod repeat;
 mod spool;
 mod stamp;
 mod tenth;
@@ -16,7 +17,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use tessera_api::{Batch, Problem};
 use tessera_client::{Client, Saved, Target};
@@ -58,6 +59,9 @@ pub struct Args {
     /// Replace even if under a tenth of the graph's triples would be left, which is otherwise taken for a failed download
     #[arg(long, requires = "replace")]
     force: bool,
+    /// Apply a file that has been saved before anew, over the edits, corrections and erasures since
+    #[arg(long, conflicts_with = "id")]
+    again: bool,
     /// Stdin is an RDF Patch, and not N-Triples
     #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
     patch: bool,
@@ -98,16 +102,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress: Progress::start(),
         total_bytes: uploads.iter().map(|upload| file_bytes(&upload.path)).sum(),
         done_bytes: AtomicU64::new(0),
+        has_drafted: AtomicBool::new(false),
         args,
         uploads,
     };
-    if ingest.refill_lost()? {
-        return Ok(());
+    if !ingest.refill_lost()? {
+        match ingest.args.replace {
+            true => ingest.save_release()?,
+            false => in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload, None).map(drop))?,
+        }
     }
-    if ingest.args.replace {
-        return ingest.save_release();
+    // The job's later steps name the draft, even if no file has changed.
+    if let Some(name) = ingest.client.draft().filter(|_| !ingest.has_drafted.load(Relaxed)) {
+        ingest.client.create_draft(name)?;
     }
-    in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload, None).map(drop))
+    Ok(())
 }
 
 /// A file that becomes a batch.
@@ -155,6 +164,8 @@ struct Ingest {
     progress: Progress,
     total_bytes: Option<u64>,
     done_bytes: AtomicU64,
+    /// Whether any of the files is in the draft.
+    has_drafted: AtomicBool,
 }
 
 impl Ingest {
@@ -295,6 +306,7 @@ impl Ingest {
                 "it took effect when it was first saved. To apply it after later changes, give a new --id";
             self.progress.line(format!("{}: {advice}", path.display()));
         }
+        self.has_drafted.fetch_or(batch.version == 0, Relaxed);
         if self.args.json {
             return print(serde_json::to_string(batch)?);
         }

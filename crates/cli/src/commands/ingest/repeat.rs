@@ -1,0 +1,117 @@
+//! Whether a file that has been saved is applied anew.
+//!
+//! An edit, a correction or an erasure is no reason: the same file would only take it back. A file is due again once another has replaced
+//! its graph, as when one goes back to an earlier release. It is also due if a file that was itself applied anew has undone it. So a job
+//! whose steps undo each other leaves the same graphs each time.
+
+use std::collections::BTreeSet;
+
+use anyhow::Context;
+use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch};
+use tessera_rdf::{BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
+
+use super::digest::is_of_repeat;
+use super::{Ingest, Upload};
+use crate::exit::bad_input;
+
+impl Ingest {
+    /// For a file whose last batch is `saved`.
+    pub(super) fn is_due_again(&self, upload: &Upload, saved: &Batch) -> anyhow::Result<bool> {
+        if self.client.withdrawal(&saved.batch)?.is_some() {
+            // Any other file is refused, with the advice to give it an `--id`.
+            return Ok(upload.is_import);
+        }
+        let undoing = self.undoing(upload, &saved.batch)?;
+        if undoing.is_empty() || self.args.again {
+            return Ok(!undoing.is_empty());
+        }
+        let name = upload.path.display();
+        let record =
+            self.client.batches_beginning(&saved.batch)?.into_iter().find(|it| it.batch.batch == saved.batch);
+        let record = record.context("its batch is no longer listed")?;
+        let Some(cause) = self.superseding(upload, &record, undoing)? else {
+            self.progress.line(format!(
+                "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
+            ));
+            return Ok(false);
+        };
+        if self.may_be_erased(&record)? {
+            return Err(bad_input(format!(
+                "{name} was saved before an erasure, and might bring back what that erased. \
+                 Take that out of the file, or pass --again if it has none of it"
+            )));
+        }
+        self.progress.line(format!("{name} is applied anew, since batch {cause} has taken its place"));
+        Ok(true)
+    }
+
+    /// The batches that have undone some of the batch `id`, or may have.
+    fn undoing(&self, upload: &Upload, id: &str) -> anyhow::Result<Vec<ListedBatch>> {
+        let mut undoing = self.client.undone_by(id, usize::MAX)?;
+        // A later file of this command is meant to undo it.
+        for file in &self.uploads[upload.position + 1..] {
+            if !undoing.is_empty() && file.id.is_none() {
+                let own = self.derived_id(file)?;
+                undoing.retain(|other| !other.batch.batch.starts_with(own));
+            }
+        }
+        Ok(undoing)
+    }
+
+    /// The id of one of the `undoing` batches that makes the file due.
+    fn superseding(
+        &self,
+        upload: &Upload,
+        own: &ListedBatch,
+        mut undoing: Vec<ListedBatch>,
+    ) -> anyhow::Result<Option<String>> {
+        // A confined token may be told only that there are some.
+        if undoing.iter().any(|it| it.batch.batch.is_empty()) {
+            let later =
+                self.client.replacements()?.into_iter().filter(|it| it.batch.sequence > own.batch.sequence);
+            undoing.extend(later.filter(|it| it.withdrawn.is_none()));
+        }
+        undoing.retain(|it| it.source.kind == BatchKind::Replace || is_of_repeat(&it.batch.batch));
+        if undoing.is_empty() {
+            return Ok(None);
+        }
+        // Where the cluster cannot compare the rows, it lists the batches of all graphs.
+        let graphs = self.graphs_of(upload)?;
+        let graphs = Vec::from_iter(graphs.iter().chain(&own.source.graph).map(String::as_str));
+        for ListedBatch { batch, source, .. } in undoing {
+            if graphs.contains(&source.graph.as_deref().unwrap_or(UNNAMED_GRAPH))
+                || (source.kind != BatchKind::Replace
+                    && self.client.adding_to(&graphs, batch.sequence - 1)?.iter().any(|it| it.batch == batch))
+            {
+                return Ok(Some(batch.batch));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The graph of the command, and those that the file's rows name.
+    fn graphs_of(&self, upload: &Upload) -> anyhow::Result<BTreeSet<String>> {
+        let mut graphs = BTreeSet::from([upload.named_graph().unwrap_or(UNNAMED_GRAPH).to_owned()]);
+        if self.args.replace || matches!(self.format_of(upload)?.0, Format::NTriples | Format::Turtle) {
+            return Ok(graphs);
+        }
+        let source = Source::open(std::slice::from_ref(&upload.path), BadLines::Skip)?
+            .in_graph(upload.named_graph())?;
+        while let Some(chunk) = source.next_chunk()? {
+            graphs.extend(chunk.changes().map(|(_, graph, _)| graph_iri(chunk.graph(graph)).to_string()));
+        }
+        Ok(graphs)
+    }
+
+    /// Whether an erasure may have taken triples out of a batch. A purge leaves no trace of which those were.
+    fn may_be_erased(&self, own: &ListedBatch) -> anyhow::Result<bool> {
+        if !own.purged.is_some_and(|it| it.triples_left < it.triples_sent || it.version.is_none()) {
+            return Ok(false);
+        }
+        let is_later =
+            |it: &ListedBatch| it.source.kind == BatchKind::Patch && it.batch.sequence > own.batch.sequence;
+        // A token that is confined to datasets is shown no erasures.
+        Ok(self.client.own_datasets()?.is_some()
+            || self.client.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later))
+    }
+}
