@@ -11,7 +11,7 @@ use tessera_api::History;
 use tessera_catalog::{Bounds, LastPurge};
 
 use crate::Archive;
-use crate::store::{Damaged, checksum, checksum_in, is_checksum, is_missing};
+use crate::store::{Damaged, checksum, checksum_in, if_sound, is_checksum};
 
 /// That of a whole [`Manifest`]. Format 1, which 0.1 wrote, lacks only what has defaults.
 const FORMAT: u32 = 2;
@@ -203,18 +203,15 @@ impl Archive {
     }
 
     fn page(&self, Page { checksum, .. }: &Page) -> anyhow::Result<Manifest> {
-        Ok(serde_json::from_slice(&self.get(&format!("pages/{checksum}"), checksum)?)?)
+        Ok(serde_json::from_slice(&self.get_insisting(&format!("pages/{checksum}"), checksum)?)?)
     }
 
     pub(crate) fn page_if_sound(&self, page: &Page) -> anyhow::Result<Option<Manifest>> {
-        match self.page(page) {
-            Err(error) if error.is::<Damaged>() || is_missing(&error) => Ok(None),
-            read => read.map(Some),
-        }
+        if_sound(self.page(page))
     }
 
     fn manifest_text(&self, name: &str) -> anyhow::Result<(u32, Bytes)> {
-        let bytes = self.get(&format!("manifests/{name}.json"), checksum_in(name))?;
+        let bytes = self.get_insisting(&format!("manifests/{name}.json"), checksum_in(name))?;
         let FormatNumber { format } = serde_json::from_slice(&bytes)?;
         ensure!(
             (1..=PAGED_FORMAT).contains(&format),

@@ -1,22 +1,48 @@
 //! Deletes old backups: first their manifests, and then the files that no other backup has.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, ensure};
 use tessera_catalog::LastPurge;
 use tessera_rdf::Chunk;
 
-use crate::manifest::Index;
-use crate::store::{drafted_name, has_checksum, is_checksum, is_missing};
+use crate::manifest::{Index, Page};
+use crate::store::{drafted_name, has_checksum, is_checksum};
 use crate::{Archive, Place};
 
+const READS_AT_ONCE: usize = 8;
+const SMALL_PAGE_RECORDS: u64 = 512;
+
 /// The names of what is to be deleted.
+#[derive(Default)]
 pub(crate) struct Garbage {
     /// The last backup, which stays.
     last: Option<Place>,
     backups: Vec<String>,
     pages: HashSet<String>,
     chunks: HashSet<String>,
+    /// The pages whose chunks have been spared.
+    pages_read: HashSet<String>,
+}
+
+impl Garbage {
+    fn has_spared(&self, backup: &Index) -> bool {
+        backup.pages.iter().all(|page| self.pages_read.contains(&page.checksum))
+    }
+}
+
+/// Each of a few `items`, with what is read for it.
+fn side_by_side<T: Sync, U: Send>(
+    items: &[T],
+    read: impl Fn(&T) -> anyhow::Result<U> + Sync,
+) -> anyhow::Result<Vec<(&T, U)>> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.iter().map(|item| (item, scope.spawn(|| read(item)))));
+        threads
+            .into_iter()
+            .map(|(item, it)| Ok((item, it.join().expect("reading does not panic")?)))
+            .collect()
+    })
 }
 
 impl Archive {
@@ -48,62 +74,137 @@ impl Archive {
         }
         let counts = (old.len(), unused.values().sum());
         let (last, chunks) = (backups.last().and_then(|last| Place::of(last)), unused.into_keys().collect());
-        self.delete_garbage(&Garbage { last, backups: old.to_vec(), pages: HashSet::new(), chunks })
+        self.delete_garbage(&Garbage { last, backups: old.to_vec(), chunks, ..Garbage::default() })
             .map(|()| counts)
     }
 
     /// All of a cluster's archive but what those of the last `keep` backups have that are from after the `purge`.
+    ///
+    /// If one of those cannot be read, any file may be its, so only manifests go. But if the purge `must_erase`, such a backup goes too.
     pub(crate) fn garbage_of_archive(
         &self,
-        last: Option<&str>,
         keep: usize,
         purge: LastPurge,
+        must_erase: bool,
     ) -> anyhow::Result<Garbage> {
         let pages = self.list("pages")?.into_keys().filter(|name| is_checksum(name)).collect();
-        let (chunks, backups) = (self.chunk_sizes()?.into_keys().collect(), self.backups()?);
-        ensure!(backups.last().map(String::as_str) == last, "the last backup has changed meanwhile");
-        let mut garbage = Garbage { last: last.and_then(Place::of), backups: Vec::new(), pages, chunks };
-        for (age, name) in backups.into_iter().rev().enumerate() {
-            let sound = if age < keep { self.last_sound_index(std::slice::from_ref(&name))? } else { None };
-            let Some((_, index)) = sound.filter(|(_, index)| index.purge == purge) else {
-                garbage.backups.push(name);
-                continue;
-            };
-            for page in index.pages.iter().filter(|page| garbage.pages.remove(&page.checksum)) {
-                let chunks =
-                    self.page_if_sound(page)?.into_iter().flat_map(|it| it.chunks.into_values().flatten());
-                chunks.for_each(|chunk| _ = garbage.chunks.remove(&chunk.checksum));
+        let (chunks, mut backups) = (self.chunk_sizes()?.into_keys().collect(), self.backups()?);
+        let recent = backups.split_off(backups.len().saturating_sub(keep));
+        let last = recent.last().and_then(|name| Place::of(name));
+        let mut garbage = Garbage { last, backups, pages, chunks, ..Garbage::default() };
+        for names in recent.rchunks(READS_AT_ONCE) {
+            let mut kept = Vec::new();
+            for (name, read) in side_by_side(names, |name| self.last_sound_index(std::slice::from_ref(name)))?
+            {
+                match read.map(|(_, index)| index) {
+                    Some(index) if index.purge != purge && index.purge.version <= purge.version => {
+                        garbage.backups.push(name.clone())
+                    }
+                    index => kept.push((name, index)),
+                }
+            }
+            self.spare(&mut garbage, kept.iter().flat_map(|(_, index)| index))?;
+            for (name, index) in kept {
+                if index.is_some_and(|it| garbage.has_spared(&it)) {
+                    continue;
+                }
+                ensure!(Some(name) != recent.last(), "nothing was deleted, as backup {name} cannot be read");
+                match must_erase {
+                    true => garbage.backups.push(name.clone()),
+                    false => (garbage.pages, garbage.chunks) = Default::default(),
+                }
             }
         }
         Ok(garbage)
     }
 
+    /// Spares what the backups have that were added since the `garbage` was found, up to the `last`.
+    pub(crate) fn without_later_backups(
+        &self,
+        mut garbage: Garbage,
+        last: Option<&str>,
+    ) -> anyhow::Result<Garbage> {
+        let backups = self.backups()?;
+        let is_kept = backups.last().map(String::as_str) == last
+            && garbage.backups.iter().all(|it| Some(&**it) != last);
+        ensure!(is_kept, "the last backup has changed meanwhile");
+        for name in Vec::from_iter(backups.iter().filter(|name| Place::of(name) >= garbage.last)) {
+            let index = self.last_sound_index(std::slice::from_ref(name))?.map(|(_, index)| index);
+            self.spare(&mut garbage, index.iter())?;
+            ensure!(
+                index.is_some_and(|it| garbage.has_spared(&it)),
+                "nothing was deleted, as backup {name} cannot be read"
+            );
+        }
+        Ok(garbage)
+    }
+
+    /// Takes the pages of some backups out of the `garbage`, and the chunks of those that can be read.
+    fn spare<'a>(
+        &self,
+        garbage: &mut Garbage,
+        backups: impl Iterator<Item = &'a Index>,
+    ) -> anyhow::Result<()> {
+        let new = backups
+            .flat_map(|index| &index.pages)
+            .filter(|page| !garbage.pages_read.contains(&page.checksum));
+        let new = BTreeMap::from_iter(new.map(|page| (&page.checksum, page.clone())));
+        self.read_pages(&Vec::from_iter(new.into_values()), |page, files| {
+            garbage.pages.remove(&page.checksum);
+            garbage.pages_read.extend(files.is_some().then(|| page.checksum.clone()));
+            files.iter().flatten().for_each(|(name, _)| _ = garbage.chunks.remove(name));
+        })
+    }
+
+    /// Gives `take` the names and sizes of the files that each page names, or `None` if it is missing or damaged.
+    fn read_pages(
+        &self,
+        pages: &[Page],
+        mut take: impl FnMut(&Page, Option<BTreeMap<String, u64>>),
+    ) -> anyhow::Result<()> {
+        let read = |page: &Page| {
+            let chunks = self.page_if_sound(page)?.map(|it| it.chunks.into_values().flatten());
+            Ok(chunks.map(|all| all.map(|chunk| (chunk.checksum, chunk.bytes)).collect()))
+        };
+        // The page of a volume takes megabytes.
+        let is_small =
+            |page: &Page| page.through.sequence.saturating_sub(page.after.sequence) <= SMALL_PAGE_RECORDS;
+        for some in pages
+            .chunk_by(|one, next| is_small(one) && is_small(next))
+            .flat_map(|it| it.chunks(READS_AT_ONCE))
+        {
+            side_by_side(some, read)?.into_iter().for_each(|(page, files)| take(page, files));
+        }
+        Ok(())
+    }
+
     pub(crate) fn delete_garbage(&self, garbage: &Garbage) -> anyhow::Result<()> {
-        garbage.backups.iter().try_for_each(|name| self.delete(&format!("manifests/{name}.json")))?;
+        self.delete_all("manifests", garbage.backups.iter().map(|name| format!("{name}.json")))?;
         self.delete_drafts("manifests", |name| Place::of(name) < garbage.last)?;
         self.sync("manifests")?;
         for (folder, names) in [("pages", &garbage.pages), ("chunks", &garbage.chunks)] {
-            names.iter().try_for_each(|name| self.delete(&format!("{folder}/{name}")))?;
+            self.delete_all(folder, names.iter())?;
             self.delete_drafts(folder, |_| true)?;
             self.sync(folder)?;
         }
         Ok(())
     }
 
-    /// The chunks of a backup that are missing or of the wrong size, the pages that name those, and the pages that cannot be read.
-    pub(crate) fn unsound_files(&self, index: &Index) -> anyhow::Result<HashSet<String>> {
+    /// The chunks of a backup that are missing, of the wrong size or known to be `rotten`, the pages that name those, and the pages that cannot be read.
+    pub(crate) fn unsound_files(
+        &self,
+        index: &Index,
+        rotten: &HashSet<String>,
+    ) -> anyhow::Result<HashSet<String>> {
         let (sizes, mut unsound) = (self.chunk_sizes()?, HashSet::new());
-        for page in &index.pages {
-            let content = self.page_if_sound(page)?;
-            let chunks = content.iter().flat_map(|it| it.chunks.values().flatten());
-            let missing =
-                Vec::from_iter(chunks.filter(|chunk| sizes.get(&chunk.checksum) != Some(&chunk.bytes)));
-            if content.is_none() || !missing.is_empty() {
-                unsound.extend(
-                    missing.into_iter().map(|chunk| &chunk.checksum).chain([&page.checksum]).cloned(),
-                );
+        self.read_pages(&index.pages, |page, mut files| {
+            files.iter_mut().for_each(|it| {
+                it.retain(|name, bytes| sizes.get(name) != Some(bytes) || rotten.contains(name))
+            });
+            if files.as_ref().is_none_or(|bad| !bad.is_empty()) {
+                unsound.extend(files.unwrap_or_default().into_keys().chain([page.checksum.clone()]));
             }
-        }
+        })?;
         Ok(unsound)
     }
 
@@ -116,12 +217,10 @@ impl Archive {
             delete_unfinished(&path, is_ours)
                 .with_context(|| format!("cannot prune the backup's {folder}"))?;
         }
-        let mut drafts =
-            self.list(folder)?.into_keys().filter(|file| drafted_name(file).is_some_and(&chosen));
-        drafts.try_for_each(|file| match self.delete(&format!("{folder}/{file}")) {
-            Err(error) if is_missing(&error) => Ok(()),
-            deleted => deleted,
-        })
+        self.delete_all(
+            folder,
+            self.list(folder)?.into_keys().filter(|file| drafted_name(file).is_some_and(&chosen)),
+        )
     }
 
     /// Whether a file in `chunks/` begins as a chunk does.
@@ -144,4 +243,35 @@ fn delete_unfinished(folder: &std::path::Path, chosen: impl Fn(&str) -> bool) ->
         }
     }
     Ok(())
+}
+
+#[test]
+fn nothing_that_an_unreadable_backup_may_have_is_garbage() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::open(folder.path().to_str().unwrap(), true).unwrap();
+    let [older, last] = ["older", "last"].map(|batch| {
+        let history =
+            tessera_ingest::backup::describe_history(&Default::default(), [].into_iter(), [].into_iter());
+        let chunks = [(batch.into(), vec![archive.add_chunk(batch.into()).unwrap()])].into();
+        let page = archive
+            .add_page(serde_json::to_vec(&crate::Manifest { history, chunks }).unwrap().into())
+            .unwrap();
+        let index =
+            Index { pages: vec![Page { checksum: page.clone(), ..Page::default() }], ..Index::default() };
+        let name = archive.add_index(
+            Place::after(archive.backups().unwrap().pop().as_deref(), 0).unwrap(),
+            0,
+            &index,
+        );
+        [format!("pages/{page}"), format!("manifests/{}.json", name.unwrap())]
+    });
+    for file in older.iter().chain(&last) {
+        let path = folder.path().join(file);
+        let sound = std::fs::read(&path).unwrap();
+        std::fs::write(&path, "wrong").unwrap();
+        let garbage = archive.garbage_of_archive(2, LastPurge::default(), false).ok();
+        let count = garbage.map(|it| it.backups.len() + it.pages.len() + it.chunks.len());
+        assert_eq!(count, older.contains(file).then_some(0), "{file}");
+        std::fs::write(&path, sound).unwrap();
+    }
 }

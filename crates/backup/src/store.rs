@@ -8,6 +8,8 @@
 //! A file is written as a *draft*, which only its writer knows of, and gets its name once that has been read back. Other backups
 //! may rely on it from then on, and a reader cannot tell a bad file from a bad reading. So only pruning deletes a file that has its name.
 //!
+//! No call to a folder is [watched](tessera_disk::watched), since a node would take one that hangs for a fault of its own disk.
+//!
 //! A manifest's name begins with its [`Place`], which is settled before anything is copied. So of backups that overlap,
 //! the last has all that the others had to have, whichever of them ends first.
 
@@ -19,15 +21,17 @@ use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use tessera_disk as disk;
 use tessera_node::data_directory::shut_out_others;
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 
 use crate::bucket;
 use crate::manifest::{Part, Place, StoredChunk};
@@ -45,6 +49,11 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 /// How often a chunk is written before the place is given up as faulty.
 const WRITES_MAX: usize = 3;
+
+/// A file that seems missing or damaged is read again after each of these pauses.
+const REREAD_AFTER: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
+const FIRST_TRY_BYTES_PER_SECOND: f64 = 100e3;
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(if cfg!(test) { 0 } else { 30 });
 
 /// A draft's name is this, 32 random digits, a dash, and the name that it is to get.
 const DRAFT: &str = "unchecked-";
@@ -110,8 +119,8 @@ impl Archive {
         Ok(self.list("chunks")?.into_iter().filter(|(name, _)| is_checksum(name)).collect())
     }
 
-    /// The checksums of the chunks that a backup has tried to write, and perhaps to mend, without success.
-    pub fn doubtful_chunks(&self) -> anyhow::Result<HashSet<String>> {
+    /// The checksums of the chunks that a backup has begun to write, and not finished.
+    pub(crate) fn doubtful_chunks(&self) -> anyhow::Result<HashSet<String>> {
         Ok(self.list("chunks")?.keys().filter_map(|file| Some(drafted_name(file)?.to_owned())).collect())
     }
 
@@ -119,7 +128,12 @@ impl Archive {
     pub fn chunk(&self, StoredChunk { checksum, part, .. }: &StoredChunk) -> anyhow::Result<Bytes> {
         let (expected, range) =
             part.as_ref().map_or((checksum, None), |it| (&it.checksum, Some(it.range.clone())));
-        self.get_part(&format!("chunks/{checksum}"), expected, range)
+        insisting(|| self.get_part(&format!("chunks/{checksum}"), expected, range.clone()))
+    }
+
+    /// Whether a chunk is here and reads well. It is an error if the place does not say.
+    pub(crate) fn is_sound(&self, chunk: &StoredChunk) -> anyhow::Result<bool> {
+        Ok(if_sound(self.chunk(chunk))?.is_some())
     }
 
     /// Adds some chunks as one file.
@@ -153,10 +167,9 @@ impl Archive {
         let (path, expected) = (format!("{folder}/{name}"), checksum(&bytes));
         let draft =
             format!("{folder}/{DRAFT}{}-{name}", checksum(&RandomState::new().hash_one(()).to_le_bytes()));
-        let (mut found, mut was_damaged) = (self.get(&path, &expected), false);
+        let mut found = self.get(&path, &expected);
         for _ in 0..writes_max {
             let Err(error) = &found else { break };
-            was_damaged |= error.is::<Damaged>();
             // A bucket cannot rename, and may keep all that it is told to delete. A new chunk is in no manifest yet.
             let target = if is_missing(error) && self.folder.is_none() && folder != "manifests" {
                 &path
@@ -172,10 +185,6 @@ impl Archive {
                 // It may be gone. If it stays, pruning takes it.
                 let _ = self.delete(&draft);
             }
-        }
-        if found.is_err() && was_damaged && folder == "chunks" {
-            // The next backup would otherwise take the chunk for sound by its size. The first error says more than this one's.
-            let _ = self.put(&draft, Bytes::new());
         }
         ensure!(found? == bytes, "{path} of the backup has other content with the same checksum");
         // Another backup may have just named it, and not yet synced that.
@@ -198,7 +207,11 @@ impl Archive {
         RUNTIME.block_on(sizes.try_collect()).with_context(|| format!("cannot list the backup's {folder}"))
     }
 
-    pub(crate) fn get(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
+    pub(crate) fn get_insisting(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
+        insisting(|| self.get(path, expected_checksum))
+    }
+
+    fn get(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
         self.get_part(path, expected_checksum, None)
     }
 
@@ -214,7 +227,7 @@ impl Archive {
     }
 
     pub(crate) fn read(&self, path: &str, range: Option<Range<u64>>) -> anyhow::Result<Bytes> {
-        if let Some(Ok(file)) = self.folder.as_ref().map(|folder| disk::open(&folder.join(path))) {
+        if let Some(Ok(file)) = self.folder.as_ref().map(|folder| disk::open_unwatched(&folder.join(path))) {
             disk::forget_cached(&file);
         }
         let options = GetOptions::new().with_range(range);
@@ -228,10 +241,25 @@ impl Archive {
         deleted.with_context(|| format!("cannot delete {path} of the backup"))
     }
 
+    /// Deletes many files with few requests. One that is gone already is no error.
+    pub(crate) fn delete_all(
+        &self,
+        folder: &str,
+        names: impl Iterator<Item = impl fmt::Display>,
+    ) -> anyhow::Result<()> {
+        let paths = Vec::from_iter(names.map(|name| Ok(format!("{folder}/{name}").into())));
+        let outcomes = RUNTIME.block_on(async {
+            self.store.delete_stream(stream::iter(paths).boxed()).collect::<Vec<_>>().await
+        });
+        let failure =
+            outcomes.into_iter().filter_map(Result::err).map(anyhow::Error::from).find(|it| !is_missing(it));
+        failure.map_or(Ok(()), Err).with_context(|| format!("cannot delete from the backup's {folder}"))
+    }
+
     /// Makes the deletions and renamings in a folder durable. Those in a bucket are so at once.
     pub(crate) fn sync(&self, folder: &str) -> anyhow::Result<()> {
         let path = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists());
-        let synced = path.map_or(Ok(()), |path| disk::sync_folder(&path));
+        let synced = path.map_or(Ok(()), |path| disk::sync_folder_unwatched(&path));
         synced.with_context(|| format!("cannot sync the backup's {folder}"))
     }
 
@@ -240,7 +268,7 @@ impl Archive {
         let (Some(root), Some((name, _))) = (&self.folder, path.split_once('/')) else { return Ok(()) };
         if !root.join(name).exists() {
             DirBuilder::new().recursive(true).mode(0o770).create(root.join(name))?;
-            disk::sync_folder(root)?;
+            disk::sync_folder_unwatched(root)?;
         }
         Ok(())
     }
@@ -248,8 +276,38 @@ impl Archive {
     fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
         self.make_folder(path).with_context(|| format!("cannot write {path} of the backup"))?;
         let store = self.for_long_writes.as_ref().filter(|_| bytes.len() > bucket::SHORT_WRITE_BYTES_MAX);
-        let written = RUNTIME.block_on(store.unwrap_or(&self.store).put(&path.into(), bytes.into()));
+        let written = RUNTIME.block_on(async {
+            let Some(store) = store else { return self.store.put(&path.into(), bytes.into()).await };
+            // Nothing tells a write that is slow from one that will never be answered. So each try gets much longer than the last.
+            let mut sending = Duration::from_secs_f64(bytes.len() as f64 / FIRST_TRY_BYTES_PER_SECOND);
+            loop {
+                match timeout(ANSWER_TIME_MAX + sending, store.put(&path.into(), bytes.clone().into())).await
+                {
+                    Ok(written) => return written,
+                    Err(_) => sending *= 8,
+                }
+            }
+        });
         written.map(drop).with_context(|| format!("cannot write {path} of the backup"))
+    }
+}
+
+/// One bad reading says little about the file.
+fn insisting(read: impl Fn() -> anyhow::Result<Bytes>) -> anyhow::Result<Bytes> {
+    for pause in REREAD_AFTER {
+        match if_sound(read())? {
+            Some(bytes) => return Ok(bytes),
+            None => std::thread::sleep(pause),
+        }
+    }
+    read()
+}
+
+/// `None` if the file is missing or damaged.
+pub(crate) fn if_sound<T>(read: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match read {
+        Err(error) if error.is::<Damaged>() || is_missing(&error) => Ok(None),
+        read => read.map(Some),
     }
 }
 
@@ -299,4 +357,26 @@ fn a_chunk_is_not_taken_for_another_with_its_checksum() {
     let texts = tessera_testkit::collisions::colliding_iris(2, 0);
     let is_added = |text: usize| archive.add_chunk(texts[text].clone().into()).is_ok();
     assert_eq!([0, 1, 0].map(is_added), [true, false, true]);
+}
+
+#[test]
+fn a_long_write_that_is_never_answered_is_repeated() {
+    use std::sync::{Arc, mpsc};
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    let silence =
+        ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..ThrottleConfig::default() };
+    let bucket = Arc::new(ThrottledStore::new(InMemory::new(), silence));
+    let archive = Archive {
+        store: Box::new(bucket.clone()),
+        for_long_writes: Some(Box::new(bucket.clone())),
+        folder: None,
+    };
+    let (done, outcome) = mpsc::channel();
+    std::thread::spawn(move || done.send(archive.add_page(vec![7; 100_000].into()).is_ok()));
+    assert!(outcome.recv_timeout(Duration::from_millis(500)).is_err());
+    bucket.config_mut(|it| it.wait_put_per_call = Duration::ZERO);
+    assert_eq!(outcome.recv_timeout(Duration::from_secs(120)), Ok(true));
 }

@@ -33,7 +33,7 @@ pub struct ArchiveState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `ArchiveState`")]
 pub enum ArchiveNote {
-    /// It has been compared, or cannot be read.
+    /// It has been compared.
     GoOn,
     /// It lacks something.
     Behind { since_ms: u64, error: Option<String> },
@@ -46,6 +46,15 @@ pub enum ArchiveNote {
 }
 
 impl ArchiveState {
+    /// What clients are told of an archive that is awaited.
+    pub(crate) fn place_and_trouble(&self) -> String {
+        let advice =
+            "To go on without it, and risk serving an old version, run `tessera admin archive --off`";
+        self.error
+            .as_ref()
+            .map_or_else(|| self.place.clone(), |why| format!("{}, but {why}. {advice}", self.place))
+    }
+
     /// The state after a note.
     #[must_use]
     pub fn after(&self, note: &ArchiveNote) -> Self {
@@ -87,6 +96,11 @@ impl Catalog {
 
     pub(crate) fn awaited_archive(&self) -> Option<&ArchiveState> {
         self.archive.as_deref().filter(|state| state.is_awaited)
+    }
+
+    /// An operator may give up an archive, or name another, even while the cluster waits for it. No timer ends that wait.
+    pub fn check_may_set_archive(&self) -> Result<(), Refusal> {
+        if self.awaited_archive().is_some() { Ok(()) } else { self.check_serving() }
     }
 
     pub(crate) fn await_archive(&mut self) {

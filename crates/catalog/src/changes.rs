@@ -69,7 +69,7 @@ impl Catalog {
     }
 
     /// Keeps the invariant after a restore.
-    fn note_restored_rules(&mut self) {
+    pub(crate) fn note_restored_rules(&mut self) {
         if self.last_change_of_rules().is_some_and(|last| last.rules != RulesId::of(&self.main.rules)) {
             self.note_rules(0);
         }

@@ -88,8 +88,6 @@ pub enum Command {
     FreeLargeSteps { before: u64 },
     /// Changes the rules from the next version on, which is the [`Outcome::Version`]. Waits for a seal or guard.
     SetRules { rules: Rules, at_ms: u64 },
-    /// Puts this release's built-in `rules` in the place of `old`. Does nothing if those are no longer the rules, or while a run or a restore is under way.
-    RenewRules { old: crate::RulesId, rules: Rules, at_ms: u64 },
     /// Makes an empty cluster go on from a backup, above version `last_seen`. Its batches are then awaited.
     /// A cluster that has lost history takes from the backup what it lacks, which must be all unless `accept_loss`.
     /// The versions and batches in the job `parts`, which it closes, belong to the history too.
@@ -122,6 +120,8 @@ pub enum Command {
     SaveBatches { job: JobId, pack: NewFile, batches: Vec<(String, Upload)> },
     /// Takes records out of the catalog, which a new volume holds. Closes the job.
     Seal { job: JobId, seal: crate::Seal },
+    /// Moves chunks of lost packs, which have been found elsewhere, to their places in new `packs`.
+    Repack { job: JobId, packs: Vec<NewFile>, moves: Vec<(crate::Chunk, crate::Chunk)> },
     /// Brings back these `records` of a volume, so that they can be changed. If they are `all` that it has, its files are freed.
     Reopen { volume: FileId, records: Arc<crate::Records>, all: bool },
     /// Gives a batch `new` chunks in the place of its `old` ones, some of which cannot be read. Closes the job.

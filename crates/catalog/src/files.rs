@@ -103,49 +103,49 @@ impl Catalog {
         self.files_on(node).map(|(_, file)| file.bytes).sum()
     }
 
-    /// How many files have too few copies on nodes that are up. A segment that only earlier versions have, and only on nodes
-    /// that are gone, does not count: it is kept in case they return, but there is nothing to repair or to wait for.
+    /// How many files have too few copies on nodes that are up, or all in one zone. A segment that only earlier versions without a tag have,
+    /// and only on nodes that are gone, does not count: it is kept in case they return, but there is nothing to repair or to wait for.
     pub fn under_replicated(&self) -> usize {
         let checkpoint = self.main.run.as_ref().and_then(|run| run.closure.as_ref());
         let is_written_off = |id: &FileId, file: &File| {
             let Content::Segment { layout, partition } = file.content else { return false };
-            let mut current = self.latest_closures().chain(checkpoint);
+            let tagged =
+                self.tags.values().filter(|_| !file.holders.is_empty()).flat_map(|it| self.closures_of(*it));
+            let mut wanted = self.latest_closures().chain(checkpoint).chain(tagged);
             self.is_any_lost(&[*id])
-                && !current.any(|it| it.layout == layout && it.partitions[partition as usize].contains(id))
+                && !wanted.any(|it| it.layout == layout && it.partitions[partition as usize].contains(id))
         };
         self.files.iter().filter(|(id, file)| !self.has_copies(file) && !is_written_off(id, file)).count()
     }
 
-    /// How many of the chunks that a node came back without are still to be copied again, there or elsewhere.
+    /// How many of the files that a node came back without are still to be copied again, there or elsewhere.
     /// One that nobody has, or only nodes that are gone, is not waited for.
-    pub fn chunks_awaited(&self, node: NodeId) -> usize {
+    pub fn copies_awaited(&self, node: NodeId) -> usize {
         let has_source = |id: &FileId| self.holders_not_gone(*id).next().is_some();
-        let own = self.missing_chunks.iter().filter(|(_, missed_by)| *missed_by == node);
+        let own = self.missing_copies.iter().filter(|(_, missed_by)| *missed_by == node);
         own.filter(|(id, _)| self.is_still_missing(node, *id) && has_source(id)).count()
     }
 
-    pub(crate) fn note_missing_chunks(&mut self, node: NodeId, missing: &[FileId]) {
-        let is_chunk = |id: &&FileId| self.files.get(*id).is_some_and(|file| file.content == Content::Chunk);
-        let chunks = Vec::from_iter(missing.iter().filter(is_chunk).map(|id| (*id, node)));
-        self.missing_chunks.extend(chunks);
-        missing.iter().for_each(|id| self.forget_if_replaced(*id));
+    pub(crate) fn note_missing_copies(&mut self, node: NodeId, missing: &[FileId]) {
+        let all = self.missing_copies.iter().copied().chain(missing.iter().map(|id| (*id, node)));
+        self.missing_copies = all.filter(|(id, node)| self.is_still_missing(*node, *id)).collect();
     }
 
     fn forget_if_replaced(&mut self, id: FileId) {
         for entry in
-            Vec::from_iter(self.missing_chunks.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).copied())
+            Vec::from_iter(self.missing_copies.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).copied())
         {
             if !self.is_still_missing(entry.1, id) {
-                self.missing_chunks.remove(&entry);
+                self.missing_copies.remove(&entry);
             }
         }
     }
 
     fn is_still_missing(&self, node: NodeId, id: FileId) -> bool {
+        let Some(needed) = self.files.get(&id).map(|file| self.copies_needed(file)) else { return false };
         self.nodes.contains_key(&node)
-            && self.files.contains_key(&id)
             && self.holders_not_gone(id).all(|holder| self.machine(holder) != self.machine(node))
-            && self.machines(self.holders_not_gone(id)) < self.copies.batch
+            && !self.are_enough(&Vec::from_iter(self.holders_not_gone(id)), needed)
     }
 
     fn holders_not_gone(&self, id: FileId) -> impl Iterator<Item = NodeId> {
@@ -169,24 +169,28 @@ impl Catalog {
         }
     }
 
-    /// Whether a chunk would have its copies on these nodes. Those that are up must be on enough machines, and not all in
-    /// one zone while another could take a copy.
+    /// Whether a chunk would have its copies on those of these nodes that are up.
     pub fn keeps_chunk(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
-        let up = Vec::from_iter(holders.into_iter().filter(|node| self.is_up(*node)));
-        let Some(zone) = up.first().map(|node| self.zone(*node)) else { return false };
-        let is_there = |node: &NodeId| self.zone(*node) == zone;
-        let is_crowded = self.copies.batch > 1
-            && !zone.is_empty()
-            && up.iter().all(is_there)
-            && !self.usable_nodes().iter().all(is_there);
-        !is_crowded && self.machines(up) >= self.copies.batch
+        self.are_enough(&self.up_among(holders), self.copies.batch)
     }
 
     fn keeps(&self, file: &File, holders: impl Iterator<Item = NodeId>) -> bool {
-        match file.content {
-            Content::Chunk => self.keeps_chunk(holders),
-            Content::Segment { .. } => self.machines_up(holders) >= self.copies.segment,
-        }
+        self.are_enough(&self.up_among(holders), self.copies_needed(file))
+    }
+
+    fn up_among(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        nodes.into_iter().filter(|node| self.is_up(*node)).collect()
+    }
+
+    /// Whether `holders` are on enough machines for so many `copies`, and not all in one zone while another could take a copy.
+    pub(crate) fn are_enough(&self, holders: &[NodeId], copies: usize) -> bool {
+        let Some(zone) = holders.first().map(|node| self.zone(*node)) else { return false };
+        let is_there = |node: &NodeId| self.zone(*node) == zone;
+        let is_crowded = copies > 1
+            && !zone.is_empty()
+            && holders.iter().all(is_there)
+            && !self.usable_nodes().iter().all(is_there);
+        !is_crowded && self.machines(holders.iter().copied()) >= copies
     }
 
     pub(crate) fn has_copies(&self, file: &File) -> bool {
@@ -221,7 +225,12 @@ impl Catalog {
         require(id.job == job && !self.files.contains_key(&id), "a new file of this job")?;
         file.holders.sort_unstable();
         file.holders.dedup();
-        if !self.has_copies(&file) {
+        let is_saved = match content {
+            Content::Chunk => self.has_copies(&file),
+            // An attempt may have had to leave the other zones out. Repair then spreads its segments.
+            Content::Segment { .. } => self.machines_up(file.holders.iter().copied()) >= self.copies.segment,
+        };
+        if !is_saved {
             return Err(Refusal::ShortOfCopies(id));
         }
         self.files.insert(id, file);

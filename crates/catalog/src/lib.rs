@@ -22,6 +22,7 @@ mod command;
 pub mod coordinator;
 mod datasets;
 mod drafts;
+mod edition;
 mod files;
 mod fork;
 mod ids;
@@ -74,6 +75,7 @@ pub use drafts::{
     Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
     PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
 };
+pub use edition::EDITION;
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{Job, Purpose};

@@ -139,7 +139,7 @@ impl Catalog {
         if !self.is_created() {
             Err(Refusal::NotCreated)
         } else if let Some(archive) = self.awaited_archive() {
-            Err(Refusal::ComparingArchive(archive.place.clone()))
+            Err(Refusal::ComparingArchive(archive.place_and_trouble()))
         } else if self.has_lost_history() {
             let nodes = summary(self.lost.known_to.iter());
             let lost = summary(self.lost.events.iter());

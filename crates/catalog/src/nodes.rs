@@ -167,6 +167,7 @@ impl Catalog {
         self.cluster = nodes[0].incarnation as u32;
         self.copies_wanted = Copies { batch: 3, segment: 2 };
         self.versions_kept = VERSIONS_KEPT;
+        self.edition = crate::EDITION;
         self.changes_kept_ms = crate::change_log::CHANGES_KEPT_MS;
         self.main.rules = rules.clone();
         let rules = self.add_rule_set(rules.clone());
@@ -273,7 +274,7 @@ impl Catalog {
         if !self.may_be_up(holder.node) && !planted("ready-before-erasing") {
             return Err(Refusal::NotErased(holder.node));
         }
-        self.note_missing_chunks(holder.node, missing);
+        self.note_missing_copies(holder.node, missing);
         self.node_mut(holder.node)?.health = Health::Up;
         Ok(())
     }

@@ -314,6 +314,7 @@ impl Catalog {
     /// Begins a purge whose turn has come, and ends those after which every node that is up has erased.
     pub(crate) fn advance_purges(&mut self) {
         if let Some(run) = self.purge.as_ref().filter(|_| self.main.run.is_none()).map(|purge| purge.run) {
+            self.renew_rules();
             self.main.run = Some(Run::new(run));
             self.report_mut(Slot::Live).version = self.next_version();
         }

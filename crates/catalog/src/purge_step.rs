@@ -83,7 +83,7 @@ impl Catalog {
         pending.iter().all(|(batch, only_adds)| *only_adds && batch.version > latest.version)
             && (pending.is_empty() || !rules.iter().any(RuleFile::is_upper))
             && rules == *last_rules
-            && !self.main.has_old_labels
+            && !self.is_rebuild_due()
             && !self.is_restoring()
     }
 

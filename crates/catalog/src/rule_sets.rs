@@ -55,18 +55,6 @@ impl Catalog {
         Ok(())
     }
 
-    /// Nobody has asked for it, so it must not overrule an operator's change, not even one that was lost.
-    pub(crate) fn renew_rules(&mut self, old: RulesId, rules: &Rules, at_ms: u64) -> Result<(), Refusal> {
-        let is_quiet = self.main.run.is_none() && !self.is_restoring() && !self.has_lost_history();
-        if is_quiet && RulesId::of(&self.main.rules) == old {
-            self.set_rules(rules, at_ms)?;
-        }
-        if is_quiet {
-            self.renew_rules_of_datasets(old, rules);
-        }
-        Ok(())
-    }
-
     /// Stores `rules` for a version to refer to, unless they are there already.
     pub(crate) fn add_rule_set(&mut self, rules: Rules) -> RulesId {
         let id = RulesId::of(&rules);

@@ -113,12 +113,13 @@ impl Catalog {
         if let Some(run) = &self.main.run {
             return run.id;
         }
+        self.renew_rules();
         if !rebuild && !self.has_news() && !self.needs_recomputing() {
             return self.add_idle_report(at_ms);
         }
         let id =
             self.add_report(Report { version: self.next_version(), started_ms: at_ms, ..Report::default() });
-        let rebuild = rebuild || self.main.has_old_labels;
+        let rebuild = rebuild || self.is_rebuild_due();
         self.main.run = Some(Run { rebuilds_datasets: rebuild, ..Run::new(id) });
         self.go_back_to(Live, self.start_from_version(Live).filter(|_| !rebuild));
         id

@@ -74,7 +74,10 @@ impl Catalog {
         changes: &[(String, Option<String>)],
         at_ms: u64,
     ) -> Result<(), Refusal> {
-        self.check_serving()?;
+        match kind {
+            SettingKind::Archive => self.check_may_set_archive()?,
+            _ => self.check_serving()?,
+        }
         changes.iter().for_each(|(name, value)| self.note_setting(kind, name, value.clone(), at_ms));
         self.take_effect(kind)
     }

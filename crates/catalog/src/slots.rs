@@ -101,7 +101,7 @@ impl Catalog {
     pub(crate) fn rules_to_apply(&self, slot: Slot) -> Rules {
         match slot {
             Slot::Live => self.rules_of_running_dataset().unwrap_or_else(|| self.main.rules.clone()),
-            Slot::Side => self.rules_of_running_draft().clone(),
+            Slot::Side => self.rules_of_running_draft(),
         }
     }
 

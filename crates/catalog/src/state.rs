@@ -74,8 +74,15 @@ pub struct Catalog {
     pub(crate) removed_disks: OrdSet<u64>,
     /// The hashes of the addresses that members have left.
     pub(crate) left_addresses: OrdSet<u64>,
-    /// Chunks that a node came back without, until they have been copied again.
-    pub(crate) missing_chunks: OrdSet<(FileId, NodeId)>,
+    /// Files that a node came back without, until they have been copied again.
+    #[serde(rename = "missing_chunks")]
+    pub(crate) missing_copies: OrdSet<(FileId, NodeId)>,
+    /// The [edition](crate::EDITION) under which the voters last started. Releases up to 0.4 did not say.
+    #[serde(default)]
+    pub(crate) edition: u8,
+    /// The last version that is [outdated](Self::is_outdated).
+    #[serde(default)]
+    pub(crate) outdated_through: u64,
     /// The memory of the records that wait for the next version, unless there are none.
     #[serde(default)]
     pub(crate) pending_bytes: u64,
@@ -191,6 +198,7 @@ impl Catalog {
                 // A history that was lost may have had the same terms.
                 Slot::ALL.into_iter().for_each(|slot| self.end_attempt(slot, "the voters were restarted"));
                 self.forget_spared();
+                self.take_up_edition();
                 self.skip_jobs(*jobs_skipped)?
             }
             C::PassOver { jobs, known } => {
@@ -215,7 +223,6 @@ impl Catalog {
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),
-            C::RenewRules { old, rules, at_ms } => self.renew_rules(*old, rules, *at_ms)?,
             C::SetRules { rules, at_ms } => return self.set_rules(rules, *at_ms).map(Outcome::Version),
             C::FreeReadVersions => self.free_read_versions(),
             C::Restore { .. } => self.restore_backup(command)?,
@@ -225,6 +232,7 @@ impl Catalog {
             C::SaveBatch { job, batch, upload } => return self.save_batch(*job, batch, upload),
             C::SaveBatches { job, pack, batches } => self.save_batches(*job, pack, batches)?,
             C::Seal { job, seal } => self.seal(*job, seal)?,
+            C::Repack { job, packs, moves } => self.repack(*job, packs, moves)?,
             C::Reopen { volume, records, all } => self.reopen(*volume, records, *all)?,
             C::RefillBatch { job, batch, old, new, is_relabelled } => {
                 self.refill_batch(*job, batch, (old, new), *is_relabelled)?

@@ -202,11 +202,6 @@ impl Catalog {
         !self.irregular_files(closure).all(reachable)
     }
 
-    /// Whether some segment of a closure has no copy at all, so that no node can bring it back.
-    pub(crate) fn lacks_a_segment(&self, closure: &ClosureFiles) -> bool {
-        self.irregular_files(closure).any(|id| self.files.get(id).is_none_or(|file| file.holders.is_empty()))
-    }
-
     /// A partition that is whole on fewer machines than a publication needs.
     pub fn partition_short_of_copies(&self, closure: &ClosureFiles) -> Option<u32> {
         let is_short = |servers: Vec<NodeId>| self.machines(servers) < self.copies.segment;
@@ -289,14 +284,10 @@ impl Catalog {
         self.drop_old_previews();
     }
 
-    /// Whether some segment of a closure is on no node, or only on gone nodes of which an operator is removing one.
-    /// To be gone is not enough: a node that was only cut off comes back with its copies.
+    /// Whether every holder of some segment of a closure has said that it lacks it, or has been removed.
+    /// To be gone or draining is not enough: such a node may come back with its copies.
     pub(crate) fn is_beyond_repair(&self, closure: &ClosureFiles) -> bool {
-        self.irregular_files(closure).any(|id| {
-            let holders = &self.files[id].holders;
-            self.is_any_lost(&[*id])
-                && (holders.is_empty() || holders.iter().any(|node| self.nodes[node].draining))
-        })
+        self.irregular_files(closure).any(|id| self.files.get(id).is_none_or(|file| file.holders.is_empty()))
     }
 
     /// Whether some segment of a closure is on no node, or only on nodes that are gone.

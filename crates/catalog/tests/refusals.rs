@@ -694,11 +694,54 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     assert_eq!(catalog.under_replicated(), 1, "the chunk counts, but not the segment of the earlier version");
 
     let lost = |node| Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] };
-    for commands in [vec![Drain { node: NodeId(0), draining: true }], vec![lost(0), lost(1)]] {
+    for command in [
+        SetTag { name: "cited".into(), version: Some(1), at_ms: 0 },
+        Drain { node: NodeId(0), draining: true },
+    ] {
+        catalog.apply(&command).unwrap();
+    }
+    assert_eq!((catalog.tagged("cited"), catalog.under_replicated()), (Ok(1), 2));
+    catalog.apply(&SetTag { name: "cited".into(), version: None, at_ms: 0 }).unwrap();
+    let place = Place {
+        layout: catalog.main.closures[&1].layout,
+        placement: Placement { homes: vec![vec![NodeId(2), NodeId(4)]] },
+    };
+    let removals = [0, 1]
+        .map(|node| [Lost { holder: holder(node), files: vec![file(0)] }, Remove { node: NodeId(node) }]);
+    for commands in [[&[place], removals.as_flattened()].concat(), vec![lost(0), lost(1)]] {
         let mut catalog = catalog.clone();
         commands.iter().for_each(|command| _ = catalog.apply(command).unwrap());
         assert!(catalog.main.closures.keys().eq(&[2]), "{commands:?}");
     }
+}
+
+#[test]
+fn a_node_waits_for_the_segments_that_it_came_back_without() {
+    let mut catalog = running();
+    let ready = Ready { holder: holder(0), missing: vec![file(ATTEMPT.0)] };
+    [checkpoint(true, &[0, 1]), publish(), ready].iter().for_each(|it| _ = catalog.apply(it).unwrap());
+    assert_eq!(catalog.copies_awaited(NodeId(0)), 1);
+    let files = vec![file(ATTEMPT.0)];
+    let Ok(Outcome::Job(job)) =
+        catalog.apply(&Open { owner: holder(2), purpose: Purpose::Fetch(files.clone()) })
+    else {
+        panic!()
+    };
+    catalog.apply(&Fetched { job, files }).unwrap();
+    assert_eq!(catalog.copies_awaited(NodeId(0)), 0);
+}
+
+#[test]
+fn a_segment_in_one_zone_is_short_of_copies_and_another_zone_is_first_in_line() {
+    let mut catalog = running();
+    [checkpoint(true, &[0, 1]), publish()].iter().for_each(|it| _ = catalog.apply(it).unwrap());
+    for (node, zone) in (0..).zip(["a", "a", "b", "b"]) {
+        catalog.apply(&Join { profile: Profile { zone: zone.into(), ..profile(node, 0) } }).unwrap();
+        catalog.apply(&Ready { holder: holder(node), missing: Vec::new() }).unwrap();
+    }
+    assert_eq!(catalog.under_replicated(), 1);
+    let lines = [2, 3].map(|node| tessera_catalog::policy::Watch::new(NodeId(node)).look(&catalog).stand_in);
+    assert_eq!(lines.concat(), [(file(ATTEMPT.0), 1)]);
 }
 
 /// Publishes one more version, by a rebuild.

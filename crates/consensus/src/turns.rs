@@ -139,7 +139,7 @@ impl Ordering {
             | C::RefillBatch { .. }
             | C::Seal { .. }
             | C::Reopen { .. }
-            | C::RenewRules { .. }
+            | C::Repack { .. }
             | C::Fetched { .. }
             | C::Merge { .. }
             | C::StartAttempt { .. }

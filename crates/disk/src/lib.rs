@@ -72,9 +72,12 @@ pub fn sync(file: &File) -> io::Result<()> {
 
 /// Makes the names in a folder durable.
 pub fn sync_folder(path: &Path) -> io::Result<()> {
-    watched_for(SYNC_LOOKS_MAX, || {
-        File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(path)?.sync_all()
-    })
+    watched_for(SYNC_LOOKS_MAX, || sync_folder_unwatched(path))
+}
+
+/// The same for a folder that is not on the node's own disk.
+pub fn sync_folder_unwatched(path: &Path) -> io::Result<()> {
+    File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(path)?.sync_all()
 }
 
 fn watched_for<T>(looks_max: u32, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
@@ -89,10 +92,15 @@ fn watched_for<T>(looks_max: u32, call: impl FnOnce() -> io::Result<T>) -> io::R
 
 /// Opens a file for reading. Anything else under its name, such as a pipe, is [`io::ErrorKind::InvalidData`].
 pub fn open(path: &Path) -> io::Result<File> {
-    watched(|| match fs::metadata(path)?.is_file() {
+    watched(|| open_unwatched(path))
+}
+
+/// The same for a file that is not on the node's own disk.
+pub fn open_unwatched(path: &Path) -> io::Result<File> {
+    match fs::metadata(path)?.is_file() {
         true => open_regular(File::options().read(true), path),
         false => Err(not_regular()),
-    })
+    }
 }
 
 /// Opens a file for writing, and makes it if need be. A pipe or a device under its name is deleted first. This is not [`watched`].

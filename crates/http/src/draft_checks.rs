@@ -28,7 +28,9 @@ impl Publication<'_> {
             let has_same_rules =
                 catalog.version(update.base).is_some_and(|it| it.rules == catalog.latest().rules);
             let is_withdrawn = || catalog.drafts[self.name].contents().withdrawn.contains(id);
-            if (has_same_rules && catalog.has_all_changes(update.base)) || is_withdrawn() {
+            if (has_same_rules && !catalog.is_outdated(update.base) && catalog.has_all_changes(update.base))
+                || is_withdrawn()
+            {
                 continue;
             }
             let Some(request) = &update.request else {

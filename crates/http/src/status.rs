@@ -12,7 +12,7 @@ use tessera_read::find_version;
 
 use crate::{Problem, Reading};
 
-/// Ready means caught up, with its files checked, and in touch with a quorum at this moment. The chunks that it came
+/// Ready means caught up, with its files checked, and in touch with a quorum at this moment. The files that it came
 /// back without have been copied again too, so that an operator may go on to the next disk.
 pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str, Problem> {
     if !node.consensus.is_ready() {
@@ -25,11 +25,9 @@ pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
     let catalog = node.catalog().await?;
     let me = node.consensus.holder().filter(|me| catalog.is_up(me.node));
     let me = me.ok_or_else(|| Problem::retry("waiting for the catalog to accept this node"))?;
-    match catalog.chunks_awaited(me.node) {
+    match catalog.copies_awaited(me.node) {
         0 => Ok("ready\n"),
-        chunks => {
-            Err(Problem::retry(format!("waiting for copies of {chunks} chunks that its disk has lost")))
-        }
+        files => Err(Problem::retry(format!("waiting for copies of {files} files that its disk has lost"))),
     }
 }
 

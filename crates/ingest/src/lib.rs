@@ -29,6 +29,7 @@ mod reach;
 mod record;
 mod refill;
 pub mod salvage;
+mod scratch;
 mod seal;
 mod shared;
 mod siphash;
@@ -151,6 +152,7 @@ impl Uploads {
         });
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
         node.spawn("sealing", seal::keep_sealing(uploads.clone()));
+        node.spawn("repacking", seal::keep_repacking(uploads.clone()));
         uploads
     }
 

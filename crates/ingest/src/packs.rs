@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use crate::Uploads;
 
 /// A pack is written once it has this much.
-const PACK_BYTES: usize = 4 << 20;
+pub(crate) const PACK_BYTES: usize = 4 << 20;
 /// With fewer machines than this, each volume is written twice, as the history file is. Nothing can make up for a lost one.
 const MACHINES_FOR_ONE_FILE: usize = 3;
 
@@ -112,6 +112,11 @@ impl<'a> NewFiles<'a> {
     /// One of the files that have been written.
     pub fn get(&self, id: FileId) -> Option<NewFile> {
         self.written.lock().get(&id).cloned()
+    }
+
+    /// All of them.
+    pub fn all(&self) -> Vec<NewFile> {
+        self.written.lock().values().cloned().collect()
     }
 
     /// The records of a volume that is on record, or has been written here.

@@ -6,15 +6,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tessera_catalog::{Catalog, Command, FileId, Purpose, Records, Refusal, Seal, Volume};
+use tessera_catalog::{Catalog, Chunk, Command, FileId, Purpose, Records, Refusal, Seal, Volume};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::files::chunk_in;
 use tokio::time::sleep;
 
 use crate::Uploads;
-use crate::packs::NewFiles;
+use crate::packs::{NewFiles, PACK_BYTES};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Volumes stay decoded for no longer than this.
@@ -22,6 +23,57 @@ const FORGET_EVERY: Duration = Duration::from_secs(10);
 /// The chunks of a batch are packed if they have no more than this together.
 const SMALL_BATCH_BYTES: u64 = 256 << 10;
 const READS_AT_ONCE: usize = 4;
+const SEARCH_EVERY: Duration = Duration::from_secs(5);
+
+/// The leader also packs anew what the disks have left of lost packs.
+pub(crate) async fn keep_repacking(uploads: Arc<Uploads>) {
+    let consensus = &uploads.node.consensus;
+    loop {
+        sleep(4 * LOOK_EVERY).await;
+        let is_due = consensus.leadership().borrow().is_some() && consensus.local().has_lost_a_chunk();
+        if is_due
+            && let catalog = consensus.local()
+            && let lost @ [_, ..] = &catalog.lost_parts()[..]
+            && !catalog.has_lost_history()
+        {
+            let found = repack(&uploads, &catalog, lost.to_vec()).await;
+            if !found
+                .inspect_err(|error| tracing::warn!(%error, "cannot pack lost batches anew"))
+                .unwrap_or(false)
+            {
+                sleep(SEARCH_EVERY).await;
+            }
+        }
+    }
+}
+
+/// Says whether any of the `lost` chunks was found.
+async fn repack(uploads: &Uploads, catalog: &Catalog, mut lost: Vec<Chunk>) -> Result<bool, Error> {
+    let (node, mut found, mut outcome) = (&uploads.node, Vec::<(Chunk, Bytes)>::new(), Ok(false));
+    for member in Vec::from_iter(catalog.nodes.keys().filter(|it| catalog.is_up(**it))) {
+        if !lost.is_empty() && found.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < PACK_BYTES {
+            match node.remnants_on(catalog, *member, &lost).await {
+                Ok(more) => found.extend(more),
+                Err(error) => outcome = Err(error.into()),
+            }
+            lost.retain(|chunk| found.iter().all(|(other, _)| other != chunk));
+        }
+    }
+    if found.is_empty() {
+        return outcome;
+    }
+    let job = node.consensus.open(Purpose::Merge).await?;
+    let (files, mut moves) = (NewFiles::new(uploads, catalog, job.id()), Vec::new());
+    for (chunk, bytes) in &found {
+        moves.push((*chunk, files.pack(*chunk, bytes).await?));
+    }
+    files.end_pack().await?;
+    let mut packs = files.all();
+    uploads.read_back(packs.iter_mut().collect()).await?;
+    node.propose(Command::Repack { job: job.id(), packs, moves }).await?;
+    tracing::warn!(chunks = found.len(), "found chunks of a lost pack, and packed them anew");
+    Ok(true)
+}
 
 /// What is due is read off the catalog, so a new leader simply starts again.
 pub(crate) async fn keep_sealing(uploads: Arc<Uploads>) {

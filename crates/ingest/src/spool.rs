@@ -2,7 +2,7 @@
 //!
 //! All spools together have at most half of the disk's room, and one sender's a third. A purge ends them, since one may be the retry of what it erases.
 
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Read, Write};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,6 +13,7 @@ use tempfile::{SpooledTempFile, spooled_tempfile_in};
 use tessera_node::Error;
 
 use crate::Uploads;
+use crate::scratch::Scratch;
 use crate::turns::{BySender, Turn, in_time};
 
 const MEMORY_BYTES_MAX: usize = 16 << 10;
@@ -31,8 +32,7 @@ impl Spooled {
 
 /// The start of an upload, or all of it.
 pub struct Spool {
-    file: SpooledTempFile,
-    bytes: u64,
+    file: Scratch<SpooledTempFile>,
     /// Of all senders, and of its own.
     counts: [Arc<AtomicU64>; 2],
 }
@@ -41,9 +41,8 @@ impl Spool {
     /// Says whether it may take more, on a disk with so much room.
     fn append(&mut self, part: &[u8], room_bytes: u64) -> io::Result<bool> {
         self.file.write_all(part)?;
-        self.bytes += part.len() as u64;
         let [all, own] = self.counts.each_ref().map(|count| count.fetch_add(part.len() as u64, Relaxed));
-        Ok(!self.file.is_rolled() || all.max(2 * own) < room_bytes)
+        Ok(!self.file.get_ref().is_rolled() || all.max(2 * own) < room_bytes)
     }
 }
 
@@ -52,7 +51,7 @@ impl Read for Spool {
         let bytes = self.file.read(buffer)?;
         // The rest of the upload may take hours.
         if bytes == 0 && !buffer.is_empty() {
-            *self = Self { file: SpooledTempFile::new(0), bytes: 0, counts: self.counts.clone() };
+            *self = Self { file: Scratch::new(SpooledTempFile::new(0)), counts: self.counts.clone() };
         }
         Ok(bytes)
     }
@@ -60,7 +59,7 @@ impl Read for Spool {
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        self.counts.iter().for_each(|count| _ = count.fetch_sub(self.bytes, Relaxed));
+        self.counts.iter().for_each(|count| _ = count.fetch_sub(self.file.written_bytes(), Relaxed));
     }
 }
 
@@ -72,8 +71,10 @@ impl Uploads {
         parts: &mut (impl Stream<Item = io::Result<Bytes>> + Unpin),
     ) -> Result<(Turn, Spool), Error> {
         let counts = [self.spooled.all.clone(), self.spooled.by_sender.get(sender, 0.into())];
-        let mut spool =
-            Spool { file: spooled_tempfile_in(MEMORY_BYTES_MAX, &self.node.config.data), bytes: 0, counts };
+        let mut spool = Spool {
+            file: Scratch::new(spooled_tempfile_in(MEMORY_BYTES_MAX, &self.node.config.data)),
+            counts,
+        };
         let receive = async {
             let (mut streaming, mut has_room) = (pin!(self.turns.streaming()), true);
             let turn = loop {
@@ -98,7 +99,7 @@ impl Uploads {
                     .on_disk(move |store| Ok((spool.append(&part, store.room_bytes()?)?, spool)));
                 (has_room, spool) = appended.await?;
             };
-            spool.file.rewind().map_err(Error::unavailable)?;
+            spool.file.begin_reading().map_err(Error::unavailable)?;
             Ok((turn, spool))
         };
         let (mut catalogs, purged) =
@@ -118,12 +119,12 @@ fn spools_leave_room_on_the_disk_and_to_other_senders() {
     let spooled = Spooled::new();
     let fill = |sender| {
         let counts = [spooled.all.clone(), spooled.by_sender.get(sender, 0.into())];
-        let mut spool = Spool { file: SpooledTempFile::new(0), bytes: 0, counts };
+        let mut spool = Spool { file: Scratch::new(SpooledTempFile::new(0)), counts };
         while spool.append(&[7], DISK_BYTES - spooled.all.load(Relaxed)).unwrap() {}
         spool
     };
     let [mut first, rest @ ..] = ["a", "a", "b", "c"].map(fill);
-    assert_eq!((first.bytes, rest.map(|spool| spool.bytes)), (201, [1, 99, 1]));
-    first.file.rewind().unwrap();
+    assert_eq!((first.file.written_bytes(), rest.map(|spool| spool.file.written_bytes())), (201, [1, 99, 1]));
+    first.file.begin_reading().unwrap();
     assert_eq!((io::copy(&mut first, &mut io::sink()).unwrap(), spooled.all.load(Relaxed)), (201, 0));
 }

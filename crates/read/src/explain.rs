@@ -24,6 +24,10 @@ const SMALL_PROOF_BYTES: usize = 1 << 20;
 /// About what it takes to list one graph of one leaf, beside its name.
 const HOLDING_BYTES: usize = 512;
 
+/// Why a closure may fail this release's checks although it is as it was published.
+pub(crate) const OUTDATED: &str = "an earlier release made that version, and this one concludes otherwise. \
+    The first `tessera run` after an upgrade rebuilds the closure; ask again of a version since then";
+
 /// How a proof is written.
 #[derive(Clone, Copy)]
 pub enum ProofFormat {
@@ -50,7 +54,7 @@ impl Queries {
         let rules = catalog
             .rules_of(catalog.version(version).ok_or_else(|| Error::unavailable(dropped(version)))?)
             .clone();
-        let name = reader.name.clone();
+        let (name, is_outdated) = (reader.name.clone(), catalog.is_outdated(reader.name.version));
         let (queries, permit) = (self.clone(), self.versions.admission.look_up(SenderId::current()).await?);
         let prove = spawn_blocking(move || {
             let supervisor = Supervisor::new(&queries, &reader, permit, time_limit)?;
@@ -87,6 +91,9 @@ impl Queries {
                 written.await.map(Some)
             }
             Verdict::Absent => Ok(None),
+            Verdict::Unfounded if is_outdated => {
+                Err(QueryError::OverLimit(format!("{name} has the fact, but {OUTDATED}")).into())
+            }
             Verdict::Unfounded => Err(Error::internal(format!(
                 "{name} has the fact, but it has no proof; run `tessera verify`"
             ))),

@@ -1,16 +1,12 @@
 //! The engine's header as the catalog keeps it.
 //!
-//! A night takes it for granted that the closure it extends is what this build would have made. So the header ends with the edition
-//! of the reasoning, and a closure of another edition is rebuilt instead. Release 0.2 wrote none. The fields that release 0.3 lacked
-//! follow the edition.
+//! It ends with the edition of the reasoning and the later fields. No run is given the closure of another edition, and none would extend it.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use tessera_catalog::EDITION;
 use tessera_engine::Header;
 
 use crate::calls::Fault;
-
-/// Goes up whenever the same triples and rules may give another closure than before.
-const EDITION: u8 = 2;
 
 pub fn encode(header: &Header) -> Vec<u8> {
     postcard::to_stdvec(&(header, EDITION, &header.upper.relations)).expect("a vector takes any header")
@@ -18,7 +14,6 @@ pub fn encode(header: &Header) -> Vec<u8> {
 
 pub fn decode(bytes: &[u8]) -> Result<Header, Fault> {
     match postcard::take_from_bytes::<Header>(bytes) {
-        Ok((header, [EDITION])) => Ok(header),
         Ok((mut header, [EDITION, relations @ ..])) => {
             header.upper.relations =
                 postcard::from_bytes(relations).map_err(|it| Fault::Stopped(it.to_string()))?;
@@ -41,7 +36,6 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Header,
 #[test]
 fn a_closure_of_release_0_2_is_not_extended() {
     let mut header = Header::empty(3);
-    assert_eq!(decode(&postcard::to_stdvec(&(&header, EDITION)).unwrap()), Ok(header.clone()));
     header.upper.relations = vec![4, 0, 7];
     assert_eq!(decode(&encode(&header)), Ok(header.clone()));
     assert_eq!(decode(&postcard::to_stdvec(&header).unwrap()), Err(Fault::NeedsRebuild));

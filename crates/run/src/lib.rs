@@ -22,9 +22,8 @@ mod segment_files;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Command, JobId, Outcome, RulesId, Slot};
+use tessera_catalog::{Command, JobId, Outcome, Slot};
 use tessera_node::{Error, Node, now_ms};
-use tessera_rules::RuleFile;
 
 use self::calls::{attempt_ended, call_coordinator, most_derived};
 pub use self::child::reason_for_parent;
@@ -46,7 +45,6 @@ pub fn start(node: &Arc<Node>) {
 
 /// Starts a run, or names the one in progress.
 pub async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
-    renew_rules(node).await?;
     match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
         Outcome::Run(run) => Ok(run),
         other => Err(Error::internal(format!("starting a run yielded {other:?}"))),
@@ -63,19 +61,6 @@ pub async fn join_run(node: &Node, version: u64) -> Result<Option<u64>, Error> {
         Some(run) => Ok(Some(run.id)),
         None => start_run(node, false).await.map(Some),
     }
-}
-
-/// The catalog has the text of its rules, so that each version keeps those that made it. This brings it the mends of built-in sets.
-async fn renew_rules(node: &Node) -> Result<(), Error> {
-    let catalog = node.consensus.local();
-    let of_datasets = catalog.datasets.values().filter_map(|dataset| dataset.rules.clone());
-    for old in Vec::from_iter(of_datasets.chain([catalog.main.rules.clone()])) {
-        let rules = Arc::new(RuleFile::renewed(&old));
-        if rules != old {
-            node.propose(Command::RenewRules { old: RulesId::of(&old), rules, at_ms: now_ms() }).await?;
-        }
-    }
-    Ok(())
 }
 
 /// The coordinator's statistics of an attempt under way, as JSON.

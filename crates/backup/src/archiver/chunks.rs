@@ -118,7 +118,7 @@ impl Archiver {
     }
 
     async fn write(&self, Write { place, purge, chunks }: Write) -> anyhow::Result<Vec<StoredChunk>> {
-        let _turn = self.writes.acquire().await?;
+        let _turn = self.turns_to_write(&place).acquire_owned().await?;
         let archive = self.open(&place).await?;
         let reads = stream::iter(chunks).map(|chunk| self.node.read_chunk(chunk)).buffered(READS_AT_ONCE);
         let contents: Vec<_> = reads.try_collect().await.context("cannot read a chunk from the cluster")?;

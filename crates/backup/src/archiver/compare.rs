@@ -12,13 +12,14 @@ use super::writer::read_page;
 use crate::Archive;
 use crate::manifest::Index;
 
-/// Reads only the pages that the catalog would not write just so.
+/// Reads only the pages that the catalog would not write just so. Also says whether all of those are sound.
 pub(super) async fn lacking(
     node: &Node,
     catalog: &Arc<Catalog>,
     archive: &Arc<Archive>,
     index: &Index,
-) -> anyhow::Result<Vec<Event>> {
+) -> anyhow::Result<(Vec<Event>, bool)> {
+    let mut are_sound = true;
     let (same, mut lacking) =
         (HashSet::<_>::from_iter(spans(catalog).into_iter().map(|it| it.key)), Vec::new());
     for page in Vec::from_iter(index.pages.iter().filter(|page| !same.contains(&page.key))) {
@@ -27,6 +28,7 @@ pub(super) async fn lacking(
                 page = page.checksum,
                 "a page of the archive is missing or damaged, and is not compared"
             );
+            are_sound = false;
             continue;
         };
         let mut view = catalog.clone();
@@ -63,5 +65,5 @@ pub(super) async fn lacking(
         }
         lacking.extend(events.into_iter().filter(|event| view.lacks(event)));
     }
-    Ok(lacking)
+    Ok((lacking, are_sound))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -16,16 +17,11 @@ use super::writer::{Known, Writer};
 use super::{Archiver, compare, refill, without_keys};
 use crate::{Archive, Place};
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// The least time between two backups.
-const PAUSE: Duration = Duration::from_secs(5);
+pub(super) const PAUSE: Duration = Duration::from_secs(5);
 /// The place is looked at this often even if nothing has changed.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
-const TIDY_EVERY: Duration = Duration::from_secs(3600);
-/// An hour's, if the cluster never rests.
-const BACKUPS_KEPT: usize = 720;
-/// After a restart, clients wait so long for an archive that cannot be read. It is then compared whenever it can.
-const COMPARISON_TIME_MAX: Duration = Duration::from_secs(15);
 const EVENTS_PER_REPORT: usize = 4096;
 
 pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
@@ -34,17 +30,27 @@ pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
         || Some(((*consensus.leadership().borrow())?, consensus.local().archive.as_ref()?.place.clone()));
     loop {
         if let Some((term, place)) = duty() {
-            let leader = Leader { archiver: archiver.clone(), term, place, archived: Mutex::default() };
+            let (archived, has_backup_failed, untidy, memory) = Default::default();
+            let leader = Leader {
+                archiver: archiver.clone(),
+                term,
+                place,
+                archived,
+                has_backup_failed,
+                untidy,
+                memory,
+            };
             let watch = async {
-                let began = Instant::now();
                 while duty().is_some_and(|now| now.0 == term && now.1 == leader.place) {
-                    _ = leader.watch(began).await;
+                    _ = leader.watch().await;
                     sleep(LOOK_EVERY).await;
                 }
             };
             tokio::select! {
                 () = watch => {}
                 () = leader.work().boxed() => {}
+                () = leader.keep_tidying().boxed() => {}
+                () = leader.keep_scrubbing().boxed() => {}
             }
         }
         sleep(LOOK_EVERY).await;
@@ -52,35 +58,33 @@ pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
 }
 
 /// One term's work on one place.
-struct Leader {
-    archiver: Arc<Archiver>,
+pub(super) struct Leader {
+    pub archiver: Arc<Archiver>,
     term: u64,
-    place: String,
+    pub place: String,
     /// The catalog that the last backup was made from.
     archived: Mutex<Option<Arc<Catalog>>>,
+    has_backup_failed: AtomicBool,
+    /// Why the last tidying failed, if it did.
+    pub untidy: Mutex<Option<String>>,
+    /// Whoever changes the place holds it.
+    pub memory: tokio::sync::Mutex<Memory>,
 }
 
 #[derive(Default)]
-struct Memory {
+pub(super) struct Memory {
     /// The last backup in the place, if this leader has written or compared it.
-    last: Option<String>,
-    /// Whether that one is damaged, so that `known` tells of an earlier one.
-    is_last_damaged: bool,
-    known: Known,
-    tidied_at: Option<Instant>,
+    pub last: Option<String>,
+    /// Whether that one is damaged, so that another is due even if nothing has changed.
+    pub is_last_damaged: bool,
+    pub known: Known,
+    pub tidied_at: Option<Instant>,
 }
 
 impl Leader {
     /// Never touches the place, so the lag is noted even if that hangs.
-    async fn watch(&self, began: Instant) -> anyhow::Result<()> {
+    async fn watch(&self) -> anyhow::Result<()> {
         let Some(state) = self.archiver.node.consensus.local().archive.clone() else { return Ok(()) };
-        if state.is_awaited && began.elapsed() > COMPARISON_TIME_MAX {
-            tracing::error!(
-                place = self.place,
-                "going on before the archive could be compared with the catalog"
-            );
-            self.note(ArchiveNote::GoOn).await?;
-        }
         if state.behind_since_ms.is_none() && self.is_behind() {
             self.note(ArchiveNote::Behind { since_ms: now_ms(), error: None }).await?;
         }
@@ -95,7 +99,7 @@ impl Leader {
     }
 
     /// Commits nothing if that would change nothing, so an idle cluster stays idle.
-    async fn note(&self, note: ArchiveNote) -> anyhow::Result<()> {
+    pub async fn note(&self, note: ArchiveNote) -> anyhow::Result<()> {
         let node = &self.archiver.node;
         if node.consensus.local().archive.as_ref().is_some_and(|state| state.after(&note) != **state) {
             node.propose(Command::NoteArchive { place: self.place.clone(), term: self.term, note }).await?;
@@ -103,13 +107,24 @@ impl Leader {
         Ok(())
     }
 
+    pub async fn note_failure(&self, error: &anyhow::Error) {
+        let error = without_keys(error);
+        tracing::warn!(error, "the archive is behind");
+        _ = self.note(ArchiveNote::Behind { since_ms: now_ms(), error: Some(error) }).await;
+    }
+
+    /// Whether the last try at a backup has succeeded.
+    pub fn is_writing(&self) -> bool {
+        self.archived.lock().is_some() && !self.has_backup_failed.load(Relaxed)
+    }
+
     async fn work(&self) {
-        let (consensus, mut memory) = (&self.archiver.node.consensus, Memory::default());
+        let consensus = &self.archiver.node.consensus;
         loop {
-            if let Err(error) = self.catch_up(&mut memory).await {
-                let error = without_keys(&error);
-                tracing::warn!(error, "the archive is behind");
-                _ = self.note(ArchiveNote::Behind { since_ms: now_ms(), error: Some(error) }).await;
+            let outcome = self.catch_up(&mut *self.memory.lock().await).await;
+            self.has_backup_failed.store(outcome.is_err(), Relaxed);
+            if let Err(error) = outcome.flatten() {
+                self.note_failure(&error).await;
             }
             let ended = Instant::now();
             let pause = |catalog: Arc<Catalog>| match &catalog.archive {
@@ -131,14 +146,15 @@ impl Leader {
     }
 
     /// The latest catalog, if this is still its leader.
-    async fn catalog(&self) -> anyhow::Result<Arc<Catalog>> {
+    pub async fn catalog(&self) -> anyhow::Result<Arc<Catalog>> {
         let catalog = self.archiver.node.consensus.read().await?;
         let is_its_place = catalog.archive.as_ref().is_some_and(|state| state.place == self.place);
         ensure!(catalog.term == self.term && is_its_place, Refusal::Superseded);
         Ok(catalog)
     }
 
-    async fn catch_up(&self, memory: &mut Memory) -> anyhow::Result<()> {
+    /// Adds a backup if one is due. The inner error says what else is amiss.
+    async fn catch_up(&self, memory: &mut Memory) -> anyhow::Result<anyhow::Result<()>> {
         let archive = &self.archiver.open(&self.place).await?;
         self.compare(archive, memory).await?;
         self.note(ArchiveNote::GoOn).await?;
@@ -149,24 +165,16 @@ impl Leader {
             refilled =
                 refill::refill_lost(&self.archiver.uploads, &catalog, archive, &memory.known.index).await;
         }
-        let state = catalog.archive.clone().unwrap_or_default();
         drop(catalog);
         // A batch that stays lost is the reason why the backup fails, if it does.
         if let Err(error) = self.add_backup(archive, memory).await {
             return refilled.and(Err(error));
         }
-        if state.erased < memory.known.index.purge.version
-            || memory.tidied_at.is_none_or(|at| at.elapsed() > TIDY_EVERY)
-        {
-            self.tidy(archive, memory).await?;
-            let version = memory.known.index.purge.version;
-            self.note(ArchiveNote::Erased { version, late_writes: state.late_writes }).await?;
-        }
-        refilled
+        Ok(refilled.and(self.untidy.lock().clone().map_or(Ok(()), |why| Err(anyhow::anyhow!(why)))))
     }
 
     /// Raises the alarm if the last backup is another leader's, and has something that the catalog lacks.
-    async fn compare(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
+    pub async fn compare(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
         let names = archive.with(Archive::backups).await?;
         let last = names.last().cloned();
         if last == memory.last {
@@ -175,7 +183,15 @@ impl Leader {
         let (sound, index) = archive.with(move |it| it.last_sound_index(&names)).await?.unzip();
         // In this order, so that the backup is never newer than the catalog.
         let (index, catalog, node) = (index.unwrap_or_default(), self.catalog().await?, &self.archiver.node);
-        for events in compare::lacking(node, &catalog, archive, &index).await?.chunks(EVENTS_PER_REPORT) {
+        let (lacking, are_pages_sound) = compare::lacking(node, &catalog, archive, &index).await?;
+        // A catalog that has noted a backup has all of it.
+        let is_unknown = catalog.archive.as_ref().is_some_and(|it| it.is_awaited && it.backup != last);
+        ensure!(
+            !is_unknown || !lacking.is_empty() || (sound == last && are_pages_sound),
+            "backup {} is damaged, and may have changes that the cluster lacks; to do without it, delete its manifest",
+            last.unwrap_or_default()
+        );
+        for events in lacking.chunks(EVENTS_PER_REPORT) {
             let (address, events) = (self.place.clone(), events.to_vec());
             node.propose(Command::ReportLost { address, events, at_ms: now_ms() }).await?;
         }
@@ -184,7 +200,7 @@ impl Leader {
         Ok(())
     }
 
-    async fn add_backup(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
+    pub async fn add_backup(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
         let (read_at_ms, catalog) = (now_ms(), self.catalog().await?);
         catalog.check_serving()?;
         ensure!(!catalog.is_restoring(), Refusal::Restoring);
@@ -213,31 +229,5 @@ impl Leader {
             behind_since_ms: self.is_behind().then_some(read_at_ms),
         })
         .await
-    }
-
-    /// Writes again what the last backup has lost. Then deletes the old backups, and all from before the last purge.
-    async fn tidy(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
-        let index = memory.known.index.clone();
-        let (unsound, index) = archive.with(move |it| Ok((it.unsound_files(&index)?, index))).await?;
-        if !unsound.is_empty() {
-            tracing::warn!(
-                files = unsound.len(),
-                "files of the archive are missing or damaged; writing them again"
-            );
-            memory.known = Known::read(archive, index, unsound).await?;
-            self.add_backup(archive, memory).await?;
-        }
-        let (purge, last) = (memory.known.index.purge, memory.last.clone());
-        let garbage =
-            archive.with(move |it| it.garbage_of_archive(last.as_deref(), BACKUPS_KEPT, purge)).await?;
-        // What was listed while this node led cannot be the unfinished work of a later leader.
-        self.catalog().await?;
-        let deleted = archive.with(move |archive| {
-            failpoint("archive-before-pruning");
-            archive.delete_garbage(&garbage)
-        });
-        deleted.await?;
-        memory.tidied_at = Some(Instant::now());
-        Ok(())
     }
 }

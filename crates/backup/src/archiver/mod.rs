@@ -11,6 +11,7 @@ mod compare;
 mod leader;
 mod refill;
 mod spans;
+mod upkeep;
 mod writer;
 
 use std::path::Path;
@@ -46,7 +47,8 @@ pub struct Archiver {
     describe_shapes: fn(&StandingShapes) -> Option<PastShapes>,
     /// The place that was used last, with its connections.
     opened: Mutex<Option<(String, Arc<Archive>)>>,
-    writes: Semaphore,
+    /// The turns to write to the latest place. Those of an earlier one may hang for good.
+    writes: Mutex<(String, Arc<Semaphore>)>,
 }
 
 /// Asks for the mark that a node sees in a place.
@@ -65,13 +67,12 @@ impl Archiver {
         describe_shapes: fn(&StandingShapes) -> Option<PastShapes>,
     ) -> Arc<Self> {
         let node = &uploads.node;
-        let writes = ((node.config.memory_bytes / MEMORY_PER_WRITE_BYTES) as usize).clamp(1, WRITES_MAX);
         let archiver = Arc::new(Self {
             node: node.clone(),
             uploads: uploads.clone(),
             describe_shapes,
             opened: Mutex::default(),
-            writes: Semaphore::new(writes),
+            writes: Mutex::new((String::new(), Arc::new(Semaphore::new(0)))),
         });
         node.network.handle(|ReadMark(place)| async move {
             blocking(move || Archive::open(&place, false)?.mark()).await.map_err(|error| without_keys(&error))
@@ -83,7 +84,8 @@ impl Archiver {
 
     /// Has the cluster archive to a place that all its nodes can use, or to none.
     pub async fn set_place(&self, place: Option<String>) -> Result<(), Error> {
-        let catalog = self.node.catalog().await?;
+        let catalog = self.node.consensus.read().await?;
+        catalog.check_may_set_archive()?;
         if let Some(place) = &place {
             let mark =
                 &self.take(place, catalog.cluster).await.map_err(|it| Error::bad_input(without_keys(&it)))?;
@@ -139,6 +141,16 @@ impl Archiver {
             own_mark(&archive, &place, cluster)
         });
         timeout(CHECK_TIME_MAX, marked).await.map_err(|_| anyhow::anyhow!("that place does not answer"))?
+    }
+
+    fn turns_to_write(&self, place: &str) -> Arc<Semaphore> {
+        let mut writes = self.writes.lock();
+        if writes.0 != place {
+            let turns =
+                ((self.node.config.memory_bytes / MEMORY_PER_WRITE_BYTES) as usize).clamp(1, WRITES_MAX);
+            *writes = (place.to_owned(), Arc::new(Semaphore::new(turns)));
+        }
+        writes.1.clone()
     }
 
     /// A place that has this cluster's mark at this moment.

@@ -67,14 +67,14 @@ impl Catalog {
         batches
     }
 
-    /// Whether the next version would differ from the latest in its batches or rules.
+    /// Whether the next version would differ from the latest in its batches, its rules or the release that makes it.
     pub fn has_news(&self) -> bool {
         if self.is_restoring() {
             return !self.awaits_any();
         }
         self.main.rules != *self.rules_of(self.latest())
             || !self.main.pending.is_empty()
-            || self.main.has_old_labels
+            || self.is_rebuild_due()
             || self.have_datasets_news()
     }
 

@@ -259,7 +259,7 @@ impl RetryState {
 
 /// How long to wait for the holders of a run's closure, which is out of reach.
 fn patience(catalog: &Catalog, slot: Slot, run: &Run) -> Duration {
-    if run.round.is_some() && !catalog.lacks_a_segment(catalog.checkpointed(slot)) {
+    if run.round.is_some() && !catalog.is_beyond_repair(catalog.checkpointed(slot)) {
         let micros = catalog.report(run.id).iter().flat_map(|it| &it.rounds).map(|round| round.micros).sum();
         return Duration::from_micros(micros).clamp(CHECKPOINT_PATIENCE.0, CHECKPOINT_PATIENCE.1);
     }

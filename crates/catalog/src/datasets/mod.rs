@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, GraphPatterns, SettingKind};
 
 pub(crate) use self::runs::DatasetRun;
-use crate::{Batch, Catalog, ClosureFiles, Refusal, Report, Rules, RulesId};
+use crate::{Batch, Catalog, ClosureFiles, Refusal, Report, Rules};
 
 /// Every publication looks at them all, and each that a change touches takes an attempt.
 const DATASETS_MAX: usize = 64;
@@ -164,20 +164,14 @@ impl Catalog {
 
     /// A `NOT` of the cluster's rules would mean something else where facts are hidden.
     pub(crate) fn rules_of_dataset(&self, dataset: &Dataset) -> Rules {
-        let next = self.waiting_draft().and_then(|draft| draft.contents().rules).unwrap_or(&self.main.rules);
+        let of_draft =
+            self.waiting_draft().and_then(|draft| draft.contents().rules.map(crate::edition::renewed));
+        let next = of_draft.as_ref().unwrap_or(&self.main.rules);
         let lower = || Arc::new(next.iter().filter(|file| !file.is_upper()).cloned().collect());
         match &dataset.rules {
             Some(own) => own.clone(),
             None if next.iter().any(tessera_rules::RuleFile::is_upper) => lower(),
             None => next.clone(),
-        }
-    }
-
-    pub(crate) fn renew_rules_of_datasets(&mut self, old: RulesId, rules: &Rules) {
-        for (name, dataset) in &self.datasets.clone() {
-            if dataset.rules.as_ref().is_some_and(|own| RulesId::of(own) == old) {
-                self.dataset_mut(name).rules = Some(rules.clone());
-            }
         }
     }
 

@@ -212,8 +212,9 @@ impl Catalog {
             }
         });
         if let Some(rules) = contents.rules {
-            self.change_rules(rules, at_ms);
+            self.change_rules(&crate::edition::renewed(rules), at_ms);
         }
+        self.renew_rules();
         self.record_version(preview.files.clone(), preview.record.triples, at_ms);
         let report = Report {
             state: RunState::Published,

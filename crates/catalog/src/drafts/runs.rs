@@ -122,7 +122,7 @@ impl Catalog {
             draft.preview.iter().chain(&draft.earlier_preview).map(|number| &self.previews[number]);
         let usable = previews.filter(|it| {
             it.changes <= changes
-                && it.files.rules == *self.rules_of_running_draft()
+                && it.files.rules == self.rules_of_running_draft()
                 && !self.is_lost(&it.files)
         });
         let (last, base) = (usable.max_by_key(|it| (it.changes, it.base)), draft.base);
@@ -146,17 +146,18 @@ impl Catalog {
 
     /// The closure of its base. That of a dataset stands for all of the base's batches.
     pub(crate) fn start_of_running_draft(&self) -> Option<Arc<ClosureFiles>> {
-        let base = self.main.closures.get(&self.running_draft().0.base)?;
+        let base = self.running_draft().0.base;
+        let base = self.main.closures.get(&base).filter(|_| !self.is_outdated(base))?;
         let Some(dataset) = self.dataset_of_running_draft() else { return Some(base.clone()) };
         let own = ClosureFiles::clone(self.kept_closure(dataset.closure)?);
         Some(Arc::new(ClosureFiles { batches: base.batches.clone(), ..own }))
     }
 
-    pub(crate) fn rules_of_running_draft(&self) -> &Rules {
+    pub(crate) fn rules_of_running_draft(&self) -> Rules {
         let (draft, changes) = self.running_draft();
         let of_base = || self.rules_of(self.version(draft.base).expect("a base has been published"));
         let of_dataset = self.dataset_of_running_draft().map(|dataset| &dataset.rules);
-        of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base)
+        crate::edition::renewed(of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base))
     }
 
     /// A batch of a draft or of its base, with the sequence number that it has in the draft's closure.

@@ -6,6 +6,7 @@
 //! - Only an open record changes, so a sealed one is first *reopened*. The exception is a purge, which replaces all volumes.
 //! - A volume holds only what was committed before its job was opened. So a catalog that has opened that job has had all of it.
 
+mod repacking;
 mod sealing;
 
 use std::ops::RangeInclusive;

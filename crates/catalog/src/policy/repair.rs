@@ -152,14 +152,15 @@ fn chunk_homes(
     (homes, line)
 }
 
-/// If a segment's holders that are staying are too few, the nodes that could make up for it, best first.
+/// If a segment's holders that are staying are too few or in one zone, the nodes that could make up for it, best first.
 fn spare_holders(catalog: &Catalog, partition: u32, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    if catalog.machines(staying_holders(catalog, file)) >= catalog.copies.segment {
+    let staying = Vec::from_iter(staying_holders(catalog, file));
+    if catalog.are_enough(&staying, catalog.copies.segment) {
         return Vec::new();
     }
     let mut ranked = Vec::from_iter(usable.iter().copied());
     ranked.sort_by_cached_key(|node| rank(partition.into(), *node));
-    spread(catalog, &Vec::from_iter(staying_holders(catalog, file)), ranked)
+    spread(catalog, &staying, ranked)
 }
 
 fn staying_holders(catalog: &Catalog, file: &File) -> impl Iterator<Item = NodeId> {

@@ -21,7 +21,7 @@ fn cluster(nodes: usize, environment: &[(String, String)]) -> Cluster {
 }
 
 /// A cluster, and the folder that it archives to.
-fn archiving(nodes: usize) -> (Cluster, String) {
+pub fn archiving(nodes: usize) -> (Cluster, String) {
     let cluster = cluster(nodes, &[]);
     let place = cluster.directory().join("archive").display().to_string();
     cluster.tessera(&["admin", "archive", &place]);
@@ -29,7 +29,7 @@ fn archiving(nodes: usize) -> (Cluster, String) {
 }
 
 /// Publishes a version, and waits until the archive has that, and so all before it.
-fn catch_up(cluster: &Cluster) {
+pub fn catch_up(cluster: &Cluster) {
     cluster.tessera(&["update", "INSERT DATA { <a:clock> <a:tick> [] }"]);
     wait_until("the archive has caught up", || {
         let status = cluster.status(cluster.running()[0]);
@@ -52,7 +52,7 @@ fn fill(cluster: &Cluster) {
     catch_up(cluster);
 }
 
-fn assert_restores_alike(old: &Cluster, place: &str) -> Cluster {
+pub fn assert_restores_alike(old: &Cluster, place: &str) -> Cluster {
     let new = cluster(1, &old.environment);
     new.tessera(&["restore", place, "--last-seen", "99"]);
     let fingerprint = |it: &Cluster| it.tessera(&["verify", "--fingerprint-only"]);
@@ -160,7 +160,7 @@ fn holds(place: &str, text: &str) -> bool {
 
 #[test]
 fn a_place_that_is_away_is_reported_holds_up_only_a_purge_and_is_mended_and_erased_when_it_returns() {
-    let (mut cluster, place) = archiving(1);
+    let (cluster, place) = archiving(1);
     save(&cluster, "kept", FACTS);
     save(&cluster, "consent", "<a:x> <a:gave> <Zq8:Wv3Jk> .\n");
     cluster.tessera(&["update", "--draft", "edit", "DELETE WHERE { <Zq8:Wv3Jk> ?p ?o }"]);
@@ -170,20 +170,20 @@ fn a_place_that_is_away_is_reported_holds_up_only_a_purge_and_is_mended_and_eras
     catch_up(&cluster);
     assert!(holds(&place, "Wv3Jk"));
     let later = files(format!("{place}/chunks")).into_iter().filter(|file| !first.contains(file));
-    later.for_each(|file| fs::remove_file(file).unwrap());
 
     let away = format!("{place}-away");
-    cluster.kill(0);
     fs::rename(&place, &away).unwrap();
     fs::create_dir(&place).unwrap();
-    cluster.start_all();
+    later.for_each(|file| {
+        fs::remove_file(Path::new(&away).join("chunks").join(file.file_name().unwrap())).unwrap()
+    });
     cluster.tessera(&["withdraw", "consent"]);
     let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
     let report = || get(&cluster, &format!("/runs/{run}"));
     wait_until("the purge waits", || {
         report()["waiting_for"].as_str().is_some_and(|it| it.contains("archive"))
     });
-    assert!(cluster.tessera(&["status"]).contains("mount it"));
+    wait_until("the status says why", || cluster.tessera(&["status"]).contains("mount it"));
     assert!(!cluster.get(0, "/metrics").text.contains("tessera_archive_lag_seconds 0"));
     assert!(files(&place).is_empty());
 

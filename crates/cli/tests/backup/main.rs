@@ -1,7 +1,9 @@
 //! Backups of real clusters, restored into others.
 
 mod archive;
+mod archive_faults;
 mod buckets;
+mod fourth_release;
 mod places;
 mod third_release;
 mod upgrade;

@@ -16,9 +16,13 @@ const NODES: usize = 6;
 
 /// A cluster of which nothing runs yet, on the data directories of a story.
 fn unpacked(story: &str, nodes: usize) -> Cluster {
+    unpacked_from("0.3", story, nodes)
+}
+
+pub fn unpacked_from(release: &str, story: &str, nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(TESSERA, nodes);
     cluster.set_seeds(nodes.min(3));
-    let archive = format!("{}/tests/data-0.3/{story}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/tests/data-{release}/{story}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     fs::create_dir(old(&cluster, "")).unwrap();
     let mut tar = Command::new("tar");
     assert!(
@@ -29,23 +33,23 @@ fn unpacked(story: &str, nodes: usize) -> Cluster {
 }
 
 /// The path of something in the story's archive.
-fn old(cluster: &Cluster, name: &str) -> String {
+pub fn old(cluster: &Cluster, name: &str) -> String {
     cluster.directory().join("old").join(name).display().to_string()
 }
 
-fn put(cluster: &Cluster, name: &str, node: usize) {
+pub fn put(cluster: &Cluster, name: &str, node: usize) {
     _ = fs::remove_dir_all(cluster.data(node));
     let mut copy = Command::new("cp");
     assert!(copy.args(["-rT", &old(cluster, name)]).arg(cluster.data(node)).status().unwrap().success());
 }
 
-fn start(cluster: &mut Cluster) {
+pub fn start(cluster: &mut Cluster) {
     cluster.start_all();
     cluster.wait_ready();
 }
 
 /// The status and text that release 0.3 gave for each path.
-fn answers(cluster: &Cluster) -> BTreeMap<String, (u16, String)> {
+pub fn answers(cluster: &Cluster) -> BTreeMap<String, (u16, String)> {
     serde_json::from_slice(&fs::read(old(cluster, "answers.json")).unwrap()).unwrap()
 }
 
@@ -72,7 +76,7 @@ fn sorted(text: &str) -> Vec<&str> {
 }
 
 #[track_caller]
-fn assert_answers(cluster: &Cluster, expected: impl IntoIterator<Item = (String, (u16, String))>) {
+pub fn assert_answers(cluster: &Cluster, expected: impl IntoIterator<Item = (String, (u16, String))>) {
     let nodes = cluster.running().into_iter().cycle();
     for ((path, (status, text)), node) in expected.into_iter().zip(nodes) {
         let answer = retried(|| cluster.get(node, &path));
@@ -86,7 +90,7 @@ fn assert_answers(cluster: &Cluster, expected: impl IntoIterator<Item = (String,
 }
 
 /// What release 0.3 had as the latest version of a story, in both forms.
-fn last_closure(cluster: &Cluster) -> [(String, (u16, String)); 2] {
+pub fn last_closure(cluster: &Cluster) -> [(String, (u16, String)); 2] {
     let answers = answers(cluster);
     let version = &serde_json::from_str::<Value>(&answers["/versions/latest"].1).unwrap()["version"];
     ["triples", "triples?form=canonical"]

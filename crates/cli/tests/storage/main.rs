@@ -26,6 +26,7 @@ mod lost_history;
 mod operations;
 mod purged_imports;
 mod refills;
+mod remnants;
 mod sealed;
 mod sent_chunks;
 mod slow_clients;

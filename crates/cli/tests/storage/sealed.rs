@@ -17,7 +17,7 @@ use crate::forks::id_of;
 /// With volumes of 8 records, no more than this many stay open.
 const OPEN_MAX: u64 = 13;
 
-fn start(nodes: usize, volume_records: &str) -> Cluster {
+pub fn start(nodes: usize, volume_records: &str) -> Cluster {
     let mut cluster = Cluster::stopped(TESSERA, nodes);
     cluster.environment.push(("TESSERA_VOLUME_RECORDS".into(), volume_records.into()));
     cluster.start_all();
@@ -57,7 +57,7 @@ fn await_sealing(cluster: &Cluster) {
     });
 }
 
-fn files(cluster: &Cluster, magic: &[u8]) -> Vec<PathBuf> {
+pub fn files(cluster: &Cluster, magic: &[u8]) -> Vec<PathBuf> {
     let all = cluster.running().into_iter().flat_map(|node| cluster.files(node));
     let mut files = Vec::from_iter(all.filter(|path| fs::read(path).is_ok_and(|it| it.starts_with(magic))));
     files.sort_by_key(|path| id_of(path));
@@ -77,7 +77,7 @@ fn stored_terms(cluster: &Cluster) -> String {
     terms
 }
 
-fn exported(cluster: &Cluster) -> BTreeSet<String> {
+pub fn exported(cluster: &Cluster) -> BTreeSet<String> {
     cluster.tessera(&["export"]).lines().map(str::to_owned).collect()
 }
 
@@ -238,7 +238,9 @@ fn a_lost_pack_names_its_batches_and_a_resend_or_a_backup_refills_them() {
     publish(&cluster, 0..8);
     let backup = cluster.directory().join("backup").display().to_string();
     cluster.tessera(&["backup", &backup]);
+    let unpacked = files(&cluster, Chunk::MAGIC);
     publish(&cluster, 8..30);
+    wait_until("only the pack has the first batches", || !unpacked.iter().any(|path| path.exists()));
     await_sealing(&cluster);
     assert_says(cluster.command(&["backup", &backup]).output().unwrap(), true, "copied 22 of 30 batches");
     let (before, job) = (exported(&cluster), id_of(&files(&cluster, volume::MAGIC)[0]).job);

@@ -60,8 +60,11 @@ impl Consensus {
     /// they keep its chunks even if the catalog forgets them.
     pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
         let catalog = self.local();
-        // Its volume has as many copies as its chunks.
-        if batch.is_some_and(|id| catalog.ledger.batches > 0 && !catalog.batches.contains_key(id)) {
+        let is_open = |id| {
+            catalog.batches.contains_key(id) || catalog.drafts.values().any(|draft| draft.batch(id).is_some())
+        };
+        // The volume of a sealed batch has as many copies as its chunks.
+        if batch.is_some_and(|id| catalog.ledger.batches > 0 && !is_open(id)) {
             return Ok(());
         }
         self.confirm_on(catalog.copies.batch, batch).await

@@ -7,7 +7,7 @@
 //!
 //! That word does not cover the chunks of a job that the catalog never opened. It may have gone back in time, and then they
 //! may be the last copies of a batch. Nor does it cover another cluster's chunks. And a spare copy of a chunk that is on record goes
-//! only once the copies that count have been read.
+//! only once the copies that count have been read. The files from which a pack was made stay while that is short of copies.
 //!
 //! A restore closes the jobs of a lost history. But if this node has no record of such a chunk's batch, a member that is away may have one,
 //! even if it has been removed meanwhile. And so may a node that only the lost history knew. So only a purge deletes it, and only once some node has claimed it.
@@ -116,13 +116,21 @@ pub(super) fn collect(
             && !is_claimed_and_purged(id)
             && may_be_chunk(&store.path(folder, id))
     };
+    let in_danger = catalog.last_pack_in_danger();
+    let may_be_last = |id: FileId| {
+        Some(id.job) < in_danger && !catalog.is_purged(id) && may_be_chunk(&store.path(FILES, id))
+    };
     // A run that was stopped may have left the disk too full for the next.
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
         let is_due = match is_chunk(catalog, id) {
             true => checked.contains(&id),
-            false => since.elapsed() >= delay || abandoned.contains(&id.job) || catalog.is_purged(id),
+            false => {
+                (since.elapsed() >= delay && !may_be_last(id))
+                    || abandoned.contains(&id.job)
+                    || catalog.is_purged(id)
+            }
         };
         if may_be_reported(FILES, id)
             || store.is_unknown_chunk(catalog, FILES, id)

@@ -15,6 +15,7 @@ mod health;
 mod in_use;
 mod packs;
 mod release;
+mod remnants;
 mod repair;
 mod scrub;
 mod store;
@@ -82,6 +83,7 @@ impl Files {
         let files = Self { store, network, catalog, collecting: Arc::default(), sending };
         files.serve(copies_bytes);
         files.serve_parts();
+        files.serve_remnants();
         files
     }
 

@@ -24,7 +24,7 @@ pub(super) const PART_BYTES_MAX: u64 = 8 << 20;
 
 /// So much stays in the core's cache until it is hashed.
 const CHECKED_AT_ONCE_BYTES: usize = 256 << 10;
-const TRAILER_BYTES: u64 = 16;
+pub(super) const TRAILER_BYTES: u64 = 16;
 /// How much of the content [`Checksums::tail`] covers. A segment's footer must fit.
 const TAIL_BYTES: usize = 256;
 

@@ -43,7 +43,7 @@ impl Versions {
             (self.node.clone(), catalog.closure(reader.version).ok_or_else(|| dropped(version))?);
         let record = catalog.version(reader.version).ok_or_else(|| dropped(version))?;
         crate::explain::parse_stored(catalog.rules_of(record))?;
-        let triples = record.triples;
+        let (triples, is_outdated) = (record.triples, catalog.is_outdated(version));
         // The steps count the chunks of all graphs.
         let progress = if is_confined { watch::Sender::new(progress.borrow().clone()) } else { progress };
         Ok(async move {
@@ -59,7 +59,13 @@ impl Versions {
                 progress,
                 findings: Mutex::default(),
             };
-            let found = audit.run(&self, sample).await;
+            let mut found = audit.run(&self, sample).await;
+            if let Some(found) = found.as_mut().ok().filter(|it| is_outdated && !it.problems.is_empty()) {
+                found.problems.push(format!(
+                    "facts that are missing or have no proof are no damage: {}",
+                    crate::explain::OUTDATED
+                ));
+            }
             // What a purge has erased meanwhile is no damage.
             check_kept(&*self.node.catalog().await?, version)?;
             if is_confined { without_reasons(found) } else { found }

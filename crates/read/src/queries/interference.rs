@@ -96,7 +96,9 @@ fn batches_after(catalog: &Catalog, version: u64) -> Option<Vec<&Batch>> {
     let is_small = later.len() <= LATER_BATCHES_MAX
         && later.iter().map(|it| it.triples()).sum::<u64>() <= LATER_TRIPLES_MAX;
     let are_as_sent = later.iter().all(|batch| batch.withdrawn.is_none() && batch.purged.is_none());
-    let has_its_rules = catalog.main.rules == *catalog.rules_of(read) && !catalog.is_restoring();
+    let has_its_rules = catalog.main.rules == *catalog.rules_of(read)
+        && !catalog.is_restoring()
+        && !catalog.is_outdated(version);
     let has_its_labels = !catalog.main.has_old_labels && version >= catalog.main.labels_from;
     (is_small && are_as_sent && has_its_rules && has_its_labels).then_some(later)
 }

@@ -28,10 +28,10 @@ const TRANSFERS_AT_ONCE: usize = 8;
 pub struct Args {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables
     to: String,
-    /// Also read the chunks that are there already, and replace any that fail their checksums
-    #[arg(long)]
-    verify: bool,
-    /// Afterwards delete all but the last N backups there, and the chunks that only they had. Implies --verify
+    /// Read the chunks that are there already, and replace any that fail their checksums. Every backup does so
+    #[arg(long = "verify")]
+    _verify: bool,
+    /// Afterwards delete all but the last N backups there, and the chunks that only they had
     #[arg(long, value_name = "N")]
     keep: Option<NonZeroUsize>,
     #[command(flatten)]
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         unchanged = unchanged_batches(&last, &history);
         last_chunks = last.chunks;
     }
-    forget_damaged(&mut last_chunks, &archive, args.verify || args.keep.is_some(), &progress)?;
+    forget_damaged(&mut last_chunks, &archive, &progress)?;
     let mut chunks = last_chunks.clone();
     chunks.retain(|batch, _| unchanged.contains(batch));
     let copied = drafts::copy(&mut history, &chunks, &client, &archive, &progress).and_then(|mut copied| {
@@ -198,20 +198,13 @@ fn unchanged_batches(last: &Manifest, history: &History) -> HashSet<String> {
     known.filter(|it| backed_up.get(&it.batch) == Some(&&it.checksums)).map(|it| it.batch.clone()).collect()
 }
 
-/// Drops each batch with a chunk that is missing or of the wrong size or, if they are to be `read` or it is in doubt, corrupt.
-fn forget_damaged(
-    chunks: &mut Chunks,
-    archive: &Archive,
-    read: bool,
-    progress: &Progress,
-) -> anyhow::Result<()> {
+/// Drops each batch with a chunk that is missing or corrupt.
+fn forget_damaged(chunks: &mut Chunks, archive: &Archive, progress: &Progress) -> anyhow::Result<()> {
     let all: Vec<_> = chunks.values().flatten().collect();
     let (sizes, damaged) = (archive.chunk_sizes()?, Mutex::new(HashSet::new()));
-    let doubtful = archive.doubtful_chunks()?;
     in_parallel(&all, TRANSFERS_AT_ONCE, |chunk| {
-        let read = read || doubtful.contains(&chunk.checksum);
         progress.show("checking the last backup", None);
-        if sizes.get(&chunk.checksum) != Some(&chunk.bytes) || (read && archive.chunk(chunk).is_err()) {
+        if sizes.get(&chunk.checksum) != Some(&chunk.bytes) || archive.chunk(chunk).is_err() {
             progress.line(format!("chunk {} is missing or damaged; copying it again", chunk.checksum));
             damaged.lock().expect("no panic while noting").insert(chunk.checksum.clone());
         }

@@ -1,0 +1,74 @@
+//! What an upgrade does to the closures and rules of the release before.
+//!
+//! A run takes it for granted that the closure it extends is what this build would have made. So when the voters restart under another
+//! *edition* of the reasoning, all versions so far become *outdated*. They stay readable as they were published.
+//!
+//! Invariant: nothing is built on an outdated closure. The next version is made from the batches, with this release's text of the
+//! built-in rules, and so is the closure of a draft with an outdated base.
+
+use std::sync::Arc;
+
+use tessera_rules::RuleFile;
+
+use crate::{Catalog, Rules};
+
+/// Goes up with each release under which the same batches and rules may give another closure, or that mends a built-in set.
+pub const EDITION: u8 = 3;
+
+const UPGRADED: &str = "the cluster was upgraded";
+
+/// `rules`, with this release's text of the built-in sets.
+pub(crate) fn renewed(rules: &Rules) -> Rules {
+    Some(Arc::new(RuleFile::renewed(rules))).filter(|new| new != rules).unwrap_or_else(|| rules.clone())
+}
+
+impl Catalog {
+    /// Whether another release may have made a version, so that this one might not conclude the same.
+    pub fn is_outdated(&self, version: u64) -> bool {
+        (1..=self.outdated_through).contains(&version)
+    }
+
+    /// Whether the next version must be built from the batches.
+    pub(crate) fn is_rebuild_due(&self) -> bool {
+        self.main.has_old_labels || self.is_outdated(self.latest().version)
+    }
+
+    /// For voters that have restarted. Throws away the unpublished work of another edition.
+    pub(crate) fn take_up_edition(&mut self) {
+        if std::mem::replace(&mut self.edition, EDITION) == EDITION {
+            return;
+        }
+        self.outdated_through = self.latest().version;
+        self.give_up_publication(self.latest().published_ms.unwrap_or(0));
+        self.drafts.clone().keys().for_each(|draft| self.forget_closure_of(draft, UPGRADED));
+        if self.main.run.is_some() {
+            self.renew_rules();
+            match self.running_purge() {
+                Some(_) => self.rewrite_again(UPGRADED),
+                None => self.start_over(UPGRADED),
+            }
+        }
+    }
+
+    /// For a run that begins. The catalog has the text of its rules, so that each version keeps those that made it.
+    ///
+    /// Nobody has asked for the change, so it overrules none of an operator's, not even one that was lost.
+    pub(crate) fn renew_rules(&mut self) {
+        if self.is_restoring() && self.main.closures.is_empty() {
+            // A backup does not say which release made its versions, which the updates in its drafts have read.
+            self.outdated_through = self.latest().version;
+        }
+        let rules = renewed(&self.main.rules);
+        if rules != self.main.rules {
+            self.main.rules = rules;
+            self.note_restored_rules();
+        }
+        for (name, dataset) in &self.datasets.clone() {
+            if let Some(rules) =
+                dataset.rules.as_ref().map(renewed).filter(|it| dataset.rules.as_ref() != Some(it))
+            {
+                self.dataset_mut(name).rules = Some(rules);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! An archive that decays, hangs, or is away when the cluster restarts.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use tessera_testkit::cluster::{Cluster, wait_until};
+
+use crate::archive::{archiving, assert_restores_alike, catch_up};
+use crate::{FACTS, MISTAKE, back_up, files, save};
+
+fn flip_a_bit(path: &PathBuf) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn rot_is_mended_by_the_next_backup_and_in_the_archive_by_itself() {
+    let (cluster, archive) = archiving(1);
+    let backup = format!("{archive}-backup");
+    catch_up(&cluster);
+    back_up(&cluster, &[&backup]);
+    files(format!("{backup}/chunks")).iter().for_each(flip_a_bit);
+    back_up(&cluster, &[&backup]);
+    assert_restores_alike(&cluster, &backup);
+    for folder in ["chunks", "manifests"] {
+        let last = files(format!("{archive}/{folder}"))
+            .into_iter()
+            .rfind(|it| !it.to_string_lossy().contains("unchecked"));
+        let (path, sound) = last.map(|path| (path.clone(), fs::read(path).unwrap())).unwrap();
+        let before = cluster.status(0)["archive"]["backup"].clone();
+        flip_a_bit(&path);
+        wait_until("it is written again", || {
+            cluster.status(0)["archive"]["backup"] != before || fs::read(&path).unwrap() == sound
+        });
+    }
+    assert_restores_alike(&cluster, &archive);
+}
+
+#[test]
+fn backups_go_on_while_the_leader_tidies() {
+    let (mut cluster, _) = archiving(1);
+    cluster.kill(0);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "archive-while-tidying=sleep:3600000")]);
+    (0..2).for_each(|_| catch_up(&cluster));
+}
+
+fn wait_for_refusal(cluster: &Cluster, reason: &str) {
+    wait_until(reason, || {
+        let answer = cluster.get(0, "/versions/latest");
+        assert_ne!(answer.status, 200, "{}", answer.text);
+        answer.text.contains(reason)
+    });
+}
+
+#[test]
+fn a_restart_waits_for_an_archive_that_it_cannot_read_until_an_operator_decides() {
+    for fault in ["returns", "stays away", "is damaged"] {
+        let (mut cluster, place) = archiving(1);
+        let away = format!("{place}-away");
+        cluster.copy_disks(&[0]);
+        catch_up(&cluster);
+        cluster.kill(0);
+        match fault {
+            "is damaged" => files(format!("{place}/pages")).iter().for_each(flip_a_bit),
+            _ => fs::rename(&place, &away).unwrap(),
+        }
+        cluster.start_on_copied_disks(&[0]);
+        wait_for_refusal(&cluster, "tessera admin archive --off");
+        if fault == "returns" {
+            fs::rename(&away, &place).unwrap();
+            wait_for_refusal(&cluster, "tessera restore");
+        } else {
+            cluster.tessera(&["admin", "archive", "--off"]);
+            cluster.wait_ready();
+        }
+    }
+}
+
+/// While this has its lease, to open the file waits, as it does on NFS when the server is away. It then lets more time pass than a node
+/// gives its own disk.
+const HOLDER: &str = "import fcntl, os, signal, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+file = os.open(sys.argv[1], os.O_RDWR)
+while True:
+    try:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        break
+    except BlockingIOError:
+        time.sleep(0.01)
+print(flush=True)
+signal.sigtimedwait([signal.SIGIO], 120)
+time.sleep(25)";
+
+#[test]
+fn a_folder_that_hangs_is_not_taken_for_the_nodes_own_disk() {
+    let (cluster, place) = archiving(1);
+    save(&cluster, "before", FACTS);
+    let mut holder = Command::new("python3");
+    let mut holder =
+        holder.args(["-c", HOLDER, &format!("{place}/archive.txt")]).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(holder.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    save(&cluster, "meanwhile", MISTAKE);
+    assert!(holder.wait().unwrap().success());
+    assert!(!cluster.log(0).contains("hangs"));
+    catch_up(&cluster);
+    assert_restores_alike(&cluster, &place);
+}

@@ -1,0 +1,110 @@
+//! What release 0.4 has left behind opens whole, and nothing is built on its closures. `data-0.4/make.py` tells the stories.
+
+use std::fs;
+
+use tessera_testkit::cluster::{Cluster, retried};
+
+use crate::third_release::{answers, assert_answers, last_closure, old, put, start, unpacked_from};
+use crate::{TESSERA, get, refused};
+
+const LAPSED: &str = "<http://example.org/Lapsed>";
+/// The `owl-el` of 0.3 misses it.
+const PAIR: &str =
+    "<http://example.org/A> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <http://example.org/B>";
+
+/// The draft becomes the version that 0.4 has shown for it.
+fn assert_publishes_the_draft(cluster: &Cluster, source: &Cluster) {
+    cluster.tessera(&["draft", "publish", "open"]);
+    let preview = answers(source)["/versions/latest/triples?draft=open"].clone();
+    assert_answers(cluster, [("/versions/latest/triples".to_owned(), preview)]);
+    cluster.tessera(&["verify"]);
+    cluster.tessera(&["verify", "--dataset", "genes"]);
+}
+
+#[test]
+fn drafts_datasets_tags_and_sealed_records_are_found_and_again_after_a_restart() {
+    let mut cluster = unpacked_from("0.4", "curated", 3);
+    for _ in 0..2 {
+        cluster.running().into_iter().for_each(|node| cluster.kill(node));
+        start(&mut cluster);
+        assert_answers(&cluster, answers(&cluster));
+    }
+    assert_publishes_the_draft(&cluster, &cluster);
+    assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path.contains("cited")));
+}
+
+#[test]
+fn its_backup_its_archive_and_a_salvage_of_its_directories_are_restored() {
+    let source = unpacked_from("0.4", "curated", 3);
+    let mut salvage = source.command(&["salvage", "--to", &old(&source, "salvaged")]);
+    assert!(salvage.args((0..3).map(|node| source.data(node))).status().unwrap().success());
+    for place in ["backup", "archive", "salvaged"] {
+        let new = Cluster::start(TESSERA, 1);
+        new.tessera(&["restore", &old(&source, place), "--last-seen", "20"]);
+        let is_kept = |path: &String| path.starts_with("/batches/") || path.contains("/latest/triples");
+        assert_answers(&new, answers(&source).into_iter().filter(|(path, _)| is_kept(path)));
+        assert_answers(&new, last_closure(&source));
+        assert_publishes_the_draft(&new, &source);
+    }
+}
+
+#[test]
+fn a_directory_on_which_it_was_killed_is_left_as_it_can_start_on_it() {
+    let mut cluster = unpacked_from("0.4", "curated", 3);
+    put(&cluster, "killed", 2);
+    cluster.start_node(2, &[]);
+    assert!(!cluster.wait_for_exit(2).success());
+    assert!(cluster.log(2).contains("stop it with SIGTERM"), "{}", cluster.log(2));
+    assert_eq!(fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap(), "tessera data format 14\n");
+}
+
+#[test]
+fn whatever_makes_the_first_version_builds_on_neither_the_old_closure_nor_the_old_rules() {
+    let deletion = format!("DELETE {{ ?sample ?p ?c }} WHERE {{ ?sample ?p ?c . ?c a {LAPSED} }}");
+    let in_steps = format!("INSERT DATA {{ <a:s> <a:p> <a:o> }}; {deletion}");
+    let firsts: [&[&str]; 6] = [
+        &["run"],
+        &["update", &deletion],
+        &["update", &in_steps],
+        &["draft", "publish", "night"],
+        &["admin", "purge"],
+        &["restore"],
+    ];
+    for first in firsts {
+        let mut cluster = unpacked_from("0.4", "stale", 1);
+        start(&mut cluster);
+        if first == ["restore"] {
+            let (new, place) = (Cluster::start(TESSERA, 1), old(&cluster, "backup"));
+            cluster.tessera(&["backup", &place]);
+            new.tessera(&["restore", &place, "--last-seen", "1"]);
+            cluster = new;
+        } else {
+            cluster.tessera(first);
+        }
+        let export = cluster.tessera(&["export"]);
+        assert!(
+            export.contains(PAIR) && export.contains("/sample>") && !export.contains(LAPSED),
+            "{first:?}"
+        );
+        let changes = retried(|| cluster.get(0, "/versions/2/changes?since=1"));
+        assert!(changes.status == 410 || changes.text.contains(PAIR), "{first:?}: {changes:?}");
+        refused(&cluster, &["draft", "publish", "lapsed"], 2, "its update");
+        cluster.tessera(&["verify"]);
+        let version = get(&cluster, "/versions/latest");
+        cluster.kill(0);
+        start(&mut cluster);
+        cluster.tessera(&["run"]);
+        assert_eq!(get(&cluster, "/versions/latest"), version, "one rebuild is enough");
+    }
+}
+
+#[test]
+fn before_that_a_draft_is_reasoned_anew_and_the_checks_of_the_old_version_name_the_cause() {
+    let mut cluster = unpacked_from("0.4", "stale", 1);
+    start(&mut cluster);
+    let preview = retried(|| cluster.get(0, "/versions/latest/triples?draft=night")).text;
+    assert!(preview.contains(PAIR) && !preview.contains(LAPSED));
+    refused(&cluster, &["verify"], 1, "an earlier release");
+    let class = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+    refused(&cluster, &["explain", "<http://example.org/consent>", class, LAPSED], 2, "an earlier release");
+}

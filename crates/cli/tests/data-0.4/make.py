@@ -1,0 +1,108 @@
+"""Makes the archives in this folder: `python3 make.py BINARY_OF_0.4 FIRST_PORT BINARY_OF_0.3`.
+
+They are laid out as those of `../data-0.3`, and `../backup/fourth_release.rs` opens them. Never make them again with a later build.
+"""
+
+import json
+import os
+import sys
+import tarfile
+import tempfile
+from importlib import import_module
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+sys.path[0] = str(HERE.parent / "data-0.3")
+third: Any = import_module("make")
+FOURTH_RELEASE, THIRD_RELEASE = third.BINARY, os.path.abspath(sys.argv[3])
+GENES = "http://example.org/genes"
+FILES = {
+    "chain.ttl": """:r owl:propertyChainAxiom (:t :u) ; rdfs:range :Item .
+        :A a owl:Class ;
+           rdfs:subClassOf [ owl:onProperty :t ; owl:someValuesFrom [ owl:onProperty :u ; owl:someValuesFrom :Box ] ] .
+        :B a owl:Class ; owl:equivalentClass [ owl:onProperty :r ; owl:someValuesFrom :Item ] .
+        :consent :ends "2027-01-01T12:00:00"^^xsd:dateTime . :sample :under :consent .""",
+    "consent.srl": """RULE { ?c a :Lapsed }
+        WHERE { ?c :ends ?any NOT { ?c :ends ?t FILTER(?t > "2027-01-01T00:00:00Z"^^xsd:dateTime) } }""",
+}
+
+
+def stop(cluster: Any) -> None:
+    for process in cluster.running.values():
+        process.terminate()
+    while cluster.running:
+        assert cluster.running.popitem()[1].wait() == 0
+
+
+def curated(cluster: Any) -> None:
+    """Drafts, a dataset, a tag and sealed records. Leaves a `backup`, an `archive`, and node 2 when it was `killed`."""
+    cluster.init()
+    cluster.run("admin", "archive", str(cluster.folder / "archive"))
+    cluster.run("dataset", "create", "genes", "--graphs", GENES)
+    for file in ["schema.ttl", "donors.ttl", "samples.trig", "mistake.ttl"]:
+        cluster.ingest(file)
+    cluster.ingest("release-1.ttl", "--graph", GENES, "--replace")
+    cluster.run("run")
+    cluster.run("tag", "cited")
+    cluster.run("withdraw", "mistake")
+    for number in range(8):
+        cluster.update(f"edit-{number}", f"INSERT DATA {{ :e{number} a :Blood ; :donor :bo }}")
+    cluster.ingest("release-2.ttl", "--graph", GENES, "--replace", "--draft", "night")
+    cluster.run("draft", "publish", "night")
+    cluster.kill([2])
+    cluster.copy(2, "killed")
+    cluster.start([2])
+    cluster.wait_ready()
+    cluster.ingest("release-3.ttl", "--graph", GENES, "--replace", "--draft", "open")
+    cluster.run("update", "--draft", "open", third.PREFIXES + "DELETE WHERE { :s1 :volume ?volume }")
+    cluster.run("run", "--rebuild")
+
+    def is_archived() -> bool:
+        status = json.loads(cluster.get("/status")[1])
+        return bool(status["archive"]["version"] == status["version"] and not status["archive"]["lag_seconds"])
+
+    third.wait_until(is_archived)
+    cluster.run("admin", "archive", "--off")
+    cluster.run("backup", str(cluster.folder / "backup"))
+    cluster.note_answers()
+    noted = cluster.folder / "answers.json"
+    more = ["/tags", "/versions/cited/triples"]
+    more += [f"/versions/latest/triples?{option}" for option in ["draft=open", "dataset=genes"]]
+    answers = {path: cluster.get(path) for path in more}
+    assert all(status == 200 for status, _ in answers.values()), answers
+    earlier = {path: it for path, it in json.loads(noted.read_text()).items() if it[0] != 404 or "/runs/" not in path}
+    noted.write_text(json.dumps(earlier | answers, indent=0, sort_keys=True))
+
+
+def stale(cluster: Any) -> None:
+    """The closure and the `owl-el` of 0.3, which 0.4 has taken over. The update in the draft `lapsed` has read them."""
+    cluster.run("init", "--nodes", "1", "--rules", "owl-el", "--rules", "consent.srl")
+    cluster.ingest("chain.ttl")
+    cluster.run("run")
+    stop(cluster)
+    third.BINARY = FOURTH_RELEASE
+    cluster.start([0])
+    deletion = "DELETE { ?sample :under ?c } WHERE { ?sample :under ?c . ?c a :Lapsed }"
+    cluster.run("update", "--draft", "lapsed", third.PREFIXES + deletion)
+    cluster.ingest("late.ttl", "--draft", "night")
+    cluster.run("diff", "--draft", "night")
+
+
+def main() -> None:
+    os.environ["TESSERA_VOLUME_RECORDS"] = "3"
+    with tempfile.TemporaryDirectory() as scratch:
+        os.chdir(scratch)
+        for name, text in (third.FILES | FILES).items():
+            Path(name).write_text(third.PREFIXES + text)
+        for story, size, binary in [(curated, 3, FOURTH_RELEASE), (stale, 1, THIRD_RELEASE)]:
+            third.BINARY = binary
+            with third.Cluster(Path(scratch, story.__name__), size) as cluster:
+                story(cluster)
+                stop(cluster)
+            with tarfile.open(HERE / f"{story.__name__}.tar.gz", "w:gz") as archive:
+                archive.add(cluster.folder, ".")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,114 @@
+//! A bad bit or an old disk costs no batch that some disk still has, and changes none.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+
+use tessera_rdf::Chunk;
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::catalog::{metric, stop_all};
+use crate::sealed::{exported, files, start};
+use crate::{TESSERA, lines, save_batches};
+
+/// Has the first 8 of 12 batches sealed, and waits until their own files are gone.
+fn seal(cluster: &Cluster) {
+    cluster.tessera(&["run"]);
+    wait_until("there is one pack", || files(cluster, Chunk::MAGIC).len() == 3 * (1 + 4));
+}
+
+#[test]
+fn old_disks_give_back_the_batches_of_a_pack_that_they_lack() {
+    let mut cluster = start(3, "8");
+    save_batches(&cluster, "b", 12);
+    let loose =
+        Vec::from_iter(files(&cluster, Chunk::MAGIC).into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    seal(&cluster);
+    let (before, packed) = (exported(&cluster), files(&cluster, Chunk::MAGIC));
+    stop_all(&mut cluster);
+    packed.iter().for_each(|path| fs::remove_file(path).unwrap());
+    loose.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    cluster.environment.push(("TESSERA_COLLECT_AFTER".into(), "0s".into()));
+    cluster.start_all();
+    assert_rebuilds(&cluster);
+    assert_eq!(exported(&cluster), before);
+}
+
+fn assert_rebuilds(cluster: &Cluster) {
+    wait_until("a batch of the pack is read", || {
+        cluster.get(0, "/batches/b-1/content").text.contains("example")
+    });
+    cluster.tessera(&["run", "--rebuild"]);
+}
+
+#[test]
+fn of_a_pack_whose_copies_are_all_damaged_only_the_batch_is_lost_that_none_has() {
+    let mut cluster = start(3, "8");
+    save_batches(&cluster, "b", 12);
+    seal(&cluster);
+    let mut packs = files(&cluster, Chunk::MAGIC);
+    packs.sort_by_key(|path| std::cmp::Reverse(path.metadata().unwrap().len()));
+    stop_all(&mut cluster);
+    for (quarter, path) in (1..4).zip(packs) {
+        let mut bytes = fs::read(&path).unwrap();
+        [20, bytes.len() * quarter / 4].into_iter().for_each(|at| bytes[at] ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.start_all();
+    cluster.wait_ready();
+    wait_until("one batch is lost", || cluster.status(0)["lost_batches"]["count"] == 1);
+    cluster.tessera(&["withdraw", "b-0"]);
+    assert_rebuilds(&cluster);
+    assert_eq!(exported(&cluster), lines(10..120).lines().map(str::to_owned).collect());
+}
+
+#[test]
+fn the_retry_of_a_drafts_batch_is_confirmed_by_three_machines_although_other_batches_are_sealed() {
+    let mut cluster = start(3, "8");
+    save_batches(&cluster, "b", 12);
+    seal(&cluster);
+    assert!(metric(&cluster, 0, "sealed_batches") > 0);
+    assert!(retried(|| cluster.put_batch(0, "new?draft=night", lines(0..1))).status < 300);
+    cluster.kill(2);
+    wait_until("the retry asks for the third history file", || {
+        let answer = cluster.put_batch(0, "new?draft=night", lines(0..1));
+        assert_ne!(answer.status, 200);
+        answer.text.contains("history files")
+    });
+}
+
+#[test]
+fn an_upload_that_is_damaged_while_it_waits_for_its_turn_is_not_saved() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let body = lines(0..2_000);
+    let begin = |id: usize, start: &str| {
+        let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+        let head = format!(
+            "Host: {}\r\nContent-Type: application/n-triples\r\nContent-Length: {}",
+            cluster.address(0),
+            body.len()
+        );
+        write!(socket, "PUT /batches/{id} HTTP/1.1\r\n{head}\r\n\r\n{start}").unwrap();
+        socket
+    };
+    let spool = || {
+        let open = fs::read_dir(format!("/proc/{}/fd", cluster.family(0)[0].id))
+            .unwrap()
+            .flatten()
+            .map(|it| it.path());
+        let mut own = open
+            .filter(|it| it.is_file() && fs::read_link(it).is_ok_and(|to| to.starts_with(cluster.data(0))));
+        own.find(|path| fs::read(path).is_ok_and(|it| it == body.trim_end().as_bytes()))
+    };
+    let mut uploads = Vec::new();
+    wait_until("an upload finds no turn", || {
+        uploads.push(begin(uploads.len(), body.trim_end()));
+        let file = spool().and_then(|path| fs::File::options().write(true).open(path).ok());
+        file.is_some_and(|file| file.write_all_at(b"8", 25).is_ok())
+    });
+    uploads.iter_mut().for_each(|socket| _ = socket.write_all(b"\n"));
+    uploads.iter_mut().for_each(|socket| _ = socket.read_exact(&mut [0; 12]));
+    cluster.tessera(&["run"]);
+    assert!(exported(&cluster) == body.lines().map(str::to_owned).collect());
+}
