@@ -76,20 +76,26 @@ pub(crate) fn compare_durations(left: Duration, right: Duration) -> Option<Order
     orders[0].filter(|_| orders.iter().all(|order| *order == orders[0]))
 }
 
-/// Two years, or two months of years, in one time zone. The indexes and `ORDER BY` know those only as text, so
-/// they are compared only where that is the order of their values.
+/// For a year, or a month of a year: the seconds from 1970 to its start.
+pub(crate) fn start_of_part(value: &Value) -> Option<Decimal> {
+    let Value::Typed { lexical, datatype } = value else { return None };
+    let (year, month, zone) = match datatype.strip_prefix(XSD)? {
+        "gYear" => lexical.parse().map(|it: GYear| (it.year(), 1, it.timezone_offset())).ok()?,
+        "gYearMonth" => {
+            lexical.parse().map(|it: GYearMonth| (it.year(), it.month(), it.timezone_offset())).ok()?
+        }
+        _ => return None,
+    };
+    let (sign, zone) = (if year < 0 { "-" } else { "" }, zone.map(|it| it.to_string()).unwrap_or_default());
+    Value::Date(format!("{sign}{:04}-{month:02}-01{zone}", year.unsigned_abs()).parse().ok()?).seconds()
+}
+
+/// Two years, or two months of years. The index of values does not know those, so two spellings of one are not found equal.
 pub(crate) fn compare_parts(left: &Value, right: &Value) -> Option<Ordering> {
-    fn split<'a>(value: &'a Value) -> Option<(&'a str, [&'a str; 2])> {
-        let Value::Typed { lexical, datatype } = value else { return None };
-        let length = match datatype.strip_prefix(XSD)? {
-            "gYear" => (0..10_000).contains(&lexical.parse::<GYear>().ok()?.year()).then_some(4),
-            "gYearMonth" => (0..10_000).contains(&lexical.parse::<GYearMonth>().ok()?.year()).then_some(7),
-            _ => None,
-        };
-        lexical.split_at_checked(length?).map(|(part, zone)| (part, [datatype, zone]))
-    }
-    let ((left, kind), (right, its_kind)) = (split(left)?, split(right)?);
-    (kind == its_kind).then(|| left.cmp(right))
+    let (Value::Typed { datatype, .. }, Value::Typed { datatype: its, .. }) = (left, right) else {
+        return None;
+    };
+    Some(start_of_part(left)?.cmp(&start_of_part(right)?)).filter(|order| datatype == its && order.is_ne())
 }
 
 pub(crate) fn add(left: &Value, right: &Value) -> Option<Value<'static>> {

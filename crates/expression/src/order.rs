@@ -96,6 +96,8 @@ pub(crate) enum ValueClass {
     Time(Option<i128>),
     /// The instant that it leads to from 1970.
     Duration(Option<i128>),
+    /// A year or a month of a year, by its start and then by its spelling.
+    Part(i128, String),
     /// `suffix` is the language or the datatype, and empty for an `xsd:string`.
     Text {
         lexical: String,
@@ -116,6 +118,9 @@ impl OrderKey {
     pub fn of(value: Option<&Value>) -> Self {
         let Some(value) = value else { return Self(ValueClass::Unbound) };
         let value = value.value();
+        if let (Some(start), Value::Typed { lexical, .. }) = (calendar::start_of_part(&value), &value) {
+            return Self(ValueClass::Part(units(start), lexical.to_string()));
+        }
         Self(match value {
             Value::Blank(label) => ValueClass::Blank(label.into()),
             Value::Iri(iri) => ValueClass::Iri(iri.into()),

@@ -13,20 +13,16 @@ use crate::proof::Fact;
 
 /// No stored term has this id or a higher one.
 const FIRST_ABSENT: u64 = 3 << (Id::BITS - 2);
-/// A smaller clique is read again whenever its least member is wanted.
-const REMEMBERED_MEMBERS_MIN: usize = 1024;
 
 /// The terms of one closure. A term that it lacks gets an id too, under which a look-up finds nothing.
 pub(crate) struct TermTable {
     closure: Closure,
     absent: RefCell<Interner>,
-    /// The least member of some large cliques of blank nodes.
-    least: RefCell<HashMap<Id, Vec<u8>>>,
 }
 
 impl TermTable {
     pub fn new(closure: &Closure) -> Self {
-        Self { closure: closure.clone(), absent: RefCell::default(), least: RefCell::default() }
+        Self { closure: closure.clone(), absent: RefCell::default() }
     }
 
     /// The representative of each of `terms`.
@@ -65,33 +61,6 @@ impl TermTable {
             }
         }
         Ok(TermTexts { stored: self.closure.names(View::Canonical, stored)?, own: absent })
-    }
-
-    /// The same, but a clique of blank nodes has the least of them, where the canonical form may show any. That is the one
-    /// from which a rule makes the labels of new nodes.
-    pub fn least_texts(&self, ids: impl IntoIterator<Item = Id>) -> Result<TermTexts, Error> {
-        let is_blank = |&id: &Id| id.bits() < FIRST_ABSENT && id.kind() == Kind::Blank;
-        let (mut blank, others): (Vec<_>, Vec<_>) = ids.into_iter().partition(is_blank);
-        let (mut texts, mut remembered) = (self.texts(others)?, self.least.borrow_mut());
-        blank.sort_unstable();
-        blank.dedup();
-        blank.retain(|&id| remembered.get(&id).map(|text| texts.own.insert(id, text.clone())).is_none());
-        let mut cliques = vec![(Vec::new(), 0); blank.len()];
-        self.closure.for_each_members(&blank, |members, names| {
-            for (&(position, _), &name) in members.iter().zip(names) {
-                let (least, count) = &mut cliques[position];
-                if *count == 0 || name < &least[..] {
-                    *least = name.to_vec();
-                }
-                *count += 1;
-            }
-            Ok(())
-        })?;
-        for (id, (least, count)) in blank.into_iter().zip(cliques) {
-            remembered.extend((count >= REMEMBERED_MEMBERS_MIN).then(|| (id, least.clone())));
-            texts.own.insert(id, least);
-        }
-        Ok(texts)
     }
 
     fn absent_text(&self, id: Id) -> Option<Vec<u8>> {

@@ -59,6 +59,8 @@ impl Scripted {
             "moved" => ("301 Moved\r\nlocation: good", String::new()),
             "loop" => ("307 Moved\r\nlocation: loop", String::new()),
             "escape" => ("302 Found\r\nlocation: ../private/good", String::new()),
+            "tiring" if requests.lock().unwrap().len() == 2 => ("503 Busy", String::new()),
+            "waking" if requests.lock().unwrap().len() == 1 => ("503 Busy", String::new()),
             "failing" => ("500 Oops", "out of order".into()),
             "page" => ("200 OK\r\ncontent-type: text/html", "<html/>".into()),
             "qlever" => (JSON, format!(r#"{OPENING}{SOLUTION}]}}, "meta": {{"result-size-total": 1}}}}"#)),
@@ -198,4 +200,29 @@ fn an_endpoint_gets_batches_and_nothing_else_and_can_only_fail_its_query() {
     let encoded: String = query("/public/good", "").bytes().map(|byte| format!("%{byte:02x}")).collect();
     let url = cluster.url(0, &format!("/sparql?query={encoded}"));
     assert_eq!(request("GET", &url, &[("if-none-match", "W/\"0\"")], &[]).status, 200);
+}
+
+#[test]
+fn a_silent_service_counts_for_all_rows_or_for_none() {
+    let endpoint = Scripted::start();
+    let cluster = allowing(&endpoint.url, 1);
+    let values: String = (0..450).map(|n| format!("<e:s{n}> ")).collect();
+    let query = |path| {
+        format!(
+            "SELECT * {{ VALUES ?x {{ {values} }} SERVICE SILENT <{}/{path}> {{ ?x a 1 }} }}",
+            endpoint.url
+        )
+    };
+    assert_eq!(retried(|| ask(&cluster, 0, "", "*/*", &query("tiring"))).status, 424);
+    endpoint.requests.lock().unwrap().clear();
+    assert_eq!(rows(&cluster, 0, "", &query("waking")).len(), 450);
+}
+
+#[test]
+fn a_service_resolves_iris_against_the_base_of_the_query() {
+    let far = Cluster::start(BINARY, 1);
+    let url = far.url(0, "/sparql");
+    let query =
+        format!("BASE <http://e/gene/> SELECT ?g {{ SERVICE <{url}> {{ BIND(IRI('7157') AS ?g) }} }}");
+    assert_eq!(rows(&allowing(&url, 1), 0, "", &query), ["<http://e/gene/7157>"]);
 }

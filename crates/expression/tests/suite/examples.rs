@@ -60,7 +60,10 @@ fn results_are_these_very_terms() {
         (r#""1969"^^xsd:gYear != "1970"^^xsd:gYear"#, "true"),
         (r#""1970-11Z"^^xsd:gYearMonth <= "1970-02Z"^^xsd:gYearMonth"#, "false"),
         (r#""1970-13"^^xsd:gYearMonth > "1970-02"^^xsd:gYearMonth"#, ""),
-        (r#""10000"^^xsd:gYear < "1970"^^xsd:gYear"#, ""),
+        (r#""10000"^^xsd:gYear < "1970"^^xsd:gYear"#, "false"),
+        (r#""-1200"^^xsd:gYear < "-0030"^^xsd:gYear"#, "true"),
+        (r#""-0030-02"^^xsd:gYearMonth < "-0030-11"^^xsd:gYearMonth"#, "true"),
+        (r#""1969Z"^^xsd:gYear < "1970"^^xsd:gYear"#, "true"),
         // Casts and patterns
         (r#"xsd:int("012")"#, r#""12"^^xsd:int"#),
         ("xsd:byte(128)", ""),
@@ -293,4 +296,13 @@ fn patterns_are_those_of_xpath() {
         let constant = parse(&format!("REGEX(?text, {pattern:?}, {flags:?})"));
         assert!(Formula::compile(&constant, &CompileOptions::default()).is_err(), "{pattern}");
     }
+}
+
+#[test]
+fn years_are_sorted_by_their_values() {
+    let key = |year| {
+        let term = format!("\"{year}\"^^<http://www.w3.org/2001/XMLSchema#gYear>");
+        tessera_expression::OrderKey::of(Some(&tessera_expression::Value::parse(term.as_bytes())))
+    };
+    assert!(["-1200", "-0450", "-0030", "0079", "1970+01:00", "1970", "10000"].map(key).is_sorted());
 }

@@ -145,7 +145,7 @@ impl<'a> UpperProver<'a> {
         }
         let (variables, terms) = (rule.solution_variables(), &self.lookups.terms);
         let values = solutions.iter().flat_map(|row| variables.iter().filter_map(|&it| row.binding[it]));
-        let texts = terms.least_texts(values)?;
+        let texts = terms.texts(values)?;
         for node in nodes {
             let solution = |row: &Row| {
                 Vec::from_iter(variables.iter().filter_map(|&it| Some(texts.get(row.binding[it]?))))

@@ -155,13 +155,14 @@ pub(super) struct Clique {
     /// The representative first.
     pub ids: Vec<Id>,
     pub texts: Terms,
-    /// The position of the least IRI, or else of the representative.
+    /// The position of the least IRI, or else of the least blank node.
     pub canonical: usize,
 }
 
 /// The canonical member is the first in this order. It drops the closing bracket, which would put `<a>` after `<a1>`.
+/// Only the texts count, so every way to a closure gives it the same canonical form.
 pub(crate) fn precedence(text: &[u8]) -> (bool, &[u8]) {
-    if Kind::of(text) == Kind::Iri { (false, &text[..text.len() - 1]) } else { (true, &[]) }
+    if Kind::of(text) == Kind::Iri { (false, &text[..text.len() - 1]) } else { (true, text) }
 }
 
 impl Clique {

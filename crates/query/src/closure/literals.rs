@@ -69,13 +69,14 @@ impl Closure {
     }
 
     /// Hands `take` the labels that contain all the folded `words`, and those of the things that have the one word as their id: all
-    /// of them, or only so many of the `closest`.
+    /// of them, or only so many of the `closest`. The caller says if it will match them `in_graphs`.
     pub(crate) fn find_labels(
         &self,
         view: View,
         words: &[String],
         properties: &LabelProperties,
         closest: Option<usize>,
+        in_graphs: bool,
         take: &mut dyn FnMut(Vec<FoundLabel>) -> Result<()>,
     ) -> Result<()> {
         let mut best = Vec::new();
@@ -102,10 +103,32 @@ impl Closure {
                     keep(Vec::new())
                 },
             )?;
-            keep(self.labels_of(things, &request)?)?;
+            keep(self.labels_of(things, &request, in_graphs)?)?;
         }
-        self.page_through_labels(&request, keep)?;
+        self.page_through_labels(&request, |found| keep(self.with_hubs_confirmed(found, &request)?))?;
         take(best)
+    }
+
+    /// The triples of a hub lie everywhere, so its owner cannot tell which properties have it as their value, if any.
+    fn with_hubs_confirmed(
+        &self,
+        mut found: Vec<FoundLabel>,
+        request: &LabelsRequest,
+    ) -> Result<Vec<FoundLabel>> {
+        let (mut asked, mut patterns) = (Vec::new(), Vec::new());
+        for (position, label) in found.iter().enumerate().filter(|(_, it)| self.layout().is_hub(it.id)) {
+            for (bit, &property) in request.properties.iter().enumerate().filter(|(_, key)| key.is_some()) {
+                asked.push((position, bit));
+                patterns.push([None, property, Some(label.id)]);
+            }
+        }
+        for ((position, bit), triples) in
+            asked.into_iter().zip(self.triples(request.view, &patterns, Some(1))?)
+        {
+            found[position].properties &= !(u16::from(triples.is_empty()) << bit);
+        }
+        found.retain(|label| label.properties != 0);
+        Ok(found)
     }
 
     fn page_through_labels(
@@ -131,7 +154,13 @@ impl Closure {
     }
 
     /// The labels that each of `things` has under the first property that gives it any, but for those that `request` finds itself.
-    fn labels_of(&self, mut things: Vec<Id>, request: &LabelsRequest) -> Result<Vec<FoundLabel>> {
+    /// If they are for matching `in_graphs`, any property may be the only one there, so all are taken.
+    fn labels_of(
+        &self,
+        mut things: Vec<Id>,
+        request: &LabelsRequest,
+        in_graphs: bool,
+    ) -> Result<Vec<FoundLabel>> {
         things.sort_unstable();
         things.dedup();
         let properties = request.properties.iter().enumerate().filter(|(_, key)| key.is_some());
@@ -142,7 +171,7 @@ impl Closure {
         let mut found = Vec::<FoundLabel>::new();
         for (bit, mut triples) in bits.into_iter().zip(self.triples(request.view, &patterns, None)?) {
             triples.retain(|&[thing, _, id]| {
-                !id.is_resource() && found.last().is_none_or(|last| last.thing != Some(thing))
+                !id.is_resource() && (in_graphs || found.last().is_none_or(|last| last.thing != Some(thing)))
             });
             let (distance, properties) = (Distance::new(-1, ""), 1 << bit);
             found.extend(triples.iter().map(|&[thing, _, id]| FoundLabel {

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
-use tessera_rdf::Kind;
 use tessera_store::{Id, Span};
 
 use crate::closure::cache::precedence;
@@ -129,11 +128,12 @@ impl<'a> Moves<'a> {
         let (closure, cliques) = (self.closures[side], &self.cliques[side]);
         let own_part = |representative| self.part_of(representative, representative);
         let mut leading = HashMap::from_iter(representatives.iter().map(|&it| (it, own_part(it))));
-        // A clique with an IRI has one as its representative, and any other is named after its representative.
-        let moved_iris = |it: Id| cliques[&it].moved.iter().copied().filter(|it| it.kind() == Kind::Iri);
-        let is_open = |&it: &Id| moved_iris(it).any(|member| self.parts[&member] != own_part(it));
+        // A clique with an IRI has one as its representative, so the canonical member is of the representative's kind.
+        let rivals =
+            |it: Id| cliques[&it].moved.iter().copied().filter(move |member| member.kind() == it.kind());
+        let is_open = |&it: &Id| rivals(it).any(|member| self.parts[&member] != own_part(it));
         let open = Vec::from_iter(representatives.iter().copied().filter(is_open));
-        let mut contests = Vec::from_iter(open.into_iter().map(|it| (it, Vec::from_iter(moved_iris(it)))));
+        let mut contests = Vec::from_iter(open.into_iter().map(|it| (it, Vec::from_iter(rivals(it)))));
         for aliases_max in ALIASES_READ {
             let is_partly_listed = |it: Id| cliques[&it].size > cliques[&it].moved.len() as u64 + 1;
             for contests in contests.chunks_mut(TERMS_AT_ONCE / aliases_max) {

@@ -116,9 +116,7 @@ impl<'a> Fates<'a> {
             return Ok(fates);
         }
         for (&representative, &part) in &before {
-            let is_named_alike =
-                representative.kind() == tessera_rdf::Kind::Iri || part[TO] == representative;
-            let is_still_canonical = is_named_alike && after[&part[TO]] == part;
+            let is_still_canonical = after[&part[TO]] == part;
             fates.of_cliques.insert(representative, Fate { representative: part[TO], is_still_canonical });
             let clique = &moves.cliques[FROM][&representative];
             let together = match part[TO] == representative {

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use icu_normalizer::DecomposingNormalizerBorrowed;
+use icu_normalizer::properties::CanonicalCombiningClassMapBorrowed;
 use memchr::memmem::Finder;
 
 /// Within a phrase, these stand between the words, and so many at most.
@@ -24,7 +25,8 @@ pub(crate) fn fold(text: &str, folded: &mut String) {
     for letter in decomposed.flat_map(char::to_lowercase) {
         match letter {
             _ if folded.len() - start > GROWTH_MAX * text.len().max(256) => return,
-            '\u{300}'..='\u{36f}' | '\u{ad}' => {}
+            '\u{ad}' | '\u{34f}' | '\u{640}' => {}
+            _ if is_accent(letter) => {}
             '\u{2010}'..='\u{2015}' | '\u{2212}' => folded.push('-'),
             // Unicode does not take these apart.
             'ß' => folded.push_str("ss"),
@@ -33,12 +35,21 @@ pub(crate) fn fold(text: &str, folded: &mut String) {
             'ø' => folded.push('o'),
             'ł' => folded.push('l'),
             'đ' => folded.push('d'),
+            'ħ' => folded.push('h'),
+            'ŧ' => folded.push('t'),
+            'ǥ' => folded.push('g'),
             'ı' => folded.push('i'),
             'ς' => folded.push('σ'),
             '’' => folded.push('\''),
             other => folded.push(other),
         }
     }
+}
+
+/// Accents, and the vowel marks that writers of Hebrew, Arabic and Syriac leave out. The marks of the other classes, such as
+/// those of Indic scripts and of kana, make another letter.
+fn is_accent(letter: char) -> bool {
+    matches!(CanonicalCombiningClassMapBorrowed::new().get_u8(letter), 1 | 10..=36 | 200..)
 }
 
 /// The folded form of a word that may be an id, such as `OBI_0000655` or `GO:0005634`: it has a digit, and something more.
@@ -50,12 +61,23 @@ pub(crate) fn as_id(word: &str) -> Option<String> {
     })
 }
 
-/// Appends to `folded` the value of a literal, or the id at the end of an IRI that has one.
+/// What follows the last `/` or `#` of an IRI, or else all of it.
+fn last_part(term: &str) -> Option<&str> {
+    term.strip_prefix('<')?.strip_suffix('>')?.rsplit(['/', '#']).next()
+}
+
+/// Whether the folded `id` is the last part of an IRI, or what follows a `:` or `=` there.
+pub(crate) fn ends_in_id(term: &[u8], id: &str) -> bool {
+    let part = str::from_utf8(term).ok().and_then(last_part);
+    let ends = std::iter::successors(part, |end| Some(end.split_once([':', '='])?.1));
+    ends.filter(|end| end.len() <= GROWTH_MAX * id.len()).any(|end| as_id(end).is_some_and(|end| end == id))
+}
+
+/// Appends to `folded` the value of a literal, or the last part of an IRI that may end in an id.
 pub(crate) fn fold_term(term: &[u8], folded: &mut String) -> Option<()> {
     let text = str::from_utf8(term).ok()?;
-    if let Some(iri) = text.strip_prefix('<') {
-        let (_, name) = iri.rsplit_once(['/', '#']).or_else(|| iri.rsplit_once(':'))?;
-        folded.push_str(&as_id(name.strip_suffix('>')?)?);
+    if let Some(part) = last_part(text) {
+        folded.push_str(&as_id(part)?);
         return Some(());
     }
     let value = match text.contains('\\').then(|| tessera_rdf::from_text(term)) {
@@ -70,9 +92,9 @@ fn is_in_word(letter: char) -> bool {
     letter.is_alphanumeric() || letter == '_'
 }
 
-/// The whole words of a text.
+/// The runs of letters and digits in a text. A label of rank 0 to 2 has all those of the words, whatever joins them.
 pub(crate) fn tokens(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|letter| !is_in_word(letter)).filter(|token| !token.is_empty())
+    text.split(|letter: char| !letter.is_alphanumeric()).filter(|token| !token.is_empty())
 }
 
 /// How many characters a folded text has, if separators in a row count as one. For a long text it is its bytes.

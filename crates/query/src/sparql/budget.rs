@@ -17,7 +17,8 @@ pub struct Limits<'a> {
 pub(super) struct Budget<'a> {
     limits: Limits<'a>,
     used_bytes: Cell<usize>,
-    /// At most those of the limits.
+    /// Those of them that [`Budget::allow_only`] bounds.
+    bounded_bytes: Cell<usize>,
     allowed_bytes: Cell<usize>,
     ticks: Cell<u32>,
 }
@@ -27,7 +28,8 @@ impl<'a> Budget<'a> {
         Self {
             limits,
             used_bytes: Cell::new(0),
-            allowed_bytes: limits.memory_bytes.into(),
+            bounded_bytes: Cell::new(0),
+            allowed_bytes: usize::MAX.into(),
             ticks: Cell::new(0),
         }
     }
@@ -38,7 +40,7 @@ impl<'a> Budget<'a> {
 
     /// From now on, no more than so many `bytes` may be taken on top of those that are.
     pub fn allow_only(&self, bytes: usize) {
-        self.allowed_bytes.set(self.used_bytes.get().saturating_add(bytes).min(self.limits.memory_bytes));
+        self.allowed_bytes.set(self.bounded_bytes.get().saturating_add(bytes));
     }
 
     pub fn proceed(&self) -> Result<()> {
@@ -53,9 +55,14 @@ impl<'a> Budget<'a> {
 
     /// Takes `bytes` until the result is dropped.
     pub fn hold(&self, bytes: usize) -> Result<Reservation<'_>> {
-        let mut held = Reservation { budget: self, bytes: 0 };
+        let mut held = Reservation { budget: self, bytes: 0, is_bounded: true };
         held.grow(bytes)?;
         Ok(held)
+    }
+
+    /// For memory that depends on a LIMIT or a cache. It counts only against the query's limit, and so cannot move the end of a trial.
+    pub fn hold_beside_trial(&self) -> Reservation<'_> {
+        Reservation { budget: self, bytes: 0, is_bounded: false }
     }
 }
 
@@ -63,6 +70,7 @@ impl<'a> Budget<'a> {
 pub(super) struct Reservation<'a> {
     budget: &'a Budget<'a>,
     bytes: usize,
+    is_bounded: bool,
 }
 
 impl Reservation<'_> {
@@ -71,8 +79,11 @@ impl Reservation<'_> {
     }
 
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
-        let Budget { used_bytes, allowed_bytes, limits, .. } = self.budget;
-        if bytes > allowed_bytes.get() - used_bytes.get() {
+        let Budget { used_bytes, bounded_bytes, allowed_bytes, limits, .. } = self.budget;
+        let bounded = if self.is_bounded { bytes } else { 0 };
+        if bytes > limits.memory_bytes - used_bytes.get()
+            || bounded > allowed_bytes.get() - bounded_bytes.get()
+        {
             return Err(Error::OverLimit(format!(
                 "the query needs more than its {} MiB of memory: make it more selective, add a LIMIT, \
                  or work on an export",
@@ -80,12 +91,17 @@ impl Reservation<'_> {
             )));
         }
         used_bytes.set(used_bytes.get() + bytes);
+        bounded_bytes.set(bounded_bytes.get() + bounded);
         self.bytes += bytes;
         Ok(())
     }
 
     pub fn release(&mut self) {
-        self.budget.used_bytes.set(self.budget.used_bytes.get() - std::mem::take(&mut self.bytes));
+        let bytes = std::mem::take(&mut self.bytes);
+        self.budget.used_bytes.update(|used| used - bytes);
+        if self.is_bounded {
+            self.budget.bounded_bytes.update(|bounded| bounded - bytes);
+        }
     }
 }
 

@@ -87,7 +87,7 @@ impl Query<'_> {
             }
         }
         let plan_again = || {
-            // A subquery's slice at the top has been taken for the query's own.
+            // Which rows a subquery's slice takes follows from its plan.
             let is_alike = |other: &plan::CompiledQuery| {
                 !matches!(other.plan[..], [plan::Step::Source(plan::Source::Slice { .. })])
                     && other.output.variables() == program.output.variables()

@@ -217,3 +217,19 @@ fn a_run_with_too_many_moves_is_estimated_from_few_texts() {
     assert!(found.removed_is_estimate && (36_000..44_000).contains(&found.removed), "{found:?}");
     assert!(work.load(Relaxed) < 300_000, "{work:?}");
 }
+
+/// A purge's changes are taken to be empty, so its rebuild must not rename a clique.
+#[test]
+fn the_canonical_form_does_not_depend_on_the_way_to_a_closure() {
+    for seed in 0..20 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut line = |n| format!("_:b{} owl:sameAs _:b{} ; :p {n} . ", random.u8(..40), random.u8(..40));
+        let nights = [(); 3].map(|()| String::from_iter((0..8).map(&mut line)));
+        let versions = versions(&nights, usize::MAX, false, &Arc::default());
+        let rebuilt = Metered::build(&[chunk(&nights.concat())], 5, usize::MAX).reader();
+        let [grown, at_once] =
+            [&versions[2], &rebuilt].map(|it| sorted_lines(|out| it.export(Form::Canonical, 1, out)));
+        assert_eq!(grown, at_once, "seed {seed}");
+        check(VersionPair { from: (1, &versions[1]), to: (2, &versions[2]), same_ids: true }, "a night");
+    }
+}

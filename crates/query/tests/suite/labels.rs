@@ -15,13 +15,19 @@ fn found(closure: &Closure, view: View, columns: &str, words: &str, limit: &str)
 
 #[test]
 fn case_accents_and_forms_make_no_difference() {
-    let alike: [&[&str]; 6] = [
+    let alike: [&[&str]; 11] = [
         &["Sjögren", "Sjo\u{308}gren", "SJÖGREN", "sjogren"],
         &["ﬁbrosis", "Fibrosis", "ｆｉｂｒｏｓｉｓ"],
         &["Gefäß", "GEFASS"],
         &["5 µm", "5\u{a0}μm"],
         &["ΟΔΟΣ", "οδός"],
         &["Guillain–Barré", "guillain-barre"],
+        &["Ħamrun", "hamrun"],
+        &["\u{642}\u{64e}\u{644}\u{652}\u{628}", "\u{642}\u{644}\u{628}"],
+        &["\u{5db}\u{5bc}\u{5b8}\u{5d1}\u{5b5}\u{5d3}", "\u{5db}\u{5d1}\u{5d3}"],
+        // The mark that voices a kana makes another word.
+        &["がん"],
+        &["かん"],
     ];
     let text = String::from_iter(alike.concat().iter().map(|label| format!(":x {LABEL} '{label}' . ")));
     let closure = Metered::build(&[chunk(&text)], 3, 1000).reader();
@@ -65,8 +71,9 @@ fn a_thing_is_found_by_its_id() {
 fn the_closest_are_the_first_of_all_labels_with_the_words() {
     let mut dice = fastrand::Rng::with_seed(4);
     let mut word = || String::from_iter((0..dice.usize(1..5)).map(|_| dice.char('a'..='m')));
-    let labels =
-        std::collections::BTreeSet::from_iter((0..30_000).map(|_| [word(), word(), word()].join(" ")));
+    let labels = std::collections::BTreeSet::from_iter(
+        (0..30_000).map(|n| [word(), word(), word()].join([" ", "_", "-"][n % 3])),
+    );
     let triples = Vec::from_iter(labels.iter().map(|label| format!(":x {LABEL} '{label}' . ")));
     let nights =
         [0, 1, 2].map(|night| chunk(&String::from_iter(triples.iter().skip(night).step_by(3).cloned())));
@@ -84,5 +91,67 @@ fn the_closest_are_the_first_of_all_labels_with_the_words() {
                 "{words}"
             );
         }
+    }
+}
+
+#[test]
+fn a_thing_is_found_by_its_id_whatever_its_size_graph_or_kind_of_iri() {
+    let things = [
+        ("GO:1", "urn:miriam:GO:1"),
+        ("GO:2", "GO:2"),
+        ("CHEBI:3", "http://e/search?id=CHEBI:3"),
+        ("44", "urn:isbn:44"),
+        ("HUB:5", "http://e/HUB_5"),
+        ("HUB:6", "http://e/HUB_6"),
+        ("HUB:7", "http://e/HUB_7"),
+    ];
+    let mut text = format!("<urn:ALGO:1> {LABEL} 'other' . :sample_44 {LABEL} 'other' . ");
+    for (n, (_, iri)) in things.iter().enumerate() {
+        let name = "name".repeat(n + 1);
+        text += &format!("<{iri}> {LABEL} '{name}' . ");
+        text += &format!(":g {{ <{iri}> <http://www.w3.org/2004/02/skos/core#prefLabel> 'own {name}' }} ");
+        text.extend((0..300).filter(|_| iri.contains("HUB")).map(|k| format!("<{iri}> :member :m{k} . ")));
+    }
+    let closure = Metered::build(&[chunk(&text)], 7, 100).reader();
+    assert_eq!(closure.layout().hub_subjects.len(), 3);
+    for (id, iri) in things {
+        let search = format!("?x <urn:tessera:search> '{id}'");
+        for form in ["{ # }", "FROM :g { # }", "{ GRAPH :g { # } }", "{ GRAPH ?g { # } }"] {
+            let query = format!("SELECT ?x {}", form.replace('#', &search));
+            assert_eq!(
+                ask(&closure, View::Expanded, LIMITS, &query).unwrap(),
+                [format!("<{iri}>")],
+                "{query}"
+            );
+        }
+    }
+}
+
+#[test]
+fn common_values_that_are_no_labels_take_no_place_among_the_closest() {
+    let mut text = String::from_iter((0..5).map(|n| format!(":x{n} {LABEL} 'frozen tissue {n}' . ")));
+    text.extend((0..200).map(|n| format!(":s{n} :status 'frozen' . :t{n} {LABEL} 'frozen cell' . ")));
+    let closure = Metered::build(&[chunk(&text)], 3, 100).reader();
+    assert_eq!(closure.layout().hubs.len(), 2);
+    for view in [View::Expanded, View::Canonical, View::Asserted] {
+        let all = found(&closure, view, "DISTINCT ?l", "frozen", "");
+        assert_eq!(all.len(), 6);
+        for count in 1..=6 {
+            assert_eq!(found(&closure, view, "DISTINCT ?l", "frozen", &count.to_string()), all[..count]);
+        }
+    }
+}
+
+#[test]
+fn the_closest_have_a_phrase_whatever_joins_its_words() {
+    let mut dice = fastrand::Rng::with_seed(1);
+    let mut word = || String::from_iter((0..dice.usize(4..8)).map(|_| dice.char('a'..='z')));
+    let phrases = Vec::from_iter((0..20_000).map(|_| [word(), word()]));
+    let label = |n: usize| phrases[n].join([" ", "_", "-", "__"][n % 4]);
+    let text = String::from_iter((0..phrases.len()).map(|n| format!(":x{n} {LABEL} '{}' . ", label(n))));
+    let closure = Metered::build(&[chunk(&text)], 1, 1000).reader();
+    for (n, words) in phrases.iter().enumerate().take(40) {
+        let closest = found(&closure, View::Expanded, "?l", &words.join(" "), "1");
+        assert_eq!(closest, [format!("\"{}\"", label(n))]);
     }
 }

@@ -205,3 +205,62 @@ fn a_plan_does_not_depend_on_earlier_queries() {
     assert!(shards.work.load(Relaxed) < 100_000);
     assert_eq!(found, ask(&shards.reader(), View::Expanded, LIMITS, query).unwrap());
 }
+
+/// Owners leave a clause to the reader if it has many matches, or a term that the version lacks.
+#[test]
+fn an_offset_counts_solutions_and_not_the_matches_of_one_pattern() {
+    let mut text = String::new();
+    for n in 0..3000 {
+        write!(text, ":s{n} :code {n} . ").unwrap();
+        (0..if n % 100 == 0 { 300 } else { n % 3 })
+            .for_each(|k| write!(text, ":s{n} :has :m{n}-{k} . ").unwrap());
+    }
+    let clauses = [
+        "OPTIONAL { ?s :has ?m }",
+        "FILTER NOT EXISTS { ?s :has ?m }",
+        "FILTER EXISTS { ?s :has ?m }",
+        "MINUS { ?s :has ?m }",
+        "{ ?s :has ?m } UNION { ?s :code ?m }",
+    ];
+    for hub_entries_min in [200, 100_000] {
+        let mut readers = Readers::new(Metered::build(&[chunk(&text)], 2, hub_entries_min), None);
+        for absent in ["", "OPTIONAL { ?s :absent ?a }", "FILTER NOT EXISTS { ?s :absent ?a }"] {
+            for clause in clauses {
+                let inner = format!("SELECT * {{ ?s :code ?code {absent} {clause} }}");
+                let whole = sorted(readers.check(View::Expanded, &inner, "at the top"));
+                let paged =
+                    readers.pages(View::Expanded, &format!("SELECT * {{ {{ {inner} # }} }}"), whole.len());
+                assert!(sorted(paged) == whole, "{inner}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_limit_of_a_subquery_takes_the_same_rows_under_any_outer_limit() {
+    let low = Thresholds { trial_work: 2000, ..Thresholds::USUAL };
+    let mut readers = Readers::new(things(), Some(low));
+    for inner in ["?n :name ?name FILTER CONTAINS(?name, '77')", "?n :in ?g . ?g :name ?name"] {
+        let query = format!("SELECT * {{ {{ SELECT ?n {{ {inner} }} LIMIT 250 }} }}");
+        assert_eq!(readers.check(View::Expanded, &query, "spread").len(), 250);
+    }
+}
+
+/// Some of these sizes have groups that leave a trial less memory than a batch of their texts takes.
+#[test]
+fn pages_of_groups_with_long_texts_fit_together() {
+    let long = "a word or two ".repeat(700);
+    let line = |n| format!(":p{n} :number {n} ; :abstract '{n} {long}' ; :summary '{long} {n}' . ");
+    let shards = Metered::build(&[chunk(&String::from_iter((0..1800).map(line)))], 4, 100_000);
+    let reader = Workers::with_memory(&shards, Thresholds::USUAL, LIMITS.memory_bytes).reader();
+    for size in (300..1800).step_by(50) {
+        let page = |limit: usize| {
+            let query = format!(
+                "SELECT ?p ?text (STRLEN(MAX(?s)) AS ?length) {{ ?p :number ?n ; :abstract ?text ; :summary ?s \
+                 FILTER(?n < {size}) }} GROUP BY ?p ?text LIMIT {limit}"
+            );
+            ask(&reader, View::Expanded, LIMITS, &query).unwrap()
+        };
+        assert!(page(10) == page(300)[..10], "{size} groups");
+    }
+}

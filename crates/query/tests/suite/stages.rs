@@ -24,6 +24,7 @@ pub struct Workers(Arc<State>, Arc<dyn Shards>);
 struct State {
     shards: Arc<Metered>,
     thresholds: Thresholds,
+    task_bytes: usize,
     stage: Mutex<Option<Stage>>,
     spilled: Mutex<Vec<ByteBuf>>,
     damages: AtomicBool,
@@ -43,9 +44,21 @@ pub fn low_thresholds(seed: u64) -> Thresholds {
 
 impl Workers {
     pub fn new(shards: &Arc<Metered>, thresholds: Thresholds) -> Self {
+        Self::with_memory(shards, thresholds, SMALL.memory_bytes)
+    }
+
+    pub fn with_memory(shards: &Arc<Metered>, thresholds: Thresholds, task_bytes: usize) -> Self {
         let (stage, spilled, damages, tasks) = Default::default();
         Self(
-            Arc::new(State { shards: shards.clone(), thresholds, stage, spilled, damages, tasks }),
+            Arc::new(State {
+                shards: shards.clone(),
+                thresholds,
+                task_bytes,
+                stage,
+                spilled,
+                damages,
+                tasks,
+            }),
             shards.clone(),
         )
     }
@@ -85,7 +98,8 @@ impl Cluster for Workers {
         let mut stage = self.0.stage.lock().unwrap();
         let Stage { plan, tasks } = stage.as_mut().unwrap();
         let task = tasks.swap_remove(self.0.tasks.fetch_add(1, Relaxed) * 7 % tasks.len());
-        Ok(run_task(&self.reader(), SMALL, plan, &task.share)?.into())
+        Ok(run_task(&self.reader(), Limits { memory_bytes: self.0.task_bytes, ..LIMITS }, plan, &task.share)?
+            .into())
     }
 
     fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {

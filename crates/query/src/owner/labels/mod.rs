@@ -13,7 +13,7 @@ use tessera_store::{Id, Layout, Order, Partition, Reader, Span, TERMS_MAX};
 use self::index::Index;
 use self::piece::{Piece, rows_of_part, rows_of_start, rows_of_token};
 use crate::request::literals::{Distance, FoundLabel, LabelsPage, LabelsRequest};
-use crate::request::words::{WordMatcher, fold_term, length, tokens};
+use crate::request::words::{WordMatcher, ends_in_id, fold_term, length, tokens};
 
 struct LabelFinder<'a> {
     request: &'a LabelsRequest,
@@ -37,9 +37,7 @@ impl LabelsRequest {
             pieces.extend(Index::of(segment, self.order, &properties).pieces(partition, segment)?);
         }
         let (words, mut rows) = (WordMatcher::new(&self.words), Vec::new());
-        if self.order == Order::ByObject {
-            pieces.extend(piece_of_hubs(layout, partition, &words).map(Arc::new));
-        }
+        pieces.extend(piece_of_hubs(layout, self.order, partition, &words).map(Arc::new));
         self.words.iter().for_each(|word| rows_of_part(word, |row| rows.push(row)));
         // This mixes those of all words.
         rows.sort_unstable();
@@ -57,8 +55,12 @@ impl LabelsRequest {
 }
 
 /// A hub's triples may all lie elsewhere, so no segment here need list it.
-fn piece_of_hubs(layout: &Layout, partition: &Partition, words: &WordMatcher) -> Option<Piece> {
-    let hubs = layout.hubs.range(Id::of_kinds(Kind::Literal..=Kind::Literal)).map(|(&hub, _)| hub);
+fn piece_of_hubs(layout: &Layout, order: Order, partition: &Partition, words: &WordMatcher) -> Option<Piece> {
+    let (hubs, kind) = match order {
+        Order::ByObject => (&layout.hubs, Kind::Literal),
+        Order::BySubject => (&layout.hub_subjects, Kind::Iri),
+    };
+    let hubs = hubs.range(Id::of_kinds(kind..=kind)).map(|(&hub, _)| hub);
     let hubs = Vec::from_iter(hubs.filter(|hub| hub.partition() == partition.index));
     let (mut text, mut labels) = (String::new(), Vec::new());
     partition.texts(&hubs, |position, term| {
@@ -72,12 +74,14 @@ fn piece_of_hubs(layout: &Layout, partition: &Partition, words: &WordMatcher) ->
 }
 
 impl LabelFinder<'_> {
-    /// Looks for the labels that have whole words first, and for others only if those are too few.
+    /// Looks for the labels that have whole words first, and for others only if those are too few. Hubs may turn out to be no
+    /// labels, so they come on top of the `count`.
     fn closest(&self, count: usize, readers: &mut PropertyReaders) -> Vec<FoundLabel> {
         let words = self.words.words;
         let whole = Vec::from_iter(words.iter().flat_map(|word| tokens(word)).flat_map(rows_of_token));
         let begun = Vec::from_iter(tokens(&words[0]).flat_map(rows_of_start));
         let (phrase_length, mut best) = (length(&words.join(" ")), BTreeSet::<FoundLabel>::new());
+        let mut hubs = BTreeSet::new();
         for (ranks, own_rows) in [(0..=2, whole), (3..=3, begun), (4..=4, Vec::new())] {
             let rows = [&own_rows[..], &self.rows].concat();
             if best.len() == count {
@@ -95,8 +99,11 @@ impl LabelFinder<'_> {
                     }
                     if is_match {
                         distance.rank = self.words.rank(label);
-                        if ranks.contains(&distance.rank) && !is_too_far(distance) {
-                            best.extend(self.confirmed(sequence, distance, readers));
+                        if ranks.contains(&distance.rank)
+                            && !is_too_far(distance)
+                            && let Some(found) = self.confirmed(sequence, distance, readers)
+                        {
+                            if self.layout.is_hub(found.id) { &mut hubs } else { &mut best }.insert(found);
                         }
                         if best.len() > count {
                             best.pop_last();
@@ -106,7 +113,7 @@ impl LabelFinder<'_> {
                 });
             }
         }
-        best.into_iter().collect()
+        best.into_iter().chain(hubs).collect()
     }
 
     /// The next matches in the order of their ids, wherever the pieces end.
@@ -120,7 +127,7 @@ impl LabelFinder<'_> {
             let mut matches = Vec::new();
             for piece in pieces {
                 _ = piece.search(&self.words, &self.rows, |sequence, label, is_match| {
-                    if is_match && (start..end).contains(&sequence) {
+                    if is_match && (start..end).contains(&sequence) && self.may_be_sought(label) {
                         matches.push((sequence, self.words.rank(label)));
                     }
                     ControlFlow::Continue(())
@@ -141,6 +148,13 @@ impl LabelFinder<'_> {
         }
     }
 
+    /// Spares reading most of the IRIs that only contain an id.
+    fn may_be_sought(&self, folded: &str) -> bool {
+        let is_before_id = |start: &str| start.is_empty() || start.ends_with(['_', '=']);
+        self.request.order == Order::ByObject
+            || folded.strip_suffix(&self.words.words[0]).is_some_and(is_before_id)
+    }
+
     /// What to report of a term that an index lists, if anything.
     fn confirmed(
         &self,
@@ -150,9 +164,10 @@ impl LabelFinder<'_> {
     ) -> Option<FoundLabel> {
         let (view, owner) = (self.request.view, self.partition.index);
         if self.request.order == Order::BySubject {
-            let id = (distance.rank == 0).then(|| Id::new(Kind::Iri, owner, sequence))?;
+            let (id, mut has_id) = (Id::new(Kind::Iri, owner, sequence), false);
+            self.partition.texts(&[id], |_, term| has_id = ends_in_id(term, &self.words.words[0]));
             let id = view.likely_key((id, self.partition.representatives(&[id])[0]));
-            return Some(FoundLabel { distance, id, properties: 0, thing: None });
+            return has_id.then_some(FoundLabel { distance, id, properties: 0, thing: None });
         }
         let (id, mut properties, mut entries) = (Id::new(Kind::Literal, owner, sequence), 0, Vec::new());
         for (bit, property, reader) in readers {

@@ -52,7 +52,12 @@ impl Compiler<'_> {
             (self.names.len()..width).for_each(|_| _ = self.fresh());
             quick = Some(replace(&mut plan, for_all).steps).filter(|quick| !is_same(quick, &plan.steps));
         }
-        if (offset > 0 || limit.is_some()) && !self.is_sampling || quick.is_some() && !self.is_shown {
+        // A slice at the top is taken for the query's own, whose rows are found in another way than a subquery's.
+        let ends_in_subquery =
+            matches!(plan.steps[..], [Step::Source(Source::Slice { .. })]) && !self.is_shown;
+        if (offset > 0 || limit.is_some() || ends_in_subquery) && !self.is_sampling
+            || quick.is_some() && !self.is_shown
+        {
             plan.slice(quick, offset, limit);
             self.measure(&mut plan);
         }

@@ -1,12 +1,12 @@
 //! `SERVICE`. Nothing is known of another endpoint's data, so it keeps the place that the user gave it among the other parts.
 
-use spargebra::algebra::GraphPattern;
+use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::NamedNodePattern;
 
 use super::builder::PlanBuilder;
 use super::compiler::Compiler;
 use crate::error::Result;
-use crate::sparql::algebra::{certain, in_scope};
+use crate::sparql::algebra::{Subtree, certain, in_scope};
 use crate::sparql::parse::{decode_name, pattern_and_text};
 use crate::sparql::plan::{Place, Service, Step};
 use crate::sparql::row::{Term, Vars};
@@ -45,7 +45,19 @@ impl Compiler<'_> {
 
         plan.decode(answered.iter().copied().chain(endpoint.variable()).collect::<Vars>());
         let (text, certain) = (text.into(), always.iter().copied().collect());
-        plan.steps.push(Step::Service(Box::new(Service { endpoint, silent, text, columns, certain })));
+        let makes_iris = Subtree::Pattern(pattern)
+            .descendants()
+            .any(|(part, _)| matches!(part, Subtree::Expression(Expression::FunctionCall(Function::Iri, _))));
+        let base = self.base_iri.as_ref().filter(|_| makes_iris);
+        let prologue = base.map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
+        plan.steps.push(Step::Service(Box::new(Service {
+            endpoint,
+            silent,
+            prologue,
+            text,
+            columns,
+            certain,
+        })));
         for known in [&mut plan.maybe, &mut plan.maybe_decoded, &mut plan.decoded] {
             known.extend(&answered);
         }

@@ -223,6 +223,6 @@ fn is_scan(plan: &[Step]) -> bool {
     listed_match(plan).is_some_and(|only| {
         let variables =
             only.patterns[0].0.iter().filter_map(Place::variable).chain(only.scope.variable()).count();
-        only.patterns.len() + only.then.len() == 1 && variables == only.variables().len()
+        variables == only.variables().len()
     })
 }

@@ -1,4 +1,6 @@
 //! `SERVICE`: sends another endpoint the values that its pattern is joined on, a batch at a time, and joins the rows with its answers.
+//!
+//! The standard knows one request for a pattern. So with `SILENT`, the first decides whether the endpoint counts for all rows or none.
 
 use std::collections::BTreeMap;
 
@@ -39,6 +41,13 @@ impl Evaluator<'_> {
         batch: &[RowsWithValues],
         out: &mut Batcher,
     ) -> Result<()> {
+        let key = (service.text.clone(), request.endpoint().to_owned());
+        let pass_over = |out: &mut Batcher| {
+            batch.iter().flat_map(|(_, rows)| rows).try_for_each(|row| out.push(row.clone()))
+        };
+        if service.silent && self.silent_services.borrow().get(&key) == Some(&false) {
+            return pass_over(out);
+        }
         // An answer counts only once it is whole, so that a failure can be passed over.
         let (mut solutions, mut held) = (HashMap::<Vec<Value>, Vec<Row>>::new(), self.budget.hold(0)?);
         let lists = Vec::from_iter(batch.iter().map(|(values, _)| &values[..]));
@@ -57,8 +66,9 @@ impl Evaluator<'_> {
             }
             Ok(Extent::Capped(failure)) | Err(failure) => Err(failure),
         };
-        if service.silent && matches!(asked, Err(Error::Service(_) | Error::BadQuery(_))) {
-            return batch.iter().flat_map(|(_, rows)| rows).try_for_each(|row| out.push(row.clone()));
+        let has_failed = matches!(asked, Err(Error::Service(_) | Error::BadQuery(_)));
+        if service.silent && !*self.silent_services.borrow_mut().entry(key).or_insert(!has_failed) {
+            return pass_over(out);
         }
         asked?;
         for (values, rows) in batch {

@@ -54,7 +54,8 @@ impl Evaluator<'_> {
         let names = Vec::from_iter(properties.iter().map(|(key, name)| term(name, Some(*key))));
         let ranks =
             [-1, 0, 1, 2, 3, 4].map(|rank| Value::Term(Term::new(&oxrdf::Literal::from(rank as i64))));
-        self.closure.find_labels(self.context.view, words, &properties, *closest, &mut |labels| {
+        let in_graphs = self.context.dataset.default.is_some();
+        self.closure.find_labels(self.context.view, words, &properties, *closest, in_graphs, &mut |labels| {
             self.budget.proceed()?;
             self.batched(sink, |out| {
                 for label in labels {

@@ -75,7 +75,7 @@ impl Evaluator<'_> {
         let (count, mut rows) = (rows.len(), rows.into_iter());
         let listed = |range| keys_of(range).collect();
         self.closure.for_each_names(self.context.view, count, NAMES_BYTES_MAX, listed, |range, names| {
-            let mut held = self.budget.hold(0)?;
+            let mut held = self.budget.hold_beside_trial();
             let mut shared = |text: &[u8]| {
                 held.grow(text.len() + 64)?;
                 let passes = test.map_or(Ok(true), |test| test.holds(&[Some(Argument::parse(text))]))?;

@@ -104,13 +104,14 @@ pub(super) fn without_decoding(plan: &[Step]) -> (&[Step], &[Var]) {
     }
 }
 
-/// The match, if `plan` has one solution for each of that match's.
+/// The match, if it is of a single pattern, and `plan` has one solution for each of its triples. One with a clause never is, since
+/// owners may leave any clause to the reader.
 pub(super) fn listed_match(plan: &[Step]) -> Option<&Match> {
     let keeps_solutions = |steps: &[Step]| {
         steps.iter().all(|step| matches!(step, Step::Decode(_) | Step::Forget { counted: true, .. }))
     };
     match plan.split_first().filter(|(_, rest)| keeps_solutions(rest))?.0 {
-        Step::Match(only) => Some(only),
+        Step::Match(only) if only.patterns.len() == 1 && only.then.is_empty() => Some(only),
         Step::Graph(graph)
             if keeps_solutions(&graph.last) && !matches!(graph.name, Some(Place::Variable(_))) =>
         {

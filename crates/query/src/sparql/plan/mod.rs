@@ -343,6 +343,8 @@ pub(super) struct Service {
     pub endpoint: Place,
     /// Whether a failure counts as one solution that binds nothing.
     pub silent: bool,
+    /// The declaration of the query's base, if the pattern needs that.
+    pub prologue: String,
     /// With its braces, and without prefixes.
     pub text: String,
     /// The variables that its solutions may bind, by their names.

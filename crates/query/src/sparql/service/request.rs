@@ -93,7 +93,7 @@ impl<'a> ServiceRequest<'a> {
         Self { service, shape, columns, spellings, number }
     }
 
-    pub(super) fn endpoint(&self) -> &str {
+    pub fn endpoint(&self) -> &str {
         &self.shape.endpoint
     }
 
@@ -104,12 +104,13 @@ impl<'a> ServiceRequest<'a> {
 
     /// The query for the solutions that have one of these lists of values.
     pub(super) fn query(&self, lists: &[&[Value]]) -> String {
+        let prologue = &self.service.prologue;
         if self.columns.is_empty() {
-            return format!("SELECT * WHERE {}", self.service.text);
+            return format!("{prologue}SELECT * WHERE {}", self.service.text);
         }
         let names = self.columns.iter().map(|&(name, _)| name).chain(self.number.as_deref());
         let names = String::from_iter(names.map(|name| format!(" ?{name}")));
-        let mut query = format!("SELECT * WHERE {{ VALUES ({names}) {{\n");
+        let mut query = format!("{prologue}SELECT * WHERE {{ VALUES ({names}) {{\n");
         for number in 0..lists.len() * self.spellings {
             query += "(";
             let terms = lists[number / self.spellings].iter().filter_map(Value::term);
