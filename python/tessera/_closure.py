@@ -130,12 +130,15 @@ def as_files(data: Data) -> Iterator[list[str]]:
     """The paths of `data`, with rdflib's graphs in temporary files."""
     items = [data] if isinstance(data, (str, os.PathLike, rdflib.Graph)) else list(data)
     with TemporaryDirectory() as folder:
-        yield [_to_file(item, os.path.join(folder, f"rdflib-{index}")) for index, item in enumerate(items)]
+        yield [_to_file(item, os.path.join(folder, str(index))) for index, item in enumerate(items)]
 
 
-def _to_file(item: Path | rdflib.Graph, stem: str) -> str:
+def _to_file(item: Path | rdflib.Graph, folder: str) -> str:
     if not isinstance(item, rdflib.Graph):
         return os.path.abspath(item)
+    # A file is known by its name and its content, so the name must not depend on the graph's place in a list.
+    os.mkdir(folder)
+    stem = os.path.join(folder, "rdflib-0")
     syntax, path = ("nquads", f"{stem}.nq") if item.context_aware else ("nt", f"{stem}.nt")
     # In order, so that a cluster knows the same graph when it is sent again.
     lines = sorted(item.serialize(format=syntax, encoding="utf-8").splitlines(keepends=True))

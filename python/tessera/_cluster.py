@@ -104,16 +104,19 @@ class Cluster(Closure):
         Each term is written in full. If no batch has one of them, it may be misspelt, so that is an `InputError` and nothing is erased.
         Without `purge` the triples are only deleted, until a later purge. With `block`, no later batch may add the terms.
         """
+        self._require_whole("erase")
         options = _options(drop_tags=drop_tags, no_purge=not purge, block=block)
         self._change(["erase", "--yes", *options, "--", *map(to_text, terms)])
 
     def set_shapes(self, shapes: Data, *, infer: bool = False) -> None:
         """Makes these the standing SHACL shapes. With `infer` they are for the closure, and not just for what is asserted."""
+        self._require_whole("set_shapes")
         with as_files(shapes) as files:
             self._change(["admin", "shapes", *_options(infer=infer), *files])
 
     def draft(self, name: str) -> "Draft":
         """The draft of this name, which its first change creates. Nobody else sees its changes until it is published."""
+        self._require_whole("draft")
         return Draft(name, self._environment, self._timeout)
 
     def drafts(self) -> pandas.DataFrame:
@@ -122,6 +125,7 @@ class Cluster(Closure):
 
     def dataset(self, name: str) -> "Dataset":
         """The closure of the graphs of this dataset alone."""
+        self._require_whole("dataset", may_be_pinned=True)
         return Dataset(name, self._environment, self._version, self._timeout)
 
     def datasets(self) -> pandas.DataFrame:
@@ -133,6 +137,7 @@ class Cluster(Closure):
 
         Without `rules` it has the cluster's, less the `.srl` files.
         """
+        self._require_whole("create_dataset")
         options = [f"--graphs={pattern}" for pattern in ([graphs] if isinstance(graphs, str) else graphs)]
         options += [f"--rules={os.fspath(it)}" for it in ([rules] if isinstance(rules, str | os.PathLike) else rules)]
         self._change(["dataset", "create", *options, "--", name])
@@ -141,6 +146,7 @@ class Cluster(Closure):
 
     def protect(self, *patterns: str, remove: bool = False) -> list[str]:
         """Has these graphs change only by publishing a draft, or lifts that. Gives all patterns: IRIs, or their starts followed by *."""
+        self._require_whole("protect", may_be_pinned=not patterns)
         return self._lines("admin", "protect", *_options(remove=remove), "--", *patterns)
 
     def tag(self, name: str, version: int | None = None, *, delete: bool = False) -> None:
@@ -173,6 +179,13 @@ class Cluster(Closure):
     def command(self, *arguments: str) -> str:
         """What any `tessera` command prints for this cluster, as in `command("verify")`."""
         return self._run(list(arguments)).stdout.decode()
+
+    def _require_whole(self, method: str, *, may_be_pinned: bool = False) -> None:
+        """Refuses a method that would reach beyond this draft, dataset or version."""
+        if isinstance(self, Draft | Dataset):
+            raise InputError(f"{method}() would reach beyond {self!r}: call it on the whole cluster")
+        if self._version and not may_be_pinned:
+            raise InputError(f"{method}() would reach beyond this version: connect without `version` or `at`")
 
     def _lines(self, *arguments: str) -> list[str]:
         return self.command(*arguments).split("\n")[:-1]

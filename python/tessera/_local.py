@@ -62,9 +62,9 @@ class _Local(Closure):
             warnings.warn(complaint, stacklevel=3)
         with self._extending:
             # To read a file again would double its blank nodes.
-            given = [(file, (_identity(file), graph)) for file in [*files, *map(str, imported)]]
-            self._native = self._native.extended([file for file, key in given if key not in self._read], graph)
-            self._read.update(key for _, key in given)
+            given = {(_identity(file), graph): file for file in [*files, *map(str, imported)]}
+            self._native = self._native.extended([file for key, file in given.items() if key not in self._read], graph)
+            self._read.update(given)
 
     def _export(self, path: str, canonical: bool) -> None:
         self._native.export(path, canonical)

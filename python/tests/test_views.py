@@ -1,0 +1,64 @@
+"""A draft, a dataset or a version keeps its scope through every chain of calls, or raises."""
+
+from contextlib import suppress
+from itertools import product
+
+import rdflib
+import tessera
+
+NOTES = "SELECT ?note { ?thing <x:note> ?note }"
+STEPS = {"": lambda it: it, "draft": lambda it: it.draft("trial"), "dataset": lambda it: it.dataset("lab")}
+
+
+def notes(view):
+    return set(view.query(NOTES)["note"])
+
+
+def test_every_chain_of_views_keeps_all_of_its_scope(url, tmp_path):
+    live = tessera.connect(url)
+    live.create_dataset("lab", "x:lab*")
+    (other := tmp_path / "other.nt").write_text('<x:vial> <x:note> "other" .\n')
+    for number, (is_pinned, *chain) in enumerate(product([False, True], STEPS, STEPS)):
+        live.update("DROP ALL; INSERT DATA { GRAPH <x:clinic> { <x:ada> <x:note> 'clinic' } }")
+        filled = live.update("INSERT DATA { GRAPH <x:lab> { <x:tube> <x:note> 'lab' } }", batch=f"lab-{number}")
+        live.update("INSERT DATA { GRAPH <x:lab> { <x:tube> <x:note> 'later' } }")
+        view = tessera.connect(url, version=filled["version"] if is_pinned else None)
+        try:
+            for step in chain:
+                view = STEPS[step](view)
+        except tessera.InputError:
+            assert is_pinned or all(chain)
+            continue
+
+        before = notes(live)
+        if "draft" in chain:
+            view.update("INSERT DATA { <x:only> <x:in> <x:trial> }")
+        assert notes(view) == before - {is_pinned and "later", "dataset" in chain and "clinic"}, chain
+        for method, *arguments in [
+            ("update", "DELETE WHERE { ?thing <x:note> ?note }"),
+            ("replace", f"x:lab/{number}", other),
+            ("withdraw", filled["batch"]),
+        ]:
+            with suppress(*[tessera.InputError] * is_pinned):
+                getattr(view, method)(*arguments)
+        if is_pinned or any(chain):
+            with suppress(tessera.InputError):
+                view.erase("<x:ada>", purge=False)
+        if "draft" in chain:
+            view.discard()
+        if is_pinned or "draft" in chain:
+            assert notes(live) == before, chain
+        elif "dataset" in chain:
+            assert notes(live) == {"clinic", "other"}, chain
+
+
+def test_data_that_is_sent_again_doubles_no_blank_node(closure, tmp_path):
+    donors, samples = (rdflib.Graph().parse(data=text) for text in ("<x:ada> a <x:Donor> .", "[] a <x:Sample> ."))
+    closure.extend([donors, samples])
+    closure.extend(samples)
+    files = [tmp_path / day / "tubes.ttl" for day in ("monday", "tuesday")]
+    for file in files:
+        file.parent.mkdir()
+        file.write_text("[] a <x:Tube> .")
+    closure.extend(files)
+    assert [len(closure.query(f"SELECT * {{ ?it a <x:{kind}> }}")) for kind in ("Sample", "Tube")] == [1, 1]
