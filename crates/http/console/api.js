@@ -5,8 +5,12 @@ const READS_A_CLOSURE = /^(sparql|explain|graphs|prefixes|status|validation|vers
 /** The datasets that the token is confined to, if it is, and the one that is shown. */
 export const datasets = { all: undefined, shown: undefined };
 
+/** The dataset that the sender of a link was looking at. */
+export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
+
 export async function learnDatasets(options) {
   datasets.all = (await get("whoami", options)).datasets;
+  if (datasets.all?.includes(linkedDataset())) sessionStorage.setItem("dataset", linkedDataset());
   datasets.shown = datasets.all?.find((name) => name === sessionStorage.getItem("dataset")) ?? datasets.all?.[0];
 }
 
@@ -35,6 +39,13 @@ export async function untilRun({ run }) {
     if (report.state !== "running") return report;
     await new Promise((resolve) => setTimeout(resolve, 200));
   }
+}
+
+/** Publishes a draft, unless it has had more changes than those that were shown. */
+export async function publish({ draft, id, changes }) {
+  const path = `drafts/${encodeURIComponent(draft)}`;
+  if ((await get(path)).changes.length !== changes.length) throw new Error("The draft has had more changes. Load this page again, and look at those first.");
+  return send("POST", `${path}/publish?id=${id}`);
 }
 
 /** The namespace of each prefix that the cluster knows. */
@@ -75,9 +86,13 @@ export async function select(query, parameters = {}, signal = undefined) {
   return text.split("\n").slice(1, -1).map((line) => line.split("\t"));
 }
 
+export const freshName = (kind) => `${kind}-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+
 /** Answers once a version holds the update, or failing that, with the batch that is only saved. */
 export async function update(text, parameters = {}) {
-  return (await request("sparql", { method: "POST", body: new URLSearchParams({ update: text, ...parameters }) })).json();
+  // A browser sends a request again by itself if the connection closes. With an id, it takes effect only once.
+  const headers = { "Tessera-Batch": freshName("update") };
+  return (await request("sparql", { method: "POST", headers, body: new URLSearchParams({ update: text, ...parameters }) })).json();
 }
 
 /** Gives `variable` each of some IRIs and blank nodes. */

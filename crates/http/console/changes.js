@@ -50,13 +50,11 @@ export async function patchCards({ changes }, sides) {
   ];
 }
 
-/** The thing that was `edited` comes first. Then come the new ones, those that are gone, and the most changed. */
+/** The thing that was `edited` comes first. Then come the new ones, those that are gone, the most changed, and the blank nodes. */
 export async function thingsList(changes, sides, edited = undefined) {
-  const all = grouped(changes, 0).map(([subject, some]) => ({ subject, some }));
-  const named = all.filter(({ subject }) => !isBlank(subject) || subject === edited);
-  const things = named.length > 0 ? named : all;
-  const [fresh, gone] = await Promise.all([true, false].map((isAdded) => onOneSideOnly(things, isAdded, sides)));
-  const rank = ({ subject }) => [subject === edited, fresh.has(subject), gone.has(subject), true].indexOf(true);
+  const things = grouped(changes, 0).map(([subject, some]) => ({ subject, some }));
+  const [fresh, gone] = await Promise.all([true, false].map((isAdded) => onOneSideOnly(things.filter(({ subject }) => !isBlank(subject)), isAdded, sides)));
+  const rank = ({ subject }) => [subject === edited, fresh.has(subject), gone.has(subject), !isBlank(subject), true].indexOf(true);
   things.sort((one, other) => rank(one) - rank(other));
   const learn = (page) => learnBoth(page.map(({ subject, some }) => ({ isAdded: some.at(-1).isAdded, triple: [subject] })), sides);
   await learn(things.slice(0, THINGS_NAMED));

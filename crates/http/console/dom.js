@@ -28,13 +28,24 @@ export function later(promise) {
   return html("div", { class: "later" }, place);
 }
 
+/** Has the page say what was done, and show the latest version. */
+export const tell = (...detail) => dispatchEvent(new CustomEvent("edited", { detail }));
+
+/** Does some `work` that changes data, so that its failure is seen: in `place`, or at the top once that has left the page. */
+export async function attempt(work, place) {
+  const askFirst = (event) => event.preventDefault();
+  addEventListener("beforeunload", askFirst);
+  place.replaceChildren();
+  await Promise.resolve().then(work).catch((error) => (place.isConnected ? place.append(failure(error)) : tell("Your last change has failed.", failure(error))));
+  removeEventListener("beforeunload", askFirst);
+}
+
 /** A button for each of some named functions. All are off while one is at work, and its failure is shown below them. */
 export function actions(named) {
   const trouble = html("div", {});
   const start = (work) => async () => {
     bar.disabled = true;
-    trouble.replaceChildren();
-    await Promise.resolve().then(work).catch((error) => trouble.append(failure(error)));
+    await attempt(work, trouble);
     bar.disabled = false;
   };
   const bar = html("fieldset", { class: "bar actions" }, Object.entries(named).map(([name, work]) => html("button", { type: "button", onclick: start(work) }, name)));

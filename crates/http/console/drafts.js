@@ -1,9 +1,8 @@
 // The drafts, and what one would do if it were published.
 
-import { get, request, send, untilRun } from "./api.js";
+import { get, publish, request, send, untilRun } from "./api.js";
 import { patchCards, readPatch, totals } from "./changes.js";
-import { actions, card, count, html, later, note, table } from "./dom.js";
-import { tell } from "./edit.js";
+import { actions, card, count, html, later, note, table, tell } from "./dom.js";
 import { nameAsIn } from "./names.js";
 import { objections } from "./objections.js";
 
@@ -18,16 +17,16 @@ export async function draftsPage() {
 
 export async function draftPage(status, name) {
   const path = `drafts/${encodeURIComponent(name)}`;
-  const { id, base, owner, created_ms: begun, changes } = await get(path);
+  const shown = await get(path);
+  const { id, base, owner, created_ms: begun, changes } = shown;
   const sides = [base, name];
   nameAsIn(...sides);
   async function leave(...words) {
     location.hash = "#drafts";
     addEventListener("hashchange", () => tell(...words), { once: true });
   }
-  async function publish() {
-    if ((await get(path)).changes.length !== changes.length) throw new Error("The draft has had more changes. Load this page again, and look at those first.");
-    const { version } = await send("POST", `${path}/publish?id=${id}`);
+  async function makeLive() {
+    const { version } = await publish(shown);
     leave(`Draft ${name} is now `, html("a", { href: `#changes/${version}` }, `version ${version}`), ".");
   }
   const discard = () => request(`${path}?id=${id}`, { method: "DELETE" }).then(() => leave(`Draft ${name} is discarded.`));
@@ -40,7 +39,7 @@ export async function draftPage(status, name) {
   const effect = readPatch(`versions/latest/changes?form=canonical&draft=${name}`).then(async (patch) => stack(note(totals(patch)), await patchCards(patch, sides)));
   return [
     html("div", { class: "heading" }, html("h1", {}, `Draft ${name}`), note(`on version ${base} · begun ${date(begun)} by ${owner}`)),
-    html("div", {}, actions({ Publish: publish, Discard: askFirst, ...(base < status.version && { [`Move it onto version ${status.version}`]: rebase }) }), sure),
+    html("div", {}, actions({ Publish: makeLive, Discard: askFirst, ...(base < status.version && { [`Move it onto version ${status.version}`]: rebase }) }), sure),
     later(wrong),
     later(effect),
     card("Its changes", table(["change", "graph", "by", "#triples"], changes.map(changeRow), "None.", ROWS_SHOWN)),

@@ -1,9 +1,9 @@
 // Correcting or deleting an asserted triple. Each edit is a SPARQL update in a draft of its own, which is shown before it is published.
 
-import { ASSERTED, get, inFull, request, select, send, untilRun, update, values } from "./api.js";
+import { ASSERTED, datasets, freshName, get, inFull, publish, request, select, send, untilRun, update, values } from "./api.js";
 import { readPatch, thingsList, totals } from "./changes.js";
-import { actions, card, count, failure, html, note, unfolding } from "./dom.js";
-import { isBlank, isResource, literal } from "./names.js";
+import { actions, attempt, card, count, failure, html, note, tell, unfolding } from "./dom.js";
+import { isBlank, isResource, literal, shorten } from "./names.js";
 import { objections } from "./objections.js";
 import { prove } from "./proof.js";
 import { suggest, typedTerm } from "./search.js";
@@ -12,39 +12,36 @@ const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple'
 
 export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
 
-/** Has the page say what was done, and show the latest version. */
-export const tell = (...detail) => dispatchEvent(new CustomEvent("edited", { detail }));
-
-/** The same for what an update did. */
+/** Has the page say what an update did. */
 export function announce({ batch, version, added, deleted, still_holding: stillHolding }) {
   const effect = added === undefined ? `Saved for version ${version}.` : `Version ${version}: ${count(added)} added, ${count(deleted)} deleted.`;
   const remark = stillHolding ? ` Of those to be deleted, ${count(stillHolding)} still hold: they follow from other facts.` : "";
   tell(effect, remark, " The batch is ", batchLink(batch), ".", actions({ Undo: () => undo(batch) }));
 }
 
-const newDraft = () => `edit-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
 const discard = (draft) => request(`drafts/${draft}`, { method: "DELETE", keepalive: true }).catch(console.warn);
 
 async function undo(batch) {
   const path = `batches/${encodeURIComponent(batch)}`;
-  // A protected graph changes only by a draft.
-  async function inDraft(error) {
-    if (error.status !== 403) throw error;
-    const draft = newDraft();
+  if ((await get(`${path}/undone-by?limit=1`)).length > 0) throw new Error("Nothing was undone, as somebody has changed the same triples since.");
+  // A draft is checked like an edit, and may change a protected graph.
+  async function inDraft(draft) {
     await send("DELETE", `${path}?draft=${draft}`);
     return send("POST", `drafts/${draft}/publish`).catch((refusal) => discard(draft).then(() => Promise.reject(refusal)));
   }
-  const { version } = await send("DELETE", path).then(async () => untilRun(await send("POST", "runs")), inDraft);
+  const atOnce = () => send("DELETE", path).then(async () => untilRun(await send("POST", "runs")));
+  const { version } = await (datasets.all ? atOnce() : inDraft(freshName("edit")));
   tell(`Version ${version}: the change is undone.`);
 }
 
 /** The edit whose preview is shown. Its draft goes when the page does. */
 let previewed;
 
-function endPreview() {
-  if (previewed) discard(previewed.draft);
+export function endPreview() {
+  const discarded = previewed && discard(previewed.draft);
   previewed?.place.replaceChildren();
   previewed = undefined;
+  return discarded;
 }
 for (const event of ["hashchange", "pagehide", "edited"]) addEventListener(event, endPreview);
 
@@ -59,9 +56,8 @@ function editor(fact, version) {
     : html("input", { "aria-label": "New value", placeholder: "A label, an id or an IRI to put in its place", autocomplete: "off", required: "" });
   const [trouble, place] = [html("div", {}), html("div", {})];
 
-  /** A literal keeps its language or datatype. */
   function typed() {
-    if (isLiteral) return JSON.stringify(withLineEndsOf(literal(object).value, field.value)) + object.slice(object.lastIndexOf('"') + 1);
+    if (isLiteral) return retyped(object, withLineEndsOf(literal(object).value, field.value));
     const term = typedTerm(field.value.trim());
     if (term && /^<[^<>]*>$/.test(term)) return term;
     throw new Error("Choose one of the suggestions, or write an id or an IRI.");
@@ -70,20 +66,22 @@ function editor(fact, version) {
     controls.disabled = true;
     trouble.replaceChildren();
     endPreview();
-    const own = { draft: newDraft(), place };
+    const own = { draft: freshName("edit"), place };
     try {
+      const wanted = await replacement();
       // Drafts are closed to a token that is confined to datasets.
-      if ((await get("whoami")).datasets) return announce(await replace(fact, replacement(), version, {}));
+      if (datasets.all) return await attempt(() => replace(fact, wanted, version, {}).then(announce), trouble);
       previewed = own;
       place.replaceChildren(note("Working out what follows…"));
-      const shown = await preview(own.draft, fact[0], await replace(fact, replacement(), version, { draft: own.draft }));
+      const shown = await preview(own, fact[0], await replace(fact, wanted, version, { draft: own.draft }));
       if (previewed === own) place.replaceChildren(shown);
       else discard(own.draft);
     } catch (error) {
       if (previewed === own) endPreview();
       trouble.replaceChildren(failure(error), note(error.status === 403 && "Sign out, and in again with such a token."));
+    } finally {
+      controls.disabled = false;
     }
-    controls.disabled = false;
   }
   const controls = html("fieldset", { class: "bar" },
     html("div", { class: "field" }, field, html("div", { class: "suggestions" })),
@@ -94,24 +92,40 @@ function editor(fact, version) {
   return [form, place];
 }
 
-/** What the `draft` with an edit of `subject` would do, and the buttons that decide on it. */
-async function preview(draft, subject, written) {
-  const { id, base } = await get(`drafts/${draft}`);
+/** `text` with the language or datatype of the literal `old`. Only a literal that has a value can be compared with a number. */
+async function retyped(old, text) {
+  const fresh = JSON.stringify(text) + old.slice(old.lastIndexOf('"') + 1);
+  const { datatype } = literal(old);
+  const [[had, has]] = datatype ? await select(`SELECT (${old} = 0 AS ?had) (${fresh} = 0 AS ?has) {}`) : [[]];
+  if (had && !has) throw new Error(`That is not a valid ${shorten(datatype).join("")}.`);
+  return fresh;
+}
+
+/** What the draft of one's `own` edit of `subject` would do, and the buttons that decide on it. */
+async function preview(own, subject, written) {
+  const shown = await get(`drafts/${own.draft}`);
+  const { draft, base } = shown;
   const [patch, wrong] = await Promise.all([readPatch(`versions/latest/changes?form=canonical&draft=${draft}`), objections([base, draft])]);
   async function save() {
-    const inOwnWords = (error) => Promise.reject(error.message.includes("would have another effect") ? new Error(SUBJECT_CHANGED) : error);
-    const { version } = await send("POST", `drafts/${draft}/publish?id=${id}`).catch(inOwnWords);
+    // From here on, leaving the page must not discard the draft.
     previewed = undefined;
-    announce({ ...written, version });
+    try {
+      announce({ ...written, version: (await publish(shown)).version });
+    } catch (error) {
+      if (view.isConnected && !previewed) previewed = own;
+      else discard(draft);
+      throw error.message.includes("would have another effect") ? new Error(SUBJECT_CHANGED) : error;
+    }
   }
   function keep() {
     previewed = undefined;
     location.hash = `#drafts/${draft}`;
   }
-  return html("div", { class: "preview" },
+  const view = html("div", { class: "preview" },
     wrong,
     card("Not saved yet", note(totals(patch)), await thingsList(patch.changes, [base, draft], subject)),
     actions({ Save: save, Cancel: endPreview, "Keep as a draft": keep }));
+  return view;
 }
 
 /** A text area ends all lines with LF. This gives the lines of `edited` the ends that they had in `original`. */

@@ -6,6 +6,7 @@ import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
 import { browsePage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
 import { badge, card, failure, html, note } from "./dom.js";
 import { draftPage, draftsPage } from "./drafts.js";
+import { endPreview } from "./edit.js";
 import { beginLogin, finishLogin } from "./login.js";
 import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
@@ -39,6 +40,8 @@ const PAGES = new Map([
   ["changes", [{ make: changesPage }]],
 ]);
 
+/** A token that is confined to datasets is told nothing of what these show. */
+const CLOSED_IF_CONFINED = ["drafts", "run", "nodes"];
 const REFRESH_MS = { running: 400, idle: 2000 };
 /** A node that is paused or cut off refuses no connection, so only its silence shows it. */
 const SILENCE_MS_MAX = 5000;
@@ -70,6 +73,7 @@ async function visit() {
       if (named !== status.version) await learnPrefixes({ signal: AbortSignal.timeout(SILENCE_MS_MAX) });
       named = status.version;
       if (visit !== visits) return;
+      if (datasets.all && CLOSED_IF_CONFINED.includes(name)) return location.replace("#browse");
       update(gist, health(status));
       trouble.hidden = signIn.hidden = true;
       if (labelled !== status.version && (!labelled || takesNewLabels)) nameAsIn((labelled = status.version));
@@ -87,11 +91,10 @@ async function visit() {
   }
 }
 
-/** A token that is confined to datasets is told nothing of the drafts, the runs or the nodes. */
 function offerDatasets() {
   menu.replaceChildren(...(datasets.all ?? []).map((name) => new Option(name, name, false, name === datasets.shown)));
   menu.hidden = !datasets.all;
-  for (const link of document.querySelectorAll('header nav :is([href="#drafts"], [href="#run"], [href="#nodes"])')) link.hidden = !menu.hidden;
+  for (const name of CLOSED_IF_CONFINED) document.querySelector(`header nav [href="#${name}"]`).hidden = !menu.hidden;
 }
 
 const reasonOf = (error) => (error.status ? error.message : `The node does not answer: ${error.message}`);
@@ -163,7 +166,7 @@ function askForToken(error) {
   sessionStorage.removeItem("token");
   main.replaceChildren();
   gist.replaceChildren();
-  signOut.hidden = news.hidden = true;
+  signOut.hidden = news.hidden = outcome.hidden = true;
   signIn.hidden = false;
   signIn.token.focus();
   // A node that cannot reach its provider says so once the button is pressed.
@@ -183,8 +186,11 @@ menu.addEventListener("change", () => {
   sessionStorage.setItem("dataset", menu.value);
   location.reload();
 });
-signOut.addEventListener("click", () => {
-  sessionStorage.removeItem("token");
+signOut.addEventListener("click", async () => {
+  await endPreview();
+  // The next person at this browser may not be allowed to see the queries, or the term that is open.
+  for (const storage of [sessionStorage, localStorage]) storage.clear();
+  history.replaceState(null, "", location.pathname);
   location.reload();
 });
 addEventListener("edited", ({ detail }) => {
@@ -196,7 +202,8 @@ addEventListener("edited", ({ detail }) => {
 runSearchBox(find);
 keepNaming(main);
 addEventListener("hashchange", () => {
-  outcome.hidden = true;
+  // One may look around before deciding on Undo.
+  outcome.hidden ||= !outcome.querySelector("button");
   visit();
 });
 finishLogin().catch((error) => complain(error.message)).then(visit);

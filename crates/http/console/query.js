@@ -1,6 +1,6 @@
 // SPARQL, in YASGUI. Three of its parts are replaced: how a query is sent, how it is shared, and how a term is shown.
 
-import { declared, opening, request, update } from "./api.js";
+import { datasets, declared, linkedDataset, opening, request, update } from "./api.js";
 import { card, failure, html, note } from "./dom.js";
 import { announce } from "./edit.js";
 import { labelOf, learnNames, nameOf, shorten } from "./names.js";
@@ -37,13 +37,16 @@ export async function queryPage() {
   if (!window.Yasgui) await loadYasgui();
   page ??= create();
   const link = new URLSearchParams(location.hash.slice(1));
+  const isElsewhere = linkedDataset() && linkedDataset() !== datasets.shown;
+  if (isElsewhere && datasets.all?.includes(linkedDataset())) return location.reload();
+  const warning = isElsewhere && failure({ message: `The link is for the dataset ${linkedDataset()}, which this page does not show you. Its query may have another answer here.` });
   if (link.get("query")) {
     const args = Object.values(VIEWS).find(([arg]) => arg && link.get(arg.name) === arg.value);
     page.open(link.get("tabTitle") ?? "Query", link.get("query"), args);
     history.replaceState(null, "", "#query");
   }
   requestAnimationFrame(() => page.yasgui.getTab()?.getYasqe().refresh());
-  return [page.content];
+  return [warning, page.content];
 }
 
 async function loadYasgui() {
@@ -52,6 +55,7 @@ async function loadYasgui() {
   Yasqe.prototype.query = send;
   Yasgui.Tab.prototype.getShareableLink = function () {
     const args = this.getRequestConfig().args.map(({ name, value }) => [name, value]);
+    if (datasets.shown) args.push(["dataset", datasets.shown]);
     return new URL(`#${new URLSearchParams([["query", this.getQuery()], ["tabTitle", this.getName()], ...args])}`, location).href;
   };
   // YASGUI would note a tab's text only when the editor is left, which closing the window does not do.
@@ -98,6 +102,8 @@ async function send() {
   const [started, asking] = [Date.now(), new AbortController()];
   const view = Object.fromEntries(this.config.requestConfig().args.map(({ name, value }) => [name, value]));
   const body = new URLSearchParams({ query: this.getValue(), ...view });
+  const seen = Object.keys(VIEWS).findLast((name) => VIEWS[name].every((arg) => arg.name in view));
+  this.caption?.remove();
   this.abortQuery();
   this.emit("query", body, asking);
   try {
@@ -113,7 +119,9 @@ async function send() {
     const [contentType, duration] = [response.headers.get("Content-Type"), Date.now() - started];
     const rows = (contentType.includes("json") && JSON.parse(text).results?.bindings) || [];
     await learnNames(rows.slice(0, ROWS_NAMED).flatMap(Object.values).map(textOf)).catch(console.warn);
-    if (!asking.signal.aborted) this.emit("queryResponse", { data: text, contentType, status: 200 }, duration);
+    if (asking.signal.aborted) return;
+    this.rootEl.after((this.caption = note(`This answer is of version ${response.headers.get("Tessera-Version")}: ${seen}.`)));
+    this.emit("queryResponse", { data: text, contentType, status: 200 }, duration);
   } catch (error) {
     if (!asking.signal.aborted) this.emit("queryResponse", { error: { status: error.status ?? 422, text: error.message } }, Date.now() - started);
   }

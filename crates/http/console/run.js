@@ -11,7 +11,9 @@ const TONES = { running: "busy", published: "good", failed: "bad", cancelled: "b
 /** Without a `number`, it follows the latest run. */
 export async function runPage(status, number) {
   if (!status.last_run) return [card("No run yet", note("Save some data with tessera ingest, then start tessera run."))];
-  const run = await get(`runs/${Number(number || status.last_run)}`);
+  const wanted = Number(number || status.last_run);
+  const run = await get(`runs/${wanted}`).catch((error) => (error.status === 404 && wanted <= status.last_run ? undefined : Promise.reject(error)));
+  if (!run) return [heading({ run: wanted }, status.last_run), note("Its report is no longer kept. That of a draft's run goes with the draft.")];
   const rules = run.derived_by_rule.slice(0, ROWS_MAX).map(({ rule, derived, seconds }) => [rule, count(derived), seconds.toFixed(2)]);
   const waiting = note("No round has finished yet.");
   return [
@@ -39,8 +41,8 @@ function heading({ run, state, rebuild, version }, latest) {
   const step = (to, text) => to >= 1 && to <= latest && html("a", { href: to === latest ? "#run" : `#run/${to}` }, text);
   return html("div", { class: "heading" },
     html("h1", {}, `Run ${run}`),
-    badge(state, TONES[state]),
-    note(`${rebuild ? "builds" : "extends the closure to"} version ${version}`),
+    state && badge(state, TONES[state]),
+    state && note(`${rebuild ? "builds" : "extends the closure to"} version ${version}`),
     html("nav", {}, step(run - 1, "← earlier"), step(run + 1, "later →")));
 }
 

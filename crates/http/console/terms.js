@@ -54,7 +54,8 @@ function written(text, depth) {
   if (isBlank(text)) return expression(text, depth);
   const { value, language, datatype } = literal(text);
   const remark = language ? `@${language}` : datatype && shorten(datatype).join("");
-  return html("span", { class: "literal" }, value.trim() ? value : html("em", {}, value ? "(only spaces)" : "(empty)"), remark && html("small", {}, ` ${remark}`));
+  const shown = value === value.trim() ? value : html("q", {}, value);
+  return html("span", { class: "literal" }, value.trim() ? shown : html("em", {}, value ? "(only spaces)" : "(empty)"), remark && html("small", {}, ` ${remark}`));
 }
 
 /** The keywords link to the blank node's own page. */

@@ -297,6 +297,8 @@ def a_reader_cannot_edit(page):
     page.get_by_role("button", name="Sign out").click()
     page.get_by_label("Token").fill(WRITE_TOKEN)
     page.get_by_role("button", name="Sign in").click()
+    expect(page.locator("#health")).not_to_be_empty()
+    look_up(page, "b:C8")
 
 
 def corrections(page):

@@ -56,3 +56,16 @@ fn drafts_and_edits_are_shown_before_they_are_published() {
     cluster.tessera(&["run"]);
     run(script.arg(cluster.url(0, "/")), &cluster, 0);
 }
+
+#[test]
+fn the_console_does_what_it_says() {
+    let Some(mut script) = script("outcomes.py") else { return };
+    let cluster = crate::created_cluster(1);
+    for name in ["a", "b"] {
+        cluster.tessera(&["dataset", "create", name, "--graphs", &format!("x:{name}")]);
+    }
+    script
+        .env("WRITER", token(&cluster, "write"))
+        .env("READER", token(&cluster, "read --dataset a --dataset b"));
+    run(script.arg(cluster.url(0, "/")), &cluster, 0);
+}

@@ -1,0 +1,181 @@
+"""Checks that the console loses no edit, leaves nothing behind, and shows nothing that misleads.
+
+Usage: outcomes.py CHROMIUM URL [STEP...]. WRITER has a token, and READER one that is confined to the datasets a and b.
+"""
+
+import json
+import os
+
+from editing import PREFIXES, URL, main, rows, sparql, visit
+from playwright.sync_api import expect
+
+AS_WRITER = {"Authorization": f"Bearer {os.environ['WRITER']}"}
+
+
+def press(page, name):
+    page.get_by_role("button", name=name, exact=True).click()
+
+
+def sign_in(page, token, address=URL):
+    page.context.set_extra_http_headers({})
+    page.goto(URL + "healthz")
+    page.goto(address)
+    page.evaluate("token => sessionStorage.setItem('token', token)", os.environ[token])
+    page.goto(URL + "healthz")
+    page.goto(address)
+    expect(page.locator("#health")).not_to_be_empty()
+    if token == "WRITER":
+        page.context.set_extra_http_headers(AS_WRITER)
+
+
+def correct(page, name, value, typed):
+    sign_in(page, "WRITER")
+    visit(page, name, sparql(page, update=f"INSERT DATA {{ :{name} :note {value} }}")["version"])
+    press(page, "edit")
+    page.get_by_label("New value").fill(typed)
+    press(page, "Correct")
+
+
+def notes(page, name):
+    found = sparql(page, query=f"SELECT ?it {{ :{name} :note ?it }}")
+    return [row["it"]["value"] for row in found["results"]["bindings"]]
+
+
+def ask(page, query):
+    page.locator(".tabPanel.active .yasqe .CodeMirror").click()
+    page.keyboard.press("Control+A")
+    page.keyboard.insert_text(query)
+    page.keyboard.press("Control+Enter")
+
+
+def save_and_leave(page):
+    """Gives the request that publishes, which is held back until another page is shown."""
+    held = []
+    page.route("**/publish*", lambda route: held.append(route), times=1)
+    press(page, "Save")
+    while not held:
+        page.wait_for_timeout(50)
+    page.get_by_role("link", name="Graphs", exact=True).click()
+    expect(page.locator(".preview")).to_have_count(0)
+    return held[0]
+
+
+def a_save_outlasts_its_page(page):
+    correct(page, "tube", '"frozen"', "thawed")
+    save_and_leave(page).continue_()
+    expect(page.locator("#outcome")).to_contain_text("Version")
+    assert notes(page, "tube") == ["thawed"]
+    page.locator("#outcome a").click()
+    press(page, "Undo")
+    expect(page.locator("#outcome")).to_contain_text("is undone")
+    assert notes(page, "tube") == ["frozen"]
+
+
+def a_refusal_outlasts_its_page(page):
+    correct(page, "vial", '"frozen"', "thawed")
+    save_and_leave(page).fulfill(status=409, body=json.dumps({"detail": "not today"}))
+    expect(page.locator("#outcome")).to_contain_text("not today")
+
+
+def undo_leaves_a_later_edit_alone(page):
+    correct(page, "donor", '"A"', "B")
+    press(page, "Save")
+    expect(page.locator("#outcome")).to_contain_text("Version")
+    sparql(page, update='DELETE DATA { :donor :note "B" } ; INSERT DATA { :donor :note "AB" }')
+    press(page, "Undo")
+    expect(page.locator("#outcome")).to_contain_text("Nothing was undone")
+    assert notes(page, "donor") == ["AB"]
+
+
+def save_publishes_nothing_unseen(page):
+    correct(page, "box", '"full"', "empty")
+    expect(page.locator(".preview")).to_be_visible()
+    draft = max(page.request.get(URL + "drafts").json(), key=lambda it: it["created_ms"])["draft"]
+    form = {"update": PREFIXES + 'INSERT DATA { :box :note "unseen" }', "draft": draft}
+    assert page.request.post(URL + "sparql", form=form).ok
+    press(page, "Save")
+    expect(page.locator(".preview")).to_contain_text("more changes")
+    assert notes(page, "box") == ["full"]
+
+
+def an_update_that_the_browser_repeats_takes_effect_once(page):
+    def twice(route):
+        route.fetch()
+        route.continue_()
+
+    sign_in(page, "WRITER", URL + "#query")
+    sparql(page, update="INSERT DATA { :stock :note 10 }")
+    page.route("**/sparql", twice, times=1)
+    take = "DELETE { :stock :note ?n } INSERT { :stock :note ?m } WHERE { :stock :note ?n BIND(?n - 1 AS ?m) }"
+    ask(page, PREFIXES + take)
+    expect(page.locator("#outcome")).to_contain_text("The batch is")
+    assert notes(page, "stock") == ["9"]
+
+
+def a_number_stays_a_number(page):
+    correct(page, "flask", "3.5", "4,5 ml")
+    expect(page.locator("tr.editor")).to_contain_text("not a valid xsd:decimal")
+
+
+def spaces_and_blank_nodes_are_shown(page):
+    sign_in(page, "WRITER")
+    sparql(page, update="INSERT DATA { :valve :in [ :organ :heart ] }")
+    change = 'DELETE { ?it :organ :heart } INSERT { ?it :organ :liver . :cell :code " S " } WHERE { ?it :organ :heart }'
+    version = sparql(page, update=change)["version"]
+    page.goto(f"{URL}#changes/{version}")
+    expect(page.locator(".things details")).to_have_count(2)
+    visit(page, "cell", version)
+    expect(rows(page, "code").locator("q")).to_be_visible()
+
+
+def the_runs_can_be_walked_past_a_draft(page):
+    correct(page, "rack", '"full"', "empty")
+    with page.expect_response(lambda it: it.request.method == "DELETE"):
+        press(page, "Cancel")
+    sparql(page, update="INSERT DATA { :rack :shelf 4 }")
+    page.get_by_role("link", name="Runs").click()
+    page.get_by_role("link", name="earlier").click()
+    expect(page.get_by_text("no longer kept")).to_be_visible()
+    page.get_by_role("link", name="earlier").click()
+    expect(page.locator(".heading")).to_contain_text("published")
+
+
+def signing_out_leaves_nothing(page):
+    sign_in(page, "WRITER", URL + "#query")
+    ask(page, 'SELECT ("hepatitis" AS ?it) {}')
+    expect(page.get_by_text("This answer is of version")).to_contain_text("with all that is inferred")
+    correct(page, "patient", '"ill"', "well")
+    expect(page.locator(".preview")).to_be_visible()
+    draft = max(page.request.get(URL + "drafts").json(), key=lambda it: it["created_ms"])["draft"]
+    page.context.set_extra_http_headers({})
+    press(page, "Sign out")
+    expect(page.get_by_label("Token")).to_be_visible()
+    assert page.request.get(f"{URL}drafts/{draft}", headers=AS_WRITER).status == 404
+    assert (page.url, page.evaluate("localStorage.length + sessionStorage.length")) == (URL, 0)
+
+
+def a_link_keeps_its_dataset(page):
+    sign_in(page, "WRITER")
+    sparql(page, update='INSERT DATA { GRAPH <x:a> { :s :p "first study" } GRAPH <x:b> { :s :p "second study" } }')
+    sign_in(page, "READER", URL + "#query=SELECT%20*%20%7B%3Fs%20%3Fp%20%3Fo%7D&dataset=b")
+    expect(page.locator(".tabPanel.active .yasr_results")).to_contain_text("second study")
+    page.locator(".tabPanel.active .yasqe_share").click()
+    assert "dataset=b" in page.locator(".yasqe_sharePopup input").input_value()
+    page.goto(URL + "#nodes")
+    expect(page).to_have_url(URL + "#browse")
+
+
+STEPS = [
+    a_save_outlasts_its_page,
+    a_refusal_outlasts_its_page,
+    undo_leaves_a_later_edit_alone,
+    save_publishes_nothing_unseen,
+    an_update_that_the_browser_repeats_takes_effect_once,
+    a_number_stays_a_number,
+    spaces_and_blank_nodes_are_shown,
+    the_runs_can_be_walked_past_a_draft,
+    signing_out_leaves_nothing,
+    a_link_keeps_its_dataset,
+]
+
+main(STEPS)
