@@ -204,7 +204,7 @@ fn an_export_that_breaks_off_is_begun_again_only_if_its_start_can_be_taken_back(
                 let (bytes, sent) = (body.len(), &body[..body.len() / share]);
                 let _ = write!(
                     client,
-                    "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n{sent}"
+                    "HTTP/1.1 200 OK\r\ntessera-version: 1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n{sent}"
                 );
             }
         });

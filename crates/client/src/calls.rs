@@ -258,13 +258,14 @@ impl Client {
     /// The closure of `version` as N-Triples.
     pub fn export(&self, version: u64, form: Form) -> Result<Stream<'_>, Error> {
         let path = ["versions", &version.to_string(), "triples"];
-        self.open(Method::GET, &path, |request| request.query(&[("form", form)]))
+        self.open(Method::GET, &path, |request| request.query(&[("form", form)]))?.of_a_version()
     }
 
     /// The RDF Patch that turns the export of `since`, by default the version before, into that of `version`.
     pub fn changes(&self, since: Option<u64>, version: u64, form: Form) -> Result<Stream<'_>, Error> {
         let path = ["versions", &version.to_string(), "changes"];
-        self.open(Method::GET, &path, |request| request.query(&[("form", form)]).query(&[("since", since)]))
+        self.open(Method::GET, &path, |request| request.query(&[("form", form)]).query(&[("since", since)]))?
+            .of_a_version()
     }
 
     /// The SHACL report of `version` or the latest, as Turtle, for some `shapes` or else the cluster's.
@@ -277,12 +278,14 @@ impl Client {
         self.open(if shapes.is_some() { Method::POST } else { Method::GET }, &["validation"], |request| {
             let request = request.query(&[("version", version)]).query(&[("infer", infer.then_some(true))]);
             shapes.into_iter().fold(request, |request, shapes| request.body(shapes.to_owned()))
-        })
+        })?
+        .of_a_version()
     }
 
     /// The answer to `query`, in a format that `accept` allows.
     pub fn query(&self, query: &Query, accept: &str) -> Result<Stream<'_>, Error> {
-        self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))
+        self.open(Method::POST, &["sparql"], |request| request.header(ACCEPT, accept).form(query))?
+            .of_a_version()
     }
 
     /// Saves `update`. Also says whether a version holds it, which is so unless it was not to wait or its run failed.
@@ -323,6 +326,14 @@ impl Client {
     /// The JSON at `path`, which is given as its segments.
     pub fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T, Error> {
         self.call(Method::GET, path, |request| request)
+    }
+
+    /// Deletes what is at `path`. If it `was_there` just before and is no longer, the answer to an earlier try may have been lost.
+    pub fn delete(&self, path: &[&str], was_there: bool) -> Result<(), Error> {
+        match self.exchange(Method::DELETE, path, |request| request) {
+            Err(error) if error.status() == Some(404) && was_there => Ok(()),
+            outcome => outcome.map(drop),
+        }
     }
 
     fn find<T: DeserializeOwned>(&self, path: &[&str]) -> Result<Option<T>, Error> {

@@ -27,6 +27,9 @@ pub enum Error {
     /// The answer is not one of this API.
     #[error("unexpected answer; is that a tessera node? {0}")]
     Unexpected(#[from] serde_json::Error),
+    /// A proxy has answered in the place of a node.
+    #[error("the answer is not tessera's: {0}. Check the URL, and any proxy before it")]
+    Foreign(String),
     /// Something failed on this side, such as reading what was to be uploaded.
     #[error(transparent)]
     Local(#[from] std::io::Error),

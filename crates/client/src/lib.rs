@@ -17,6 +17,7 @@ use std::time::Duration;
 
 pub use calls::{Form, PlanDetail, Query, Update};
 pub use error::Error;
+use reqwest::redirect::Policy;
 use reqwest::{Certificate, RequestBuilder};
 pub use reqwest::{Method, Url};
 pub use stream::Stream;
@@ -128,7 +129,8 @@ impl Client {
         #[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let connections = |is_in_time: bool| {
-            let mut http = reqwest::Client::builder().no_proxy().connect_timeout(settings.silence);
+            let mut http =
+                reqwest::Client::builder().no_proxy().redirect(redirects()).connect_timeout(settings.silence);
             if let Some(pem) = &settings.authorities {
                 http = http.tls_certs_only(Certificate::from_pem_bundle(pem).map_err(unusable)?);
             } else if nodes.iter().all(|url| url.scheme() == "http") {
@@ -182,6 +184,14 @@ impl Client {
     fn avoid(&self, node: usize) {
         let _ = self.preferred.compare_exchange(node, (node + 1) % self.nodes.len(), Relaxed, Relaxed);
     }
+}
+
+/// Only 307 and 308 are followed. After the others a POST would be repeated as a GET without its body, which asks something else.
+fn redirects() -> Policy {
+    Policy::custom(|attempt| match attempt.status().as_u16() {
+        307 | 308 => Policy::default().redirect(attempt),
+        _ => attempt.stop(),
+    })
 }
 
 /// An upload or update names its batch, so it may come late, and a node may well keep it waiting.

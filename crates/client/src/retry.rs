@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::select_ok;
-use reqwest::header::RETRY_AFTER;
+use reqwest::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder, Response};
 use tessera_api::Problem;
 use tokio::time::sleep;
@@ -167,13 +167,26 @@ impl Client {
         })?;
         self.ever_answered.store(true, Relaxed);
         let status = response.status();
+        let header = |name| response.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        let foreign = |what: String| Err(Failure::Final(Error::Foreign(what)));
+        if status.is_redirection() {
+            return foreign(format!("it is a redirect to {} (HTTP {})", header(LOCATION), status.as_u16()));
+        }
         if status.is_success() {
-            return Ok(response);
+            return if header(CONTENT_TYPE).starts_with("text/html") {
+                foreign("it is a web page".into())
+            } else {
+                Ok(response)
+            };
         }
         let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let plain = || Problem { detail: status.to_string(), ..Problem::default() };
-        let problem =
-            Problem { status: status.as_u16(), ..response.json().await.unwrap_or_else(|_| plain()) };
+        let plain = |_| Problem { detail: status.to_string(), ..Problem::default() };
+        let problem = serde_json::from_slice(&response.bytes().await?).unwrap_or_else(plain);
+        // Callers take this status to say that something is not in the cluster.
+        if status == 404 && problem.status != 404 {
+            return foreign(status.to_string());
+        }
+        let problem = Problem { status: status.as_u16(), ..problem };
         Err(match problem.status {
             // 502 and 504 are how a load balancer says that its node failed.
             502..=504 => {

@@ -34,6 +34,11 @@ impl<'a> Stream<'a> {
         self.header(tessera_api::VERSION_HEADER)?.parse().ok()
     }
 
+    /// For what is read from a closure, which is then printed or judged without being parsed. A node always names the version.
+    pub fn of_a_version(self) -> Result<Self, crate::Error> {
+        self.version().ok_or_else(|| crate::Error::Foreign("it names no version".into())).map(|_| self)
+    }
+
     fn header(&self, name: &str) -> Option<&str> {
         self.response.headers().get(name)?.to_str().ok()
     }

@@ -50,7 +50,7 @@ fn node_with_head(script: impl Fn(&[String], &mut BufReader<TcpStream>) + Send +
 
 fn answer(socket: &mut BufReader<TcpStream>, status: u16, body: &str) {
     let head = format!(
-        "HTTP/1.1 {status} \r\nconnection: close\r\nretry-after: 1\r\ncontent-length: {}",
+        "HTTP/1.1 {status} \r\nconnection: close\r\nretry-after: 1\r\ntessera-version: 7\r\ncontent-length: {}",
         body.len()
     );
     let _ = write!(socket.get_mut(), "{head}\r\n\r\n{body}");
@@ -191,11 +191,51 @@ fn an_upload_whose_content_fails_never_ends_cleanly() {
 
 #[test]
 fn a_stream_that_breaks_never_ends_cleanly() {
-    let start = "HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n4\r\nsome\r\n";
+    let start = "HTTP/1.1 200 \r\ntessera-version: 1\r\ntransfer-encoding: chunked\r\n\r\n4\r\nsome\r\n";
     let client = client(&[node(move |socket| drop(write!(socket.get_mut(), "{start}")))], 0);
     let (mut stream, mut text) = (client.export(1, Form::Expanded).unwrap(), String::new());
     for _ in 0..2 {
         assert_eq!(stream.read_to_string(&mut text).unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
     }
     assert_eq!(text, "some");
+}
+
+#[test]
+fn what_a_proxy_answers_in_the_place_of_a_node_is_no_answer() {
+    let replying = |head: String| {
+        node(move |socket| {
+            drop(write!(
+                socket.get_mut(),
+                "HTTP/1.1 {head}\r\ncontent-length: 2\r\nconnection: close\r\n\r\nok"
+            ))
+        })
+    };
+    let real = replying("200 \r\ntessera-version: 1".into());
+    let ask = |url: String| client(&[url], 0).query(&Default::default(), "*/*").map(drop);
+    assert!(ask(real).is_ok());
+    for head in
+        ["200 \r\ncontent-type: text/html", "200 ", "404 ", "301 \r\nlocation: /a", "303 \r\nlocation: /a"]
+    {
+        let error = ask(replying(head.into())).unwrap_err();
+        assert!(error.to_string().contains("not tessera's"), "{head}: {error}");
+    }
+    assert!(client(&[replying("404 ".into())], 0).batch("b").is_err());
+
+    let moving = node_with_head(|head, socket| match head[0].starts_with("POST /moved") {
+        true => answer(socket, 200, BATCH),
+        false => {
+            drop(write!(socket.get_mut(), "HTTP/1.1 308 \r\nlocation: /moved\r\nconnection: close\r\n\r\n"))
+        }
+    });
+    assert!(ask(moving).is_ok());
+}
+
+#[test]
+fn a_deletion_whose_first_answer_was_lost_has_succeeded() {
+    let urls = [
+        live_node(|socket| answer(socket, 502, "")),
+        live_node(|socket| answer(socket, 404, r#"{"status": 404}"#)),
+    ];
+    assert!(client(&urls, 0).delete(&["tags", "a"], true).is_ok());
+    assert_eq!(client(&urls, 0).delete(&["tags", "a"], false).unwrap_err().status(), Some(404));
 }

@@ -157,7 +157,7 @@ pub(crate) async fn save_body(
     }
     let (format, compression) = encoding(headers)?;
     let (turn, text) = in_turn(uploads, &new.sender, body).await?;
-    Ok(uploads.save_text(turn, new, text, format, compression).await?)
+    Ok(uploads.save_text(turn, new, text, (format, crate::parameters::charset(headers)), compression).await?)
 }
 
 fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {

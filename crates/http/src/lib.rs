@@ -142,7 +142,11 @@ pub fn routes(
         .layer(middleware::from_fn_with_state(gate, access::guard));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
     let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
-        .layer((middleware::map_response(forbid_sniffing), middleware::map_response(problem::as_problems)))
+        .layer((
+            middleware::map_response(forbid_sniffing),
+            middleware::map_response(output::forbid_storing),
+            middleware::map_response(problem::as_problems),
+        ))
         .layer(middleware::from_fn_with_state(node.clone(), log))
         .with_state(node.clone());
     // A router's own layers come after it has chosen the route.

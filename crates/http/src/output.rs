@@ -2,8 +2,8 @@
 
 use axum::body::Body;
 use axum::http::header::{CACHE_CONTROL, ETAG, VARY};
-use axum::http::{HeaderName, StatusCode, Version};
-use axum::response::AppendHeaders;
+use axum::http::{HeaderName, HeaderValue, StatusCode, Version};
+use axum::response::{AppendHeaders, Response};
 use tessera_api::{DATASET_HEADER, DRAFT_HEADER, VERSION_HEADER};
 use tessera_read::{ClosureName, Output};
 
@@ -42,4 +42,10 @@ pub(crate) fn version_headers(name: &ClosureName) -> AppendHeaders<Vec<(HeaderNa
     headers.extend(name.draft.clone().map(|draft| (HeaderName::from_static(DRAFT_HEADER), draft)));
     headers.extend(name.dataset.clone().map(|dataset| (HeaderName::from_static(DATASET_HEADER), dataset)));
     AppendHeaders(headers)
+}
+
+/// For every answer that does not say how it may be cached. A stored one could name an older version, or quote what was purged.
+pub(crate) async fn forbid_storing(mut response: Response) -> Response {
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
 }

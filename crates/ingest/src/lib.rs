@@ -163,7 +163,7 @@ impl Uploads {
         turn: Turn,
         mut new: NewBatch,
         text: impl Read + Send + 'static,
-        format: Format,
+        (format, charset): (Format, Option<String>),
         compression: Compression,
     ) -> Result<(bool, Batch), Error> {
         let scope = new.scope()?;
@@ -174,7 +174,13 @@ impl Uploads {
             new.kind = BatchKind::Patch;
         }
         let pace = Pace::default();
-        let pieces = Pieces::new(Timed(text, pace.clone()), format, compression, scope, &self.memory);
+        let pieces = Pieces::with_charset(
+            Timed(text, pace.clone()),
+            (format, charset),
+            compression,
+            scope,
+            &self.memory,
+        );
         self.save_pieces(turn, new, pieces, pace).await
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use crate::chunk::SentChunk;
-use crate::document::Document;
+use crate::document::{Document, Parse};
 use crate::line_ends::LineFeeds;
 use crate::lines::Census;
 use crate::turtle::{self, Cut, Cutter, Part};
@@ -77,6 +77,17 @@ impl<'a> Pieces<'a> {
         scope: Scope,
         budget: &Budget,
     ) -> Self {
+        Self::with_charset(stream, (format, None), compression, scope, budget)
+    }
+
+    /// The same for a text whose sender may have named its `charset`. Only XML can have another than UTF-8.
+    pub fn with_charset(
+        stream: impl Read + Send + 'a,
+        (format, charset): (Format, Option<String>),
+        compression: Compression,
+        scope: Scope,
+        budget: &Budget,
+    ) -> Self {
         let (room, opening, is_cancelled) = (budget.room(), Opening::default(), Arc::<AtomicBool>::default());
         let text = compression.unpack_in(stream, room.another());
         let rest = if format.is_line_based() {
@@ -93,7 +104,12 @@ impl<'a> Pieces<'a> {
             Rest::Turtle(Box::new(Cutter::new(opening.of(text), format, scope, room.another())), format)
         } else {
             Rest::Document(
-                Document::new(opening.of(text), format, scope, room.another(), is_cancelled.clone()),
+                Document::new(
+                    opening.of(text),
+                    Parse { format, charset, scope },
+                    room.another(),
+                    is_cancelled.clone(),
+                ),
                 0,
             )
         };
@@ -144,7 +160,8 @@ impl Rest<'_> {
             Self::Turtle(cutter, format) => match cutter.cut(bytes, room)? {
                 Some(Cut::Piece(part)) => Ok(Some(Content::Turtle(part, *format))),
                 Some(Cut::Rest(Part { text, scope, lines_before })) => {
-                    let rest = Document::new(text, *format, scope, room.another(), is_cancelled.clone());
+                    let rest =
+                        Document::new(text, Parse::new(*format, scope), room.another(), is_cancelled.clone());
                     *self = Self::Document(rest, lines_before);
                     self.cut(bytes, room, is_cancelled)
                 }
@@ -292,7 +309,7 @@ pub fn parse_document(text: impl AsRef<[u8]>, format: Format) -> Result<Chunk, E
         lines::parse(BufReader::new(LineFeeds::new(text)), text.len(), format, &scope, Err)
     } else {
         let mut room = Budget::unlimited().room();
-        let mut document = Document::new(text, format, scope, room.another(), Arc::default());
+        let mut document = Document::new(text, Parse::new(format, scope), room.another(), Arc::default());
         Ok(document.next_chunk(usize::MAX, &mut room)?.unwrap_or_default())
     }
 }

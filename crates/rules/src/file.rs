@@ -83,7 +83,7 @@ impl RuleFile {
 
     /// Whether it is in SPARQL-RL, and so belongs to the upper layer.
     pub fn is_upper(&self) -> bool {
-        self.name.ends_with(".srl")
+        self.name.to_ascii_lowercase().ends_with(".srl")
     }
 
     /// The rules of `owl-rl` that read lists, but for contradictions.

@@ -324,3 +324,9 @@ fn a_rule_that_needs_the_value_of_an_ill_typed_constant_is_refused_when_it_is_gi
         }
     }
 }
+
+#[test]
+fn an_ending_counts_in_any_case() {
+    let text = "RULE { ?s a <e:Large> } WHERE { ?s <e:volume> ?v }".into();
+    RuleSet::parse(&[RuleFile { name: "SIZES.SRL".into(), text }]).unwrap();
+}

@@ -65,7 +65,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             ))
         }
         Args::Drop { name, connection } => {
-            connection.client()?.call::<Dataset>(Method::DELETE, &["admin", "datasets", &name], |it| it)?;
+            let client = connection.client()?;
+            let was_there =
+                client.get::<Vec<Dataset>>(&["admin", "datasets"])?.iter().any(|it| it.dataset == name);
+            client.delete(&["admin", "datasets", &name], was_there)?;
             print(format!("dropped dataset {name}"))
         }
     }

@@ -1,5 +1,7 @@
 //! `tessera tag`
 
+use std::collections::BTreeMap;
+
 use serde::de::IgnoredAny;
 use tessera_client::Method;
 
@@ -36,7 +38,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             client.tags()?.into_iter().map(|(tag, it)| vec![tag, it.to_string()]),
         )),
         Some(name) if args.delete => {
-            client.call::<IgnoredAny>(Method::DELETE, &["tags", name], |request| request)?;
+            let was_there =
+                client.tags()?.contains_key(name) || versions_of_lost_tags(&client)?.contains_key(name);
+            client.delete(&["tags", name], was_there)?;
             print(format!("deleted tag {name}"))
         }
         Some(name) => {
@@ -49,10 +53,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
+fn versions_of_lost_tags(client: &tessera_client::Client) -> anyhow::Result<BTreeMap<String, u64>> {
+    Ok(client.get(&["lost-tags"])?)
+}
+
 /// A line for each tag that reads no version any more.
 pub fn lost_tags(client: &tessera_client::Client) -> anyhow::Result<impl Iterator<Item = String>> {
-    let lost: std::collections::BTreeMap<String, u64> = client.get(&["lost-tags"])?;
-    Ok(lost.into_iter().map(|(tag, version)| {
+    Ok(versions_of_lost_tags(client)?.into_iter().map(|(tag, version)| {
         let advice = format!("`tessera tag {tag} --delete` frees the name");
         format!("{}; {advice}", tessera_catalog::Refusal::TagLost { tag, version })
     }))

@@ -1,6 +1,6 @@
 //! Refuses the valid JSON-LD that the parser is known to turn into wrong triples.
 //!
-//! - In an `@index` map it drops a context that does not propagate, such as that of a type (case c013).
+//! - In an `@index` map it drops a context that does not propagate, such as that of a type (case c013), and so it does under `@nest`.
 //!   Under a property that has a context of its own, it keeps such a context too long.
 //! - It ignores the container that a property's own context gives that same property.
 //! - It does not make a graph of every value of a `@graph` container.
@@ -71,9 +71,10 @@ pub fn check(document: &Value) -> Result<(), Error> {
         |term| features.strings.contains(term) || features.has_type_maps && features.keys.contains(term);
     let is_any_local = features.has_propagate_false || features.scoped.iter().any(is_type);
     let used = |terms| features.maps.intersection(terms).min();
-    match used(&features.indexed).or(used(&features.scoped)) {
+    let nest = features.maps.iter().filter(|key| is_keyword(key, "@nest")).min();
+    match used(&features.indexed).or(used(&features.scoped)).or(nest) {
         Some(term) if is_any_local => refuse(format!(
-            "an @index map or a property's own context (`{term:.100}`) is not read together with a type's own \
+            "an @index map, @nest or a property's own context (`{term:.100}`) is not read together with a type's own \
              context or @propagate"
         )),
         _ => Ok(()),

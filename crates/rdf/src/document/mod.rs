@@ -45,18 +45,12 @@ pub struct Document<'a> {
 }
 
 impl<'a> Document<'a> {
-    pub fn new(
-        text: impl Read + Send + 'a,
-        format: Format,
-        scope: Scope,
-        room: Room,
-        is_cancelled: Arc<AtomicBool>,
-    ) -> Self {
+    pub fn new(text: impl Read + Send + 'a, task: Parse, room: Room, is_cancelled: Arc<AtomicBool>) -> Self {
         let read_bytes = Arc::new(AtomicU64::new(0));
         let text = Counted { reader: text, bytes: read_bytes.clone() };
         let statements = match tessera_sandbox::is_available() {
-            true => Sandboxed::statements(text, Parse(format, scope), room, is_cancelled),
-            false => statements(text, format, scope),
+            true => Sandboxed::statements(text, task, room, is_cancelled),
+            false => statements(text, task),
         };
         Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 }
     }
@@ -64,7 +58,7 @@ impl<'a> Document<'a> {
     /// All of a text whose cost is known to be small, without a sandbox.
     pub fn parse_here(text: &'a [u8], format: Format, scope: Scope) -> Result<Chunk, Error> {
         let (statements, read_bytes) =
-            (statements(text, format, scope), Arc::new((text.len() as u64).into()));
+            (statements(text, Parse::new(format, scope)), Arc::new((text.len() as u64).into()));
         let mut document = Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 };
         Ok(document.next_chunk(usize::MAX, &mut Budget::unlimited().room())?.unwrap_or_default())
     }

@@ -25,7 +25,18 @@ const UNCOUNTED_BYTES: usize = 4 << 20;
 
 /// The task of parsing one document.
 #[derive(Serialize, Deserialize)]
-pub struct Parse(pub(super) Format, pub(super) Scope);
+pub struct Parse {
+    pub(crate) format: Format,
+    /// The one that its sender has named.
+    pub(crate) charset: Option<String>,
+    pub(crate) scope: Scope,
+}
+
+impl Parse {
+    pub(crate) fn new(format: Format, scope: Scope) -> Self {
+        Self { format, charset: None, scope }
+    }
+}
 
 /// What [`Parse`] says to its parent.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +53,7 @@ impl Task for Parse {
 
     fn run(self, parent: Parent) -> Self::Outcome {
         let text = Text { parent, unread: Cursor::default() };
-        statements(text, self.0, self.1).try_for_each(|batch| batch.map(|it| parent.call(&Call::Batch(it))))
+        statements(text, self).try_for_each(|batch| batch.map(|it| parent.call(&Call::Batch(it))))
     }
 }
 

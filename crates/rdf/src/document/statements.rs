@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNodeRef, Quad, TermRef};
 
 use super::text::Quads;
-use super::{detect, json, owl, turtle, xml, xml_encoding};
+use super::{Parse, detect, json, owl, turtle, xml, xml_encoding};
 use crate::text::write_text;
 use crate::{BYTE_ORDER_MARK, Error, Format, Scope, Terms, check_terms};
 
@@ -16,23 +16,31 @@ pub const BATCH_BYTES: usize = 128 << 10;
 /// Batches of statements, each as its subject, predicate, object and graph. The unnamed graph is empty.
 pub type Statements<'a> = Box<dyn Iterator<Item = Result<Terms, Error>> + Send + 'a>;
 
-pub fn statements<'a>(text: impl Read + Send + 'a, format: Format, scope: Scope) -> Statements<'a> {
+pub fn statements<'a>(
+    text: impl Read + Send + 'a,
+    Parse { format, charset, scope }: Parse,
+) -> Statements<'a> {
     // Nothing is read before the first batch is asked for: the caller may not be on a thread that can block.
-    let opened = std::iter::once_with(move || open(text, format));
+    let opened = std::iter::once_with(move || open(text, format, charset.as_deref()));
     let quads = opened.flat_map(|quads| quads.unwrap_or_else(|error| Box::new([Err(error)].into_iter())));
     let mut writer = Writer { quads: Box::new(quads), scope, anonymous: HashMap::new() };
     Box::new(std::iter::from_fn(move || writer.next_batch().transpose()))
 }
 
-fn open<'a>(mut text: impl Read + Send + 'a, named: Format) -> Result<Quads<'a>, Error> {
+fn open<'a>(
+    mut text: impl Read + Send + 'a,
+    named: Format,
+    mut charset: Option<&str>,
+) -> Result<Quads<'a>, Error> {
     let mut start = Vec::new();
     text.by_ref().take(detect::START_BYTES).read_to_end(&mut start)?;
     if start.starts_with(BYTE_ORDER_MARK) {
         start.drain(..BYTE_ORDER_MARK.len());
+        charset = Some("UTF-8");
     }
     let format = detect::format_of(&start, named)?;
     let text = match format {
-        Format::RdfXml | Format::OwlXml => xml_encoding::in_utf_8(start, text)?,
+        Format::RdfXml | Format::OwlXml => xml_encoding::in_utf_8(start, text, charset)?,
         _ => Box::new(Cursor::new(start).chain(text)),
     };
     match format {

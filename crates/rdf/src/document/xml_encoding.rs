@@ -7,8 +7,14 @@ use quick_xml::events::Event;
 
 use crate::Error;
 
-/// The text that has this `start` and `rest`, as UTF-8.
-pub fn in_utf_8<'a>(start: Vec<u8>, rest: impl Read + Send + 'a) -> Result<Box<dyn Read + Send + 'a>, Error> {
+/// The text that has this `start` and `rest`, as UTF-8. A byte-order mark or a request may have named its `charset`.
+///
+/// Text in another encoding is hardly ever valid UTF-8. So if either side names that, a wrong name only leads to a refusal.
+pub fn in_utf_8<'a>(
+    start: Vec<u8>,
+    rest: impl Read + Send + 'a,
+    charset: Option<&str>,
+) -> Result<Box<dyn Read + Send + 'a>, Error> {
     let label = match quick_xml::Reader::from_reader(start.as_slice()).read_event() {
         Ok(Event::Decl(declaration)) => {
             declaration.encoding().and_then(Result::ok).map(|it| it.to_ascii_lowercase())
@@ -17,10 +23,18 @@ pub fn in_utf_8<'a>(start: Vec<u8>, rest: impl Read + Send + 'a) -> Result<Box<d
     };
     let text = Cursor::new(start).chain(rest);
     let Some(label) = label else { return Ok(Box::new(text)) };
+    let named = charset.map(|it| Encoding::for_label_no_replacement(it.as_bytes()));
     let decoder = match Encoding::for_label_no_replacement(&label) {
+        _ if named == Some(Some(UTF_8)) => return Ok(Box::new(text)),
         // UTF-16 that has been read as ASCII so far is no UTF-16, but UTF-8 with an old declaration.
         Some(encoding) if encoding.output_encoding() == UTF_8 || label.ends_with(b"ascii") => {
             return Ok(Box::new(text));
+        }
+        declared if named.is_some_and(|named| named != declared) => {
+            let (label, charset) = (label.escape_ascii(), charset.unwrap_or_default());
+            return Err(Error::unusable(format!(
+                "the text declares the encoding `{label}`, but was sent as `{charset}`"
+            )));
         }
         // The library follows browsers, to which ISO-8859-1 is a name for Windows-1252.
         Some(encoding) if encoding == WINDOWS_1252 && !label.ends_with(b"1252") => None,

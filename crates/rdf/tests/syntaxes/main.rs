@@ -227,6 +227,8 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
             r#""@type": "T", "q": {"p": 1}"#,
             "own context (`q`)",
         ),
+        (&typed, r#""@type": "T", "@nest": {"p": 1}"#, "own context (`@nest`)"),
+        (&format!(r#"{typed}, "n": "@nest""#), r#""@type": "T", "n": [{"p": 1}]"#, "own context (`n`)"),
         (r#""g": {"@id": "e:g", "@container": "@graph"}"#, r#""g": 1"#, "a @graph container (`g`)"),
         (r#""q": {"@id": "e:q", "@context": {"q": "e:r"}}"#, r#""q": 1"#, "defines anew (`q`)"),
         ("", r#""undefined": {"e:p": 1}"#, "`undefined` has data below it"),

@@ -91,6 +91,10 @@ impl Prefixes {
         self.declared.insert(name.to_owned(), namespace.to_owned());
     }
 
+    pub fn declares(&self, name: &str) -> bool {
+        self.declared.contains_key(name)
+    }
+
     pub fn get(&self, name: &str) -> Option<&str> {
         self.declared.get(name).map(String::as_str).or_else(|| standard_namespace(name))
     }

@@ -10,6 +10,7 @@ mod functional;
 mod manchester;
 mod mapping;
 mod obo;
+mod signature;
 mod sssom;
 mod xml;
 

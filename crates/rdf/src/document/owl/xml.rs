@@ -12,12 +12,14 @@ use quick_xml::events::{BytesStart, Event};
 use super::axioms::{
     Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
 };
+use super::signature::Signed;
 use crate::document::text::Position;
 use crate::document::xml::{Scanner, Shared};
 use crate::document::xml_entities::Entities;
 
 pub struct OwlXml<R> {
-    events: quick_xml::Reader<BufReader<Scanner<R>>>,
+    events: quick_xml::Reader<BufReader<Scanner<Signed<R>>>>,
+    text: Signed<R>,
     scanned: Shared,
     entities: Entities,
     prefixes: Prefixes,
@@ -55,11 +57,12 @@ impl<R: Read> Reader for OwlXml<R> {
 
 impl<R: Read> OwlXml<R> {
     pub fn new(text: R) -> Self {
-        let (text, scanned) = Scanner::new(text);
-        let mut events = quick_xml::Reader::from_reader(BufReader::new(text));
+        let [read, text] = Signed::pair(text);
+        let (read, scanned) = Scanner::new(read);
+        let mut events = quick_xml::Reader::from_reader(BufReader::new(read));
         events.config_mut().expand_empty_elements = true;
         let prefixes = Prefixes::default();
-        Self { events, scanned, entities: Entities::default(), prefixes, base: None, has_begun: false }
+        Self { events, text, scanned, entities: Entities::default(), prefixes, base: None, has_begun: false }
     }
 
     fn header(&mut self, tag: &Tag) -> Result<Node, Fault> {
@@ -164,14 +167,19 @@ impl<R: Read> OwlXml<R> {
         Ok(self.entities.unescape(written).map_err(fault)?.into_owned())
     }
 
+    /// The OWL API writes what follows the base, and not a reference that RFC 3986 would resolve to the IRI. So where the two
+    /// readings differ, the writer decides. The prefix `xml:`, which only the OWL API declares, spares the look at the end.
     fn resolve(&self, reference: &str) -> Result<NamedNode, Fault> {
-        match &self.base {
-            // The OWL API writes what follows the base, and not a reference that RFC 3986 would resolve to it.
-            Some(base) if Iri::parse(reference).is_err() && base.ends_with('#') => {
-                iri([base, reference.trim_start_matches('#')].concat())
-            }
-            Some(base) => iri(base.resolve(reference).map_err(fault)?.into_inner()),
-            None => iri(reference.to_owned()),
+        let Some(base) = self.base.as_ref().filter(|_| Iri::parse(reference).is_err()) else {
+            return iri(reference.to_owned());
+        };
+        if base.ends_with('#') {
+            return iri([base, reference.trim_start_matches('#')].concat());
         }
+        let (appended, resolved) = ([base, reference].concat(), base.resolve(reference));
+        let is_appended = resolved.as_ref().is_ok_and(|it| it.as_str() == appended)
+            || self.prefixes.declares("xml")
+            || self.text.is_by_owl_api()?;
+        iri(if is_appended { appended } else { resolved.map_err(fault)?.into_inner() })
     }
 }
