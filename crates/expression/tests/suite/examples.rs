@@ -5,6 +5,7 @@ use tessera_expression::{CompileError, CompileOptions, Formula, Needs, OrderKey,
 use crate::{constant, formula, parse};
 
 #[test]
+#[allow(clippy::too_many_lines, reason = "one table")]
 fn results_are_these_very_terms() {
     // (expression, result; empty for an error)
     let cases = [
