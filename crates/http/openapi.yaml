@@ -1000,6 +1000,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Batch"
         - { name: chunk, in: path, required: true, schema: { type: integer }, description: From 0. }
+        - { name: checksum, in: query, schema: { type: string }, description: "The one in the history. A chunk with another is not the same, and is a 404." }
       responses:
         "200": { description: The chunk., content: { application/octet-stream: {} } }
         "404": { $ref: "#/components/responses/Problem", description: There is no such chunk. }
@@ -1045,7 +1046,7 @@ paths:
                 rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: "The rules to publish under, with their texts, in the place of the backup's or the cluster's." }
       responses:
         "200":
-          description: The batches that the cluster still awaits.
+          description: "The batches that the cluster still awaits. One of a draft is named as in its `record`."
           content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
         "409": { $ref: "#/components/responses/Problem", description: "The cluster is not empty, another restore has begun, this one has published under other rules, or the backup lacks some of the lost history." }
         "413": { $ref: "#/components/responses/Problem", description: "The history needs to be sent in parts, or nodes with more memory." }
@@ -1062,20 +1063,6 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Batch" }
         "404": { $ref: "#/components/responses/Problem", description: No restore awaits it. }
-        default: { $ref: "#/components/responses/Problem" }
-  /admin/restore/drafts/{name}:
-    parameters: [$ref: "#/components/parameters/Name"]
-    put:
-      summary: Restore one change of a draft, once the restore has published its version
-      security: [token: [admin]]
-      requestBody:
-        required: true
-        description: "A line of JSON with the draft's `owner` and `created_ms`, the `position` and the `change`; then a batch's chunks. After the last change comes one that is null."
-        content: { application/octet-stream: {} }
-      responses:
-        "200": { description: The draft has it., content: { application/json: {} } }
-        "400": { $ref: "#/components/responses/Problem", description: The body is not as described. }
-        "409": { $ref: "#/components/responses/Problem", description: Another draft has that name. }
         default: { $ref: "#/components/responses/Problem" }
 
 components:
@@ -1354,6 +1341,10 @@ components:
               owner: { type: string }
               created_ms: { type: integer }
               changes: { type: array, items: { type: object, required: [change] }, description: "A batch has a `record` like those in `batches`, whose `batch` names its chunks." }
+              links: { type: array, items: { type: [object, "null"] }, description: "One for each change, as for a batch." }
+        draft_ids: { type: array, items: { type: object }, description: Tells the drafts that have ended from those that the history never had. }
+        other_places: { type: array, items: { type: object }, description: "In a salvage, the places of batches that it lacks, or that were sent on both sides of a fork." }
+        withdrawn_and_purged: { type: array, items: { type: string }, description: "In a salvage, the batches that one side of a fork has withdrawn, and the other has purged." }
         rule_changes:
           type: array
           items:
@@ -1383,6 +1374,7 @@ components:
               rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: Null if as before. }
               published_ms: { type: [integer, "null"] }
               from_draft: { $ref: "#/components/schemas/Version/properties/from_draft" }
+              batches: { type: array, items: { type: string }, description: "Those that it lists, if lost batches were once put back among them." }
               triples: { type: integer }
         batches:
           type: array
@@ -1393,6 +1385,7 @@ components:
               batch: { type: string }
               sequence: { type: integer }
               source: { $ref: "#/components/schemas/Source" }
+              link: { type: object, description: "Its `id` tells this place in the order from any other, and `after` is that of the batch before." }
               content_hash: { type: string, pattern: "^[0-9a-f]{64}$" }
               chunks: { type: integer }
               checksums: { type: array, items: { type: string }, description: "One for each chunk. While they stay the same, so do the chunks." }

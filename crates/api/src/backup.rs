@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Purged, RuleSet, Source};
+use crate::{DraftIds, Link, PastPlace, Purged, RuleSet, Source};
 
 /// The answer to `GET /admin/backup`: at one moment, all of the catalog that cannot be recomputed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,15 @@ pub struct History {
     /// Its drafts.
     #[serde(default)]
     pub drafts: Vec<crate::PastDraft>,
+    /// Which drafts have ended. A salvage has these of each side of a fork. Those of clusters that it was restored from come last.
+    #[serde(default)]
+    pub draft_ids: Vec<DraftIds>,
+    /// In a salvage, the places that `batches` does not show: of batches that it lacks, or that were sent on both sides of a fork.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_places: Vec<PastPlace>,
+    /// In a salvage, the patches and replacements that one side of a fork has withdrawn, and the other has purged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn_and_purged: Vec<String>,
     /// The versions, oldest first.
     pub versions: Vec<PastVersion>,
     /// Every saved batch, withdrawn or not.
@@ -91,6 +100,9 @@ pub struct PastVersion {
     /// The draft that it came from, if it did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from_draft: Option<crate::PublishedDraft>,
+    /// The batches that it lists, if they do not follow from the records of batches, since lost ones were put back among those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batches: Option<Vec<String>>,
 }
 
 /// A batch in a [`History`].
@@ -109,6 +121,9 @@ pub struct PastBatch {
     /// Its place in the order of batches. In a backup made by 0.1, where order did not matter, it is 0.
     #[serde(default)]
     pub sequence: u64,
+    /// Ties that place to the one before. Release 0.4 gave none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<Link>,
     /// How it was sent.
     #[serde(default)]
     pub source: Source,
@@ -121,6 +136,11 @@ pub struct PastBatch {
 }
 
 impl History {
+    /// The cluster that has given its drafts their ids, if that is known.
+    pub fn cluster_of_drafts(&self) -> Option<u32> {
+        self.cluster.or_else(|| self.draft_ids.iter().find_map(|ids| ids.cluster))
+    }
+
     /// The records of all batches that have chunks in the backup, live or in a draft.
     pub fn all_batches(&self) -> impl Iterator<Item = &PastBatch> {
         self.batches.iter().chain(self.drafts.iter().flat_map(crate::PastDraft::batches))
@@ -132,7 +152,7 @@ impl History {
     }
 }
 
-/// Sent with `PUT /admin/restore`. The answer lists the batches that the cluster still awaits. Each is
+/// Sent with `PUT /admin/restore`. The answer lists the batches that the cluster still awaits, those of drafts too. Each is
 /// then sent to `PUT /admin/restore/batches/{id}` as its chunks, each after its length in four bytes, big-endian.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {

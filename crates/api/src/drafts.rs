@@ -69,6 +69,9 @@ pub struct PastDraft {
     pub owner: String,
     pub created_ms: u64,
     pub changes: Vec<PastChange>,
+    /// One for each change. Release 0.4 gave none.
+    #[serde(default)]
+    pub links: Vec<Option<crate::Link>>,
 }
 
 /// One of the changes of a [`PastDraft`].
@@ -98,20 +101,12 @@ pub enum PastChange {
     },
 }
 
-/// The first line of the body of `PUT /admin/restore/drafts/{name}`. The chunks of a batch follow it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RestoredChange {
-    /// That of the draft.
-    pub owner: String,
-    /// When the draft was created.
-    pub created_ms: u64,
-    /// Of the change, among the draft's.
-    pub position: usize,
-    /// `None` follows the last, and says that the draft is whole.
-    pub change: Option<PastChange>,
-}
-
 impl PastDraft {
+    /// That of the change at this position.
+    pub fn link(&self, position: usize) -> Option<crate::Link> {
+        *self.links.get(position)?
+    }
+
     /// The records of its batches.
     pub fn batches(&self) -> impl Iterator<Item = &PastBatch> + Clone {
         self.changes.iter().filter_map(PastChange::record)

@@ -7,6 +7,7 @@ mod batches;
 mod changes;
 mod datasets;
 mod drafts;
+mod forks;
 mod names;
 mod patterns;
 mod prefixes;
@@ -25,7 +26,8 @@ pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
 };
 pub use datasets::{Dataset, NewDataset};
-pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, RestoredChange};
+pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft};
+pub use forks::{DraftIds, Link, PastPlace, first_after_fork};
 pub use names::check_name;
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;

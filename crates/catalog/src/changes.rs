@@ -13,7 +13,7 @@ use crate::fork::Place;
 use crate::refusal::require;
 use crate::{Catalog, Command, Event, History, Refusal, Rules, RulesId};
 
-const EXACT_IN_JSON: u64 = 1 << 53;
+pub(crate) const EXACT_IN_JSON: u64 = 1 << 53;
 
 /// The record of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -104,9 +104,8 @@ impl Catalog {
         if self.has_lost_history() {
             self.take_back_rules(&old, changes);
             self.settle_lost_shapes(changes);
-            // The batches of these are taken from the backup, since they count as versions that were lost. Drafts follow later.
-            let purges =
-                changes.iter().filter(|event| matches!(event, Event::Purged { .. } | Event::Drafted { .. }));
+            // The batches of these are taken from the backup, since they count as versions that were lost.
+            let purges = changes.iter().filter(|event| matches!(event, Event::Purged { .. }));
             let reported = Vec::from_iter(purges.filter(|event| self.lost.events.contains(event)).cloned());
             reported.into_iter().for_each(|event| self.settle(event));
         } else if self.restore.is_none() {

@@ -125,7 +125,14 @@ pub enum Command {
     /// Brings back these `records` of a volume, so that they can be changed. If they are `all` that it has, its files are freed.
     Reopen { volume: FileId, records: Arc<crate::Records>, all: bool },
     /// Gives a batch `new` chunks in the place of its `old` ones, some of which cannot be read. Closes the job.
-    RefillBatch { job: JobId, batch: String, old: Vec<Chunk>, new: Vec<NewChunk>, is_relabelled: bool },
+    RefillBatch {
+        job: JobId,
+        batch: String,
+        old: Vec<Chunk>,
+        new: Vec<NewChunk>,
+        rows_hash: [u8; 32],
+        is_relabelled: bool,
+    },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     /// It is refused if a batch or withdrawal is on record that version `if_match` lacks.
     Withdraw { batch: String, if_match: Option<u64> },
@@ -157,13 +164,8 @@ pub enum Command {
         #[serde(default)]
         changes: Option<usize>,
     },
-    /// Gives a draft the `change` at a position in a backup, unless it has that. Without a change, the draft is whole. Closes the job.
-    RestoreInDraft {
-        draft: ToDraft,
-        job: JobId,
-        change: Option<(usize, crate::DraftChange)>,
-        chunks: Vec<NewChunk>,
-    },
+    /// Supplies a batch of a draft that a restore [awaits](crate::Catalog::awaited_in_draft), unless it has come. Closes the job.
+    RestoreInDraft { job: JobId, key: String, chunks: Vec<NewChunk> },
     /// Records what the purge of `run` is to leave of those [batches of drafts](crate::Catalog::drafts_to_rewrite) that change. Closes the job.
     RewriteDrafts { job: JobId, run: u64, stamp: u64, batches: Vec<(crate::DraftBatchKey, Vec<Remaining>)> },
 

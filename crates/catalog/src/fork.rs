@@ -1,15 +1,22 @@
 //! Where lost batches belong among those of a cluster that has gone on without them.
 //!
-//! Invariants: the cluster's own batches keep their order among themselves. And a purge takes the removals out of a patch or a
-//! replacement, which is right only while the batches before it are those that were rewritten with it. So a lost one from which it
-//! may have removed something comes back only on an operator's word.
+//! Each batch has a [`Link`] to the one before, so the links of a lost batch lead back to the last that both sides had. The order
+//! is then what it would have been without the loss: the lost batches follow that one, and one that was sent again counts where it was sent first.
+//!
+//! Invariant: a purge takes the removals out of a patch or a replacement, which is right only while the batches before it are those that
+//! were rewritten with it. So a lost one from which it may have removed something comes back only on an operator's word.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, Link};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Catalog, Event, History, Refusal};
+use crate::changes::EXACT_IN_JSON;
+use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
+
+/// The batches of a large draft skip more sequence numbers than this.
+const SKIPPED_MIN: u64 = 1 << 19;
 
 /// Where a restore puts lost batches.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,38 +28,53 @@ pub(crate) enum Place {
 }
 
 /// How the history in a backup differs from the cluster's.
+#[derive(Default)]
 pub(crate) struct Fork<'a> {
     /// The batches that only the backup has, and that are not withdrawn.
     lost: BTreeMap<&'a String, &'a Batch>,
-    /// They go after the cluster's batch with this sequence number.
-    after: u64,
+    /// Where those go, the withdrawn ones, and those of the cluster that were first sent before one of them.
+    places: BTreeMap<&'a String, LostPlace>,
     /// The live batches from before the fork that the backup lacks, by their sequence numbers.
     absent: BTreeMap<u64, String>,
     /// The lost batches that are to be recorded as withdrawn.
     given_up: BTreeSet<&'a String>,
-    /// What the restore goes without for that.
+    /// The keys of such batches in drafts.
+    pub given_up_in_drafts: BTreeSet<&'a String>,
+    /// The batches whose lost withdrawals are given up.
+    pub not_withdrawn: BTreeSet<&'a String>,
+    /// What the restore goes without.
     pub missing: Vec<Event>,
 }
 
-fn removes(batch: &Batch) -> bool {
+#[derive(Clone, Copy)]
+struct LostPlace {
+    /// The sequence number of the cluster's batch after which its side has forked.
+    after: u64,
+    /// Its number on that side.
+    sequence: u64,
+    /// Its link there, if that leads back to the fork. Otherwise `after` is an estimate.
+    link: Option<Link>,
+}
+
+pub(crate) fn removes(batch: &Batch) -> bool {
     batch.source.kind != BatchKind::Add && batch.withdrawn.is_none()
 }
 
-fn has_lost_removals(batch: &Batch) -> bool {
+pub(crate) fn has_lost_removals(batch: &Batch) -> bool {
     removes(batch) && batch.purged_in().is_some()
 }
 
-/// A salvage from both sides of a fork has two batches under one sequence number, and does not say which side each later one is from.
-pub(crate) fn check_unforked(old: &History) -> Result<(), Refusal> {
-    let mut sequences = Vec::from_iter(old.batches.iter().map(|(_, batch)| batch.sequence));
-    sequences.sort_unstable();
-    // A backup made by 0.1 has no sequence numbers.
-    let Some(fork) = sequences.windows(2).find(|two| two[0] == two[1] && two[0] > 0) else { return Ok(()) };
-    let is_later = |(_, batch): &&(String, Batch)| batch.sequence >= fork[0] && batch.withdrawn.is_none();
-    let later = Vec::from_iter(old.batches.iter().filter(is_later));
-    match later.iter().find(|(_, batch)| has_lost_removals(batch)) {
-        Some((id, _)) if later.len() > 1 => Err(Refusal::TwoHistories(id.clone())),
-        _ => Ok(()),
+impl Batch {
+    /// How many triples it still has.
+    pub(crate) fn triples_left(&self) -> u64 {
+        self.purged.map_or_else(|| self.triples_hashed(), |purged| purged.triples_left)
+    }
+
+    /// Whether it is a patch that a purge has cut, here or in its draft.
+    fn has_lost_deletions(&self) -> bool {
+        self.source.kind == BatchKind::Patch
+            && removes(self)
+            && (self.purged_in().is_some() || self.has_lost_triples())
     }
 }
 
@@ -63,7 +85,53 @@ impl Catalog {
         self.batches.iter().map(|(id, batch)| (id, &**batch)).chain(awaited)
     }
 
-    /// Both sides have handed out the same sequence numbers since the fork. The backup may have batches of either, and lack some.
+    /// The link of a batch that is getting the last place. Two sides of a fork never have the same next job.
+    pub(crate) fn next_link(&mut self, batch: &str, saved_ms: u64) -> Link {
+        let numbers = [self.last_link, self.last_sequence, saved_ms].map(u64::to_le_bytes);
+        let hash = xxh3_64_with_seed(&[numbers.as_flattened(), batch.as_bytes()].concat(), self.next_job);
+        self.link_to_last(1 + hash % (EXACT_IN_JSON - 1))
+    }
+
+    fn link_to_last(&mut self, id: u64) -> Link {
+        Link { id, after: std::mem::replace(&mut self.last_link, id) }
+    }
+
+    /// Where no links tell: whether the cluster's batch was there before the `first` lost one. The backup has `taken` these sequence numbers.
+    fn seems_earlier(
+        ours: &Batch,
+        same: Option<&Batch>,
+        first: Option<&Batch>,
+        taken: &BTreeSet<u64>,
+    ) -> bool {
+        let Some(first) = first else { return same.is_some() || !taken.contains(&ours.sequence) };
+        match same {
+            _ if ours.link.is_some() && first.link.is_none_or(|link| link.after == 0) => false,
+            Some(same) => same.sequence < first.sequence && same.source.saved_ms == ours.source.saved_ms,
+            None => {
+                (ours.sequence < first.sequence && !taken.contains(&ours.sequence))
+                    && (ours.version < first.version || first.sequence - ours.sequence < SKIPPED_MIN)
+            }
+        }
+    }
+
+    /// For the id of each link, the sequence number of the cluster's batch that has it, or to which it leads back.
+    fn forks_by_link(&self, old: &History) -> HashMap<u64, u64> {
+        let mut forks =
+            HashMap::from_iter(self.all_batches().filter_map(|(_, it)| Some((it.link?.id, it.sequence))));
+        if self.all_batches().all(|(_, it)| it.link.is_some()) && old.places().all(|it| it.2.is_some()) {
+            forks.insert(0, 0);
+        }
+        let mut places = Vec::from_iter(old.places());
+        places.sort_by_key(|(_, sequence, _)| *sequence);
+        for link in places.into_iter().filter_map(|it| it.2) {
+            if let Some(&after) = forks.get(&link.after) {
+                forks.entry(link.id).or_insert(after);
+            }
+        }
+        forks
+    }
+
+    /// The backup may have batches of either side, and lack some.
     pub(crate) fn find_fork<'a>(
         &self,
         old: &'a History,
@@ -71,31 +139,63 @@ impl Catalog {
         place: Place,
     ) -> Result<Fork<'a>, Refusal> {
         let theirs = BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)));
-        let taken = BTreeSet::from_iter(theirs.values().map(|batch| batch.sequence));
+        let (taken, forks) = (theirs.values().map(|batch| batch.sequence).collect(), self.forks_by_link(old));
         let mut lost = theirs.clone();
         lost.retain(|id, _| self.saved_or_awaited(id).is_none());
-        let first = lost.values().map(|batch| batch.sequence).min().unwrap_or(u64::MAX);
-        lost.retain(|_, batch| batch.withdrawn.is_none());
+        let first = lost.values().copied().min_by_key(|batch| batch.sequence);
+        let same = |id: &String, ours: &Batch| {
+            theirs.get(id).copied().filter(|it| it.content_hash == ours.content_hash)
+        };
+        let certain = first.and_then(|first| forks.get(&first.link?.id));
+        let earlier = Vec::from_iter(self.all_batches().filter(|(id, ours)| match certain {
+            Some(after) => ours.sequence <= *after,
+            None => Self::seems_earlier(ours, same(id, ours), first, &taken),
+        }));
+        let estimate = earlier.iter().map(|(_, ours)| ours.sequence).max().unwrap_or(0);
+        let absent = earlier.iter().filter(|(id, ours)| same(id, ours).is_none() && ours.withdrawn.is_none());
+        let absent = absent.map(|(id, ours)| (ours.sequence, id.to_string())).collect();
 
-        let (mut after, mut absent, mut given_up) = (0, BTreeMap::new(), BTreeSet::new());
-        for (id, ours) in self.all_batches() {
-            let same = theirs.get(id).filter(|it| it.content_hash == ours.content_hash);
-            let is_earlier = match same {
-                Some(same) => same.sequence < first,
-                None => ours.sequence < first && !taken.contains(&ours.sequence),
-            };
-            if is_earlier {
-                after = after.max(ours.sequence);
+        let place_of = |sequence, link: Option<Link>| {
+            let link = link.filter(|it| forks.contains_key(&it.id));
+            LostPlace { after: link.map_or(estimate, |it| forks[&it.id]), sequence, link }
+        };
+        let mut places =
+            BTreeMap::from_iter(lost.iter().map(|(id, it)| (*id, place_of(it.sequence, it.link))));
+        lost.retain(|_, batch| batch.withdrawn.is_none());
+        let ends = BTreeSet::from_iter(lost.keys().map(|id| (places[id].after, places[id].sequence)));
+        for (id, sequence, link) in old.places() {
+            let there = place_of(sequence, link);
+            let is_sent_again = self.saved_or_awaited(id).is_some_and(|ours| {
+                ours.sequence > there.after
+                    && theirs.get(id).is_none_or(|it| it.content_hash == ours.content_hash)
+            });
+            let is_followed = ends.range((there.after, sequence)..=(there.after, u64::MAX)).next().is_some();
+            if is_sent_again && is_followed && there.link.is_some() {
+                places.insert(id, there);
             }
-            if is_earlier && same.is_none() && ours.withdrawn.is_none() {
-                absent.insert(ours.sequence, id.clone());
-            }
-            if !has_lost_removals(ours) {
-                continue;
-            }
-            // If the first lost batches are missing, or were sent again, the numbers put the fork too late.
-            let is_before = |theirs: &Batch| !is_earlier || theirs.source.saved_ms < ours.source.saved_ms;
-            for (lost, theirs) in lost.iter().filter(|(_, theirs)| is_before(theirs)) {
+        }
+        let mut fork = Fork { lost, places, absent, ..Fork::default() };
+        self.check_removals(&mut fork, accept_loss, place)?;
+        if place == Place::Fork {
+            self.check_erasures(&mut fork, old, &forks, accept_loss)?;
+            self.check_lost_withdrawals(&mut fork, old, accept_loss)?;
+        }
+        Ok(fork)
+    }
+
+    /// Holds the lost batches against the patches and replacements that the cluster has saved since, and purged.
+    fn check_removals(&self, fork: &mut Fork, accept_loss: bool, place: Place) -> Result<(), Refusal> {
+        for (id, ours) in
+            self.all_batches().filter(|(_, it)| has_lost_removals(it) || it.has_lost_deletions())
+        {
+            for (lost, theirs) in &fork.lost {
+                let LostPlace { after, link, .. } = fork.places[lost];
+                // If the first lost batches are missing, an estimate puts the fork too late.
+                if ours.sequence <= after
+                    && (link.is_some() || ours.source.saved_ms <= theirs.source.saved_ms)
+                {
+                    continue;
+                }
                 let is_replace = |batch: &Batch| batch.source.kind == BatchKind::Replace;
                 let (is_same_graph, are_replacements) =
                     (theirs.source.graph == ours.source.graph, is_replace(ours) && is_replace(theirs));
@@ -105,7 +205,7 @@ impl Catalog {
                 if !is_replaced && (are_replacements || place == Place::ForkDespitePurges) {
                     continue;
                 }
-                given_up.insert(*lost);
+                fork.given_up.insert(*lost);
                 if !accept_loss {
                     let (lost, by) = (lost.to_string(), id.clone());
                     return Err(match is_replaced {
@@ -115,7 +215,73 @@ impl Catalog {
                 }
             }
         }
-        Ok(Fork { lost, after, absent, given_up, missing: Vec::new() })
+        Ok(())
+    }
+
+    /// An erasure patches the live graphs and the drafts, wherever it finds its term. So a purged patch in either place
+    /// may have missed a lost batch in the other.
+    fn check_erasures<'a>(
+        &self,
+        fork: &mut Fork<'a>,
+        old: &'a History,
+        forks: &HashMap<u64, u64>,
+        accept_loss: bool,
+    ) -> Result<(), Refusal> {
+        let give_up = |lost: &String, by: &String| match accept_loss {
+            true => Ok(()),
+            false => Err(Refusal::RemovedSince { lost: lost.clone(), by: by.clone() }),
+        };
+        let in_draft = self.purged_in_drafts_since(old).pop();
+        for (lost, by) in fork.lost.keys().filter_map(|lost| Some((*lost, in_draft?))) {
+            give_up(lost, by)?;
+            fork.given_up.insert(lost);
+        }
+        let live =
+            self.all_batches().filter(|(_, it)| it.has_lost_deletions()).max_by_key(|(_, it)| it.sequence);
+        let withdrawn = BTreeSet::from_iter(old.drafts.iter().filter_map(|it| match &*it.record.change {
+            DraftChange::Withdrawal(id) => Some((it.record.id, id)),
+            _ => None,
+        }));
+        for theirs in old.drafts.iter().filter(|it| self.lacks(&it.record.event())) {
+            let Some((lost, _)) = theirs.record.change.as_batch() else { continue };
+            let after = theirs.record.link.and_then(|link| forks.get(&link.after));
+            let live = live.filter(|(_, ours)| after.is_none_or(|after| ours.sequence > *after));
+            let by = live.map(|(id, _)| id).or(in_draft);
+            if let Some(by) = by.filter(|_| !withdrawn.contains(&(theirs.record.id, lost))) {
+                give_up(lost, by)?;
+                fork.given_up_in_drafts.insert(&theirs.key);
+            }
+        }
+        Ok(())
+    }
+
+    /// A withdrawal cannot bring back what a purge on the other side has erased.
+    fn check_lost_withdrawals<'a>(
+        &self,
+        fork: &mut Fork<'a>,
+        old: &'a History,
+        accept_loss: bool,
+    ) -> Result<(), Refusal> {
+        for (id, theirs) in &old.batches {
+            let Some(ours) = self.saved_or_awaited(id).filter(|it| it.content_hash == theirs.content_hash)
+            else {
+                continue;
+            };
+            let is_purged_there = has_lost_removals(theirs) || old.withdrawn_and_purged.contains(id);
+            let lost = match self.lost_purge() {
+                _ if theirs.withdrawn.is_some() && has_lost_removals(ours) => {
+                    fork.not_withdrawn.insert(id);
+                    None
+                }
+                Some(version) if ours.withdrawn.is_some() && is_purged_there => Some(version),
+                _ => continue,
+            };
+            if !accept_loss {
+                return Err(Refusal::WithdrawnAndPurged(id.clone()));
+            }
+            fork.missing.extend(lost.map(|version| Event::Rewritten { batch: id.clone(), version }));
+        }
+        Ok(())
     }
 
     /// Has the cluster's later batches follow the lost ones, which are awaited by now, unless the order makes no difference.
@@ -123,21 +289,40 @@ impl Catalog {
         for id in &fork.given_up {
             self.batch_mut(id).withdrawn = Some(version);
         }
-        let is_later = |(id, batch): &(&String, &Batch)| {
-            batch.sequence > fork.after && batch.withdrawn.is_none() && !fork.lost.contains_key(id)
+        let place = |id: &String, batch: &Batch| {
+            fork.places.get(id).map_or((batch.sequence, None), |it| (it.after, Some(it.sequence)))
         };
-        let mut later = Vec::from_iter(self.all_batches().filter(is_later));
-        let lost = Vec::from_iter(fork.lost.iter().filter(|(id, _)| !fork.given_up.contains(*id)));
-        let mut both = lost.iter().map(|(_, batch)| **batch).chain(later.iter().map(|(_, batch)| *batch));
-        if lost.is_empty() || !both.any(removes) {
+        let kept = fork.lost.keys().filter(|id| !fork.given_up.contains(*id));
+        let start = kept.map(|id| (fork.places[id].after, None)).min().unwrap_or((u64::MAX, None));
+        let mut later = Vec::from_iter(self.all_batches().filter(|(id, batch)| place(id, batch) > start));
+        if !later.iter().any(|(_, batch)| removes(batch)) {
+            // They stay last, as if they had been sent again. So if more of their side turns up, they move with that.
+            let mut lost = Vec::from_iter(
+                self.all_batches().filter(|(id, it)| fork.places.contains_key(id) && it.link.is_none()),
+            );
+            lost.sort_by_key(|(_, batch)| batch.sequence);
+            for id in Vec::from_iter(lost.into_iter().map(|(id, _)| id.clone())) {
+                self.batch_mut(&id).link = Some(self.next_link(&id, 0));
+            }
             return;
         }
-        later.sort_by_key(|(_, batch)| batch.sequence);
+        later.sort_by_key(|(id, batch)| place(id, batch));
         let is_any_published = later.iter().any(|(_, batch)| batch.version < version);
-        for id in Vec::from_iter(later.into_iter().map(|(id, _)| id.clone())) {
+        let versions = BTreeSet::from_iter(later.iter().map(|(_, batch)| batch.version));
+        let later = Vec::from_iter(later.into_iter().map(|(id, batch)| (id.clone(), batch.link)));
+        Arc::make_mut(&mut self.lost).reordered.extend(versions);
+        let before =
+            self.all_batches().filter(|(_, it)| it.sequence <= start.0).max_by_key(|(_, it)| it.sequence);
+        self.last_link = before.and_then(|(_, it)| it.link).map_or(0, |link| link.id);
+        for (id, own) in later {
             self.last_sequence += 1;
-            let sequence = self.last_sequence;
-            let before = std::mem::replace(&mut self.batch_mut(&id).sequence, sequence);
+            let link = match fork.places.get(&id).map_or(own, |it| it.link) {
+                Some(link) => self.link_to_last(link.id),
+                None => self.next_link(&id, 0),
+            };
+            let (sequence, batch) = (self.last_sequence, self.batch_mut(&id));
+            batch.link = Some(link);
+            let before = std::mem::replace(&mut batch.sequence, sequence);
             if let Some(effect) = self.effects.remove(&(before, id.clone())) {
                 self.effects.insert((sequence, id), effect);
             }

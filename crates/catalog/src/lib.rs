@@ -48,6 +48,7 @@ mod sequences;
 mod setbacks;
 mod settings;
 mod shapes;
+mod sides;
 #[cfg(test)]
 mod simulation;
 mod slots;
@@ -72,8 +73,8 @@ pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use datasets::{Company, Dataset, DatasetDefinition};
 pub use drafts::{
-    Draft, DraftBatchKey, DraftChange, DraftContents, DraftIds, DraftRecord, DraftUpdate, Preview,
-    PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
+    AwaitedInDraft, BackedUpChange, Draft, DraftBatchKey, DraftChange, DraftContents, DraftRecord,
+    DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
 };
 pub use edition::EDITION;
 pub use files::{Checksums, Content, File, Label, NewFile};
@@ -86,6 +87,7 @@ pub use nodes::{Copies, Health, Members, Node, Profile};
 pub use partition_count::PARTITIONS_MAX;
 pub use protection::Protection;
 pub use purge::{LastPurge, Purge, Remaining, RewrittenVolumes};
+pub use refill::Refilled;
 pub use refusal::Refusal;
 pub use report::{AttemptReport, Report, Round, RuleCounts, RunState};
 pub use restore::{History, Restore};
@@ -98,4 +100,5 @@ pub use shapes::StandingShapes;
 pub use slots::Slot;
 pub use state::Catalog;
 pub use stored::read_map;
+pub use tessera_api::DraftIds;
 pub use versions::{ClosureFiles, Placement, Version};

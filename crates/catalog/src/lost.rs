@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{Purged, Setting};
+use tessera_api::{DraftIds, Link, Purged, Setting};
 
 use crate::fork::Place;
 use crate::refusal::require;
@@ -43,12 +43,21 @@ pub enum Event {
     PublishedUnder { version: u64, rules: RulesId },
     /// A node has the record of the batch that a job of a lost history wrote. It says so along with what the catalog lacks.
     Claimed { job: JobId },
-    /// A draft got the change at this position. If that was a batch, it was saved at this time.
-    Drafted { draft: String, id: u64, position: usize, saved_ms: u64 },
+    /// A draft got the change whose link has this id. One without a link goes by its position and, if it was a batch, by its time.
+    Drafted {
+        draft: String,
+        id: u64,
+        position: usize,
+        saved_ms: u64,
+        #[serde(default)]
+        link: Option<u64>,
+    },
     /// The standing shapes were set or cleared. A change with a higher number overrules it.
     ShapesSet { number: u64 },
     /// A standing setting was changed.
     Set(Arc<Setting>),
+    /// A draft was published or discarded.
+    DraftEnded { draft: String, id: u64 },
 }
 
 /// What nodes have reported.
@@ -67,6 +76,18 @@ pub struct LostHistory {
     pub(crate) jobs_before_purge: BTreeSet<JobId>,
     /// The addresses and disks of members that were removed while they were not up, and so may know of lost history.
     pub(crate) unheard: BTreeSet<(String, u64)>,
+    /// What the histories that were taken back had had of drafts.
+    #[serde(default)]
+    pub(crate) drafts_taken_back: Vec<DraftIds>,
+    /// The same for the clusters that this one was restored from.
+    #[serde(default)]
+    pub(crate) drafts_inherited: Vec<DraftIds>,
+    /// The ids that their drafts have got here.
+    #[serde(default)]
+    pub(crate) ids_of_inherited: BTreeMap<u64, u64>,
+    /// The versions whose lists of batches no longer follow from the order of those, since lost ones were put back.
+    #[serde(default)]
+    pub reordered: BTreeSet<u64>,
 }
 
 impl Event {
@@ -74,6 +95,21 @@ impl Event {
     pub fn of_batch(id: &str, batch: &Batch) -> Vec<Self> {
         let saved = Self::Saved { batch: id.to_owned(), content_hash: batch.content_hash };
         [saved].into_iter().chain(batch.withdrawn.map(|_| Self::Withdrawn { batch: id.to_owned() })).collect()
+    }
+
+    /// What the record of a draft's change tells of.
+    pub fn of_drafted(draft: &str, id: u64, (position, link): (usize, Option<Link>), saved_ms: u64) -> Self {
+        Self::Drafted { draft: draft.to_owned(), id, position, saved_ms, link: link.map(|it| it.id) }
+    }
+
+    /// The same for all records of a draft's change. A salvage from both sides of a fork gives it another position.
+    pub(crate) fn without_position(&self) -> Self {
+        match *self {
+            Self::Drafted { link: link @ Some(_), .. } => {
+                Self::Drafted { draft: String::new(), id: 0, position: 0, saved_ms: 0, link }
+            }
+            _ => self.clone(),
+        }
     }
 
     /// What the record of a version tells of.
@@ -119,6 +155,7 @@ impl fmt::Display for Event {
             Self::Drafted { draft, position, .. } => {
                 write!(formatter, "change {} of draft {draft}", position + 1)
             }
+            Self::DraftEnded { draft, .. } => write!(formatter, "the end of draft {draft}"),
             Self::Set(change) if change.value.is_none() => {
                 write!(formatter, "the removal of a {}", change.kind)
             }
@@ -175,7 +212,9 @@ impl Catalog {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| record.rules == *rules)
             }
-            Event::Drafted { draft, id, position, saved_ms } => {
+            Event::DraftEnded { id, .. } => !self.stays_a_draft(*id),
+            Event::Drafted { link: Some(link), .. } => self.has_had_in_drafts(*link),
+            Event::Drafted { draft, id, position, saved_ms, link: None } => {
                 self.knows_drafted(draft, *id, *position, *saved_ms)
             }
             Event::Set(change) => crate::has_setting(&self.settings, change),
@@ -199,6 +238,12 @@ impl Catalog {
     /// Whether the alarm has been raised.
     pub fn has_lost_history(&self) -> bool {
         !self.lost.events.is_empty()
+    }
+
+    /// The version of a purge that has been reported as lost, if one has.
+    pub(crate) fn lost_purge(&self) -> Option<u64> {
+        let first = self.lost.events.range(Event::Purged { version: 0, next_job: JobId(0) }..).next()?;
+        if let Event::Purged { version, .. } = first { Some(*version) } else { None }
     }
 
     /// The reporter's copy of the catalog may have been behind, so each event is checked again here.
@@ -242,6 +287,8 @@ impl Catalog {
         let mut fork = self.find_fork(old, accept_loss, place)?;
         let mut rewritten = self.rewritten_there(old, forked_at);
         fork.keep_consistent(self, &mut rewritten, next);
+        rewritten.retain(|id, _| !fork.not_withdrawn.contains(id));
+        rewritten.extend(self.cut_in_lost_drafts(old));
         let postponed = |batch: &Batch| {
             let postpone = |version| if version == pending { next } else { version };
             Batch {
@@ -253,15 +300,17 @@ impl Catalog {
         self.batches = self.batches.iter().map(|(id, it)| (id.clone(), Arc::new(postponed(it)))).collect();
         let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
         let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
-        let left_here = self.restore.as_ref().map(|restore| restore.left_here.clone()).unwrap_or_default();
-        let mut restore =
-            Restore { backup: backup.to_owned(), last_seen, awaited, left_here, ..Restore::default() };
+        let Restore { left_here, drafts, .. } = self.restore.clone().unwrap_or_default();
+        let mut restore = Restore { awaited, left_here, drafts, ..Restore::new(backup, last_seen) };
         self.await_purged(&rewritten, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);
         for (id, theirs) in batches {
-            let is_withdrawn =
-                |ours: &Batch| ours.content_hash == theirs.content_hash && theirs.withdrawn.is_some();
+            let is_withdrawn = |ours: &Batch| {
+                ours.content_hash == theirs.content_hash
+                    && theirs.withdrawn.is_some()
+                    && !fork.not_withdrawn.contains(id)
+            };
             let ours = match self.batches.get_mut(id) {
                 Some(saved) if is_withdrawn(saved) && saved.withdrawn.is_none() => {
                     self.main.pending.insert(id.clone());
@@ -270,7 +319,13 @@ impl Catalog {
                 Some(_) => continue,
                 None => restore.awaited.entry(id.clone()).or_insert_with(|| {
                     self.last_sequence += 1;
-                    Batch { sequence: self.last_sequence, version: next, withdrawn: None, ..theirs.clone() }
+                    Batch {
+                        sequence: self.last_sequence,
+                        link: None,
+                        version: next,
+                        withdrawn: None,
+                        ..theirs.clone()
+                    }
                 }),
             };
             if is_withdrawn(ours) {
@@ -280,10 +335,13 @@ impl Catalog {
         self.restore = Some(restore);
         self.put_back(&fork, next);
         self.skip_jobs(LOST_JOBS_MAX)?;
-        if !rewritten.is_empty() {
+        let is_purged = !rewritten.is_empty() || self.lost_purge().is_some() && !self.drafts.is_empty();
+        fork.missing.extend(self.take_back_drafts(old, &fork.given_up_in_drafts));
+        if is_purged {
             self.drop_all_before(next);
         }
 
+        fork.missing.retain(|event| !(self.lost.events.contains(event) && self.lacks(event)));
         let lacking = self.lost.events.iter().filter(|event| self.lacks(event)).cloned();
         let left = Vec::from_iter(lacking.chain(fork.missing));
         if !left.is_empty() && !accept_loss {
@@ -294,7 +352,20 @@ impl Catalog {
         (lost.events, lost.known_to) = Default::default();
         // Their chunks have been taken back or given up, and may be collected.
         lost.closed_jobs.append(&mut self.skipped_jobs);
+        self.finish_drafts();
         Ok(())
+    }
+
+    /// The backup's records of batches that a lost purge has cut in their draft, and that the cluster has published since.
+    fn cut_in_lost_drafts<'a>(&self, old: &'a History) -> Vec<(&'a String, &'a Batch)> {
+        let live = old.batches.iter().map(|(id, batch)| (id, batch));
+        let batches =
+            BTreeMap::from_iter(old.drafts.iter().filter_map(|it| it.record.change.as_batch()).chain(live));
+        let is_cut = |(id, theirs): &(&String, &Batch)| {
+            let ours = self.batches.get(*id).filter(|ours| ours.content_hash == theirs.content_hash);
+            ours.is_some() && theirs.has_lost_triples() && theirs.purged_in().is_none()
+        };
+        batches.into_iter().filter(|it| self.lost_purge().is_some() && is_cut(it)).collect()
     }
 
     /// The backup's records of the cluster's batches that a lost purge has rewritten.
@@ -318,8 +389,7 @@ impl Catalog {
         let is_as_ours = |(id, theirs): (&&String, &&Batch)| {
             self.batches.get(*id).is_some_and(|ours| ours.purged == theirs.purged)
         };
-        let is_any_purge_lost = self.lost.events.iter().any(|event| matches!(event, Event::Purged { .. }));
-        if is_any_purge_lost || self.restore.is_some() || !found.iter().all(is_as_ours) {
+        if self.lost_purge().is_some() || self.restore.is_some() || !found.iter().all(is_as_ours) {
             found
         } else {
             BTreeMap::new()
@@ -334,9 +404,11 @@ impl Catalog {
         for (&id, theirs) in rewritten {
             let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
             self.main.pending.remove(id);
-            let purged_here = saved.as_ref().filter(|saved| saved.purged_in().is_some());
+            let purged_here = saved.as_ref().filter(|it| it.purged_in().is_some() || it.has_lost_triples());
             restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
             let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");
+            // One that was purged only in its draft still has removals to carry out.
+            let version = theirs.purged_in().or(ours.purged_in()).map_or(Some(0), |_| version);
             let purged = theirs.purged.map(|purged| Purged { version, ..purged });
             let batch = Batch { chunks: Vec::new(), source: theirs.source.clone(), purged, ..ours };
             restore.awaited.insert(id.clone(), batch);

@@ -348,7 +348,7 @@ impl Catalog {
     }
 
     pub(crate) fn drop_unused_chunks(&mut self) {
-        let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
+        let left_here = self.restore.iter().flat_map(|restore| restore.chunks());
         let of_drafts =
             self.draft_batches().flat_map(|(_, batch)| &batch.chunks).chain(self.rewritten_in_drafts());
         let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here).chain(of_drafts);

@@ -3,8 +3,10 @@
 //! Invariant: a refill changes only where a batch's rows lie, unless it gives its blank nodes other labels. Then no version is
 //! published from a closure that has the old ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tessera_api::LostBatches;
 
 use crate::{Batch, Catalog, Chunk, Content, JobId, NewChunk, Refusal, Slot};
@@ -12,15 +14,49 @@ use crate::{Batch, Catalog, Chunk, Content, JobId, NewChunk, Refusal, Slot};
 /// So many are named.
 const NAMED_MAX: usize = 100;
 
+/// What the last refill has made of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refilled {
+    /// That of its rows as they are stored, and so of the labels of its blank nodes.
+    #[serde(with = "serde_bytes")]
+    pub rows_hash: [u8; 32],
+    /// Versions before this one have other labels.
+    pub labels_from: u64,
+}
+
+impl Batch {
+    /// Whether it lost its chunks, and was then withdrawn.
+    pub fn is_given_up(&self) -> bool {
+        self.chunks.is_empty() && self.replaces.is_some() && self.withdrawn.is_some()
+    }
+
+    /// Whether its chunks have the rows that it gave to `version`, which holds it.
+    pub fn is_as_in(&self, version: u64) -> bool {
+        !self.is_given_up() && self.refilled.as_ref().is_none_or(|it| it.labels_from <= version)
+    }
+}
+
+fn describe_lost(mut lost: impl Iterator<Item = String>) -> Option<LostBatches> {
+    let named = Vec::from_iter(lost.by_ref().take(NAMED_MAX));
+    (!named.is_empty()).then(|| LostBatches::new((named.len() + lost.count()) as u64, named))
+}
+
 impl Catalog {
     /// Whether some chunk of a batch is on no node, or only on nodes that are gone.
     pub fn is_batch_lost(&self, batch: &Batch) -> bool {
         batch.chunks.iter().any(|chunk| self.is_any_lost(&[chunk.file]))
     }
 
-    /// The batches of which that is so, unless there are none.
+    /// The batches of which that is so, live or in drafts, unless there are none.
     pub fn lost_batches(&self) -> Option<LostBatches> {
-        self.has_lost_a_chunk().then(|| self.describe_lost(self.batches.keys()))?
+        let lost = || self.lost_among(self.batches.keys()).chain(self.lost_in_drafts().into_keys().cloned());
+        self.has_lost_a_chunk().then(|| describe_lost(lost()))?
+    }
+
+    /// Those of drafts. Of two with one id, that of the [first draft](Self::draft_that_lost).
+    pub fn lost_in_drafts(&self) -> BTreeMap<&String, &Batch> {
+        let lost = Vec::from_iter(self.draft_batches().filter(|(_, batch)| self.is_batch_lost(batch)));
+        lost.into_iter().rev().map(|(id, batch)| (id, &**batch)).collect()
     }
 
     /// Whether any batch may be lost. It is quicker than to look up each batch's files.
@@ -39,7 +75,9 @@ impl Catalog {
     /// Those of them that the run in progress waits for.
     pub fn lost_input(&self) -> Option<LostBatches> {
         self.run(Slot::Live).filter(|run| run.attempt.is_none())?;
-        self.with_waiting_draft().describe_lost(self.input_of(Slot::Live).batches.iter())
+        let to_rewrite = self.purge_to_rewrite().into_iter().flat_map(|_| self.lost_in_drafts().into_keys());
+        let to_load = self.with_waiting_draft().lost_among(self.input_of(Slot::Live).batches.iter());
+        describe_lost(to_load.chain(to_rewrite.cloned()))
     }
 
     /// Whether some of these chunks is on no node that is up.
@@ -53,10 +91,8 @@ impl Catalog {
         self.changes_lacking(slot, &held.cloned().unwrap_or_default())
     }
 
-    fn describe_lost<'a>(&self, ids: impl Iterator<Item = &'a String>) -> Option<LostBatches> {
-        let lost = self.in_sequence(ids.filter(|id| self.is_batch_lost(&self.batches[*id])));
-        let (count, batches) = (lost.len() as u64, Vec::from_iter(lost.into_iter().take(NAMED_MAX)));
-        (count > 0).then(|| LostBatches::new(count, batches))
+    fn lost_among<'a>(&self, ids: impl Iterator<Item = &'a String>) -> std::vec::IntoIter<String> {
+        self.in_sequence(ids.filter(|id| self.is_batch_lost(&self.batches[*id]))).into_iter()
     }
 
     pub(crate) fn refill_batch(
@@ -64,12 +100,12 @@ impl Catalog {
         job: JobId,
         id: &str,
         (old, new): (&[Chunk], &[NewChunk]),
-        is_relabelled: bool,
+        (rows_hash, is_relabelled): ([u8; 32], bool),
     ) -> Result<(), Refusal> {
         let has_it =
             |(_, draft): &(String, Arc<crate::Draft>)| draft.batch(id).is_some_and(|it| it.chunks == old);
         if let Some((name, _)) = self.drafts.clone().into_iter().find(has_it) {
-            return self.refill_in_draft(&name, (job, id), new);
+            return self.refill_in_draft(&name, (job, id), new, Refilled { rows_hash, labels_from: 0 });
         }
         let batch = self.batch(id)?.clone();
         if batch.chunks != old {
@@ -104,6 +140,9 @@ impl Catalog {
         }
         let chunks = new.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
         self.set_chunks(id, chunks);
+        let as_before = batch.refilled.map_or(0, |it| it.labels_from);
+        let labels_from = if is_relabelled { self.latest().version + 1 } else { as_before };
+        Arc::make_mut(&mut self.batches[id]).refilled = Some(Box::new(Refilled { rows_hash, labels_from }));
         Ok(())
     }
 

@@ -122,6 +122,14 @@ pub enum Refusal {
         "the backup has both sides of a forked history, one of which may hold triples that {0} has removed on the other, and a purge has erased which those were; salvage from the disks of one side, or say --keep-lost-batches to take both as they are"
     )]
     TwoHistories(String),
+    #[error(
+        "the backup has both sides of a forked history, and what {0} removes depends on which was the earlier; restore it into the cluster that has lost one, or say --keep-lost-batches to go by the nodes' clocks"
+    )]
+    TwoOrders(String),
+    #[error(
+        "one side of the fork has withdrawn {0}, and the other has purged what that had removed; say --accept-data-loss to go without the lost one of those changes, or --keep-lost-batches to have neither the batch nor what it removed"
+    )]
+    WithdrawnAndPurged(String),
     #[error("a cluster that has lost history takes a backup only as a whole")]
     NeedsWholeHistory,
     #[error("there is no draft {0}")]
@@ -188,6 +196,8 @@ impl Refusal {
                 | Self::ReplacedSince { .. }
                 | Self::RemovedSince { .. }
                 | Self::TwoHistories(_)
+                | Self::TwoOrders(_)
+                | Self::WithdrawnAndPurged(_)
                 | Self::NeedsWholeHistory
                 | Self::HasBatches(_)
                 | Self::Invalid(_)

@@ -1,6 +1,6 @@
 //! Takes over the history of a cluster that was backed up.
 //!
-//! Invariants: no run starts while a batch of the backup is still awaited, so a restore that was cut short
+//! Invariants: no run starts while a batch of the backup is still awaited, live or in a draft, so a restore that was cut short
 //! publishes nothing; and the next version is above every one that the old cluster's clients may have seen.
 
 use std::collections::BTreeMap;
@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tessera_api::{Purged, RestorePart};
+use tessera_api::{DraftIds, PastPlace, Purged, RestorePart};
 
-use crate::fork::{Place, check_unforked};
+use crate::drafts::RestoredDrafts;
+use crate::fork::Place;
 use crate::refusal::require;
-use crate::{Batch, Catalog, Chunk, Event, JobId, Purpose, Refusal, Rules, Version};
+use crate::{BackedUpChange, Batch, Catalog, Chunk, Event, JobId, Purpose, Refusal, Rules, Version};
 
 /// What a backup knows, apart from the triples.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,10 +22,22 @@ pub struct History {
     pub rules: Rules,
     /// The rules that its versions refer to.
     pub rule_sets: Vec<Rules>,
-    /// The records of its versions. Their lists of batches are empty, and follow from `batches`.
+    /// The records of its versions. An empty list of batches there follows from `batches`.
     pub versions: Vec<Version>,
     /// Its batches, without their chunks.
     pub batches: Vec<(String, Batch)>,
+    /// The changes of its drafts.
+    #[serde(default)]
+    pub drafts: Vec<BackedUpChange>,
+    /// As in a [backup](tessera_api::History::draft_ids). Some of them know each of those changes.
+    #[serde(default)]
+    pub draft_ids: Vec<DraftIds>,
+    /// As in a [salvage](tessera_api::History::other_places).
+    #[serde(default)]
+    pub other_places: Vec<PastPlace>,
+    /// As in a [salvage](tessera_api::History::withdrawn_and_purged).
+    #[serde(default)]
+    pub withdrawn_and_purged: Vec<String>,
 }
 
 /// A restore. It stays on record, so that repeating it changes nothing.
@@ -45,12 +58,36 @@ pub struct Restore {
     /// The last version that lists any of the batches that have come.
     #[serde(default)]
     pub last_listing: u64,
+    /// What the drafts are to be, until they are that.
+    #[serde(default)]
+    pub(crate) drafts: Option<RestoredDrafts>,
+    /// Whether it has been told of the backup's drafts. One that release 0.4 began has not.
+    #[serde(default)]
+    pub(crate) knows_drafts: bool,
+}
+
+impl Restore {
+    /// One that awaits nothing yet.
+    pub fn new(backup: &str, last_seen: u64) -> Self {
+        Self { backup: backup.to_owned(), last_seen, knows_drafts: true, ..Self::default() }
+    }
+
+    /// The names that the backup has for the batches that have yet to be sent, live or in drafts.
+    pub fn awaited_keys(&self) -> impl Iterator<Item = &String> {
+        self.awaited.keys().chain(self.drafts.iter().flat_map(|it| it.awaited.keys()))
+    }
+
+    /// The chunks that it needs, and that no batch may have.
+    pub(crate) fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.left_here.values().flatten().chain(self.drafts.iter().flat_map(RestoredDrafts::chunks))
+    }
 }
 
 impl Catalog {
     /// Whether a restore has begun and not yet published a version. Until then none is the latest.
     pub fn is_restoring(&self) -> bool {
         self.restore.as_ref().is_some_and(|restore| self.latest().version <= restore.last_seen)
+            || self.awaits_drafts()
     }
 
     /// Whether a restore may still need this batch.
@@ -60,7 +97,8 @@ impl Catalog {
     }
 
     pub(crate) fn awaits_any(&self) -> bool {
-        self.restore.as_ref().is_some_and(|restore| !restore.awaited.is_empty()) || self.awaits_parts()
+        self.restore.as_ref().is_some_and(|restore| restore.awaited_keys().next().is_some())
+            || self.awaits_parts()
     }
 
     pub(crate) fn awaits_parts(&self) -> bool {
@@ -70,7 +108,10 @@ impl Catalog {
     /// While a history is being restored in parts: how far its records are complete.
     pub(crate) fn restored_so_far(&self) -> Option<crate::Bounds> {
         let restore = self.restore_in_parts()?;
-        let sequence = restore.awaited.values().map(|batch| batch.sequence - 1).min().unwrap_or(u64::MAX);
+        // A record that a draft withdraws has to stay open.
+        let of_drafts = self.awaits_drafts().then_some(0);
+        let sequence =
+            restore.awaited.values().map(|it| it.sequence - 1).chain(of_drafts).min().unwrap_or(u64::MAX);
         Some(crate::Bounds { sequence, version: restore.part?.complete_through })
     }
 
@@ -95,6 +136,8 @@ impl Catalog {
         {
             whole.versions.extend(parts.iter().flat_map(|part| part.versions.iter().cloned()));
             whole.batches.extend(parts.iter().flat_map(|part| part.batches.iter().cloned()));
+            whole.drafts.extend(parts.iter().flat_map(|part| part.drafts.iter().cloned()));
+            whole.other_places.extend(parts.iter().flat_map(|part| part.other_places.iter().cloned()));
         }
         Ok(whole)
     }
@@ -103,7 +146,7 @@ impl Catalog {
         &mut self,
         backup: &str,
         last_seen: u64,
-        (old, part): (History, Option<RestorePart>),
+        (mut old, part): (History, Option<RestorePart>),
         accept_loss: bool,
         place: Place,
     ) -> Result<(), Refusal> {
@@ -118,15 +161,26 @@ impl Catalog {
             let other = Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
             let brings_more =
                 |(id, batch): &(String, Batch)| Event::of_batch(id, batch).iter().any(|it| self.lacks(it));
+            let is_own = |theirs: &Version| {
+                let ours = self.version(theirs.version).filter(|it| it.version > last_seen);
+                ours.is_some_and(|it| (it.published_ms, it.triples) == (theirs.published_ms, theirs.triples))
+            };
             return if begun.last_seen != last_seen {
                 Err(other)
+            } else if begun.backup == backup && !begun.knows_drafts && self.main.run.is_none() {
+                self.restore.as_mut().expect("it has begun").knows_drafts = true;
+                self.take_over_drafts(&old);
+                Ok(())
+            } else if old.versions.iter().any(is_own) {
+                // The restore has finished, and the cluster has since written this backup to the same place.
+                Ok(())
             } else if begun.backup == backup {
                 match begun
                     .part
                     .filter(|last| !last.is_last)
                     .map(|last| (last.number + 1, part.map(|it| it.number)))
                 {
-                    Some((next, Some(number))) if number == next && begun.awaited.is_empty() => {
+                    Some((next, Some(number))) if number == next && begun.awaited_keys().next().is_none() => {
                         self.take_over(old, part)
                     }
                     Some((next, number)) => require(
@@ -136,7 +190,7 @@ impl Catalog {
                     None => Ok(()),
                 }
             } else if begun.part.or(part).is_none()
-                && self.awaits_any()
+                && self.is_restoring()
                 && !old.batches.iter().any(brings_more)
             {
                 self.go_on_from(backup, &old, accept_loss)
@@ -147,13 +201,14 @@ impl Catalog {
         if !self.batches.is_empty() || self.latest().version > 0 || self.main.run.is_some() {
             return Err(Refusal::NotEmpty);
         }
-        if place == Place::Fork {
-            check_unforked(&old)?;
-        }
+        old.join_sides(place == Place::ForkDespitePurges)?;
         require(part.is_none_or(|part| part.number == 0), "part 0")?;
-        self.restore = Some(Restore { backup: backup.to_owned(), last_seen, ..Restore::default() });
+        self.restore = Some(Restore::new(backup, last_seen));
         (self.main.rules, self.main.versions) = (old.rules.clone(), OrdMap::new());
-        self.take_over(old, part)
+        let (drafts, draft_ids) = (std::mem::take(&mut old.drafts), std::mem::take(&mut old.draft_ids));
+        self.take_over(old, part)?;
+        self.take_over_drafts(&History { drafts, draft_ids, ..History::default() });
+        Ok(())
     }
 
     /// Records the versions of a history, or of the next `part` of one, and awaits its batches.
@@ -162,6 +217,9 @@ impl Catalog {
         let Restore { last_seen, mut last_listing, .. } = restore;
         for record in &old.versions {
             self.main.versions.entry(record.version).or_insert_with(|| Arc::new(record.clone()));
+            if !record.batches.is_empty() {
+                Arc::make_mut(&mut self.lost).reordered.insert(record.version);
+            }
         }
         require(self.main.versions.contains_key(&0), "the record of version 0")?;
         old.rule_sets.iter().for_each(|rules| _ = self.add_rule_set(rules.clone()));
@@ -184,18 +242,21 @@ impl Catalog {
             // A backup made by 0.1 has no sequence numbers.
             self.last_sequence = batch.sequence.max(self.last_sequence + 1);
             batch.sequence = self.last_sequence;
+            self.last_link = batch.link.map_or(0, |link| link.id);
             // What no version of the backup lists yet takes effect in the first one of this cluster.
             match self.main.versions.get_mut(&batch.version) {
+                Some(_) if self.lost.reordered.contains(&batch.version) => {}
                 Some(record) => Arc::make_mut(record).batches.push(id.clone()),
                 None => batch.version = last_seen + 1,
             }
-            // Lost batches were once put back before it.
+            // Release 0.4 once put lost batches back before it.
             for version in Vec::from_iter(
                 self.main
                     .versions
                     .range(batch.version..)
                     .map(|(it, _)| *it)
-                    .take_while(|it| *it <= last_listing),
+                    .take_while(|it| *it <= last_listing && batch.link.is_none())
+                    .filter(|it| !self.lost.reordered.contains(it)),
             ) {
                 if batch.is_carried_into(version) && !self.main.versions[&version].batches.is_empty() {
                     Arc::make_mut(&mut self.main.versions[&version]).batches.push(id.clone());
@@ -246,6 +307,6 @@ impl Catalog {
         }
         Arc::make_mut(&mut self.lost).settled.extend(given_up);
         self.restore = Some(Restore { backup: backup.to_owned(), ..restore });
-        Ok(())
+        self.go_on_with_drafts(old, accept_loss)
     }
 }

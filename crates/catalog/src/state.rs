@@ -139,7 +139,13 @@ pub struct Catalog {
     pub(crate) drafts_ended: u64,
     #[serde(default)]
     pub(crate) draft_purge: Option<Arc<DraftPurge>>,
-    /// Of each draft that a restore has brought back whole: the restore's last version seen, and the draft's name and date.
+    /// The id of the link of the last batch.
+    #[serde(default)]
+    pub(crate) last_link: u64,
+    /// The ids of all drafts and of their changes are below this. Release 0.4 did not record it.
+    #[serde(default)]
+    pub(crate) drafts_below: Option<u64>,
+    /// Of each draft that a restore by release 0.4 has brought back whole: the restore's last version seen, and the draft's name and date.
     #[serde(default)]
     pub(crate) restored_drafts: OrdSet<(u64, String, u64)>,
 }
@@ -149,6 +155,7 @@ impl Catalog {
     pub fn apply(&mut self, command: &Command) -> Result<Outcome, Refusal> {
         let mut next = self.clone();
         next.note_older_settings();
+        next.drafts_below.get_or_insert(self.next_job);
         let outcome = next.dispatch(command)?;
         next.advance_purges();
         next.advance_datasets();
@@ -234,8 +241,8 @@ impl Catalog {
             C::Seal { job, seal } => self.seal(*job, seal)?,
             C::Repack { job, packs, moves } => self.repack(*job, packs, moves)?,
             C::Reopen { volume, records, all } => self.reopen(*volume, records, *all)?,
-            C::RefillBatch { job, batch, old, new, is_relabelled } => {
-                self.refill_batch(*job, batch, (old, new), *is_relabelled)?
+            C::RefillBatch { job, batch, old, new, rows_hash, is_relabelled } => {
+                self.refill_batch(*job, batch, (old, new), (*rows_hash, *is_relabelled))?
             }
             C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
@@ -256,12 +263,11 @@ impl Catalog {
             }
             C::CreateDataset { definition, at_ms } => self.create_dataset(definition, *at_ms)?,
             C::DropDataset { name, at_ms } => self.drop_dataset(name, *at_ms)?,
-            C::RestoreInDraft { draft, job, change, chunks } => {
-                self.restore_in_draft(draft, *job, change.as_ref(), chunks)?
-            }
+            C::RestoreInDraft { job, key, chunks } => self.restore_in_draft(*job, key, chunks)?,
             C::RewriteDrafts { job, run, stamp, batches } => {
                 self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }
+            C::DiscardDraft { .. } if self.awaits_drafts() => return Err(Refusal::Restoring),
             C::DiscardDraft { draft, changes: Some(seen), .. }
                 if self.draft(draft)?.changes.len() > *seen =>
             {

@@ -230,7 +230,13 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let rules = RulesId::of(&Rules::default());
     let versions = [0, 1].map(|version| Version { version, rules, ..Version::default() }).into();
     let batches = vec![("a".into(), batch(0, 1)), ("b".into(), batch(1, 2))];
-    let history = History { rules: Rules::default(), rule_sets: vec![Rules::default()], versions, batches };
+    let history = History {
+        rules: Rules::default(),
+        rule_sets: vec![Rules::default()],
+        versions,
+        batches,
+        ..History::default()
+    };
     let restore = Restore {
         backup: "first".into(),
         last_seen: 5,
@@ -285,7 +291,13 @@ fn two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other() {
 fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
     let batches = vec![("a".into(), Batch { version: 1, ..Batch::default() })];
     let versions = vec![Version { rules: RulesId::of(&Rules::default()), ..Version::default() }];
-    let history = History { rules: Rules::default(), rule_sets: vec![Rules::default()], versions, batches };
+    let history = History {
+        rules: Rules::default(),
+        rule_sets: vec![Rules::default()],
+        versions,
+        batches,
+        ..History::default()
+    };
     let mut catalog = Catalog::default();
     for command in [
         Create { nodes: (0..3).map(|node| profile(node, 0)).collect(), rules: Rules::default() },
@@ -318,8 +330,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     };
     let restore = |ids: &[(&str, u8)], accept_loss| {
         let batches = ids.iter().map(|(id, job)| (id.to_string(), batch(*job))).collect();
-        let history =
-            History { rules: Rules::default(), rule_sets: Vec::new(), versions: Vec::new(), batches };
+        let history = History { batches, ..History::default() };
         Restore {
             backup: "salvaged".into(),
             last_seen: 3,
@@ -894,7 +905,16 @@ fn an_update_that_was_tested_before_a_refill_is_refused_if_that_has_changed_labe
         };
         upload.if_at = Some(catalog.position());
         let (old, new) = (catalog.batches["a"].chunks.clone(), again.chunks);
-        catalog.apply(&RefillBatch { job: JobId(1), batch: "a".into(), old, new, is_relabelled }).unwrap();
+        catalog
+            .apply(&RefillBatch {
+                job: JobId(1),
+                batch: "a".into(),
+                old,
+                new,
+                rows_hash: [0; 32],
+                is_relabelled,
+            })
+            .unwrap();
         assert_eq!(catalog.latest().version < catalog.main.labels_from, is_relabelled);
         let refusal = catalog.apply(&SaveBatch { job, batch, upload }).err();
         assert_eq!(refusal, is_relabelled.then_some(Refusal::Changed(1)));

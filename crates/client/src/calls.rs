@@ -306,10 +306,10 @@ impl Client {
         self.get(&["admin", "backup"])
     }
 
-    /// A chunk of the batch `id`, as it was saved.
-    pub fn chunk(&self, id: &str, number: usize) -> Result<Bytes, Error> {
+    /// A chunk of the batch `id`, as it was saved. One with another `checksum` is not found.
+    pub fn chunk(&self, id: &str, number: usize, checksum: Option<&String>) -> Result<Bytes, Error> {
         self.exchange(Method::GET, &["admin", "backup", "batches", id, &number.to_string()], |request| {
-            request
+            request.query(&[("checksum", checksum)])
         })
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use reqwest::{Body, Method, StatusCode};
-use tessera_api::{Batch, RestoredChange};
+use tessera_api::Batch;
 use tessera_rdf::{Chunk, Compression, Format, LineEncoder, Scope, Source};
 use tokio::sync::mpsc;
 
@@ -192,30 +192,6 @@ impl Client {
         self.put(self.node_for_upload(false), &["admin", "restore", "batches", id], &[], BYTES, |body| {
             write_framed(chunks(), body)
         })
-    }
-
-    /// The same for one change of a draft.
-    pub fn restore_in_draft<C>(
-        &self,
-        name: &str,
-        head: &RestoredChange,
-        chunks: impl Fn() -> C,
-    ) -> Result<(), Error>
-    where
-        C: Iterator<Item = io::Result<Bytes>>,
-    {
-        let head = serde_json::to_string(head)? + "\n";
-        let content = |body: &mut dyn Write| {
-            body.write_all(head.as_bytes()).and_then(|()| write_framed(chunks(), body))
-        };
-        self.put_streamed(
-            self.node_for_upload(false),
-            &["admin", "restore", "drafts", name],
-            &[],
-            BYTES,
-            content,
-        )
-        .map(drop)
     }
 
     fn put(

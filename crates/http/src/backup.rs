@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
@@ -31,7 +31,6 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/admin/backup/batches/{id}/{chunk}", get(chunk))
         .route("/admin/restore", get(refillable).put(begin_restore).layer(Extension(HistoryRooms::default())))
         .route("/admin/restore/batches/{id}", put(restore_batch))
-        .route("/admin/restore/drafts/{name}", put(restore_in_draft))
 }
 
 async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {
@@ -45,16 +44,25 @@ async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Pro
     Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(parts)))
 }
 
+#[derive(serde::Deserialize)]
+struct Expected {
+    checksum: Option<String>,
+}
+
 async fn chunk(
     State(node): State<Arc<Node>>,
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(room): Extension<ChunkRoom>,
     Path((id, number)): Path<(String, usize)>,
+    Query(Expected { checksum }): Query<Expected>,
 ) -> Result<impl IntoResponse, Problem> {
     let (draft, id) = split_key(&*node.catalog().await?, &id);
     let catalog = node.catalog_with_batch(id).await?;
     let chunk = catalog.batch_seen_from(draft.as_deref(), id).and_then(|batch| batch.chunks.get(number));
     let chunk = *chunk.ok_or_else(|| Problem::not_found(format!("batch {id} has no chunk {number}")))?;
+    if checksum.is_some_and(|it| it != backup::checksum_of(&catalog, &chunk)) {
+        return Err(Problem::not_found(format!("batch {id} has got other chunks meanwhile; back up again")));
+    }
     if catalog.is_any_lost(&[chunk.file]) {
         return Err(uploads.unreadable(id, "").into());
     }
@@ -78,6 +86,8 @@ async fn refillable(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::PastB
         page.retain(|(_, batch)| catalog.is_out_of_reach(&batch.chunks));
         lost.extend(page.iter().map(|(id, batch)| describe_batch(id, batch)));
     }
+    let in_drafts = catalog.lost_in_drafts().into_iter().filter(|_| !catalog.is_incomplete());
+    lost.extend(in_drafts.map(|(id, batch)| describe_batch(id, batch)));
     lost.sort_by(|one, other| one.batch.cmp(&other.batch));
     Ok(Json(lost))
 }
@@ -94,6 +104,7 @@ async fn begin_restore(
     let (restore, room) = read.await.map_err(Problem::internal)??;
     let api::Restore { backup, last_seen, history, accept_data_loss, keep_lost_batches, part, rules } =
         restore;
+    history.drafts.iter().try_for_each(|it| crate::in_draft::check_name("draft", &it.draft))?;
     crate::datasets::check_restored(node, &history.settings).await?;
     let restore_shapes = validation::to_restore(&reads, history.shapes.clone()).await?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
@@ -128,13 +139,4 @@ async fn restore_batch(
     body: Body,
 ) -> Result<Json<api::Batch>, Problem> {
     Ok(Json(uploads.restore_batch(id, reader(&uploads.node, body)).await?))
-}
-
-async fn restore_in_draft(
-    Extension(uploads): Extension<Arc<Uploads>>,
-    Path(name): Path<String>,
-    body: Body,
-) -> Result<Json<()>, Problem> {
-    crate::in_draft::check_name("draft", &name)?;
-    Ok(Json(uploads.restore_in_draft(name, reader(&uploads.node, body)).await?))
 }

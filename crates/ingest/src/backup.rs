@@ -18,6 +18,7 @@ use tessera_rdf::{Chunk, Survivors};
 use tessera_rules::RuleFile;
 use tokio::task::spawn_blocking;
 
+use crate::drafts::backup as drafts;
 pub use crate::history::{checksum_of, describe_standing, history_in_json, versions_in, with_checksums};
 use crate::{Uploads, record};
 
@@ -46,6 +47,9 @@ pub fn describe_history<'a>(
         shapes: None,
         purges: Vec::new(),
         drafts: Vec::new(),
+        draft_ids: Vec::new(),
+        other_places: Vec::new(),
+        withdrawn_and_purged: Vec::new(),
         settings: Vec::new(),
         protected: Vec::new(),
         versions: versions.collect(),
@@ -66,6 +70,7 @@ pub(crate) fn describe_version(
         triples: record.triples,
         published_ms: record.published_ms,
         from_draft: record.draft.as_deref().map(Into::into),
+        batches: None,
     }
 }
 
@@ -100,18 +105,19 @@ pub fn changes_of(history: &api::History) -> Vec<Event> {
     let purges =
         history.purges.iter().map(|it| Event::Purged { version: it.version, next_job: JobId(it.id) });
     let shapes = history.shapes.iter().map(|it| Event::ShapesSet { number: it.number });
-    let older = history.protected.iter().cloned().map(|name| api::Setting {
-        kind: api::SettingKind::Protected,
-        name,
-        number: 1,
-        value: Some(String::new()),
-    });
+    let older = history.protected.iter().map(|it| older_setting(it));
     let settings =
         history.settings.iter().cloned().chain(older).map(|it| Event::Set(it.into())).chain(shapes);
-    of_rules.chain(purges).chain(settings).chain(crate::drafts::backup::events_of(&history.drafts)).collect()
+    of_rules.chain(purges).chain(settings).chain(drafts::events_of(&history.drafts)).collect()
 }
 
-/// One of those records.
+/// The setting for one of the patterns that a backup has as [`protected`](api::History::protected).
+pub fn older_setting(pattern: &str) -> api::Setting {
+    let (kind, name) = (api::SettingKind::Protected, pattern.to_owned());
+    api::Setting { kind, name, number: 1, value: Some(String::new()) }
+}
+
+/// The record of a batch as a backup has it.
 pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
     api::PastBatch {
         batch: id.to_owned(),
@@ -119,6 +125,7 @@ pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
         chunks: batch.chunks.len(),
         checksums: Vec::new(),
         sequence: batch.sequence,
+        link: batch.link,
         source: batch.source.clone(),
         version: batch.version,
         withdrawn: batch.withdrawn,
@@ -146,12 +153,16 @@ pub async fn begin_restore(
             node.reopen(&catalog, volume).await?;
         }
     }
-    let is_long = |history: &History| history.versions.len().max(history.batches.len()) > RECORDS_PER_PART;
+    let is_long = |history: &History| {
+        let History { versions, batches, drafts, other_places, .. } = history;
+        versions.len().max(batches.len()).max(drafts.len()).max(other_places.len()) > RECORDS_PER_PART
+    };
     let job =
         if is_long(&history) { Some(node.consensus.open(Purpose::Restore(Vec::new())).await?) } else { None };
     while let Some(job) = job.as_ref().filter(|_| is_long(&history)) {
         let (versions, batches) = (last_part(&mut history.versions), last_part(&mut history.batches));
-        let part = Arc::new(History { versions, batches, ..History::default() });
+        let (drafts, other_places) = (last_part(&mut history.drafts), last_part(&mut history.other_places));
+        let part = Arc::new(History { versions, batches, drafts, other_places, ..History::default() });
         node.propose(Command::RestorePart { job: job.id(), part }).await?;
     }
     let parts = job.as_ref().map(|job| job.id());
@@ -168,7 +179,7 @@ pub async fn begin_restore(
         at_ms: now_ms(),
     })
     .await?;
-    Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited.keys().cloned()).collect())
+    Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited_keys().cloned()).collect())
 }
 
 /// The memory that [`begin_restore`] takes.
@@ -177,6 +188,10 @@ pub fn bytes_to_restore(history: &History, changes: &[Event], rules: Option<&Rul
     let files =
         sets.flat_map(|set| set.iter()).map(|file| tessera_catalog::texts_bytes([&file.name, &file.text]));
     let batches = history.batches.iter().map(|(id, batch)| batch.record_bytes(id));
+    let drafts = history.drafts.iter().map(drafts::bytes_of);
+    let batches =
+        batches.chain(drafts).chain(history.other_places.iter().map(|it| size_of_val(it) + it.batch.len()));
+    let batches = batches.chain(history.versions.iter().map(|it| tessera_catalog::texts_bytes(&it.batches)));
     let fixed = size_of_val(changes) + size_of_val(&history.versions[..]);
     RECORD_COPIES * (fixed + files.chain(batches).sum::<usize>()) as u64
 }
@@ -187,6 +202,7 @@ fn last_part<T>(records: &mut Vec<T>) -> Vec<T> {
 
 /// A backup's records as the catalog has them.
 pub fn records_of(history: api::History) -> Result<History, Error> {
+    let draft_ids = drafts::ids_in(&history);
     let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
     for past in history.versions {
         if let Some(changed) = past.rules.or_else(|| versions.is_empty().then(Vec::new)).map(rule_files) {
@@ -195,6 +211,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         }
         versions.push(Version {
             version: past.version,
+            batches: past.batches.unwrap_or_default(),
             rules,
             triples: past.triples,
             published_ms: past.published_ms,
@@ -208,14 +225,16 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         Ok((past.batch.clone(), record_of(past)?))
     });
     let batches = batches.collect::<Result<_, Error>>()?;
-    Ok(History { rules: rule_files(history.rules), rule_sets, versions, batches })
+    let (rules, drafts) = (rule_files(history.rules), drafts::changes_in(history.drafts)?);
+    let api::History { other_places, withdrawn_and_purged, .. } = history;
+    Ok(History { rules, rule_sets, versions, batches, drafts, draft_ids, other_places, withdrawn_and_purged })
 }
 
 /// One of them, without its chunks.
 pub(crate) fn record_of(past: api::PastBatch) -> Result<Batch, Error> {
-    let api::PastBatch { content_hash, sequence, source, version, withdrawn, purged, .. } = past;
+    let api::PastBatch { content_hash, sequence, link, source, version, withdrawn, purged, .. } = past;
     let source = record::restored(source)?;
-    Ok(Batch { content_hash, sequence, source, version, withdrawn, purged, ..Batch::default() })
+    Ok(Batch { content_hash, sequence, link, source, version, withdrawn, purged, ..Batch::default() })
 }
 
 impl Uploads {
@@ -225,6 +244,9 @@ impl Uploads {
         id: String,
         chunks: impl Read + Send + 'static,
     ) -> Result<api::Batch, Error> {
+        if drafts::id_in(&id) != id {
+            return self.restore_in_draft(id, chunks).await;
+        }
         let catalog = self.node.catalog_with_batch(&id).await?;
         let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
         let record =
@@ -241,7 +263,7 @@ impl Uploads {
 }
 
 /// They take the memory for reasoning, which is free during a restore.
-async fn survivors_in(node: &Node, chunks: &[tessera_catalog::Chunk]) -> Result<Survivors, Error> {
+pub(crate) async fn survivors_in(node: &Node, chunks: &[tessera_catalog::Chunk]) -> Result<Survivors, Error> {
     let mut survivors = Survivors::new(fastrand::u64(..));
     for chunk in chunks {
         let bytes = node.read_chunk(*chunk).await?;

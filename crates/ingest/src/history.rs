@@ -49,6 +49,7 @@ pub fn describe_standing(catalog: &Catalog) -> api::History {
     describe_changes(&mut history, catalog.changes(), &RuleSets::new());
     history.cluster = Some(catalog.cluster);
     history.drafts = crate::drafts::backup::describe(&catalog.draft_records_since(&Catalog::default()));
+    history.draft_ids = catalog.all_draft_ids();
     history.settings.extend(catalog.settings.values().map(|it| api::Setting::clone(it)));
     history
 }
@@ -65,7 +66,11 @@ pub fn versions_in(
     view.put_in_view(&Records { batches: Vec::new(), versions, rule_sets });
     let within =
         view.main.versions.range(*range.start()..).take_while(|(version, _)| *version <= range.end());
-    within.map(|(_, it)| describe_version(it, view.rules_of(it), rules_before)).collect()
+    let described = within.map(|(version, it)| api::PastVersion {
+        batches: catalog.lost.reordered.contains(version).then(|| it.batches.clone()),
+        ..describe_version(it, view.rules_of(it), rules_before)
+    });
+    described.collect()
 }
 
 /// The last sequence number and version of each volume, with its records. One more stands for all later ones.

@@ -105,7 +105,8 @@ impl Uploads {
         let (sent, rest) = self.digest_all(pieces, state, AS_IT_IS).await?;
         chunks.extend(rest);
 
-        let is_as_sent = ContentHash::new(&saved.source).followed_by(sent).to_bytes() == saved.content_hash
+        let rows_hash = ContentHash::new(&saved.source).followed_by(sent).to_bytes();
+        let is_as_sent = rows_hash == saved.content_hash
             && saved.source.traces.keyed_hash.is_none_or(|it| it == state.sent.keyed_hash(sent));
         let has_own_labels = is_replacement && state.sent.has_blank_nodes(sent);
         let triples: u64 = saved.chunks.iter().map(|chunk| chunk.triples).sum();
@@ -117,11 +118,13 @@ impl Uploads {
             return Err(Refusal::Conflict(id.to_owned()).into());
         }
         // A backup may be from before an earlier refill.
-        let is_relabelled = has_own_labels && (origin == Origin::Resend || saved.replaces.is_some());
+        let may_differ = origin == Origin::Resend || saved.replaces.is_some();
+        let is_relabelled =
+            has_own_labels && saved.refilled.as_ref().map_or(may_differ, |it| it.rows_hash != rows_hash);
         if is_relabelled {
             self.check_may_relabel(id, state.draft.as_deref()).await?;
         }
-        self.record_refill(id, saved, chunks, is_relabelled, state).await
+        self.record_refill(id, saved, chunks, (rows_hash, is_relabelled), state).await
     }
 
     async fn record_refill(
@@ -129,7 +132,7 @@ impl Uploads {
         id: &str,
         saved: &Batch,
         mut new: Vec<NewChunk>,
-        is_relabelled: bool,
+        (rows_hash, is_relabelled): ([u8; 32], bool),
         state: &UploadState,
     ) -> Result<tessera_api::Batch, Error> {
         self.read_back(new.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
@@ -137,7 +140,7 @@ impl Uploads {
         self.node
             .propose_for_batch(
                 id,
-                Command::RefillBatch { job, batch: id.to_owned(), old, new, is_relabelled },
+                Command::RefillBatch { job, batch: id.to_owned(), old, new, rows_hash, is_relabelled },
             )
             .await?;
         tracing::warn!(batch = id, is_relabelled, "refilled a batch that could not be read");

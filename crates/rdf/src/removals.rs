@@ -182,20 +182,24 @@ impl Survivors {
         Self { seed, quads: HashSet::new() }
     }
 
-    /// Takes note of the quads of a chunk that only adds.
+    /// Takes note of the rows of a chunk. Only a batch that was purged in its draft has any that remove.
     pub fn note(&mut self, chunk: &Chunk) {
         let terms = term_hashes(self.seed, chunk);
-        for (_, graph, triples) in chunk.changes() {
+        for (action, graph, triples) in chunk.changes() {
             let graph = graph_hash(&terms, graph);
+            self.quads.extend((action == Action::Clear).then_some(graph));
             self.quads.extend(triples.iter().map(|triple| quad_hash(&terms, graph, triple)));
         }
     }
 
-    /// The quads of such a chunk that have been noted, with only the terms that they use.
+    /// The rows of a chunk that have been noted, with only the terms that they use.
     pub fn among(&self, chunk: &Chunk) -> Chunk {
         let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
         for (action, graph, triples) in chunk.changes() {
             let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
+            if action == Action::Clear && self.quads.contains(&graph) {
+                left.clear(name);
+            }
             for triple in triples {
                 if self.quads.contains(&quad_hash(&terms, graph, triple)) {
                     left.push(action, name, triple.map(|position| chunk.terms.get(position as usize)));

@@ -41,6 +41,7 @@ pub(super) async fn lacking(
             }
         }
         let mut events = changes_of(&history);
+        events.extend(history.draft_ids.iter().flat_map(|ids| catalog.drafts_ended_in(ids)));
         for past in history.batches {
             // A restore may have given it another place in the order.
             let own = node.with_batch(view.clone(), &past.batch).await?;

@@ -139,7 +139,8 @@ impl Catalog {
         let record = restored.unwrap_or_else(|| {
             self.last_sequence += 1;
             let (sequence, version) = (self.last_sequence, self.next_version());
-            Batch { content_hash, sequence, source: source.clone(), version, ..Batch::default() }
+            let link = Some(self.next_link(id, source.saved_ms));
+            Batch { content_hash, sequence, link, source: source.clone(), version, ..Batch::default() }
         });
         let mut batch = Batch { chunks, ..record };
         let replaces_chunks = self.restore.as_mut().is_some_and(|it| it.left_here.remove(id).is_some());

@@ -31,6 +31,12 @@ pub struct Batch {
     /// If its chunks were once lost, the first of them. The present ones then have the same rows, unless it was given up.
     #[serde(default)]
     pub replaces: Option<FileId>,
+    /// Release 0.4 did not record it.
+    #[serde(default)]
+    pub refilled: Option<Box<crate::Refilled>>,
+    /// Ties its place to the one before. It has none in a draft, or if release 0.4 gave it its place.
+    #[serde(default)]
+    pub link: Option<tessera_api::Link>,
 }
 
 /// A batch that is being saved.

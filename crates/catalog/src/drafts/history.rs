@@ -1,20 +1,18 @@
-//! Drafts in history files and in backups, and how they come back from there.
+//! Drafts in history files and in backups.
 //!
-//! A draft that has been published or discarded leaves no record. Its id is that of a job, so a catalog still tells a draft that has
-//! ended from one that it never had.
+//! A draft that has been published or discarded leaves no record. But it has the id of a job, and so has each of its changes. So
+//! [`DraftIds`] tell what has ended in a history from what that history never had.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
+use tessera_api::{DraftIds, Link};
 
-use super::renamed;
-use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, NewChunk, Refusal, ToDraft};
+use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, ToDraft};
 
 /// One change of a draft, as a history file has it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftRecord {
     /// The draft's name, its owner, and when it was created.
     pub draft: ToDraft,
@@ -22,47 +20,56 @@ pub struct DraftRecord {
     pub id: u64,
     /// Of the change, among the draft's.
     pub position: usize,
+    /// Tells it from a change at that position on another side of a fork. Release 0.4 gave none.
+    #[serde(default)]
+    pub link: Option<Link>,
     /// The change.
     pub change: Arc<DraftChange>,
     /// Those of its chunks.
     pub labels: Vec<Label>,
 }
 
-/// Which drafts a catalog had.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DraftIds {
-    open: BTreeSet<u64>,
-    /// The ids that it had not handed out.
-    unknown: Vec<Range<u64>>,
-}
-
-impl DraftIds {
-    /// Whether the draft with this id had been published or discarded.
-    pub fn has_ended(&self, id: u64) -> bool {
-        !self.open.contains(&id) && !self.unknown.iter().any(|ids| ids.contains(&id))
-    }
-}
-
 impl DraftRecord {
     /// What its client may have been told.
     pub fn event(&self) -> Event {
-        let (draft, saved_ms) = (self.draft.name.clone(), self.change.saved_ms());
-        Event::Drafted { draft, id: self.id, position: self.position, saved_ms }
+        let Self { id, position, link, .. } = *self;
+        Event::of_drafted(&self.draft.name, id, (position, link), self.change.saved_ms())
     }
 }
 
 impl DraftChange {
+    /// The id and the record of its batch, if it is one.
+    pub fn as_batch(&self) -> Option<(&String, &Batch)> {
+        if let Self::Batch { id, record, .. } = self { Some((id, record)) } else { None }
+    }
+
     /// It is 0 for all but batches.
     fn saved_ms(&self) -> u64 {
-        if let Self::Batch { record, .. } = self { record.source.saved_ms } else { 0 }
+        self.as_batch().map_or(0, |(_, batch)| batch.source.saved_ms)
     }
 }
 
 impl Catalog {
+    /// The drafts of clients.
+    pub(super) fn listed_drafts(&self) -> impl Iterator<Item = (&String, &Arc<Draft>)> {
+        self.drafts.iter().filter(|(_, draft)| draft.scratch.is_none())
+    }
+
+    pub(super) fn new_link_in_draft(&mut self) -> Link {
+        let id = self.new_job_id().0;
+        self.drafts_below = Some(self.next_job);
+        Link { id, after: self.last_link }
+    }
+
+    pub(super) fn link_next_change(&mut self, name: &str) {
+        let (link, draft) = (self.new_link_in_draft(), self.draft_mut(name));
+        draft.links.insert(draft.changes.len(), link);
+    }
+
     /// The changes of drafts that are new since the catalog `before`, or that differ.
     pub fn draft_records_since(&self, before: &Self) -> Vec<DraftRecord> {
         let (mut records, none) = (Vec::new(), Draft::default());
-        for (name, draft) in self.drafts.iter().filter(|(_, draft)| draft.scratch.is_none()) {
+        for (name, draft) in self.listed_drafts() {
             let old = before.draft(name).ok().filter(|old| old.id == draft.id).unwrap_or(&none);
             for difference in old.changes.diff(&draft.changes) {
                 let (DiffItem::Add(&position, change) | DiffItem::Update { new: (&position, change), .. }) =
@@ -70,93 +77,85 @@ impl Catalog {
                 else {
                     continue;
                 };
-                let chunks =
-                    if let DraftChange::Batch { record, .. } = &**change { &record.chunks[..] } else { &[] };
-                let labels = chunks.iter().filter_map(|chunk| self.label(chunk.file)).collect();
-                let to = ToDraft {
-                    name: name.clone(),
-                    sender: draft.owner.clone(),
-                    at_ms: draft.created_ms,
-                    if_closure: None,
-                };
+                let chunks = change.as_batch().into_iter().flat_map(|(_, batch)| &batch.chunks);
+                let (name, sender) = (name.clone(), draft.owner.clone());
                 records.push(DraftRecord {
-                    draft: to,
+                    draft: ToDraft { name, sender, at_ms: draft.created_ms, ..ToDraft::default() },
                     id: draft.id,
                     position,
+                    link: draft.links.get(&position).copied(),
                     change: change.clone(),
-                    labels,
+                    labels: chunks.filter_map(|chunk| self.label(chunk.file)).collect(),
                 });
             }
         }
         records
     }
 
-    /// Which drafts there are, if one may have ended since the catalog `before`.
-    pub fn draft_ids_since(&self, before: &Self) -> Option<DraftIds> {
-        let open = BTreeSet::from_iter(self.drafts.values().map(|draft| draft.id));
-        let unknown = self.skipped_jobs.iter().cloned().chain(std::iter::once(self.next_job..u64::MAX));
-        (self.drafts_ended != before.drafts_ended).then(|| DraftIds { open, unknown: unknown.collect() })
+    /// What this catalog has had of drafts, with what it has taken back.
+    pub fn draft_ids(&self) -> DraftIds {
+        let end = self.drafts_below.unwrap_or(self.next_job);
+        let skipped = self.lost.closed_jobs.iter().chain(&self.skipped_jobs).filter(|ids| ids.start < end);
+        let mut unknown = Vec::from_iter(skipped.cloned().chain(std::iter::once(end..u64::MAX)));
+        for other in &self.lost.drafts_taken_back {
+            let pairs =
+                unknown.iter().flat_map(|ours| other.unknown.iter().map(move |theirs| (ours, theirs)));
+            let common = pairs.map(|(ours, theirs)| ours.start.max(theirs.start)..ours.end.min(theirs.end));
+            unknown = common.filter(|ids| !ids.is_empty()).collect();
+        }
+        let open = self.listed_drafts().map(|(_, draft)| draft.id).collect();
+        DraftIds { cluster: Some(self.cluster), open, unknown }
     }
 
-    /// Whether this catalog has had a change of a draft, or has seen that draft end.
+    /// The same, and then those of the clusters that this one was restored from.
+    pub fn all_draft_ids(&self) -> Vec<DraftIds> {
+        let (own, mut all) = (self.draft_ids(), self.lost.drafts_inherited.clone());
+        let is_open = |id: &u64| self.lost.ids_of_inherited.get(id).is_some_and(|id| own.open.contains(id));
+        all.iter_mut().for_each(|ids| ids.open.retain(is_open));
+        all.insert(0, own);
+        all
+    }
+
+    /// Its own, if they differ from those of the catalog `before`.
+    pub fn draft_ids_since(&self, before: &Self) -> Option<DraftIds> {
+        let [old, new] =
+            [before, self].map(|it| (it.drafts_below, it.drafts_ended, it.lost.drafts_taken_back.len()));
+        (old != new)
+            .then(|| self.draft_ids())
+            .filter(|ids| !before.is_created() || *ids != before.draft_ids())
+    }
+
+    /// The ends of those of this catalog's drafts that have ended in another history.
+    pub fn drafts_ended_in(&self, ids: &DraftIds) -> Vec<Event> {
+        let ended = self.listed_drafts().filter(|(_, it)| ids.has_ended(it.id, None));
+        let ended = ended.filter(|_| ids.may_be_of(Some(self.cluster)));
+        ended.map(|(name, it)| Event::DraftEnded { draft: name.clone(), id: it.id }).collect()
+    }
+
+    /// Whether a record says nothing new. One of a batch does if a purge has cut it otherwise than this catalog has it.
+    pub fn has_drafted(&self, record: &DraftRecord) -> bool {
+        let is_cut_otherwise = |(id, theirs): (&String, &Batch)| {
+            let ours = self.batch_seen_from(Some(&record.draft.name), id);
+            theirs.purged.is_some() && ours.is_some_and(|ours| **ours != *theirs)
+        };
+        !self.lacks(&record.event()) && !record.change.as_batch().is_some_and(is_cut_otherwise)
+    }
+
+    /// Whether this catalog has had the draft or the change with this id, or is taking it back.
+    pub(crate) fn has_had_in_drafts(&self, id: u64) -> bool {
+        let coming = self.restored().into_iter().flat_map(|it| &it.taken_back);
+        !self.is_of_other_history(JobId(id))
+            || self.lost.drafts_taken_back.iter().chain(coming).any(|ids| ids.knows(id))
+    }
+
+    /// The same for a change without a link.
     pub(crate) fn knows_drafted(&self, name: &str, id: u64, position: usize, saved_ms: u64) -> bool {
         match self.drafts.get(name).filter(|draft| draft.id == id) {
-            Some(draft) => draft.changes.get(&position).is_some_and(|change| change.saved_ms() == saved_ms),
-            None => !self.never_opened(JobId(id)),
+            Some(draft) => {
+                !draft.links.contains_key(&position)
+                    && draft.changes.get(&position).is_some_and(|change| change.saved_ms() == saved_ms)
+            }
+            None => self.has_had_in_drafts(id),
         }
-    }
-
-    pub(crate) fn restore_in_draft(
-        &mut self,
-        to: &ToDraft,
-        job: JobId,
-        change: Option<&(usize, DraftChange)>,
-        chunks: &[NewChunk],
-    ) -> Result<(), Refusal> {
-        self.finish(job)?;
-        let last_seen =
-            self.restore.as_ref().ok_or(Refusal::Invalid("no restore has begun".into()))?.last_seen;
-        let key = (last_seen, to.name.clone(), to.at_ms);
-        // It may have been published or discarded since.
-        if self.restored_drafts.contains(&key) {
-            return Ok(());
-        }
-        if let Some(draft) = self.drafts.get(&to.name) {
-            if (&draft.owner, draft.created_ms) != (&to.sender, to.at_ms) {
-                return Err(Refusal::OtherDraft(to.name.clone()));
-            }
-            self.draft_mut(&to.name).is_partial = false;
-        }
-        let Some((position, change)) = change else {
-            self.restored_drafts.insert(key);
-            return Ok(());
-        };
-        let draft = self.open_draft(to)?.clone();
-        let own = |id: &String| Some(renamed(id, draft.id, 0)).filter(|other| draft.batch(other).is_some());
-        let missing = match change {
-            DraftChange::Batch { id, .. } if draft.batch(id).is_some() || own(id).is_some() => None,
-            DraftChange::Batch { id, record, update } => {
-                let chunks =
-                    chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
-                let sequence = draft.positions.len() as u64 + 1;
-                // Its version tells whether the proposer has found a live batch with this id.
-                let is_taken = !record.is_in_draft() || self.batches.contains_key(id);
-                let id = if is_taken { renamed(id, draft.id, 0) } else { id.clone() };
-                let record = Arc::new(Batch { chunks, sequence, version: 0, ..Batch::clone(record) });
-                Some(DraftChange::Batch { id, record, update: update.clone() })
-            }
-            DraftChange::Withdrawal(id) => {
-                let id = own(id).unwrap_or_else(|| id.clone());
-                self.batch_in(Some(&to.name), &id)?;
-                (!draft.contents().withdrawn.contains(&id)).then_some(DraftChange::Withdrawal(id))
-            }
-            DraftChange::Rules(_) => {
-                (draft.changes.get(position).map(Arc::as_ref) != Some(change)).then(|| change.clone())
-            }
-        };
-        let draft = self.draft_mut(&to.name);
-        missing.into_iter().for_each(|change| draft.push(change));
-        draft.is_partial = true;
-        Ok(())
     }
 }

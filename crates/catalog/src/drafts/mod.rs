@@ -6,10 +6,12 @@
 
 mod catching_up;
 mod history;
+mod merging;
 mod previews;
 mod publication;
 mod purge;
 mod queue;
+mod restoring;
 mod runs;
 mod scratch;
 
@@ -19,12 +21,14 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::history::{DraftIds, DraftRecord};
+pub use self::history::DraftRecord;
 pub use self::previews::{Preview, is_preview};
 pub use self::publication::PublishedDraft;
 pub use self::purge::DraftBatchKey;
 pub(crate) use self::purge::DraftPurge;
 pub(crate) use self::queue::WaitingRun;
+pub(crate) use self::restoring::RestoredDrafts;
+pub use self::restoring::{AwaitedInDraft, BackedUpChange};
 pub(crate) use self::runs::DraftRun;
 pub use self::scratch::{is_scratch_draft, scratch_draft};
 use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, Upload, read_map};
@@ -60,7 +64,10 @@ pub struct Draft {
     pub(crate) preview: Option<u64>,
     /// The one before, which is kept for reads that have only just begun.
     pub(crate) earlier_preview: Option<u64>,
-    /// Whether a restore has yet to bring some of its changes. Until then it can only be discarded.
+    /// Those of its changes, by their positions. Release 0.4 gave none.
+    #[serde(default, deserialize_with = "read_map")]
+    links: OrdMap<usize, tessera_api::Link>,
+    /// Whether a restore by release 0.4 has left it without some of its changes. Until that is repeated it can only be discarded.
     #[serde(default)]
     is_partial: bool,
     #[serde(default)]
@@ -190,7 +197,9 @@ fn renamed(id: &str, draft: u64, number: u64) -> String {
 impl Catalog {
     /// The draft of this name.
     pub fn draft(&self, name: &str) -> Result<&Draft, Refusal> {
-        self.drafts.get(name).map(Arc::as_ref).ok_or_else(|| Refusal::UnknownDraft(name.to_owned()))
+        let missing =
+            || if self.awaits_drafts() { Refusal::Restoring } else { Refusal::UnknownDraft(name.to_owned()) };
+        self.drafts.get(name).map(Arc::as_ref).ok_or_else(missing)
     }
 
     /// The record of a batch that is live, or else in the `draft`.
@@ -245,6 +254,7 @@ impl Catalog {
         name: &str,
         (job, id): (JobId, &str),
         new: &[NewChunk],
+        refilled: crate::Refilled,
     ) -> Result<(), Refusal> {
         if self.draft_purge.is_some() && self.drafts_to_rewrite().is_none() {
             return Err(Refusal::Purging);
@@ -253,6 +263,7 @@ impl Catalog {
         let mut chunks = new.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
         let (batch, _) = self.draft_mut(name).batch_mut(id);
         std::mem::swap(&mut batch.chunks, &mut chunks);
+        batch.refilled = Some(Box::new(refilled));
         batch.replaces = chunks.first().map(|chunk| chunk.file);
         chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
         self.forget_closure_of(name, &format!("batch {id} was refilled"));
@@ -332,6 +343,7 @@ impl Catalog {
                 self.draft_mut(&to.name).base = read;
             }
         }
+        self.link_next_change(&to.name);
         Ok(self.draft_mut(&to.name))
     }
 

@@ -100,10 +100,8 @@ impl Catalog {
         for (sequence, (id, batch)) in (after + 1..).zip(&contents.batches) {
             self.last_sequence = sequence;
             let withdrawn = contents.withdrawn.contains(id).then_some(version);
-            self.record_batch(
-                id,
-                Batch { sequence: self.last_sequence, version, withdrawn, ..Batch::clone(batch) },
-            );
+            let link = Some(self.next_link(id, batch.source.saved_ms));
+            self.record_batch(id, Batch { sequence, link, version, withdrawn, ..Batch::clone(batch) });
         }
         for id in &contents.withdrawn {
             if let Some(batch) =

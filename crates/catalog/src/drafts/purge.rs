@@ -27,7 +27,7 @@ pub(crate) struct DraftPurge {
 
 impl Draft {
     /// Takes out of the records of its first `count` changes, and out of its reports, all that may quote a term.
-    fn erase_quotes(&mut self, count: usize) {
+    pub(super) fn erase_quotes(&mut self, count: usize) {
         let before = self.clone();
         let batches = before.contents_after(count).batches;
         let graphs = Vec::from_iter(batches.iter().filter_map(|(_, batch)| batch.source.graph.as_ref()));
@@ -132,6 +132,7 @@ impl Catalog {
 
     /// For a catalog from before a purge.
     pub(crate) fn erase_quotes_in_drafts(&mut self) {
+        self.erase_quotes_in_restored_drafts();
         self.drafts.clone().keys().for_each(|name| self.draft_mut(name).erase_quotes(usize::MAX));
     }
 }

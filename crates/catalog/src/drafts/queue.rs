@@ -68,8 +68,9 @@ impl Catalog {
         if self.drafts.is_empty() || self.is_restoring() || self.has_lost_history() {
             return self.discard_scratch_drafts();
         }
+        let oldest = self.last_purge.version.max(self.restore.as_ref().map_or(0, |it| it.last_seen + 1));
         for (name, draft) in &self.drafts.clone() {
-            let is_kept = draft.base >= self.last_purge.version && self.closure(draft.base).is_some();
+            let is_kept = draft.base >= oldest && self.closure(draft.base).is_some();
             if !is_kept && draft.base != self.latest().version {
                 self.rebase(name);
             }

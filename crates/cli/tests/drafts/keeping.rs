@@ -9,7 +9,7 @@ use tessera_testkit::cluster::wait_until;
 use crate::Site;
 
 /// So few terms are stored as they are.
-fn files_with(path: &Path, word: &str) -> Vec<PathBuf> {
+pub fn files_with(path: &Path, word: &str) -> Vec<PathBuf> {
     let holds = |bytes: Vec<u8>| bytes.windows(word.len()).any(|window| window == word.as_bytes());
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().flat_map(|entry| files_with(&entry.path(), word)).collect(),

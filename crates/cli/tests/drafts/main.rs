@@ -8,6 +8,7 @@ mod keeping;
 mod nights;
 mod protection;
 mod publishing;
+mod restores;
 mod settings;
 mod steps;
 mod tags;

@@ -28,7 +28,6 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("post /admin/init", JSON, r#"{"nodes": 3, "rules": [{"name": "rdfs"}]}"#, 409),
     ("put /admin/restore", JSON, EMPTY_BACKUP, 200),
     ("put /admin/restore/batches/unknown", "application/octet-stream", "", 404),
-    ("put /admin/restore/drafts/empty", "application/octet-stream", "", 400),
     ("put /admin/rules", JSON, "[]", 200),
     ("get /healthz", "", "", 200),
     ("get /readyz", "", "", 200),

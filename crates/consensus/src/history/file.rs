@@ -1,6 +1,6 @@
 //! The history file, and what its node remembers of it. Every method blocks.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use tessera_catalog::{
 use super::end::End;
 use crate::checked;
 use crate::record_file::{self, RecordFile};
-use crate::recovery::Rank;
+use crate::recovery::{Epoch, Rank};
 use crate::replica::Replica;
 use crate::system::random;
 
@@ -37,7 +37,7 @@ pub enum Item {
     Ledger(Arc<Ledger>),
     /// A change of a draft. It is written again whenever its record changes.
     Draft(Box<DraftRecord>),
-    /// Tells of the drafts that have ended.
+    /// Tells of the drafts that have ended, and of which changes they had.
     Drafts(DraftIds),
     /// The standing shapes, whenever they are set or cleared.
     Shapes(StandingShapes),
@@ -67,6 +67,19 @@ pub fn volumes_of(records: &[Record]) -> Vec<(Rank, &Ledger, &Volume)> {
         }
     }
     volumes
+}
+
+/// For each group of voters, the last that these `records` say of its drafts, and the time of that.
+pub fn last_draft_ids<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+) -> BTreeMap<Epoch, (Rank, DraftIds)> {
+    let mut all = Vec::from_iter(records.into_iter().filter_map(|record| match &record.item {
+        Item::Drafts(ids) => Some((record.at, ids)),
+        _ => None,
+    }));
+    all.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
+    all.dedup_by_key(|(at, _)| at.0);
+    all.into_iter().map(|(at, ids)| (at.0, (at, ids.clone()))).collect()
 }
 
 /// Whether a node's disk shows that both copies of its history file lack records, sound as they may look.
@@ -188,8 +201,14 @@ impl HistoryFile {
         let is_foreign = |it: &Record| it.at.0.cluster != replica.epoch.cluster;
         self.is_in_doubt |= earlier.iter().any(is_foreign);
         self.foreign.extend(earlier.extract_if(.., |it| is_foreign(it)));
-        earlier.retain(|it| !it.item.is_in(&replica.catalog));
-        let events = earlier.iter().flat_map(|record| record.item.events(&replica.catalog));
+        let draft_ids = last_draft_ids(&earlier);
+        let is_outdated = |it: &Record| matches!(it.item, Item::Drafts(_)) && it.at < draft_ids[&it.at.0].0;
+        earlier.retain(|it| !is_outdated(it) && !it.item.is_in(&replica.catalog));
+        let has_ended = |record: &Record| matches!(&record.item, Item::Draft(it) if draft_ids.values().any(|(_, ids)| ids.has_ended(it.id, it.link)));
+        let events = earlier
+            .iter()
+            .filter(|record| !has_ended(record))
+            .flat_map(|record| record.item.events(&replica.catalog));
         let mut lacking = Vec::from_iter(events.filter(|event| replica.catalog.lacks(event)));
         if let Some(forked_at) = lacking.iter().filter_map(Event::version).min() {
             lacking.extend(earlier.iter().filter_map(|it| it.item.rewriting(forked_at, &replica.catalog)));
@@ -286,8 +305,8 @@ impl Item {
             Self::Rules(rules) => catalog.main.rules == *rules,
             Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
             Self::Change(event) => !catalog.lacks(event),
-            Self::Draft(record) => !catalog.lacks(&record.event()),
-            Self::Drafts(_) => true,
+            Self::Draft(record) => catalog.has_drafted(record),
+            Self::Drafts(ids) => *ids == catalog.draft_ids(),
             Self::Shapes(shapes) => shapes.number <= catalog.shapes.number,
             Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
         }
@@ -316,7 +335,8 @@ impl Item {
             Self::Change(event) => vec![event.clone()],
             Self::Draft(record) => vec![record.event()],
             Self::Shapes(shapes) => vec![Event::ShapesSet { number: shapes.number }],
-            Self::Rules(_) | Self::RuleSet(_) | Self::Drafts(_) | Self::Ledger(_) => Vec::new(),
+            Self::Drafts(ids) => catalog.drafts_ended_in(ids),
+            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) => Vec::new(),
         }
     }
 }

@@ -20,7 +20,7 @@ pub mod volume;
 
 pub(crate) use self::confirm::Confirm;
 pub(crate) use self::file::HistoryFile;
-pub use self::file::{Item, Record, lacks_records, read, volumes_of};
+pub use self::file::{Item, Record, lacks_records, last_draft_ids, read, volumes_of};
 pub(crate) use self::progress::{Confirmed, Progress};
 pub(crate) use self::report::{Forked, SendCatalog};
 pub use self::sealed::{open_batches, records_in};

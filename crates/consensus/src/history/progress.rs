@@ -67,7 +67,7 @@ mod tests {
             let mut catalog = Catalog::default();
             catalog.batches.insert("batch".into(), Arc::new(Batch { sequence, ..Batch::default() }));
             catalog.main.versions.insert(version, Arc::new(Version { version, ..Version::default() }));
-            catalog.restore = last_seen.map(|last_seen| Restore { last_seen, ..Restore::default() });
+            catalog.restore = last_seen.map(|last_seen| Restore::new("backup", last_seen));
             Confirmed::through("batch", Epoch::default(), &catalog)
         };
         let known = through(7, None, 1).unwrap();

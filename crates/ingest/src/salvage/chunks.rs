@@ -44,7 +44,7 @@ impl Disks {
         let is_alone = sets.len() == 1;
         for (batch, labels, is_the_clusters) in sets.into_values() {
             if is_alone || self.good_copies(batch, labels).all(|copy| copy.is_some()) {
-                whole.push((batch, labels));
+                whole.push((&**batch, &labels[..]));
             } else if batch.has_lost_triples() && !self.has_moved(id, batch, labels) {
                 may_hold_purged = true;
                 if !is_the_clusters {
@@ -52,13 +52,22 @@ impl Disks {
                 }
             }
         }
+        Ok(self.copy_survivors(whole, keep)?.map(|copied| Copied { may_hold_purged, ..copied }))
+    }
+
+    /// Passes on the chunks of the last of these records, less what purges have taken out of the others.
+    pub(super) fn copy_survivors<T>(
+        &self,
+        mut whole: Vec<(&Batch, &[Label])>,
+        keep: impl Fn(Bytes) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Option<Copied<T>>> {
         let Some((batch, labels)) = whole.pop() else { return Ok(None) };
         let purged = whole.iter().filter(|(other, _)| other.has_lost_triples());
         let survivors = purged
             .map(|(other, labels)| self.survivors(other, labels))
             .collect::<anyhow::Result<Vec<_>>>()?;
 
-        let mut copied = Copied { chunks: Vec::new(), triples: 0, may_hold_purged };
+        let mut copied = Copied { chunks: Vec::new(), triples: 0, may_hold_purged: false };
         for (copy, chunk) in self.good_copies(batch, labels).zip(&batch.chunks) {
             let Some(mut bytes) = copy else { return Ok(None) };
             let mut triples = chunk.triples;

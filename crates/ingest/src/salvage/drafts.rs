@@ -1,43 +1,91 @@
-//! The drafts that the history files tell of, and that none of them knows to have been published or discarded.
+//! The changes of drafts that the history files tell of, and that none of them knows to have been published or discarded.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tessera_api::PastDraft;
-use tessera_catalog::{DraftChange, DraftIds, DraftRecord, Label};
-use tessera_consensus::recovery::Rank;
+use tessera_api::{PastChange, PastDraft, Purged};
+use tessera_catalog::{Batch, DraftIds, DraftRecord, Label};
+use tessera_consensus::recovery::{Epoch, Rank};
 
-use super::Disks;
+use super::{Copied, Disks};
 use crate::drafts::backup::{describe, key_of};
 
 #[derive(Default)]
 pub(super) struct FoundDrafts {
-    /// The latest record of each change, by its draft's id and its position.
-    records: BTreeMap<(u64, usize), (Rank, DraftRecord)>,
+    /// By the id of each draft, and the id of each change's link or else its position.
+    changes: BTreeMap<u64, BTreeMap<Result<u64, usize>, Found>>,
     pub ids: Vec<DraftIds>,
 }
+
+/// The latest record of one change in each group of voters.
+type Found = BTreeMap<Epoch, (Rank, DraftRecord)>;
 
 /// A draft whose chunks have been passed on, and what became of them, by the names that a backup has for its batches.
 pub type CopiedDraft<T> = (PastDraft, BTreeMap<String, Vec<T>>);
 
+fn latest(found: &Found) -> &(Rank, DraftRecord) {
+    found.values().next_back().expect("a change has a record")
+}
+
 impl FoundDrafts {
     pub fn note(&mut self, at: Rank, record: DraftRecord) {
-        let key = (record.id, record.position);
-        if self.records.get(&key).is_none_or(|(other, _)| *other < at) {
-            self.records.insert(key, (at, record));
+        let change = record.link.map(|link| link.id).ok_or(record.position);
+        let found = self.changes.entry(record.id).or_default().entry(change).or_default();
+        if found.get(&at.0).is_none_or(|(other, _)| *other < at) {
+            found.insert(at.0, (at, record));
         }
     }
 
     pub fn labels(&self) -> impl Iterator<Item = &Label> {
-        self.records.values().flat_map(|(_, record)| &record.labels)
+        let records = self.changes.values().flat_map(BTreeMap::values).flat_map(Found::values);
+        records.flat_map(|(_, record)| &record.labels)
     }
 }
 
 impl Disks {
     /// The id and the name of each draft.
     pub fn drafts(&self) -> BTreeSet<(u64, &str)> {
-        let all = self.drafts.records.values().map(|(_, record)| (record.id, &*record.draft.name));
-        all.filter(|(id, _)| !self.drafts.ids.iter().any(|ids| ids.has_ended(*id))).collect()
+        let name = |id| Some(&*latest(self.changes_of(id).last()?).1.draft.name);
+        self.drafts.changes.keys().filter_map(|id| Some((*id, name(*id)?))).collect()
+    }
+
+    /// In order, but for that between the sides of a fork.
+    fn changes_of(&self, draft: u64) -> Vec<&Found> {
+        let has_ended = |found| self.drafts.ids.iter().any(|ids| ids.has_ended(draft, latest(found).1.link));
+        let mut changes = Vec::from_iter(self.drafts.changes[&draft].values());
+        changes.retain(|found| !has_ended(found));
+        changes.sort_by_key(|found| (latest(found).1.position, latest(found).0));
+        changes
+    }
+
+    /// One side of a fork may have published a batch from which the other has purged triples in its draft. That purge counts too.
+    pub(super) fn note_purges_of_published_drafts(&mut self) {
+        let open = self
+            .drafts
+            .changes
+            .iter()
+            .filter(|(id, _)| self.drafts.ids.iter().any(|ids| ids.open.contains(id)));
+        for (at, record) in open.flat_map(|(_, changes)| changes.values()).flat_map(Found::values) {
+            let Some((id, Batch { purged: Some(purged), content_hash, chunks, .. })) =
+                record.change.as_batch()
+            else {
+                continue;
+            };
+            let has_more = |(live, _): &(Arc<Batch>, _)| {
+                let left = live.purged.map_or(purged.triples_sent, |it| it.triples_left);
+                live.content_hash == *content_hash && left > purged.triples_left
+            };
+            if let Some(found) = self.batches.get_mut(id).filter(|found| found.values().all(has_more)) {
+                let live = super::latest(found);
+                let purged = Some(Purged { version: live.purged_in().or(purged.version), ..*purged });
+                found.insert(
+                    Reverse(*at),
+                    (Arc::new(Batch { purged, chunks: chunks.clone(), ..live }), record.labels.clone()),
+                );
+            }
+        }
     }
 
     /// Passes the chunks of a draft to `keep`. `None` if one has no good copy, or a change has no record: part of a draft is of no use.
@@ -46,18 +94,61 @@ impl Disks {
         id: u64,
         keep: impl Fn(Bytes) -> anyhow::Result<T>,
     ) -> anyhow::Result<Option<CopiedDraft<T>>> {
-        let records =
-            Vec::from_iter(self.drafts.records.range((id, 0)..(id + 1, 0)).map(|(_, (_, record))| record));
-        if records.last().is_none_or(|last| last.position + 1 != records.len()) {
+        let records = self.drafts.changes[&id].values().flat_map(Found::values);
+        let positions = BTreeSet::from_iter(records.map(|(_, record)| record.position));
+        // The first changes have gone with the draft, if it has ended on one side.
+        let has_ended = self.drafts.ids.iter().any(|ids| ids.has_ended(id, None));
+        let first = positions.first().copied().filter(|_| has_ended).unwrap_or(0);
+        let changes = self.changes_of(id);
+        let Some(mut draft) = describe(changes.iter().map(|found| &latest(found).1)).pop() else {
+            return Ok(None);
+        };
+        if positions.last() != Some(&(first + positions.len() - 1)) {
             return Ok(None);
         }
         let mut chunks = BTreeMap::new();
-        for DraftRecord { change, labels, .. } in &records {
-            let DraftChange::Batch { id: batch, record, .. } = &**change else { continue };
-            let kept = self.good_copies(record, labels).map(|copy| copy.map(&keep).transpose());
-            let Some(kept) = kept.collect::<anyhow::Result<Option<_>>>()? else { return Ok(None) };
-            chunks.insert(key_of(id, batch), kept);
+        for (position, (found, change)) in changes.into_iter().zip(&mut draft.changes).enumerate() {
+            if change.record().is_none() {
+                continue;
+            }
+            let Some((chosen, copied)) = self.copy_change(found, &keep)? else { return Ok(None) };
+            *change = describe([chosen]).remove(0).changes.remove(0);
+            let PastChange::Batch { batch, record, .. } = change else { continue };
+            // Both sides of a fork may have used its id.
+            if chunks.contains_key(&record.batch) {
+                record.batch = key_of(id, &key_of(position as u64, batch));
+            }
+            if let Some(purged) = &mut record.purged {
+                (*purged, record.checksums) =
+                    (Purged { triples_left: copied.triples, ..*purged }, Vec::new());
+            }
+            chunks.insert(record.batch.clone(), copied.chunks);
         }
-        Ok(describe(records).pop().map(|draft| (draft, chunks)))
+        Ok(Some((draft, chunks)))
+    }
+
+    /// Passes on what every purge has left of a batch, and gives the record that tells least besides.
+    fn copy_change<'a, T>(
+        &self,
+        found: &'a Found,
+        keep: impl Fn(Bytes) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Option<(&'a DraftRecord, Copied<T>)>> {
+        let hash = latest(found).1.change.as_batch().map(|(_, batch)| batch.content_hash);
+        let mut records =
+            Vec::from_iter(found.values().filter_map(|(at, it)| Some((at, it, it.change.as_batch()?.1))));
+        records.retain(|(.., batch)| Some(batch.content_hash) == hash);
+        let left = |batch: &Batch| batch.purged.map_or(u64::MAX, |purged| purged.triples_left);
+        records.sort_by_key(|(at, _, batch)| (left(batch), Reverse(**at)));
+        let least = Some(records[0].2).filter(|batch| batch.has_lost_triples()).map(left);
+        if records.len() > 1 {
+            records.retain(|(_, it, batch)| self.good_copies(batch, &it.labels).all(|copy| copy.is_some()));
+        }
+        let Some(&(_, chosen, _)) =
+            records.first().filter(|it| least.is_none_or(|least| left(it.2) == least))
+        else {
+            return Ok(None);
+        };
+        let whole = records.iter().rev().map(|(_, record, batch)| (*batch, &record.labels[..])).collect();
+        Ok(self.copy_survivors(whole, keep)?.map(|copied| (chosen, copied)))
     }
 }

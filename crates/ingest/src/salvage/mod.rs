@@ -30,6 +30,8 @@ use crate::backup::{describe_changes, describe_history};
 pub struct Disks {
     directories: Vec<PathBuf>,
     batches: BTreeMap<String, Found>,
+    /// The last place that each batch had in each group of voters.
+    places: BTreeMap<(String, Epoch), (Rank, u64, api::Link)>,
     /// `None` where two files disagree.
     versions: BTreeMap<u64, Option<Arc<Version>>>,
     /// The first such version.
@@ -69,6 +71,8 @@ impl Disks {
             homes.extend(copies.iter().map(|_| directory));
             files.extend(copies);
         }
+        disks.drafts.ids =
+            history::last_draft_ids(files.iter().flatten()).into_values().map(|it| it.1).collect();
         let sealed = disks.sealed_records(&files)?;
         for ((directory, open), sealed) in homes.into_iter().zip(files).zip(sealed) {
             for history::Record { at, item } in sealed.into_iter().chain(open) {
@@ -80,6 +84,7 @@ impl Disks {
                         if let Some(version) = batch.purged_in() {
                             disks.purges.entry(version).or_default().insert(batch.sequence);
                         }
+                        disks.note_place(&id, at, &batch);
                         let found = disks.batches.entry(id.clone()).or_default();
                         if found.values().all(|(known, _)| known.content_hash == batch.content_hash) {
                             found.insert(Reverse(at), (batch, labels));
@@ -99,9 +104,8 @@ impl Disks {
                     }
                     Item::Ledger(ledger) => named.extend(ledger.volumes.iter().flat_map(|it| it.files())),
                     Item::Draft(record) => disks.drafts.note(at, *record),
-                    Item::Drafts(ids) => disks.drafts.ids.push(ids),
                     Item::Shapes(shapes) if shapes.number > disks.shapes.number => disks.shapes = shapes,
-                    Item::Shapes(_) => {}
+                    Item::Shapes(_) | Item::Drafts(_) => {}
                     Item::Change(event) => drop(disks.changes.insert(event)),
                     Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }
@@ -112,12 +116,20 @@ impl Disks {
         disks.gaps.extend(gaps::damaged_records(&extents));
         disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
         disks.hold_against_versions();
+        disks.note_purges_of_published_drafts();
         let records = disks.batches.values().flat_map(Found::values);
         named.extend(
             records.flat_map(|(_, labels)| labels).chain(disks.drafts.labels()).map(|label| label.id),
         );
         disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
         Ok(disks)
+    }
+
+    fn note_place(&mut self, id: &str, at: Rank, &Batch { sequence, link, .. }: &Batch) {
+        let key = (id.to_owned(), at.0);
+        if let Some(link) = link.filter(|_| self.places.get(&key).is_none_or(|(other, ..)| *other < at)) {
+            self.places.insert(key, (at, sequence, link));
+        }
     }
 
     /// A version's record names its batches and withdrawals. That is enough to repeat a withdrawal, but not to find a batch.
@@ -169,6 +181,21 @@ impl Disks {
             batch.chunks = chunks.len();
             batch.purged = batch.purged.map(|purged| api::Purged { triples_left: *triples, ..purged });
         }
+        for past in history.versions.iter_mut().skip(1) {
+            let listed = &self.versions[&past.version].as_ref().expect("it is a true version").batches;
+            let is_plain = listed.iter().all(|id| batches[id].version == past.version)
+                && listed.is_sorted_by_key(|id| batches[id].sequence);
+            past.batches = (!is_plain).then(|| listed.clone());
+        }
+        let mut shown = BTreeSet::from_iter(batches.values().filter_map(|batch| Some(batch.link?.id)));
+        for ((id, _), &(_, sequence, link)) in
+            self.places.iter().rev().filter(|(_, it)| shown.insert(it.2.id))
+        {
+            history.other_places.push(api::PastPlace { batch: id.clone(), sequence, link: Some(link) });
+        }
+        let torn = copied.keys().filter(|id| is_withdrawn_and_purged(&self.batches[*id]));
+        history.withdrawn_and_purged = torn.cloned().collect();
+        history.draft_ids.clone_from(&self.drafts.ids);
         Ok(history)
     }
 
@@ -198,7 +225,9 @@ impl Disks {
         self.versions.range(1..).map_while(move |(version, record)| {
             let (record, listed) = (record.as_deref()?, listings.remove(version).unwrap_or_default());
             let is_next = listings.keys().next().is_none_or(|later| later > version);
-            let recorded = [&record.batches, &record.withdrawn].map(BTreeSet::from_iter);
+            let mut recorded = [&record.batches, &record.withdrawn].map(BTreeSet::from_iter);
+            // A version that takes lost batches back lists again those that follow them.
+            recorded[0].retain(|id| batches.get(id).is_none_or(|batch| batch.version >= *version));
             (is_next && recorded == listed).then_some(record)
         })
     }
@@ -211,4 +240,13 @@ fn latest(found: &Found) -> Batch {
     let last_purged = records.clone().rev().max_by_key(|batch| batch.purged.map(|purged| purged.version));
     let Batch { purged, source, .. } = Batch::clone(last_purged.expect("a batch has a record"));
     Batch { withdrawn: records.find_map(|batch| batch.withdrawn), purged, source, ..latest }
+}
+
+/// Whether one side of a fork has carried out the removals of a batch in a purge, and the other has withdrawn it.
+fn is_withdrawn_and_purged(found: &Found) -> bool {
+    let records =
+        || found.values().map(|(batch, _)| batch).filter(|it| it.source.kind != api::BatchKind::Add);
+    // After a purge, a batch can be withdrawn only if it is lost.
+    records().any(|it| it.withdrawn.is_none() && it.purged_in().is_some())
+        && records().any(|it| it.withdrawn.is_some() && it.replaces.is_none())
 }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use super::auditor;
 use super::auditor::{AuditSpec, Check};
-use crate::batches::{chunks, holders_up, replay};
+use crate::batches::{check_whole, chunks, holders_up, replay};
 use crate::versions::Versions;
 
 /// Of segments.
@@ -163,6 +163,7 @@ impl AuditCoordinator {
         self.step(name, checks, &mut auditors).await?;
         self.step("going through its triples", self.checks_of_triples(&owners), &mut auditors).await?;
         if sample.is_some() {
+            check_whole(&self.node, self.catalog.clone(), self.version).await?;
             let files = chunks(&self.node, (self.catalog.clone(), self.version), |number, _, it| {
                 Some((number, it.file))
             })

@@ -18,6 +18,24 @@ pub(crate) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
     Ok(())
 }
 
+/// Nor do they if one has since lost its chunks, and was given up or got other labels.
+pub(crate) async fn check_whole(
+    node: &Node,
+    catalog: Arc<Catalog>,
+    version: u64,
+) -> Result<(), tessera_node::Error> {
+    let mut pages = node.pages(catalog, 0).held_by(version);
+    while let Some(page) = pages.next().await? {
+        if let Some((id, _)) = page.iter().find(|(_, batch)| !batch.is_as_in(version)) {
+            return Err(tessera_node::Error::Gone(format!(
+                "version {version} cannot be compared with its batches, since {id} has lost the chunks that it had then; \
+                 `tessera verify --fingerprint-only` does without them"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Names a chunk in a way that outlasts its move into a pack. They take effect in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChunkNumber {

@@ -9,7 +9,9 @@ mod origins;
 mod senders;
 mod undone;
 
-pub(crate) use self::chunks::{ChunkNumber, check_kept, chunks, find_chunk, holders_up, part_of, with_chunk};
+pub(crate) use self::chunks::{
+    ChunkNumber, check_kept, check_whole, chunks, find_chunk, holders_up, part_of, with_chunk,
+};
 pub use self::listing::Ranking;
 pub use self::origins::Batches;
 pub(crate) use self::origins::replay;

@@ -1,13 +1,14 @@
 //! The drafts of a backup.
 
-use std::io;
+use std::collections::HashMap;
 
 use anyhow::Context;
-use tessera_api::{History, PastChange, PastDraft, RestoredChange};
+use tessera_api::{DraftIds, History, PastBatch, PastDraft};
 use tessera_backup::{Archive, Chunks};
 use tessera_client::{Client, Error};
+use tessera_ingest::drafts::backup::id_in;
 
-use super::copy_missing;
+use super::{copy_missing, lacks_purge};
 use crate::progress::Progress;
 
 /// Copies the chunks that are not `present`. A draft that is discarded meanwhile is taken out of the `history`.
@@ -30,41 +31,54 @@ pub(super) fn copy(
     Ok(copied)
 }
 
-pub(super) fn restore(
-    drafts: &[PastDraft],
-    chunks: &Chunks,
-    client: &Client,
-    archive: &Archive,
-    progress: &Progress,
-) -> anyhow::Result<()> {
-    for PastDraft { draft: name, id, owner, created_ms, changes } in drafts {
-        let send_to = |name: &str| {
-            for (position, change) in changes.iter().map(Some).chain([None]).enumerate() {
-                let stored = change.and_then(PastChange::record).and_then(|record| chunks.get(&record.batch));
-                let read =
-                    |chunk| archive.chunk(chunk).map_err(|error| io::Error::other(format!("{error:#}")));
-                let head = RestoredChange {
-                    owner: owner.clone(),
-                    created_ms: *created_ms,
-                    position,
-                    change: change.cloned(),
-                };
-                match client.restore_in_draft(name, &head, || stored.into_iter().flatten().map(read)) {
-                    // The restore has gone without the batch that it withdraws.
-                    Err(error)
-                        if error.status() == Some(404)
-                            && matches!(change, Some(PastChange::Withdrawal { .. })) => {}
-                    outcome => outcome?,
-                }
-            }
-            progress.line(format!("restored draft {name}"));
-            Ok::<_, Error>(())
-        };
-        let sent = match send_to(name) {
-            Err(error) if error.status() == Some(409) => send_to(&format!("{name:.70}-{id}")),
-            outcome => outcome,
-        };
-        sent.with_context(|| format!("draft {name}"))?;
+/// Says which of a backup's `drafts` the cluster has, and under which names.
+pub(super) fn report(drafts: &[PastDraft], client: &Client, progress: &Progress) -> anyhow::Result<()> {
+    for now in client.drafts()? {
+        let same = Vec::from_iter(
+            drafts.iter().filter(|it| (&it.owner, it.created_ms) == (&now.owner, now.created_ms)),
+        );
+        match same.first() {
+            None => {}
+            Some(past) if same.iter().all(|it| it.draft != now.draft) => progress.line(format!(
+                "restored the lost changes of draft {} as draft {}, since the first has ended or begun anew; publish or discard it",
+                past.draft, now.draft
+            )),
+            Some(_) => progress.line(format!("restored draft {}", now.draft)),
+        }
     }
     Ok(())
+}
+
+/// A change, a purge or the end of a draft that the `last` backup has, and `history` has never had.
+pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
+    let knows = |of: &History, other: &History, is_so: &dyn Fn(&DraftIds) -> bool| {
+        of.draft_ids.iter().any(|ids| ids.may_be_of(other.cluster_of_drafts()) && is_so(ids))
+    };
+    for draft in &last.drafts {
+        let now =
+            history.drafts.iter().find(|it| (&it.draft, it.created_ms) == (&draft.draft, draft.created_ms));
+        let batches = now.into_iter().flat_map(PastDraft::batches).chain(&history.batches);
+        let saved = HashMap::<_, _>::from_iter(batches.map(|it| ((id_in(&it.batch), it.content_hash), it)));
+        for (position, change) in draft.changes.iter().enumerate() {
+            let both =
+                change.record().and_then(|it| Some((it, *saved.get(&(id_in(&it.batch), it.content_hash))?)));
+            let is_known = match (draft.link(position), now) {
+                (None, Some(now)) => position < now.changes.len(),
+                (link, _) => knows(history, last, &|ids| ids.knows(link.map_or(draft.id, |it| it.id))),
+            };
+            let is_uncut = |(earlier, now): (&PastBatch, &PastBatch)| {
+                earlier.source.saved_ms == now.source.saved_ms && lacks_purge(earlier, now)
+            };
+            if both.map_or(!is_known, is_uncut) {
+                return Some(format!("a change of draft {}", draft.draft));
+            }
+        }
+    }
+    let has_ended = |of: &History, cluster, id| {
+        of.draft_ids.iter().any(|it| it.cluster == cluster && it.has_ended(id, None))
+    };
+    let mut open = history.draft_ids.iter().flat_map(|ids| ids.open.iter().map(|id| (ids.cluster, *id)));
+    let is_any_ended =
+        open.any(|(cluster, id)| has_ended(last, cluster, id) && !has_ended(history, cluster, id));
+    is_any_ended.then(|| "the end of a draft".to_owned())
 }

@@ -14,6 +14,7 @@ use tessera_api::{History, PastBatch};
 use tessera_backup::{Archive, Chunks, Manifest, Place};
 use tessera_catalog::{has_setting, last_settings};
 use tessera_client::Client;
+use tessera_ingest::backup::older_setting;
 
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -140,36 +141,62 @@ fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyh
     Ok(last)
 }
 
-/// A history that lacks a batch, a withdrawal, a purge, a setting or the rules of the last backup must not bury it under a newer one.
+/// A history that lacks any change that the last backup has must not bury it under a newer one.
 fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
+    lacking(last, history).map_or(Ok(()), |change| {
+        Err(bad_input(format!(
+            "the last backup there has {change} that this cluster has not; back up to another place"
+        )))
+    })
+}
+
+fn lacking(last: &History, history: &History) -> Option<String> {
+    // Every field is named, so that a new one does not compile until it is compared.
+    let History {
+        batches,
+        settings,
+        shapes,
+        rules: _,
+        rule_changes: _,
+        drafts: _,
+        draft_ids: _,
+        protected,
+        // These tell of no change beside those above.
+        cluster: _,
+        revision: _,
+        purges: _,
+        versions: _,
+        other_places: _,
+        withdrawn_and_purged: _,
+    } = last;
     let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it)).collect();
-    for earlier in &last.batches {
-        let erased = earlier.purged.filter(|it| it.version.is_some() && it.triples_left < it.triples_sent);
-        let has_more_than = |now: &PastBatch, left| now.purged.is_none_or(|it| it.triples_left > left);
+    for earlier in batches {
         let lacking = match saved.get(&earlier.batch).filter(|now| now.content_hash == earlier.content_hash) {
             None => "a batch",
             Some(now) if earlier.withdrawn.is_some() && now.withdrawn.is_none() => "the withdrawal of batch",
-            Some(now) if erased.is_some_and(|it| has_more_than(now, it.triples_left)) => "a purge of batch",
+            Some(now) if lacks_purge(earlier, now) => "a purge of batch",
             Some(_) => continue,
         };
-        return Err(bad_input(format!(
-            "the last backup there has {lacking} {} that this cluster has not; back up to another place",
-            earlier.batch
-        )));
+        return Some(format!("{lacking} {}", earlier.batch));
     }
-    let settings = last_settings(&history.settings);
-    if let Some(change) = last.settings.iter().find(|it| !has_setting(&settings, it)) {
-        return Err(bad_input(format!(
-            "the last backup there has a change of a {} that this cluster has not; back up to another place",
-            change.kind
-        )));
+    let now = last_settings(&history.settings);
+    let mut settings = settings.iter().cloned().chain(protected.iter().map(|it| older_setting(it)));
+    if let Some(change) = settings.find(|it| !has_setting(&now, it)) {
+        return Some(format!("a change of a {}", change.kind));
+    }
+    if shapes.as_ref().map(|it| it.number) > history.shapes.as_ref().map(|it| it.number) {
+        return Some("a change of shapes".to_owned());
     }
     if !has_had_rules_of(last, history) {
-        return Err(bad_input(
-            "the last backup there has a change of rules that this cluster has not; back up to another place",
-        ));
+        return Some("a change of rules".to_owned());
     }
-    Ok(())
+    drafts::lacking(last, history)
+}
+
+/// Whether a batch has more triples `now` than a purge had left of it.
+fn lacks_purge(earlier: &PastBatch, now: &PastBatch) -> bool {
+    let erased = earlier.purged.filter(|it| it.version.is_some() && it.triples_left < it.triples_sent);
+    erased.is_some_and(|erased| now.purged.is_none_or(|it| it.triples_left > erased.triples_left))
 }
 
 /// Whether `history` has the rules of `last`, or has gone on from them.
@@ -223,11 +250,13 @@ fn copy_missing<'a>(
     progress: &Progress,
 ) -> anyhow::Result<Chunks> {
     let missing = batches.filter(|it| !present.contains_key(&it.batch));
-    let wanted: Vec<_> =
-        missing.clone().flat_map(|it| (0..it.chunks).map(|number| (&it.batch, number))).collect();
+    let wanted: Vec<_> = missing
+        .clone()
+        .flat_map(|it| (0..it.chunks).map(|number| (&it.batch, number, it.checksums.get(number))))
+        .collect();
     let done = Mutex::new(HashMap::new());
-    in_parallel(&wanted, TRANSFERS_AT_ONCE, |&(batch, number)| {
-        let bytes = client.chunk(batch, number)?;
+    in_parallel(&wanted, TRANSFERS_AT_ONCE, |&(batch, number, checksum)| {
+        let bytes = client.chunk(batch, number, checksum)?;
         tessera_rdf::Chunk::decode(&bytes).with_context(|| format!("batch {batch} arrived damaged"))?;
         let stored = archive.add_chunk(bytes)?;
         let mut done = done.lock().expect("no panic while noting");

@@ -2,15 +2,16 @@
 //! A cluster that has lost history awaits only the batches that it lacks, and one that has lost the chunks of batches has those refilled.
 //! The cluster remembers how far that has come, so the same command goes on after any interruption.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
-use tessera_api::{LostBatches, PastBatch, Restore, RestorePart};
+use tessera_api::{LostBatches, PastBatch, PastDraft, Restore, RestorePart};
 use tessera_backup::{Archive, Chunks, Manifest};
 use tessera_catalog::Refusal;
 use tessera_client::Client;
+use tessera_ingest::drafts::backup::id_in;
 
 use super::TRANSFERS_AT_ONCE;
 use super::parts::parts;
@@ -77,7 +78,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
 
     let backed_up = manifest.version();
-    let Manifest { history, chunks } = manifest;
+    let Manifest { history, mut chunks } = manifest;
+    let batches = chunks.len();
+    // The cluster may have published a draft's batch since the fork, and now await what a lost purge has left of it.
+    for cut in history.drafts.iter().flat_map(PastDraft::batches).filter(|it| it.purged.is_some()) {
+        if let Some(stored) = chunks.get(&cut.batch).cloned() {
+            chunks.entry(id_in(&cut.batch).to_owned()).or_insert(stored);
+        }
+    }
     let rules = (!args.rules.is_empty()).then(|| rule_sets(&args.rules)).transpose()?;
     let restore = |part: Option<RestorePart>, history| Restore {
         backup: backup.clone(),
@@ -91,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let progress = Progress::start();
     let send_part = |part, history| {
         let awaited = client.begin_restore(&restore(part, history))?;
-        progress.line(format!("sending {} of {} batches", awaited.len(), chunks.len()));
+        progress.line(format!("sending {} of {batches} batches", awaited.len()));
         send(&client, &archive, &chunks, &awaited, &progress)
     };
     let (parts, drafts) = (parts(&history, args.part_records.get().into()), history.drafts.clone());
@@ -107,7 +115,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if client.status()?.version <= last_seen {
         publish(&client, false, &progress, |_| {})?;
     }
-    super::drafts::restore(&drafts, &chunks, &client, &archive, &progress)?;
+    super::drafts::report(&drafts, &client, &progress)?;
     crate::commands::tag::lost_tags(&client)?.for_each(|it| progress.line(it));
     if backed_up < last_seen {
         progress.line(format!(
@@ -115,6 +123,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              It has not brought back what was saved, withdrawn or purged after it was made: repeat those changes"
         ));
     }
+    // A setting makes no version, so --last-seen does not show whether any has changed.
+    progress.line(
+        "note: no backup has what was changed after it was made. Before clients are let in, repeat any later \
+         revocations, blocks, grants and other settings, and any later changes of drafts",
+    );
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))
@@ -131,17 +144,30 @@ fn refill(
     // A purge keeps the hash, and another upload of a replacement has it with other labels.
     let identity = |it: &PastBatch| {
         let erased = it.purged.map_or(0, |purged| purged.triples_sent - purged.triples_left);
-        (it.batch.clone(), it.content_hash, it.source.saved_ms, erased)
+        (it.content_hash, it.source.saved_ms, erased)
     };
-    let backed_up =
-        HashSet::<_>::from_iter(manifest.history.batches.iter().filter(|it| it.chunks > 0).map(identity));
-    let ids = |is_there| {
-        Vec::from_iter(
-            lost.iter().filter(|it| backed_up.contains(&identity(it)) == is_there).map(|it| it.batch.clone()),
-        )
-    };
-    let (found, left) = (ids(true), ids(false));
-    send(client, archive, &manifest.chunks, &found, &Progress::start())?;
+    let mut backed_up = HashMap::<_, Vec<_>>::new();
+    for batch in manifest.history.all_batches().filter(|it| it.chunks > 0) {
+        backed_up.entry(identity(batch)).or_default().push(&batch.batch);
+    }
+    let (mut found, mut left) = (Chunks::new(), Vec::new());
+    for batch in lost {
+        // It may have been in a draft then, and have got a longer id when it was saved outside that too.
+        let keys = backed_up.get(&identity(batch)).into_iter().flatten();
+        let key = keys
+            .filter(|key| {
+                batch
+                    .batch
+                    .strip_prefix(id_in(key))
+                    .is_some_and(|rest| rest.is_empty() || rest.starts_with("-again-"))
+            })
+            .max_by_key(|key| id_in(key).len());
+        match key.and_then(|key| manifest.chunks.get(*key)) {
+            Some(stored) => drop(found.insert(batch.batch.clone(), stored.clone())),
+            None => left.push(batch.batch.clone()),
+        }
+    }
+    send(client, archive, &found, &Vec::from_iter(found.keys().cloned()), &Progress::start())?;
     print(format!("refilled {} of {} lost batches from {backup}", found.len(), lost.len()))?;
     ensure!(
         left.is_empty(),

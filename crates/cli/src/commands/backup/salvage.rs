@@ -79,6 +79,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let (mut history, count) = (disks.history(&copied)?, copied.len());
     history.shapes = tessera_http::past_shapes(&disks.shapes);
+    let recorded = history.versions.last().map_or(0, |it| it.version);
+    if recorded < disks.last_version() {
+        progress.line(format!(
+            "the records of the versions after {recorded} are left out, since they are missing, or not those of just these batches"
+        ));
+    }
     let mut chunks = BTreeMap::from_iter(copied.into_iter().map(|(batch, copied)| (batch, copied.chunks)));
     for (draft, its_chunks) in drafts {
         history.drafts.push(draft);
@@ -106,5 +112,10 @@ fn check_not_purged_there(disks: &Disks, archive: &Archive, progress: &Progress)
         progress.show("comparing with the last backup", None);
         whole.extend(disks.copy_batch(&batch, |_| Ok(()))?.map(|copied| (batch, copied)));
     }
-    check_not_buried(&last.history, &disks.history(&whole)?)
+    let mut history = disks.history(&whole)?;
+    history.shapes = tessera_http::past_shapes(&disks.shapes);
+    for (id, _) in disks.drafts() {
+        history.drafts.extend(disks.copy_draft(id, |_| Ok(()))?.map(|(draft, _)| draft));
+    }
+    check_not_buried(&last.history, &history)
 }
