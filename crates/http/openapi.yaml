@@ -41,6 +41,7 @@ paths:
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
+        - { name: erasure, in: query, schema: { type: boolean }, description: "It is the patch of `tessera erase`, which needs the role `admin`. It may only delete, and reaches protected graphs too." }
         - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
         - { name: since, in: query, schema: { type: integer }, description: "With `replace`, a sequence. It is a 412 if a later batch adds to the graph, or if the body is empty and a later replacement has imports." }
         - $ref: "#/components/parameters/IfMatch"
@@ -267,6 +268,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /lost-tags:
     get:
+      x-confined: [graphs]
       summary: The tags whose versions were lost, or did not come through a restore
       responses:
         "200": { $ref: "#/components/responses/Tags", description: The number that each tag's version had. }
@@ -756,6 +758,18 @@ paths:
       description: A pattern is the IRI of a graph, or the start of one followed by `*`. Any other write or withdrawal that would reach such a graph is then a 403.
       security: [token: [admin]]
       parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Protected" }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      summary: Protect the graphs of more patterns, or of fewer
+      security: [token: [admin]]
+      parameters:
+        - { name: remove, in: query, schema: { type: boolean }, description: Take these patterns away. }
+        - $ref: "#/components/parameters/Turn"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }

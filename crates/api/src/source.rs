@@ -34,6 +34,10 @@ pub struct Traces {
     pub keyed_hash: Option<KeyedHash>,
     /// The graphs that it changes. Release 0.3 did not record them, and a purge erases them.
     pub reach: Option<Box<Reach>>,
+    /// Whether it is the patch of `tessera erase`.
+    pub is_erasure: bool,
+    /// Stands for the blocked terms that it was found not to add, or is 0.
+    pub blocked_digest: u32,
 }
 
 /// The graphs that a batch changes. Many graphs are recorded by the starts of their IRIs, so this may cover others too.

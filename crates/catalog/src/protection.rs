@@ -16,7 +16,7 @@ use crate::{Catalog, Refusal};
 pub struct Protection {
     /// Each is the IRI of a graph, or the start of one followed by `*`.
     pub patterns: Vec<String>,
-    /// The batches up to this sequence number were saved under other patterns.
+    /// The batches up to this sequence number were checked against other patterns, or before a draft brought triples back.
     pub since: u64,
 }
 
@@ -40,5 +40,12 @@ impl Catalog {
         let mut patterns = Vec::from_iter(self.settings_of(Protected).map(|(it, _)| it.to_owned()));
         patterns.sort();
         self.protection = Arc::new(Protection { patterns, since: self.last_sequence });
+        self.access_changes += 1;
+    }
+
+    /// Whether a batch that waits for the next version may be for a protected graph.
+    pub fn may_protected_graphs_wait(&self) -> bool {
+        !self.protection.patterns.is_empty()
+            && self.pending_batches().any(|(_, batch)| batch.sequence <= self.protection.since)
     }
 }

@@ -134,6 +134,14 @@ pub enum Refusal {
     NeedsWholeHistory,
     #[error("there is no draft {0}")]
     UnknownDraft(String),
+    #[error(
+        "nothing was changed, as the rights, protected graphs, blocked terms or shapes have changed meanwhile"
+    )]
+    GuardsChanged,
+    #[error("{0}")]
+    Unauthorized(String),
+    #[error("{0}")]
+    Forbidden(String),
     #[error("there is no dataset {0}")]
     UnknownDataset(String),
     #[error("dataset {0} exists already, with other graphs or rules; drop it first")]
@@ -176,6 +184,8 @@ impl Refusal {
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)
                 | Self::UnknownDraft(_)
+                | Self::Unauthorized(_)
+                | Self::Forbidden(_)
                 | Self::UnknownDataset(_)
                 | Self::OtherDataset(_)
                 | Self::TooManyDatasets(_)

@@ -46,6 +46,19 @@ fn take_if_later(settings: &mut Settings, change: &Setting) -> bool {
     is_later
 }
 
+impl crate::Command {
+    /// Whether it says what clients may do. That must be as durable as a batch.
+    pub fn changes_a_guard(&self) -> bool {
+        use SettingKind::{Blocked, Grant, Protected, Revoked};
+        matches!(
+            self,
+            Self::Set { kind: Grant | Revoked | Blocked | Protected, .. }
+                | Self::Protect { .. }
+                | Self::SetShapes { .. }
+        )
+    }
+}
+
 impl Catalog {
     /// The value of a setting.
     pub fn setting(&self, kind: SettingKind, name: &str) -> Option<&str> {
@@ -78,7 +91,13 @@ impl Catalog {
             SettingKind::Archive => self.check_may_set_archive()?,
             _ => self.check_serving()?,
         }
+        let before = self.settings.clone();
         changes.iter().for_each(|(name, value)| self.note_setting(kind, name, value.clone(), at_ms));
+        let may_forbid = matches!(kind, SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked);
+        if may_forbid && !before.ptr_eq(&self.settings) {
+            // A draft that waits for datasets must be checked again.
+            self.give_up_publication(at_ms);
+        }
         self.take_effect(kind)
     }
 
@@ -89,8 +108,7 @@ impl Catalog {
             SettingKind::Protected => self.follow_protected(),
             SettingKind::Archive => self.follow_archive(),
             SettingKind::Tag => self.follow_tags(),
-            SettingKind::Grant | SettingKind::Revoked => self.access_changes += 1,
-            SettingKind::Blocked => {}
+            SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked => self.access_changes += 1,
         }
         Ok(())
     }

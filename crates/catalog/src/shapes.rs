@@ -39,9 +39,12 @@ impl Catalog {
             self.check_serving()?;
             let number = shapes.number.max(self.shapes.number.saturating_add(1));
             self.shapes = StandingShapes { number, ..shapes.clone() };
+            // A draft that waits for datasets has been validated against the old ones.
+            self.give_up_publication(shapes.number);
         } else if shapes.number > self.shapes.number {
             self.shapes = shapes.clone();
         }
+        self.access_changes += 1;
         Ok(())
     }
 }

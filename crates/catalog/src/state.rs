@@ -110,7 +110,8 @@ pub struct Catalog {
     /// The graphs that change only by publishing a draft.
     #[serde(default)]
     pub protection: Arc<crate::Protection>,
-    /// Rises with each change of a grant or a revocation, so that a read can tell whether its node has them all.
+    /// Rises with each change of the grants, revocations, datasets, protected graphs, blocked terms or shapes. So a read can tell whether its
+    /// node has them all, and a change is refused if it was checked under others.
     #[serde(default)]
     pub access_changes: u64,
     /// The drafts, by their names.

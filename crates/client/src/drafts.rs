@@ -26,9 +26,11 @@ impl Client {
         self.get(&["admin", "protected"])
     }
 
-    /// Protects the graphs of these patterns, and no others.
-    pub fn protect(&self, patterns: &[String]) -> Result<Vec<String>, Error> {
-        self.call(Method::PUT, &["admin", "protected"], |request| request.json(patterns))
+    /// Adds these patterns to them, or `removes` them.
+    pub fn protect(&self, patterns: &[String], removes: bool) -> Result<Vec<String>, Error> {
+        self.call(Method::PATCH, &["admin", "protected"], |it| {
+            it.query(&[("remove", removes)]).json(patterns)
+        })
     }
 
     /// All drafts.

@@ -37,6 +37,8 @@ pub struct Target<'a> {
     pub graph: Option<&'a str>,
     /// Whether the graph is to hold nothing else afterwards.
     pub replace: bool,
+    /// Whether it is the patch of an erasure.
+    pub is_erasure: bool,
     /// The IRIs of the graphs that were replaced along with it, for its record.
     pub imports: &'a [String],
     /// The id under which the same file was first sent. It then gets no new blank nodes.
@@ -53,6 +55,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             id: id.as_ref(),
             graph: None,
             replace: false,
+            is_erasure: false,
             imports: &[],
             again: None,
             since: None,
@@ -170,13 +173,14 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, imports, again, since, is_large } = target;
+        let Target { id, graph, replace, is_erasure, imports, again, since, is_large } = target;
         // A draft comes after all live batches, whenever those are saved.
         let since = since.filter(|_| self.draft().is_none()).map(|sequence| sequence.to_string());
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
             ("graph", graph),
             ("replace", replace.then_some("true")),
+            ("erasure", is_erasure.then_some("true")),
             ("imports", imports.as_deref()),
             ("again", again),
             ("since", since.as_deref()),

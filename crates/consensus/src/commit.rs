@@ -183,7 +183,10 @@ impl Consensus {
     }
 
     pub(crate) async fn propose_after(&self, after: Position, command: Command) -> Result<Outcome, Error> {
-        let proposal = Proposal::new(after.index, command);
+        self.submit(Proposal::new(after.index, command)).await
+    }
+
+    pub(crate) async fn submit(&self, proposal: Proposal) -> Result<Outcome, Error> {
         let is_join = matches!(*proposal.command, Command::Join { .. } | Command::Reclaim { .. });
         let (position, verdict) = self.ask_leader(|leader| self.propose_to(leader, &proposal)).await?;
         let result = verdict.ok_or(Error::unavailable("this node's copy is too far behind"))?;

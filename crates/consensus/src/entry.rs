@@ -17,11 +17,14 @@ pub struct Proposal {
     /// An index that had been committed before the proposal was first sent.
     pub after: u64,
     pub command: Arc<Command>,
+    /// The number of the [guards](crate::guards) that it was checked under, if it is a client's.
+    #[serde(default)]
+    pub access_changes: Option<u64>,
 }
 
 impl Proposal {
     pub fn new(after: u64, command: Command) -> Self {
-        Self { id: random(), after, command: Arc::new(command) }
+        Self { id: random(), after, command: Arc::new(command), access_changes: None }
     }
 }
 

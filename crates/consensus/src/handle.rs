@@ -10,9 +10,12 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::Consensus;
 use crate::Error;
 use crate::commit::PATIENCE;
+use crate::entry::Proposal;
+use crate::guards::these_guards;
 use crate::heartbeat::Leader;
 use crate::read::{Committed, readable_version};
 use crate::replica::Replica;
+use crate::turns::{Line, Ordering};
 
 /// Whoever has waited this long for a seal or guard, without a checkpoint, gives up. To end the attempt instead would
 /// let a stream of batches keep a run with long rounds from ever ending.
@@ -45,22 +48,29 @@ impl Consensus {
             | Command::SetRulesInDraft { .. }
             | Command::DiscardDraft { .. }
             | Command::PublishDraft { .. } => self.confirm_history(None).await?,
+            _ if command.changes_a_guard() => self.confirm_history(None).await.map_err(|error| {
+                Error::unavailable(format!("the setting is in force, but old disks could undo it: {error}"))
+            })?,
             Command::Purge { .. }
             | Command::Set { .. }
             | Command::SetTag { .. }
             | Command::CreateDataset { .. }
-            | Command::DropDataset { .. }
-            | Command::Protect { .. }
-            | Command::SetShapes { .. } => self.confirm_on_most().await?,
+            | Command::DropDataset { .. } => self.confirm_on_most().await?,
             _ => {}
         }
         Ok(outcome)
     }
 
     async fn commit(&self, command: &Command) -> Result<Outcome, Error> {
+        let is_a_clients = Ordering::of(command).is_some_and(|it| it.line == Line::Clients);
+        let check = |catalog: Arc<Catalog>| these_guards()(&catalog).map(|()| catalog.access_changes);
         loop {
             self.check_in_touch()?;
-            match self.propose_after(self.position(), command.clone()).await {
+            let access_changes = is_a_clients.then(|| check(self.local())).transpose()?;
+            let proposal =
+                Proposal { access_changes, ..Proposal::new(self.position().index, command.clone()) };
+            match self.submit(proposal).await {
+                Err(Error::Refused(Refusal::GuardsChanged)) => {}
                 Err(Error::Refused(it @ Refusal::Sealed)) => self.outwait(it, Catalog::is_sealed).await?,
                 Err(Error::Refused(it @ Refusal::Guarded)) => {
                     self.outwait(it, |now| now.guard().is_some()).await?
@@ -76,7 +86,7 @@ impl Consensus {
         self.read_after(self.synchronise()).await
     }
 
-    /// A catalog with every version, grant and revocation from before this call. It may lack other changes, so a reader of
+    /// A catalog with every version and [guard](crate::guarded) from before this call. It may lack other changes, so a reader of
     /// the latest version does not wait while checkpoints and merges are on their way to this node.
     pub async fn read_latest_version(&self) -> Result<Arc<Catalog>, Error> {
         self.read_after(async {

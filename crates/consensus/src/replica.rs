@@ -142,7 +142,9 @@ impl Replica {
         if index > proposal.after + WINDOW {
             return None;
         }
-        let verdict = Some(self.command(&proposal.command));
+        let is_stale = proposal.access_changes.is_some_and(|it| it != self.catalog.access_changes);
+        let verdict =
+            Some(if is_stale { Err(Refusal::GuardsChanged) } else { self.command(&proposal.command) });
         self.verdicts.insert(proposal.id, verdict.clone());
         self.proposals.push_back(proposal.id);
         if self.proposals.len() as u64 > WINDOW

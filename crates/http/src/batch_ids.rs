@@ -8,6 +8,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use sha2::{Digest, Sha256};
+use tessera_api::Source;
 use tessera_ingest::{ENDING_DIGITS, check_id, without_ending};
 use tessera_node::{Error, Node};
 
@@ -15,35 +16,37 @@ use crate::{Caller, Problem};
 
 impl Caller {
     fn ending(&self) -> Option<String> {
-        self.datasets.as_ref()?;
-        let hash = Sha256::digest(self.holder().unwrap_or_default());
+        let hash = Sha256::digest(self.holder()?);
         Some(format!("~{}", hex::encode(&hash[..ENDING_DIGITS / 2])))
     }
 
-    /// The id of a new batch that it calls `id`.
-    fn own_id(&self, id: &str) -> String {
-        id.to_owned() + &self.ending().unwrap_or_default()
-    }
-
-    /// What the catalog calls the batch that it calls `id`: its own, or else another that it knows, or else a new one of its own.
+    /// What the catalog calls the batch that it calls `id`: its own, or else another that it knows, or else a new one.
     pub async fn stored_id(&self, node: &Node, id: &str) -> Result<String, Error> {
-        let own = self.own_id(id);
-        if self.datasets.is_some() {
-            let catalog = node.with_batch(node.catalog_with_batch(&own).await?, id).await?;
-            if !catalog.batches.contains_key(&own) && self.batch(&catalog, None, id).is_ok() {
-                return Ok(id.to_owned());
-            }
-        }
-        Ok(own)
+        self.own_id_or(node, id, |source| self.knows(source)).await
     }
 
-    /// The same for a batch that it sends.
+    /// The same for a batch that it sends, which is never the retry of another holder's.
     pub async fn id_to_save(&self, node: &Node, id: &str) -> Result<String, Problem> {
         check_id(id)?;
         if self.datasets.is_none() && without_ending(id) != id {
             self.require_unconfined("an id that ends as those of other tokens do")?;
         }
-        Ok(self.stored_id(node, id).await?)
+        Ok(self.own_id_or(node, id, |source| self.has_sent(source)).await?)
+    }
+
+    /// The holder's earlier batches keep their ids, whatever its rights are now. A batch without an ending is meant only if it `counts`.
+    async fn own_id_or(
+        &self,
+        node: &Node,
+        id: &str,
+        counts: impl Fn(&Source) -> bool,
+    ) -> Result<String, Error> {
+        let Some(own) = self.ending().map(|ending| format!("{id}{ending}")) else { return Ok(id.to_owned()) };
+        let catalog = node.catalog_with_batch(&own).await?;
+        let is_plain = !catalog.batches.contains_key(&own)
+            && (self.datasets.is_none()
+                || node.with_batch(catalog, id).await?.batches.get(id).is_some_and(|it| counts(&it.source)));
+        Ok(if is_plain { id.to_owned() } else { own })
     }
 
     /// What it calls the batch that the catalog calls `id`.

@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use axum::handler::Handler;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode, Version};
+use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
@@ -23,6 +25,7 @@ use tessera_read::Reads;
 use crate::batch_ids::StoredId;
 use crate::body::{in_turn, while_wanted};
 use crate::confinement::unknown_batch;
+use crate::guards::under_same_guards;
 use crate::if_match::if_match;
 use crate::output::body;
 use crate::sequences::Sequences;
@@ -33,7 +36,7 @@ const LISTED_BY_DEFAULT: usize = 200;
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/batches", get(list))
-        .route("/batches/{id}", put(save).get(look_up).delete(withdraw))
+        .route("/batches/{id}", put(save).get(look_up).delete(withdraw.layer(from_fn(under_same_guards))))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(undone_by))
@@ -57,6 +60,8 @@ struct SaveOptions {
     graph: Option<String>,
     #[serde(default)]
     replace: bool,
+    #[serde(default)]
+    erasure: bool,
     /// IRIs, with spaces between them.
     #[serde(default)]
     imports: String,
@@ -70,11 +75,12 @@ async fn save(
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(SaveOptions { graph, replace, imports, again, since }): Query<SaveOptions>,
+    Query(SaveOptions { graph, replace, erasure, imports, again, since }): Query<SaveOptions>,
     (version, headers, draft): (Version, HeaderMap, InDraft),
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
     check_length(version, &headers)?;
+    caller.role.require(if erasure { Role::Admin } else { Role::Write })?;
     if replace && graph.is_none() {
         return Err(Problem::bad_request("`replace` needs a `graph`"));
     }
@@ -120,7 +126,7 @@ async fn save(
         request: None,
         condition,
         is_patient: false,
-        may_erase: caller.role == Role::Admin,
+        is_erasure: erasure,
         writable: caller.writable.clone(),
         draft: draft.0,
         update: None,

@@ -4,7 +4,7 @@
 //! batch does not exist for it. To show those with no hidden rows would tell which have some.
 
 use tessera_api::{BatchKind, ListedBatch, Source};
-use tessera_catalog::{Batch, Catalog, Draft, Refusal};
+use tessera_catalog::{Batch, Catalog, Draft, Protection, Refusal};
 use tessera_node::{Error, Node};
 use tessera_rdf::{Action, Chunk, ChunkBuilder, UNNAMED_GRAPH};
 use tessera_read::VersionReader;
@@ -108,14 +108,19 @@ impl Caller {
 
     /// Turns each deletion from every graph into deletions from the graphs that hold its triple, as `reader` sees them. So it
     /// reaches no graph that is hidden from the caller, and is refused if it reaches another's. It blocks.
-    pub fn name_graphs(&self, reader: &VersionReader, chunk: &Chunk) -> Result<Chunk, Error> {
+    pub fn name_graphs(
+        &self,
+        reader: &VersionReader,
+        protection: &Protection,
+        chunk: &Chunk,
+    ) -> Result<Chunk, Error> {
         // A triple that no graph holds must stay in the batch, or the answer could not say that it still holds.
         let patterns =
             [&self.writable, &self.readable].into_iter().flat_map(|it| it.patterns().unwrap_or_default());
         let starts = patterns.map(|it| it.trim_end_matches('*')).filter(|it| !it.is_empty());
         let idle = starts
             .chain([UNNAMED_GRAPH])
-            .find(|it| self.writable.has(Some(it)) && self.readable.has(Some(it)));
+            .find(|it| self.writable.has(Some(it)) && self.readable.has(Some(it)) && !protection.covers(it));
         let mut named = ChunkBuilder::default();
         for (action, graph, triples) in chunk.changes() {
             let triples = Vec::from_iter(triples.iter().map(|it| it.map(|at| chunk.terms.get(at as usize))));

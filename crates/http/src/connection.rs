@@ -10,7 +10,7 @@ use tessera_peer::PendingConnection;
 use crate::Problem;
 use crate::unread::Outlet;
 
-/// Room for admitted connections. A token gets another slot only while it holds fewer than are free, so it
+/// Room for admitted connections. All tokens of one name count as one. A token gets another slot only while it holds fewer than are free, so it
 /// can take half at most, and leaves some to the next.
 pub(crate) struct ConnectionSlots {
     free: usize,

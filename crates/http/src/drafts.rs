@@ -42,7 +42,7 @@ async fn look_up(
     Path(name): Path<String>,
 ) -> Result<Json<api::Draft>, Problem> {
     let catalog = node.catalog().await?;
-    Ok(Json(describe(&catalog, &name, catalog.draft(&name)?)))
+    Ok(Json(describe(&catalog, &name, catalog.listed_draft(&name)?)))
 }
 
 async fn create(
@@ -89,7 +89,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
 
 /// The id of the draft of this name, if it is the `expected` one.
 fn id_of(catalog: &Catalog, name: &str, expected: Option<u64>) -> Result<u64, Refusal> {
-    let id = Some(catalog.draft(name)?.id).filter(|id| expected.is_none_or(|it| it == *id));
+    let id = Some(catalog.listed_draft(name)?.id).filter(|id| expected.is_none_or(|it| it == *id));
     id.ok_or_else(|| Refusal::UnknownDraft(format!("{name} with that id")))
 }
 

@@ -18,6 +18,7 @@ mod datasets;
 mod draft_checks;
 mod drafts;
 mod gathering;
+mod guards;
 mod history_room;
 mod host;
 mod if_match;
@@ -81,7 +82,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/init", post(admin::init))
         .route("/admin/turn", get(turn::take))
         .route("/admin/rules", put(admin::set_rules))
-        .route("/admin/protected", get(protection::list).put(protection::set))
+        .route("/admin/protected", get(protection::list).put(protection::set).patch(protection::change))
         .route("/admin/archive", put(admin::set_archive))
         .route("/admin/copies", put(admin::set_copies))
         .route("/admin/changes-kept", put(admin::keep_changes))

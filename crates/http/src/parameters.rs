@@ -112,7 +112,8 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     let takes_any = is_upload
         || ["/runs", "/validation", "/admin/shapes"].contains(&path)
         || path.starts_with("/drafts/")
-        || path == "/admin/purge"
+        || ["/admin/purge", "/admin/mentions"].contains(&path)
+        || (path == "/admin/protected" && head.method == Method::PATCH)
         || (path.starts_with("/tags/") && head.method == Method::PUT)
         || path.ends_with("/verify");
     if let Some(pair) = pairs.first().filter(|_| !takes_any) {

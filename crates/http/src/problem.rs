@@ -124,6 +124,8 @@ fn status_of(error: &Error) -> StatusCode {
         Error::BadInput { .. }
         | Error::Refused(Refusal::Invalid(_))
         | Error::Query(QueryError::BadQuery(_)) => StatusCode::BAD_REQUEST,
+        Error::Refused(Refusal::Unauthorized(_)) => StatusCode::UNAUTHORIZED,
+        Error::Refused(Refusal::Forbidden(_)) => StatusCode::FORBIDDEN,
         Error::Refused(_) | Error::Conflict(_) => StatusCode::CONFLICT,
         Error::Query(QueryError::OverLimit(_)) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::Query(QueryError::Unwritable(_)) => StatusCode::NOT_ACCEPTABLE,

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use tessera_api::GraphPatterns;
+use serde::Deserialize;
+use tessera_api::{GraphPatterns, SettingKind};
 use tessera_catalog::Command;
 use tessera_node::{Node, now_ms};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
@@ -26,6 +27,30 @@ pub(crate) async fn set(
     let GraphPatterns(patterns) = patterns(sent)?;
     caller.changes(patterns.join(" "));
     node.propose(Command::Protect { patterns, at_ms: now_ms() }).await?;
+    list(State(node)).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ChangeOptions {
+    #[serde(default)]
+    remove: bool,
+}
+
+/// Leaves the other patterns alone, so that two requests at once lose neither.
+pub(crate) async fn change(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Query(ChangeOptions { remove }): Query<ChangeOptions>,
+    Json(sent): Json<BTreeSet<String>>,
+) -> Result<Json<Vec<String>>, Problem> {
+    let GraphPatterns(sent) = patterns(sent)?;
+    if !remove {
+        patterns(node.catalog().await?.protection.patterns.iter().chain(&sent).cloned().collect())?;
+    }
+    caller.changes(format!("{} {}", if remove { "less" } else { "also" }, sent.join(" ")));
+    let changes = sent.into_iter().map(|pattern| (pattern, (!remove).then(String::new))).collect();
+    node.propose(Command::Set { kind: SettingKind::Protected, changes, at_ms: now_ms() }).await?;
     list(State(node)).await
 }
 

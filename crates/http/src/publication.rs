@@ -176,6 +176,7 @@ impl Publication<'_> {
         if made != Some((checked.base, checked.changes.len())) {
             return Ok(None);
         }
+        self.check_blocks(&catalog, preview).await?;
         let (has_caught_up, failing) =
             (now.has_caught_up(now.draft(self.name)?), tries.catches_up.then_some(&mut tries.failing));
         let objections =
@@ -192,8 +193,7 @@ impl Publication<'_> {
         let kept_ms = self.node.config.keep_named.as_millis() as u64;
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
         let version = match self
-            .node
-            .propose(Command::PublishDraft { job, draft, preview, kept_ms, at_ms: now_ms() })
+            .propose(&catalog, Command::PublishDraft { job, draft, preview, kept_ms, at_ms: now_ms() })
             .await
         {
             Ok(Outcome::Version(version)) => Some(version),

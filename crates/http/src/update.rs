@@ -14,7 +14,7 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use tessera_api::{Batch, BatchKind};
 use tessera_catalog::{Protection, Purpose, Refusal, ToDraft};
-use tessera_consensus::OpenJob;
+use tessera_consensus::{OpenJob, guarded};
 use tessera_failpoints::planted;
 use tessera_ingest::protection::check_graph;
 use tessera_ingest::{Condition, NewBatch};
@@ -25,6 +25,7 @@ use tessera_read::{ClosureName, Reads, UpdateRequest, VersionReader, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::guards::same_protection;
 use crate::parameters::{Parameters, check_conditions};
 use crate::reservation::{WAIT_MAX, wait_for_earlier};
 use crate::sparql::BASE_IRI;
@@ -93,19 +94,23 @@ pub(crate) async fn update(
     if !protection.patterns.is_empty() {
         // Whether it is refused depends on what the protected graphs hold at its place in the order.
         outline.reads.get_or_insert_default();
+        if node.consensus.local().may_protected_graphs_wait() {
+            publish_waiting(node).await?;
+        }
     }
     if outline.deletes_everywhere && write.caller.is_confined() {
         // Its batch is to name the graphs that hold the triples at its place in the order.
         outline.reads = Some(Footprint::everything());
     }
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
+    let guard = same_protection(may_delete_anywhere.then(|| protection.clone()));
     let update = Update { node, reads, updates, write: &write, request, outline, protection };
     let batch = if let Some(read) = &update.outline.reads {
         drop(reader);
-        update.save_once(read).await?
+        guarded(guard, update.save_once(read)).await?
     } else {
         wait_for_earlier(node, None).await;
-        update.save(reader, update.batch()).await?
+        guarded(guard, update.save(reader, update.batch())).await?
     };
     write.respond(reads, batch, StatusCode::OK).await
 }

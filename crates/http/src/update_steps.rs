@@ -90,9 +90,10 @@ impl Evaluation<'_> {
         let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
         let chunks =
             self.reads.queries.changes(reader.clone(), (self.request.clone(), step), sender, scope).await?;
-        let caller = self.caller.clone();
+        let (caller, protection) =
+            (self.caller.clone(), self.uploads.node.consensus.local().protection.clone());
         Ok(if self.names_graphs {
-            Box::new(chunks.map(move |it| caller.name_graphs(&reader, &it?)))
+            Box::new(chunks.map(move |it| caller.name_graphs(&reader, &protection, &it?)))
         } else {
             chunks
         })

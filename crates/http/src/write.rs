@@ -53,7 +53,7 @@ impl Caller {
             request: None,
             condition: None,
             is_patient: true,
-            may_erase: false,
+            is_erasure: false,
             writable: self.writable.clone(),
             draft: None,
             update: None,

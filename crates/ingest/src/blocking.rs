@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessera_api::{BatchKind, GraphPatterns, SettingKind};
-use tessera_catalog::{Batch, Catalog, Settings};
+use tessera_catalog::{Batch, Catalog, Refusal, Settings};
+use tessera_consensus::GuardCheck;
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
 
@@ -16,9 +17,22 @@ use crate::Uploads;
 use crate::protection::iri_of;
 use crate::siphash::SipHash;
 
-/// The hashes of the blocked terms, under each key and under its complement.
+/// The blocked terms.
 #[derive(Default, PartialEq, Eq)]
-pub struct Blocked(BTreeMap<u128, BTreeSet<(u64, u64)>>);
+pub struct Blocked {
+    /// Under each key and under its complement.
+    hashes: BTreeMap<u128, BTreeSet<(u64, u64)>>,
+    /// Tells them from other terms. It is 0 if there are none.
+    pub(crate) digest: u32,
+}
+
+/// A triple with a blocked term.
+pub struct BlockedRow {
+    /// That term.
+    pub term: String,
+    /// In canonical text.
+    pub triple: [Vec<u8>; 3],
+}
 
 /// Spares each upload the reading of all settings.
 #[derive(Default)]
@@ -32,14 +46,6 @@ impl LastBlocked {
         }
         last.1.clone()
     }
-
-    /// Refuses an upload whose rows were compared with only the `earlier` terms.
-    pub fn check_none_since(&self, earlier: &Arc<Blocked>, catalog: &Catalog) -> Result<(), Error> {
-        if *earlier != self.of(catalog) {
-            return Err(Error::unavailable("the blocked terms have changed during the upload"));
-        }
-        Ok(())
-    }
 }
 
 impl Blocked {
@@ -49,32 +55,40 @@ impl Blocked {
         let number = |text| u128::from_str_radix(text, 16).ok();
         let names = catalog.settings_of(SettingKind::Blocked).filter_map(|(name, _)| name.split_once('-'));
         for (key, hash) in names.filter_map(|(key, hash)| number(key).zip(number(hash))) {
-            blocked.0.entry(key).or_default().insert(((hash >> 64) as u64, hash as u64));
+            blocked.hashes.entry(key).or_default().insert(((hash >> 64) as u64, hash as u64));
+            blocked.digest = blocked.digest.wrapping_add(hash as u32).max(1);
         }
         blocked
     }
 
     /// The changes of settings that block these `terms`, which are in canonical text.
     pub fn adding(&self, terms: &[String]) -> Vec<(String, Option<String>)> {
-        let key = self.0.keys().next().copied().unwrap_or_else(|| fastrand::u128(..));
+        let key = self.hashes.keys().next().copied().unwrap_or_else(|| fastrand::u128(..));
         terms.iter().map(|term| (setting_name(key, term), Some(String::new()))).collect()
     }
 
     /// Those that lift the block of any of them.
     pub fn removing(&self, terms: &[String]) -> Vec<(String, Option<String>)> {
-        self.0.keys().flat_map(|&key| terms.iter().map(move |term| (setting_name(key, term), None))).collect()
+        self.hashes
+            .keys()
+            .flat_map(|&key| terms.iter().map(move |term| (setting_name(key, term), None)))
+            .collect()
     }
 
     /// Why a chunk must be refused. It may delete what it likes.
     pub(crate) fn objection(&self, chunk: &Chunk) -> Option<String> {
-        let term = self.first_in(chunk, |action, _| action == Action::Add)?;
+        let term = self.rows_in(chunk, |action, _| action == Action::Add).next()?.term;
         Some(format!("{term:.200} is blocked, so nothing was saved. Take it out at its source"))
     }
 
-    /// A blocked term of a row that `counts`, by its action and its graph.
-    fn first_in(&self, chunk: &Chunk, counts: impl Fn(Action, Option<u32>) -> bool) -> Option<String> {
+    /// The rows that have a blocked term, of those that count by their action and their graph.
+    fn rows_in(
+        &self,
+        chunk: &Chunk,
+        counts: impl Fn(Action, Option<u32>) -> bool,
+    ) -> impl Iterator<Item = BlockedRow> {
         let mut found = BTreeMap::new();
-        for (&key, hashes) in &self.0 {
+        for (&key, hashes) in &self.hashes {
             let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
             let datatypes = terms.clone().filter_map(|(at, term)| Some((at, datatype_of(term)?)));
             let texts = Vec::from_iter(terms.chain(datatypes));
@@ -86,52 +100,104 @@ impl Blocked {
                 }
             }
         }
-        let rows = chunk
-            .changes()
-            .take_while(|_| !found.is_empty())
-            .filter(|&(action, graph, _)| counts(action, graph));
-        let mut used =
-            rows.flat_map(|(_, graph, triples)| triples.as_flattened().iter().copied().chain(graph));
-        Some(String::from_utf8_lossy(used.find_map(|at| found.get(&at))?).into_owned())
+        let is_any = !found.is_empty();
+        let changes = chunk.changes().filter(move |&(action, graph, _)| is_any && counts(action, graph));
+        let rows = changes.flat_map(|(_, graph, triples)| triples.iter().map(move |triple| (triple, graph)));
+        rows.filter_map(move |(triple, graph)| {
+            let term = triple.iter().chain(&graph).find_map(|at| found.get(at))?;
+            let triple = triple.map(|at| chunk.terms.get(at as usize).to_vec());
+            Some(BlockedRow { term: String::from_utf8_lossy(term).into_owned(), triple })
+        })
     }
 }
 
 impl Uploads {
-    /// Refuses to withdraw a batch that has taken a blocked term out of a graph, by deleting it or by emptying the graph.
+    /// Refuses any change once other terms are blocked than in `catalog`.
+    pub fn same_blocks(self: &Arc<Self>, catalog: &Catalog) -> GuardCheck {
+        let (uploads, before) = (self.clone(), self.blocked.of(catalog));
+        Arc::new(move |now| (before == uploads.blocked.of(now)).then_some(()).ok_or(Refusal::GuardsChanged))
+    }
+
+    /// Refuses to withdraw a batch that has taken a blocked term out of a graph.
     pub async fn check_stays_blocked(&self, draft: Option<&str>, id: &str) -> Result<(), Error> {
         let catalog = self.node.catalog_with_batch(id).await?.with_draft(draft);
-        let blocked = self.blocked.of(&catalog);
+        let Some(BlockedRow { term, .. }) = self.blocked_rows_taken_by(&catalog, id).await?.pop() else {
+            return Ok(());
+        };
+        Err(Error::Conflict(format!(
+            "nothing was withdrawn, as that could bring back {term:.200}, which is blocked. Send the earlier data again without that term"
+        )))
+    }
+
+    /// The rows with blocked terms that the changes of a draft add or bring back. A later change may take them away again.
+    pub async fn blocked_rows_of_draft(
+        &self,
+        catalog: &Arc<Catalog>,
+        name: &str,
+    ) -> Result<Vec<BlockedRow>, Error> {
+        let (blocked, contents, mut rows) =
+            (self.blocked.of(catalog), catalog.draft(name)?.contents(), Vec::new());
+        if blocked.hashes.is_empty() {
+            return Ok(rows);
+        }
+        for (_, batch) in contents.batches {
+            for chunk in batch.chunks.iter().filter(|_| batch.source.traces.blocked_digest != blocked.digest)
+            {
+                let blocked = blocked.clone();
+                let find =
+                    move |chunk| Vec::from_iter(blocked.rows_in(&chunk, |action, _| action == Action::Add));
+                rows.extend(self.with_chunk(chunk, find).await?);
+            }
+        }
+        for id in contents.withdrawn {
+            rows.extend(
+                self.blocked_rows_taken_by(&self.node.with_batch(catalog.clone(), id).await?, id).await?,
+            );
+        }
+        Ok(rows)
+    }
+
+    /// Those that a batch has taken out of a graph, by deleting them or by emptying the graph.
+    async fn blocked_rows_taken_by(
+        &self,
+        catalog: &Arc<Catalog>,
+        id: &str,
+    ) -> Result<Vec<BlockedRow>, Error> {
+        let (blocked, mut rows) = (self.blocked.of(catalog), Vec::new());
         let may_undo = |it: &&Arc<Batch>| {
             it.source.kind != BatchKind::Add && it.withdrawn.is_none() && it.purged.is_none()
         };
-        let Some(batch) = catalog.batches.get(id).filter(may_undo).filter(|_| !blocked.0.is_empty()) else {
-            return Ok(());
+        let Some(batch) = catalog.batches.get(id).filter(may_undo).filter(|_| !blocked.hashes.is_empty())
+        else {
+            return Ok(rows);
         };
         let is_replacement = batch.source.kind == BatchKind::Replace;
         let mut emptied = BTreeSet::from_iter(is_replacement.then(|| batch.source.graph.clone()));
         for chunk in batch.chunks.iter().filter(|_| !is_replacement) {
             let blocked = blocked.clone();
             let read = move |chunk: Chunk| {
-                refuse_return(blocked.first_in(&chunk, |action, _| action != Action::Add))?;
                 let clears = chunk.changes().filter(|(action, ..)| *action == Action::Clear);
-                Ok::<_, Error>(Vec::from_iter(
-                    clears.map(|(_, graph, _)| iri_of(&chunk, graph).map(String::from)),
-                ))
+                (
+                    Vec::from_iter(blocked.rows_in(&chunk, |action, _| action != Action::Add)),
+                    Vec::from_iter(clears.map(|(_, graph, _)| iri_of(&chunk, graph).map(String::from))),
+                )
             };
-            emptied.extend(self.with_chunk(chunk, read).await??);
+            let (deleted, cleared) = self.with_chunk(chunk, read).await?;
+            rows.extend(deleted);
+            emptied.extend(cleared);
         }
-        for (graph, chunks) in self.chunks_filling(&catalog, emptied, batch.sequence).await? {
+        for (graph, chunks) in self.chunks_filling(catalog, emptied, batch.sequence).await? {
             for chunk in &chunks {
                 let (blocked, graph) = (blocked.clone(), graph.clone());
                 let find = move |chunk: Chunk| {
-                    blocked.first_in(&chunk, |action, to| {
+                    Vec::from_iter(blocked.rows_in(&chunk, |action, to| {
                         action == Action::Add && iri_of(&chunk, to).as_deref() == graph.as_deref()
-                    })
+                    }))
                 };
-                refuse_return(self.with_chunk(chunk, find).await?)?;
+                rows.extend(self.with_chunk(chunk, find).await?);
             }
         }
-        Ok(())
+        Ok(rows)
     }
 
     /// For each of the `graphs`, the chunks that may have added to it before `sequence`, back to its last replacement.
@@ -161,13 +227,6 @@ impl Uploads {
         }
         Ok(found)
     }
-}
-
-fn refuse_return(term: Option<String>) -> Result<(), Error> {
-    let Some(term) = term else { return Ok(()) };
-    Err(Error::Conflict(format!(
-        "nothing was withdrawn, as that could bring back {term:.200}, which is blocked. Send the earlier data again without that term"
-    )))
 }
 
 fn setting_name(key: u128, term: &str) -> String {

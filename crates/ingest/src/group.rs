@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tessera_catalog::{Chunk, Command, FileId, NewFile, Purpose, Upload};
-use tessera_consensus::{HasLeft, OpenJob, for_client, this_client};
+use tessera_consensus::{GuardCheck, HasLeft, OpenJob, for_client, guarded, these_guards, this_client};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::files::label_of;
@@ -37,6 +37,7 @@ struct Member {
     /// Each with the number of its triples.
     chunks: Vec<(u64, Bytes)>,
     has_client_left: HasLeft,
+    guard: GuardCheck,
     is_confirmed: oneshot::Sender<()>,
 }
 
@@ -58,9 +59,14 @@ impl Uploads {
         chunks: Vec<(u64, Bytes)>,
     ) -> Result<Grouped, Error> {
         let (is_confirmed, confirmation) = oneshot::channel();
-        if let Some(mut arrivals) =
-            self.groups.join(Member { id, upload, chunks, has_client_left: this_client(), is_confirmed })
-        {
+        if let Some(mut arrivals) = self.groups.join(Member {
+            id,
+            upload,
+            chunks,
+            has_client_left: this_client(),
+            guard: these_guards(),
+            is_confirmed,
+        }) {
             let under_way = timeout(WAIT_MAX, self.groups.under_way.clone().lock_owned()).await.ok();
             let job = self.node.consensus.open(Purpose::Upload).await?;
             let mut members = Vec::new();
@@ -93,6 +99,8 @@ impl Uploads {
         failpoint("group-before-save");
         let clients = Vec::from_iter(members.iter().map(|member| member.has_client_left.clone()));
         let save = self.node.propose(Command::SaveBatches { job: job.id(), pack: file, batches });
+        let guards = Vec::from_iter(members.iter().map(|member| member.guard.clone()));
+        let save = guarded(Arc::new(move |now| guards.iter().try_for_each(|check| check(now))), save);
         for_client(move || clients.iter().any(|has_left| has_left()), save).await?;
         failpoint("group-after-save");
         Ok(())

@@ -50,7 +50,7 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
-pub use self::blocking::Blocked;
+pub use self::blocking::{Blocked, BlockedRow};
 pub use self::confinement::Graphs;
 pub use self::labels::{ReadStructures, TakeRoom};
 use self::pace::{Pace, Timed};
@@ -93,8 +93,8 @@ pub struct NewBatch {
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
     pub is_patient: bool,
-    /// Whether its sender may purge, so that it may be the patch of an erasure.
-    pub may_erase: bool,
+    /// Whether it is the patch of `tessera erase`, which may only delete, and reaches protected graphs too.
+    pub is_erasure: bool,
     /// The graphs that its sender may change.
     pub writable: Graphs,
     /// The draft that it goes to, unless it is live.

@@ -1,5 +1,6 @@
 //! Refuses the live changes that would reach a protected graph.
 
+use tessera_api::GraphPatterns;
 use tessera_catalog::Protection;
 use tessera_node::{Error, Node};
 use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
@@ -27,19 +28,26 @@ pub(crate) fn iri_of(chunk: &Chunk, graph: Option<u32>) -> Option<std::borrow::C
 /// Withdrawing a batch changes the graphs that it has changed.
 pub async fn check_withdrawal(node: &Node, id: &str) -> Result<(), Error> {
     let catalog = node.catalog_with_batch(id).await?;
+    tessera_failpoints::failpoint("withdrawal-before-save");
     let batch = catalog.batches.get(id).filter(|it| it.withdrawn.is_none() && it.purged.is_none());
-    let Some(batch) = batch.filter(|_| !catalog.protection.patterns.is_empty()) else { return Ok(()) };
+    let patterns = GraphPatterns(catalog.protection.patterns.clone());
+    let Some(batch) = batch.filter(|it| !patterns.0.is_empty() && it.may_reach(&patterns)) else {
+        return Ok(());
+    };
     let version = node.with_version(catalog.clone(), batch.version).await?;
     let is_from_a_draft = version.version(batch.version).is_some_and(|record| record.draft.is_some());
-    // Any other was checked when it was saved.
-    for &chunk in
-        batch.chunks.iter().filter(|_| is_from_a_draft || batch.sequence <= catalog.protection.since)
-    {
+    // Its deletions from every graph were then found to reach no protected one.
+    let was_checked = !is_from_a_draft && batch.sequence > catalog.protection.since;
+    if was_checked && batch.source.traces.reach.as_ref().is_some_and(|it| !it.graphs.overlaps(&patterns)) {
+        return Ok(());
+    }
+    for &chunk in &batch.chunks {
         let (bytes, protection) = (node.read_chunk(chunk).await?, catalog.protection.clone());
         let check = move || {
             let chunk = Chunk::decode(&bytes).map_err(Error::internal)?;
             check_rows(&protection, &chunk)?;
-            let may_reach_any = chunk.changes().any(|(action, ..)| action == Action::DeleteEverywhere);
+            let may_reach_any =
+                !was_checked && chunk.changes().any(|(action, ..)| action == Action::DeleteEverywhere);
             if may_reach_any { Err(Error::Protected(protection.patterns[0].clone())) } else { Ok(()) }
         };
         spawn_blocking(check).await.map_err(Error::internal)??;

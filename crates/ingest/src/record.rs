@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tessera_api::{BatchKind, ERASURE_PREFIX, Source};
+use tessera_api::Source;
 use tessera_catalog::{Catalog, texts_bytes};
 use tessera_node::Error;
 use tessera_rdf::Scope;
@@ -20,16 +20,13 @@ const RESTORED_IMPORTS_BYTES_MAX: usize = 128 << 10;
 const PREFIX_BYTES_MAX: usize = 512;
 /// The imports that a request names, as [`texts_bytes`] counts them. A URL has room for fewer real ones.
 const IMPORTS_BYTES_MAX: usize = 128 << 10;
-/// An erasure purges right after its patch, so more patches than these are no erasures, whatever their ids.
+/// An erasure purges right after its patch, so a full catalog takes no more than these.
 const UNPURGED_ERASURES_MAX: usize = 100;
 
-/// Whether a batch is taken for the patch of `tessera erase`, which even a full catalog must take.
-pub(crate) fn is_erasure(id: &str, kind: BatchKind, catalog: &Catalog) -> bool {
-    let unpurged = || {
-        let from = catalog.batches.range(ERASURE_PREFIX.to_owned()..);
-        from.take_while(|(id, _)| id.starts_with(ERASURE_PREFIX)).filter(|(_, batch)| batch.purged.is_none())
-    };
-    kind == BatchKind::Patch && id.starts_with(ERASURE_PREFIX) && unpurged().count() < UNPURGED_ERASURES_MAX
+/// Whether even a full catalog must take another patch of `tessera erase`.
+pub(crate) fn has_room_for_erasure(catalog: &Catalog) -> bool {
+    let unpurged = catalog.batches.values().filter(|it| it.source.traces.is_erasure && it.purged.is_none());
+    unpurged.count() < UNPURGED_ERASURES_MAX
 }
 
 pub(crate) fn check_graph(iri: &str) -> Result<(), Error> {
@@ -87,15 +84,12 @@ fn a_restore_keeps_all_the_imports_that_a_request_could_name() {
 }
 
 #[test]
-fn only_a_few_patches_between_purges_are_taken_for_erasures() {
-    let mut catalog = Catalog::default();
-    for id in ["erase", "erase.", "f"] {
-        catalog.batches.insert(id.to_owned(), Default::default());
-    }
-    assert!(!is_erasure("update-1", BatchKind::Patch, &catalog));
+fn a_full_catalog_takes_only_a_few_erasures_between_purges() {
+    let (mut catalog, mut erasure) = (Catalog::default(), tessera_catalog::Batch::default());
+    erasure.source.traces.is_erasure = true;
+    catalog.batches.insert("erase-by-its-id-alone".to_owned(), Default::default());
     for number in 0..=UNPURGED_ERASURES_MAX {
-        let id = format!("erase-{number}");
-        assert_eq!(is_erasure(&id, BatchKind::Patch, &catalog), number < UNPURGED_ERASURES_MAX);
-        catalog.batches.insert(id, Default::default());
+        assert_eq!(has_room_for_erasure(&catalog), number < UNPURGED_ERASURES_MAX);
+        catalog.batches.insert(number.to_string(), erasure.clone().into());
     }
 }

@@ -223,10 +223,24 @@ impl Catalog {
             }
         }
         self.drop_old_previews();
+        self.access_changes += 1;
         Ok(())
     }
 
     pub(crate) fn dataset_mut(&mut self, name: &str) -> &mut Dataset {
         Arc::make_mut(&mut self.datasets[name])
     }
+}
+
+#[test]
+fn dropping_a_dataset_makes_reads_wait_for_that() {
+    let mut catalog = Catalog::default();
+    let lab = DatasetDefinition { name: "lab".into(), graphs: GraphPatterns::default(), rules: None };
+    catalog
+        .apply(&crate::Command::Create { nodes: vec![Default::default()], rules: Rules::default() })
+        .unwrap();
+    catalog.create_dataset(&lab, 0).unwrap();
+    let before = catalog.access_changes;
+    catalog.drop_dataset("lab", 0).unwrap();
+    assert!(catalog.access_changes > before);
 }

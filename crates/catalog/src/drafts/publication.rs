@@ -137,7 +137,8 @@ impl Catalog {
     }
 
     fn check_publishable(&self, published: &PublishedDraft, preview: u64) -> Result<(), Refusal> {
-        let draft = self.draft(&published.name).ok().filter(|draft| draft.id == published.id);
+        let draft =
+            self.draft(&published.name).ok().filter(|it| it.id == published.id && it.scratch.is_none());
         let draft = draft.ok_or_else(|| Refusal::UnknownDraft(published.name.clone()))?;
         self.check_restored(&published.name)?;
         if !published.forced {
@@ -209,6 +210,9 @@ impl Catalog {
                 self.give_up_if_lost(id);
             }
         });
+        if !contents.withdrawn.is_empty() {
+            Arc::make_mut(&mut self.protection).since = self.last_sequence;
+        }
         if let Some(rules) = contents.rules {
             self.change_rules(&crate::edition::renewed(rules), at_ms);
         }

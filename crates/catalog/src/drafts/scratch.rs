@@ -54,6 +54,11 @@ impl Draft {
 }
 
 impl Catalog {
+    /// The draft that a client means by this name.
+    pub fn listed_draft(&self, name: &str) -> Result<&Draft, Refusal> {
+        if is_scratch_draft(name) { Err(Refusal::UnknownDraft(name.to_owned())) } else { self.draft(name) }
+    }
+
     /// It begins as the closure that the `job` reads.
     pub(crate) fn open_scratch_draft(&mut self, job: JobId) -> Result<(), Refusal> {
         let Some(&Purpose::Read(read)) = self.jobs.get(&job).map(|it| &it.purpose) else {

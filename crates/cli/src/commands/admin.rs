@@ -195,8 +195,7 @@ fn protect(client: &Client, patterns: &[String], remove: bool) -> anyhow::Result
         return Err(bad_input(format!("{unknown} is not one of the patterns; see `tessera admin protect`")));
     }
     if !patterns.is_empty() {
-        all.retain(|pattern| !patterns.contains(pattern));
-        all = client.protect(&[&all[..], if remove { &[] } else { patterns }].concat())?;
+        all = client.protect(patterns, remove)?;
     }
     all.into_iter().try_for_each(print)
 }

@@ -14,7 +14,7 @@ use std::{env, fs, io, iter};
 
 use anyhow::{Context, ensure};
 use tessera_api::{Draft, ERASURE_PREFIX, Mentions, Prefixes};
-use tessera_client::{Client, Method};
+use tessera_client::{Client, Method, Target};
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
@@ -154,7 +154,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     for (client, found) in places {
         let (id, patch) = (super::update::new_id(ERASURE_PREFIX.trim_end_matches('-')), patch_of(found));
-        client.upload_text(&id, Format::Patch, |body| body.write_all(patch.as_bytes()))?;
+        client.upload_text(Target { is_erasure: true, ..Target::from(&id) }, Format::Patch, |body| {
+            body.write_all(patch.as_bytes())
+        })?;
     }
     let progress = Progress::start();
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;

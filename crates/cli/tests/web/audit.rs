@@ -25,7 +25,8 @@ fn each_read_is_logged_with_its_version_and_its_rows_and_without_its_text() {
         let lines = Vec::from_iter(cluster.log(0).lines().flat_map(serde_json::from_str::<Value>));
         let own =
             lines.into_iter().filter(|it| it["target"] == "tessera::audit" && it["fields"]["who"] == "rita");
-        Vec::from_iter(own.map(|it| it["fields"].clone()).filter(|it| it["status"] != 503))
+        let ended = own.filter(|it| it["fields"]["message"].as_str().unwrap().starts_with("asked for"));
+        Vec::from_iter(ended.map(|it| it["fields"].clone()).filter(|it| it["status"] != 503))
     };
     let cases = [
         ("ASK {}", json!([200, 1, 1])),

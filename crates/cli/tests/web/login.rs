@@ -167,3 +167,22 @@ fn grants_and_revocations_come_back_from_a_backup_and_from_a_salvage() {
         assert_eq!(["mallory", "alice"].map(status), [401, 200], "{source}");
     }
 }
+
+#[test]
+fn many_tokens_of_one_name_leave_connections_to_others() {
+    use std::io::{Read, Write};
+
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let (cluster, mut held) = (crate::created_cluster(1), Vec::new());
+    for hours in 1..=2 {
+        let token = crate::token(&cluster, &format!("read --name greedy --expires-in {hours}h"));
+        held.extend(std::iter::from_fn(|| {
+            let (mut stream, mut status) = (std::net::TcpStream::connect(cluster.address(0)).ok()?, [0; 12]);
+            let head = "POST /sparql HTTP/1.1\r\nhost: x\r\ncontent-type: application/sparql-query\r\ncontent-length: 9";
+            let head = format!("{head}\r\nexpect: 100-continue\r\nauthorization: Bearer {token}\r\n\r\n");
+            stream.write_all(head.as_bytes()).and_then(|()| stream.read_exact(&mut status)).ok()?;
+            status.ends_with(b"100").then_some(stream)
+        }));
+    }
+    assert!((1..=2048).contains(&held.len()), "{} of 4,096", held.len());
+}

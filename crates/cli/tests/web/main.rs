@@ -4,6 +4,7 @@ mod audit;
 mod confined_readers;
 mod confined_writers;
 mod console;
+mod guards;
 mod headers;
 mod holder;
 mod login;

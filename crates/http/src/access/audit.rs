@@ -87,6 +87,18 @@ impl AuditEntry {
         self.status.get_or_init(|| (response.status(), version));
     }
 
+    /// For an answer that is streamed, since its node may not live to see its end.
+    pub(super) fn log_beginning(&self, response: &Response) {
+        self.answered(response);
+        self.log("is being sent", None);
+    }
+
+    /// Whether nothing is lost if the request is broken off.
+    pub(super) fn only_reads(&self) -> bool {
+        let path = Vec::from_iter(self.uri.path().split('/').skip(1));
+        !self.is_change() || matches!(path[..], ["admin", "mentions"] | ["versions", _, "verify"])
+    }
+
     /// Whether the request is to change anything, as far as it has been read.
     pub(super) fn is_change(&self) -> bool {
         match self.uri.path() {
@@ -109,6 +121,13 @@ fn inspect(output: Output, see: impl Fn(&Bytes) + Send + 'static) -> Output {
 
 impl Drop for AuditEntry {
     fn drop(&mut self) {
+        let rows = self.rows.get_mut().take().map(|it| it.load(Relaxed));
+        self.log("asked for", rows);
+    }
+}
+
+impl AuditEntry {
+    fn log(&self, verb: &str, rows: Option<u64>) {
         let (path, (status, version)) = (self.uri.path(), self.status.get().copied().unzip());
         let wanted = match Vec::from_iter(path.split('/').skip(1))[..] {
             _ if self.is_change() => "a change",
@@ -132,7 +151,6 @@ impl Drop for AuditEntry {
         };
         let query = Vec::from_iter(self.uri.query().unwrap_or_default().split('&').filter_map(logged));
         let uri = if query.is_empty() { path.to_owned() } else { format!("{path}?{}", query.join("&")) };
-        let rows = self.rows.lock().take().filter(|_| status == Some(StatusCode::OK));
         tracing::info!(
             target: "tessera::audit",
             who = self.name,
@@ -145,8 +163,8 @@ impl Drop for AuditEntry {
             dataset = self.dataset.get(),
             version = version.flatten(),
             query_sha256 = self.question.get(),
-            rows = rows.map(|it| it.load(Relaxed)),
-            "asked for {wanted}"
+            rows = rows.filter(|_| status == Some(StatusCode::OK)),
+            "{verb} {wanted}"
         );
     }
 }

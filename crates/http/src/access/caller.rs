@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use axum::http::request::Parts;
-use tessera_catalog::Catalog;
+use tessera_catalog::{Catalog, Refusal};
+use tessera_consensus::GuardCheck;
 use tessera_node::Node;
 use tessera_read::Principal;
+use tokio::time::timeout;
 
 use super::audit::AuditEntry;
 use super::rights::{Identity, Reach};
@@ -63,15 +65,36 @@ impl Caller {
     /// Fails if this node has admitted the caller only because its copy of the catalog was behind.
     pub async fn confirm(&self, node: &Node) -> Result<(), Problem> {
         match self.identity.name {
-            Some(_) => self.check_unchanged(&*node.consensus.read().await?),
+            Some(_) => Ok(self.check_unchanged(&*node.consensus.read().await?)?),
             None => Ok(()),
         }
     }
 
-    pub(super) fn check_unchanged(&self, catalog: &Catalog) -> Result<(), Problem> {
-        if self.identity.reach(catalog)? != self.reach {
-            return Err(Problem::retry("what the token may do has just changed"));
+    pub(super) fn check_unchanged(&self, catalog: &Catalog) -> Result<(), Refusal> {
+        if self.identity.reach(catalog)? == self.reach { Ok(()) } else { Err(Refusal::GuardsChanged) }
+    }
+
+    /// Refuses its changes once it has other rights than it was admitted with.
+    pub fn guard(self: &Arc<Self>) -> GuardCheck {
+        let caller = self.clone();
+        Arc::new(move |catalog| caller.check_unchanged(catalog))
+    }
+
+    /// Waits until that is so.
+    pub(super) async fn until_shut_out(self: Arc<Self>, node: Arc<Node>) -> Refusal {
+        if self.identity.expiry == u64::MAX && self.identity.name.is_none() {
+            return std::future::pending().await;
         }
-        Ok(())
+        let mut catalogs = node.consensus.watch();
+        loop {
+            let catalog = node.consensus.local();
+            if let Err(refusal) = self.check_unchanged(&catalog) {
+                return refusal;
+            }
+            let checked = catalog.access_changes;
+            drop(catalog);
+            let changed = catalogs.wait_for(|now| now.access_changes != checked);
+            _ = timeout(self.identity.time_left(), changed).await;
+        }
     }
 }

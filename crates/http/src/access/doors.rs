@@ -57,7 +57,7 @@ impl Door {
             )
             | ("POST", ["versions", _, "verify"])
             | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
-            ("GET", ["metrics" | "tags" | "drafts"])
+            ("GET", ["metrics" | "tags" | "lost-tags" | "drafts"])
             | ("GET" | "PUT" | "DELETE", ["drafts", _])
             | ("POST", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,

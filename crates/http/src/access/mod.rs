@@ -1,7 +1,8 @@
 //! Who may do what: every request passes [`guard`].
 //!
 //! Revocations and grants are read from this node's copy of the catalog, which may be behind. So a change is admitted only once the
-//! copy is up to date. A read brings it up to date anyway, and its caller is checked again before the answer leaves.
+//! copy is up to date, and its caller is checked again [when it takes effect](guarded). A read brings the copy up to date anyway. It
+//! ends as soon as its caller is shut out, however far it has come.
 
 mod audit;
 mod caller;
@@ -13,8 +14,10 @@ mod tokens;
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, AsHeaderName, HOST, ORIGIN, USER_AGENT, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
@@ -22,8 +25,11 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{FutureExt, StreamExt, stream};
+use hyper::body::Body as _;
 use jsonwebtoken::Algorithm;
 use tessera_api::{BATCH_HEADER, VERSION_HEADER};
+use tessera_consensus::guarded;
 use tessera_node::Node;
 use tessera_peer::Secret;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
@@ -74,7 +80,7 @@ impl Gate {
             let is_own = matches!(site, "" | "same-origin")
                 && origin.split_once("://").is_some_and(|(_, host)| host == text(headers, HOST));
             let role = if is_page && !is_named && !is_own { Role::Read } else { Role::Admin };
-            return Ok((Identity::new(None, Entitlement::Own(role.into())), None));
+            return Ok((Identity::new(None, Entitlement::Own(role.into()), u64::MAX), None));
         };
         let (scheme, credentials) = text(headers, AUTHORIZATION).split_once(' ').unwrap_or_default();
         let (token, role_max) = match scheme.to_ascii_lowercase().as_str() {
@@ -111,7 +117,8 @@ impl Gate {
         let mut catalog = self.node.consensus.local();
         let seems_allowed = identity.reach(&catalog).is_ok_and(|reach| door.admit(&reach).is_ok());
         if seems_allowed {
-            client.admit(token.as_deref())?;
+            // A provider gives its users as many tokens as they ask for.
+            client.admit(identity.name.as_deref().or(token.as_deref()))?;
         }
         let must_be_sure = match (head.uri.path(), &identity.entitlement) {
             // These are for a cluster that may have no leader to ask, and confirm their callers themselves.
@@ -164,10 +171,41 @@ pub(crate) fn cors(origins: &[String]) -> CorsLayer {
     let exposed = [VERSION_HEADER, BATCH_HEADER, "etag", "location", "retry-after"];
     CorsLayer::new()
         .allow_origin(AllowOrigin::list(origins.iter().flat_map(|origin| origin.parse())))
-        .allow_methods([Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::DELETE])
+        .allow_methods([Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::PATCH, Method::DELETE])
         .allow_headers(AllowHeaders::mirror_request())
         .expose_headers(exposed.map(HeaderName::from_static))
         .max_age(Duration::from_secs(3600))
+}
+
+/// The answer that `work` gives. That of a read fails, or is broken off, once its caller is shut out. A change that has been made is
+/// acknowledged all the same.
+async fn while_admitted(
+    caller: &Arc<Caller>,
+    node: &Arc<Node>,
+    work: impl Future<Output = Response>,
+) -> Result<Response, Problem> {
+    let mut shut_out = caller.clone().until_shut_out(node.clone()).boxed().fuse();
+    let mut work = std::pin::pin!(work);
+    let response = tokio::select! {
+        biased;
+        response = &mut work => response,
+        refusal = &mut shut_out => if caller.audit.only_reads() { return Err(refusal.into()) } else { work.await },
+    };
+    if !caller.audit.only_reads() {
+        return Ok(response);
+    }
+    caller.check_unchanged(&node.consensus.local())?;
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    caller.audit.log_beginning(&response);
+    Ok(response.map(|body| {
+        let mut pieces = body.into_data_stream();
+        Body::from_stream(stream::poll_fn(move |context| match shut_out.poll_unpin(context) {
+            Poll::Ready(refusal) => Poll::Ready(Some(Err(axum::Error::new(refusal)))),
+            Poll::Pending => pieces.poll_next_unpin(context),
+        }))
+    }))
 }
 
 pub(crate) async fn guard(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
@@ -176,10 +214,9 @@ pub(crate) async fn guard(State(gate): State<Arc<Gate>>, request: Request, next:
     let (challenge, mut audit) = (challenge(&head.headers), None);
     let answer = async {
         let caller = gate.admit(&mut head, door, &mut audit).await?;
-        let response = caller.principal().sending(next.run(Request::from_parts(head, body))).await;
-        if !caller.audit.is_change() {
-            caller.check_unchanged(&gate.node.consensus.local())?;
-        }
+        let work =
+            guarded(caller.guard(), caller.principal().sending(next.run(Request::from_parts(head, body))));
+        let response = while_admitted(&caller, &gate.node, work).await?;
         if caller.datasets.is_some() && response.status().is_server_error() {
             // The reason may name the batches or the terms of others.
             return Err(Problem::new(

@@ -156,8 +156,14 @@ impl Provider {
             None => (self.decode(&*self.refreshed().await?, token, header))
                 .ok_or_else(|| invalid_token("no key of the provider has signed it"))?,
         };
-        let (claims, OpenId { name_claim, groups_claim, .. }) =
-            (claims.map_err(invalid_token)?, &self.settings);
+        let OpenId { name_claim, groups_claim, audience, .. } = &self.settings;
+        let lacks_audience = [ErrorKind::InvalidAudience, ErrorKind::MissingRequiredClaim("aud".into())];
+        let claims = claims.map_err(|error| match lacks_audience.contains(error.kind()) {
+            true => invalid_token(format!(
+                "its claim aud lacks the audience {audience}. Have the provider add that, as an audience mapper does in Keycloak"
+            )),
+            false => invalid_token(error),
+        })?;
         let is_plain =
             |name: &&str| (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control);
         let name = (claim(&claims, name_claim).as_str().filter(is_plain))
@@ -165,8 +171,9 @@ impl Provider {
         let groups = claim(&claims, groups_claim);
         let groups = groups.as_array().map_or(std::slice::from_ref(groups), |all| all);
         let groups = groups.iter().filter_map(|group| Some(group.as_str()?.to_owned())).collect();
+        let expiry = claims["exp"].as_f64().unwrap_or_default() as u64;
         // Nobody can take the name of one of tessera's own tokens by choosing a user name.
-        Ok(Identity::new(Some(format!("oidc:{name}")), Entitlement::Groups(groups)))
+        Ok(Identity::new(Some(format!("oidc:{name}")), Entitlement::Groups(groups), expiry))
     }
 
     /// The token's claims, or what is wrong with them. `None` if none of the keys has signed it.
@@ -181,8 +188,7 @@ impl Provider {
         validation.set_audience(&[&self.settings.audience]);
         validation.set_required_spec_claims(&["iss", "aud", "exp"]);
         validation.validate_nbf = true;
-        (validation.leeway, validation.reject_tokens_expiring_in_less_than) =
-            (CLOCK_SKEW_SECONDS, CLOCK_SKEW_SECONDS);
+        validation.leeway = CLOCK_SKEW_SECONDS;
         let keys = published.keys.iter().filter(|(id, _)| header.kid.is_none() || *id == header.kid);
         keys.map(|(_, key)| jsonwebtoken::decode(token, key, &validation).map(|it| it.claims)).find(
             |decoded| {
@@ -196,4 +202,29 @@ impl Provider {
 /// The claim of this very name, or else the one at a path such as `realm_access.roles`.
 fn claim<'a>(claims: &'a Value, name: &str) -> &'a Value {
     claims.get(name).unwrap_or_else(|| name.split('.').fold(claims, |value, part| &value[part]))
+}
+
+#[tokio::test]
+async fn a_token_that_ended_in_1970_is_refused_and_a_missing_audience_is_named() {
+    let [issuer, audience, client, name_claim, groups_claim] =
+        ["here", "lab", "", "sub", ""].map(String::from);
+    let discovery = serde_json::from_str(r#"{"issuer": "here", "jwks_uri": ""}"#).unwrap();
+    let published =
+        Some(Arc::new(Published { discovery, keys: vec![(None, DecodingKey::from_secret(b"key"))] }));
+    let provider = Provider {
+        settings: OpenId { issuer, audience, client, name_claim, groups_claim, scope: None },
+        known: watch::Sender::new(Known { published, ..Known::default() }),
+        wanted: Notify::new(),
+        client: OnceLock::new(),
+    };
+    for (aud, exp, expected) in
+        [("lab", 0, "Expired"), ("lab", 59, "Expired"), ("account", u32::MAX, "audience lab")]
+    {
+        let (header, claims) =
+            (Header::default(), serde_json::json!({"iss": "here", "sub": "ada", "aud": aud, "exp": exp}));
+        let token =
+            jsonwebtoken::encode(&header, &claims, &jsonwebtoken::EncodingKey::from_secret(b"key")).unwrap();
+        let refusal = provider.identify(&token, &header).await.err().map(|it| it.to_string());
+        assert!(refusal.as_ref().is_some_and(|it| it.contains(expected)), "{exp}: {refusal:?}");
+    }
 }

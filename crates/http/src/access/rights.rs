@@ -1,12 +1,14 @@
 //! What a caller may do. A token of tessera's own says that itself, and for a provider's token the catalog's grants do.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tessera_api::SettingKind;
-use tessera_catalog::Catalog;
+use tessera_catalog::{Catalog, Refusal};
 use tessera_ingest::Graphs;
+use tessera_node::now_ms;
 
 use crate::Problem;
 use crate::in_draft::check_name;
@@ -89,6 +91,8 @@ pub(super) struct Identity {
     pub entitlement: Entitlement,
     /// Less than `Admin` if a browser may have sent the token on another page's behalf.
     pub role_max: Role,
+    /// When the token ends, in seconds of Unix time.
+    pub expiry: u64,
 }
 
 pub(super) enum Entitlement {
@@ -98,8 +102,12 @@ pub(super) enum Entitlement {
 }
 
 impl Identity {
-    pub fn new(name: Option<String>, entitlement: Entitlement) -> Self {
-        Self { name, entitlement, role_max: Role::Admin }
+    pub fn new(name: Option<String>, entitlement: Entitlement, expiry: u64) -> Self {
+        Self { name, entitlement, role_max: Role::Admin, expiry }
+    }
+
+    pub fn time_left(&self) -> Duration {
+        Duration::from_millis(self.expiry.saturating_mul(1000).saturating_sub(now_ms()))
     }
 
     pub fn is_revoked(&self, catalog: &Catalog) -> bool {
@@ -107,9 +115,11 @@ impl Identity {
     }
 
     /// Several grants add up: it may read what any of them reads, and change what any of them changes.
-    pub fn reach(&self, catalog: &Catalog) -> Result<Reach, Problem> {
+    pub fn reach(&self, catalog: &Catalog) -> Result<Reach, Refusal> {
         if self.is_revoked(catalog) {
-            return Err(Problem::new(StatusCode::UNAUTHORIZED, "the token has been revoked"));
+            return Err(Refusal::Unauthorized("the token has been revoked".into()));
+        } else if self.time_left().is_zero() {
+            return Err(Refusal::Unauthorized("the token has expired".into()));
         }
         let granted = |group: &String| serde_json::from_str(catalog.setting(SettingKind::Grant, group)?).ok();
         let all: &[Rights] = match &self.entitlement {
@@ -117,7 +127,9 @@ impl Identity {
             Entitlement::Groups(groups) => &Vec::from_iter(groups.iter().filter_map(granted)),
         };
         let role = all.iter().map(|rights| rights.role).max().ok_or_else(|| {
-            Problem::forbidden("no group in the token has been granted anything; see `tessera admin grant`")
+            Refusal::Forbidden(
+                "no group in the token has been granted anything; see `tessera admin grant`".into(),
+            )
         })?;
         let read_by = |rights: &Rights| {
             Vec::from_iter(rights.datasets.iter().flat_map(|name| graphs_of(catalog, name)))

@@ -80,8 +80,8 @@ impl OwnTokens {
     }
 
     pub fn identify(&self, token: &str) -> jsonwebtoken::errors::Result<Identity> {
-        let Claims { role, datasets, graphs, sub, .. } =
+        let Claims { role, datasets, graphs, sub, exp, .. } =
             jsonwebtoken::decode(token, &self.key, &self.validation)?.claims;
-        Ok(Identity::new(sub, Entitlement::Own(Rights { role, datasets, graphs })))
+        Ok(Identity::new(sub, Entitlement::Own(Rights { role, datasets, graphs }), exp))
     }
 }

@@ -55,8 +55,7 @@ impl Uploads {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     let (_place, upload) = (place, state.clone());
                     let admit = move |chunk| {
-                        state.writable.check_rows(&chunk)?;
-                        crate::protection::check_rows(&state.protection, &chunk)?;
+                        state.check_rows(&chunk)?;
                         let hash = ContentHash::of(&chunk, state.content.kind, state.sent.note(&chunk)?);
                         state.reached.note(&chunk);
                         Ok((hash, admit(&state.content, chunk)?))

@@ -2,6 +2,7 @@
 
 mod conditions;
 mod digest;
+mod guards;
 mod saving;
 
 use std::sync::Arc;
@@ -45,8 +46,9 @@ pub(crate) struct UploadState {
     files_made: AtomicU64,
     /// The name of the draft that it goes to.
     pub draft: Option<String>,
-    /// The graphs that it must not change.
-    protection: Arc<tessera_catalog::Protection>,
+    /// The graphs that it must not change, unless it is exempt.
+    protection: Option<Arc<tessera_catalog::Protection>>,
+    is_erasure: bool,
     /// Those that its sender may change. They hold for a repeat too, or that could confirm a guess at another's batch.
     writable: Graphs,
     /// The terms that it must not add, unless it was saved before or is being restored.
@@ -169,7 +171,13 @@ impl Uploads {
             saved_ms: now_ms(),
             prefixes,
             imports: state.content.imports(imports),
-            traces: Traces { request, keyed_hash: Some(state.sent.keyed_hash(sent)), reach },
+            traces: Traces {
+                request,
+                keyed_hash: Some(state.sent.keyed_hash(sent)),
+                reach,
+                is_erasure: state.is_erasure,
+                blocked_digest: state.blocked.as_ref().map_or(0, |it| it.digest),
+            },
             ..source
         };
         let upload =
@@ -248,17 +256,13 @@ impl Uploads {
         } else if saved.is_some() || new.is_none() {
             Some(self.node.consensus.open(purpose).await?)
         } else {
-            if !new.is_some_and(|new| new.may_erase && record::is_erasure(id, new.kind, &catalog)) {
+            if !new.is_some_and(|new| new.is_erasure && record::has_room_for_erasure(&catalog)) {
                 self.node.check_room_for_batch()?;
             }
             None
         };
-        let is_live = |new: &NewBatch| {
-            let is_erasure =
-                new.may_erase && new.kind == BatchKind::Patch && id.starts_with(tessera_api::ERASURE_PREFIX);
-            saved.is_none() && new.draft.is_none() && !is_erasure
-        };
-        let protection = if new.is_some_and(is_live) { catalog.protection.clone() } else { Arc::default() };
+        let is_live = |new: &NewBatch| saved.is_none() && new.draft.is_none() && !new.is_erasure;
+        let protection = new.is_some_and(is_live).then(|| catalog.protection.clone());
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let state = UploadState {
             content,
@@ -271,6 +275,7 @@ impl Uploads {
             new_through: if saved.is_none() { catalog.last_sequence } else { 0 },
             files_made: AtomicU64::new(0),
             protection,
+            is_erasure: new.is_some_and(|new| new.is_erasure),
             blocked: (new.is_some() && saved.is_none()).then(|| self.blocked.of(&catalog)),
             has_blocked_term: Arc::default(),
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use tessera_api::Batch;
 use tessera_catalog::{Catalog, Command, JobId, NewChunk, Outcome, Refusal, Upload};
-use tessera_consensus::Error as ConsensusError;
+use tessera_consensus::{Error as ConsensusError, guarded};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 
@@ -71,7 +71,13 @@ impl Uploads {
             (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
             let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
-            match self.propose(batch, after.into_iter().chain(known).min(), is_patient).boxed().await {
+            let guard = self.guard(&batch.state, &batch.upload.source);
+            match guarded(
+                guard,
+                self.propose(batch, after.into_iter().chain(known).min(), is_patient).boxed(),
+            )
+            .await
+            {
                 Err(Error::Refused(Refusal::Changed(_))) if known.is_some() && !has_condition => tries += 1,
                 outcome => return outcome,
             }
@@ -88,13 +94,6 @@ impl Uploads {
         if state.is_repeat {
             return self.repeat(None, id, upload.content_hash).await;
         }
-        let blocked = state.blocked.clone();
-        let check_blocked = || {
-            blocked
-                .as_ref()
-                .map_or(Ok(()), |it| self.blocked.check_none_since(it, &self.node.consensus.local()))
-        };
-        check_blocked()?;
         let (mut first_try, mut may_be_saved, mut _group) = (None, false, None);
         let unwritten =
             |chunk: &NewChunk| state.unwritten.lock()[chunk.file.label.id.number as usize].clone();
@@ -142,7 +141,6 @@ impl Uploads {
                 _ = self.node.propose(Command::Close { job }).await;
                 return Ok((may_be_saved && saved.source == upload.source, batch));
             }
-            check_blocked()?;
             match self.node.consensus.propose(batch.command(job, after)).await {
                 Ok(Outcome::Saved { created, triples, version, sequence }) => {
                     failpoint("upload-after-save");

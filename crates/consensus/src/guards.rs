@@ -1,0 +1,25 @@
+//! Keeps a client's change from taking effect under other guards than it was checked under.
+//!
+//! The *guards* are the grants, revocations, datasets, protected graphs, blocked terms and shapes. Just before a change is proposed, its
+//! checks are made again on this node's copy of the catalog. The proposal carries that copy's [`Catalog::access_changes`], and is
+//! refused if the number has risen by its place in the log. It is then checked once more.
+
+use std::sync::Arc;
+
+use tessera_catalog::{Catalog, Refusal};
+
+/// Fails if the guards of a catalog forbid a change.
+pub type GuardCheck = Arc<dyn Fn(&Catalog) -> Result<(), Refusal> + Send + Sync>;
+
+tokio::task_local!(static CHECK: GuardCheck);
+
+/// Runs `work`, whose changes take effect only if they then pass `check`, and those of any such call around it.
+pub fn guarded<F: Future>(check: GuardCheck, work: F) -> impl Future<Output = F::Output> {
+    let outer = these_guards();
+    CHECK.scope(Arc::new(move |catalog| outer(catalog).and_then(|()| check(catalog))), work)
+}
+
+/// The checks of this task, so that another can propose in its place.
+pub fn these_guards() -> GuardCheck {
+    CHECK.try_with(Arc::clone).unwrap_or_else(|_| Arc::new(|_| Ok(())))
+}

@@ -1,0 +1,72 @@
+//! Ties the checks that read data to the guards that they were made under. The change is [refused](guarded) if those no longer stand.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use tessera_catalog::{Catalog, Command, Outcome, Protection, Refusal};
+use tessera_consensus::{GuardCheck, guarded};
+use tessera_ingest::Uploads;
+use tessera_node::Error;
+use tokio::task::spawn_blocking;
+
+use crate::Problem;
+use crate::publication::Publication;
+
+fn unless_changed(is_same: impl Fn(&Catalog) -> bool + Send + Sync + 'static) -> GuardCheck {
+    Arc::new(move |now| if is_same(now) { Ok(()) } else { Err(Refusal::GuardsChanged) })
+}
+
+/// Refuses a change that was `checked` against some protected graphs, once others are.
+pub(crate) fn same_protection(checked: Option<Arc<Protection>>) -> GuardCheck {
+    unless_changed(move |now| checked.as_ref().is_none_or(|it| it.patterns == now.protection.patterns))
+}
+
+/// For a route that checks its change against the protected graphs and the blocked terms.
+pub(crate) async fn under_same_guards(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let catalog = uploads.node.catalog().await?;
+    let (blocks, protection) =
+        (uploads.same_blocks(&catalog), same_protection(Some(catalog.protection.clone())));
+    drop(catalog);
+    Ok(guarded(Arc::new(move |now| blocks(now).and(protection(now))), next.run(request)).await)
+}
+
+impl Publication<'_> {
+    /// Refuses a draft that brings a blocked term into its `preview`. Its changes may be older than the block.
+    pub async fn check_blocks(&self, catalog: &Arc<Catalog>, preview: u64) -> Result<(), Problem> {
+        let rows = self.uploads.blocked_rows_of_draft(catalog, self.name).await?;
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let reader = self.reads.versions.open_in(&self.node.consensus.local(), Some(preview))?;
+        let find = move || {
+            let triples = Vec::from_iter(rows.iter().map(|row| row.triple.each_ref().map(Vec::as_slice)));
+            let mut held = None;
+            reader.for_graphs_holding(&triples, |triple, graphs| {
+                held = held.or(graphs.first().and(Some(triple)))
+            })?;
+            Ok::<_, Error>(triples.iter().position(|it| Some(*it) == held).map(|at| rows[at].term.clone()))
+        };
+        let Some(term) = spawn_blocking(find).await.map_err(Problem::internal)?? else { return Ok(()) };
+        Err(self.refusal(&format!(
+            "it brings {term:.200}, which is blocked. Delete that term's triples in the draft, as `tessera erase` does"
+        )))
+    }
+
+    /// Proposes a publication that has been checked under the guards of `catalog`. Under others it is outdated.
+    pub async fn propose(&self, catalog: &Catalog, command: Command) -> Result<Outcome, Error> {
+        let (rights, blocks, shapes) =
+            (self.caller.guard(), self.uploads.same_blocks(catalog), catalog.shapes.number);
+        let check = move |now: &Catalog| {
+            rights(now)?;
+            if blocks(now).is_ok() && now.shapes.number == shapes { Ok(()) } else { Err(Refusal::Outdated) }
+        };
+        guarded(Arc::new(check), self.node.propose(command)).await
+    }
+}
