@@ -7,6 +7,8 @@ x-tessera: &tessera
   secrets: [secret]
   environment:
     TESSERA_SECRET_FILE: /run/secrets/secret
+    # Tokens travel over plain HTTP. That suits only ports on loopback, as below.
+    TESSERA_INSECURE: "true"
     TESSERA_SEEDS: a:7400,b:7400,c:7400
     TESSERA_URL: http://a:7400,http://b:7400,http://c:7400
     # Each would otherwise take three quarters of the machine's.

@@ -5,7 +5,7 @@ metadata:
   name: tessera
 spec:
   selector: { app: tessera }
-  ports: [{ name: http, port: 7400 }]
+  ports: [{ name: https, port: 7400 }]
 ---
 # Gives each pod a name. Nodes must find each other before any is ready.
 apiVersion: v1
@@ -16,7 +16,7 @@ spec:
   clusterIP: None
   publishNotReadyAddresses: true
   selector: { app: tessera }
-  ports: [{ name: http, port: 7400 }]
+  ports: [{ name: https, port: 7400 }]
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -79,23 +79,28 @@ spec:
             - name: TESSERA_SEEDS
               value: tessera-0.tessera-nodes:7400,tessera-1.tessera-nodes:7400,tessera-2.tessera-nodes:7400
             - { name: TESSERA_SECRET_FILE, value: /etc/tessera/secret }
+            - { name: TESSERA_TLS_CERT, value: /etc/tessera/tls.crt }
+            - { name: TESSERA_TLS_KEY, value: /etc/tessera/tls.key }
+            # For commands that are run in a pod.
+            - { name: TESSERA_URL, value: "https://localhost:7400" }
+            - { name: TESSERA_CA_FILE, value: /etc/tessera/ca.crt }
             - { name: TESSERA_LOG_JSON, value: "true" }
             # Without a limit on the CPU, it would count all the machine's cores.
             - name: TESSERA_WORKERS
               valueFrom:
                 resourceFieldRef: { resource: requests.cpu }
-          ports: [{ name: http, containerPort: 7400 }]
+          ports: [{ name: https, containerPort: 7400 }]
           readinessProbe:
-            httpGet: { path: /readyz, port: http }
+            httpGet: { path: /readyz, port: https, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 5
           # The port opens before the node has read its disk, so a start may take long.
           startupProbe:
-            httpGet: { path: /healthz, port: http }
+            httpGet: { path: /healthz, port: https, scheme: HTTPS }
             periodSeconds: 2
             failureThreshold: 300
           livenessProbe:
-            httpGet: { path: /healthz, port: http }
+            httpGet: { path: /healthz, port: https, scheme: HTTPS }
             timeoutSeconds: 10
             failureThreshold: 6
           resources:

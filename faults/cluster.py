@@ -19,6 +19,7 @@ from pathlib import Path
 from .network import PORT, Network, host, shell
 
 SETTINGS = {
+    "TESSERA_INSECURE": "true",  # tokens over plain HTTP, in a network of its own
     "TESSERA_GONE_AFTER": "8s",
     "TESSERA_SCRUB_EVERY": "3s",
     "TESSERA_COLLECT_AFTER": "3s",

@@ -928,6 +928,8 @@ paths:
     post:
       summary: All that the latest version asserts about some terms and their aliases, and the batches that sent it
       security: [token: [admin]]
+      parameters:
+        - { name: unclear, in: query, schema: { type: boolean, default: true }, description: Whether to list the triples of unclear blank nodes. }
       requestBody:
         required: true
         content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Term" } } } }
@@ -938,15 +940,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, terms, quads, batches, only_in_batches, unknown, records, cluster]
+                required: [version, terms, quads, unclear, drafted_graphs, batches, only_in_batches, unknown, records, cluster]
                 properties:
                   version: { type: integer }
                   terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
+                  unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: The other triples of linked blank nodes that may be about others too. }
+                  drafted_graphs: { $ref: "#/components/schemas/Names", description: Patterns of the graphs to which the draft's own batches may add any of the triples. }
                   only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
                   unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has." }
-                  records: { $ref: "#/components/schemas/Names", description: "The records of batches and the rules that have any of them. No purge erases those." }
+                  records: { $ref: "#/components/schemas/Names", description: "The records of batches, the rules and the settings that have any of them. No purge erases those." }
                   cluster: { type: integer, description: The cluster that answers. }
         "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
         default: { $ref: "#/components/responses/Problem" }
@@ -1600,6 +1604,7 @@ components:
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }
+        former_archives: { $ref: "#/components/schemas/Names", description: "The places that the archive has left, if any. No purge reaches them." }
         archive:
           description: Present if the nodes write an archive.
           type: object

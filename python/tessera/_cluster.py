@@ -98,14 +98,17 @@ class Cluster(Closure):
         """Publishes a version with every saved batch, and gives the run's report."""
         return dict(json.loads(self._change(["run", "--json", *_options(rebuild=rebuild)]).stdout))
 
-    def erase(self, *terms: str, drop_tags: bool = False, purge: bool = True, block: bool = False) -> None:
+    def erase(
+        self, *terms: str, drop_tags: bool = False, purge: bool = True, block: bool = False, unclear: str | None = None
+    ) -> None:
         """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone.
 
         Each term is written in full. If no batch has one of them, it may be misspelt, so that is an `InputError` and nothing is erased.
         Without `purge` the triples are only deleted, until a later purge. With `block`, no later batch may add the terms.
+        If linked blank nodes may be about others too, that is an `InputError`, unless `unclear` is "keep" or "erase".
         """
         self._require_whole("erase")
-        options = _options(drop_tags=drop_tags, no_purge=not purge, block=block)
+        options = _options(drop_tags=drop_tags, no_purge=not purge, block=block, unclear=unclear)
         self._change(["erase", "--yes", *options, "--", *map(to_text, terms)])
 
     def set_shapes(self, shapes: Data, *, infer: bool = False) -> None:

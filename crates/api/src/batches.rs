@@ -125,15 +125,19 @@ pub struct ListedGraph {
 }
 
 /// The answer to `POST /admin/mentions`: all that a version asserts about some terms. Terms are as in N-Triples.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mentions {
     /// The latest version.
     pub version: u64,
     /// Those of the terms that its files have, even if no triple does any more, and their aliases.
     pub terms: Vec<String>,
-    /// The triples that name any of those, or have a term as a datatype, and those of the blank nodes that hang from them. Each is
+    /// The triples that name any of those, or have a term as a datatype, and those of the blank nodes that describe them alone. Each is
     /// three terms, and a fourth for its graph unless that is the unnamed one.
     pub quads: Vec<Vec<String>>,
+    /// The other triples of the blank nodes that hang from those, and may be about others too.
+    pub unclear: Vec<Vec<String>>,
+    /// The graphs to which a draft's own batches may add any of the triples.
+    pub drafted_graphs: crate::GraphPatterns,
     /// The version's batches that added any of these triples, in order.
     pub batches: Vec<ListedBatch>,
     /// Those of the terms that only batches have, such as withdrawn ones, and not the version, unless as a datatype.

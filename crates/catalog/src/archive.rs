@@ -108,10 +108,14 @@ impl Catalog {
     }
 
     pub(crate) fn follow_archive(&mut self) {
-        let place = self.setting(SettingKind::Archive, &self.cluster.to_string());
-        if place != self.archive.as_ref().map(|state| state.place.as_str()) {
-            self.archive =
-                place.map(|it| Arc::new(ArchiveState { place: it.to_owned(), ..ArchiveState::default() }));
+        let place = self.setting(SettingKind::Archive, &self.cluster.to_string()).map(str::to_owned);
+        let before = self.archive.as_ref().map(|state| state.place.clone());
+        // A restored cluster also has the setting of the one that it comes from.
+        let named = Vec::from_iter(self.settings_of(SettingKind::Archive).map(|(_, it)| it.to_owned()));
+        let all = named.into_iter().chain(before.clone()).chain(self.former_archives.clone());
+        self.former_archives = all.filter(|it| Some(it) != place.as_ref()).collect();
+        if place != before {
+            self.archive = place.map(|place| Arc::new(ArchiveState { place, ..ArchiveState::default() }));
         }
     }
 

@@ -98,6 +98,9 @@ pub struct Catalog {
     /// The archive that the nodes write, if they write one.
     #[serde(default)]
     pub archive: Option<Arc<crate::ArchiveState>>,
+    /// The places that it has left.
+    #[serde(default)]
+    pub former_archives: OrdSet<String>,
     /// The standing settings.
     #[serde(default, deserialize_with = "read_map")]
     pub settings: crate::Settings,

@@ -100,6 +100,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
             },
             error: state.error.clone(),
         }),
+        former_archives: catalog.former_archives.iter().cloned().collect(),
         nodes: nodes.collect(),
     }
 }

@@ -210,17 +210,24 @@ async fn explain(
     Ok((version_headers(&name), [(CONTENT_TYPE, media_type)], body(proof, http)?).into_response())
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MentionsOptions {
+    unclear: Option<bool>,
+}
+
 /// The terms are in the body, which is never logged.
 async fn mentions(
     reads: WithReads,
     http: http::Version,
     draft: InDraft,
+    Query(MentionsOptions { unclear }): Query<MentionsOptions>,
     Json(terms): Json<Vec<String>>,
 ) -> Result<Response, Problem> {
     let terms = terms.iter().map(|term| canonical(term)).collect::<Result<_, _>>()?;
     Ok((
         [(CONTENT_TYPE, "application/json")],
-        body(reads.batches.mentions(terms, draft.0.map(|it| it.name)).await?, http)?,
+        body(reads.batches.mentions(terms, draft.0.map(|it| it.name), unclear.unwrap_or(true)).await?, http)?,
     )
         .into_response())
 }

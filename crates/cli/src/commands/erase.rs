@@ -10,14 +10,15 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
-use std::{env, fs, io, iter};
+use std::{env, fs, io};
 
-use anyhow::{Context, ensure};
-use tessera_api::{Draft, ERASURE_PREFIX, Mentions, Prefixes};
+use anyhow::ensure;
+use tessera_api::{ERASURE_PREFIX, Mentions, Prefixes};
 use tessera_client::{Client, Method, Target};
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
+use super::erase_search::{Found, Unclear, fits_a_request, mentions, portions, search};
 use super::explain::parse_prefix;
 use crate::connection::Connection;
 use crate::exit::bad_input;
@@ -26,8 +27,6 @@ use crate::progress::Progress;
 use crate::table::table;
 use crate::units::count;
 
-/// What a node takes in one request.
-const REQUEST_BYTES_MAX: usize = 2 << 20;
 const SENT_AGAIN: &str = "it was sent again meanwhile. Stop its source, and run this again";
 
 #[derive(clap::Args)]
@@ -86,6 +85,9 @@ pub struct Args {
     /// Do not ask. Without this, nothing is erased unless the answer on stdin is "yes"
     #[arg(long)]
     yes: bool,
+    /// What to do with linked blank nodes that may be about others too. Without this, nothing is erased while there are any
+    #[arg(long, value_name = "CHOICE")]
+    unclear: Option<Unclear>,
     /// Drop tagged versions too, with their tags. Without this, nothing is erased while there are any
     #[arg(long)]
     drop_tags: bool,
@@ -103,12 +105,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
-    let mut found = mentions(&client, &terms)?;
-    let in_drafts = mentions_in_drafts(&client, &[&terms[..], &found.terms].concat())?;
+    let Found { live: found, drafts: in_drafts } = search(&client, &terms, args.unclear)?;
     let note = note_of(found.cluster, &terms);
-    for record in in_drafts.iter().flat_map(|(_, found)| &found.records) {
-        found.records.extend((!found.records.contains(record)).then(|| record.clone()));
-    }
     if !found.unknown.is_empty() && !note.exists() {
         let mut records =
             Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
@@ -133,6 +131,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // The drafts come first, so that none is published with the triples once they are gone from the live graphs.
     let places = in_drafts.iter().map(|(client, found)| (client, found)).chain([(&client, &found)]);
+    check_clear(places.clone().map(|(_, found)| found))?;
     let places = Vec::from_iter(places.filter(|(_, found)| !found.quads.is_empty()));
     places.iter().try_for_each(|(client, found)| show(client, found))?;
     found.records.iter().for_each(|record| eprintln!("No purge reaches {record}, which will keep the name."));
@@ -146,8 +145,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             note.display()
         );
     }
-    let (aliases, too_long): (Vec<_>, _) =
-        found.terms.iter().cloned().partition(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX);
+    let (aliases, too_long): (Vec<_>, _) = found.terms.iter().cloned().partition(|term| fits_a_request(term));
     terms.extend(aliases);
     if args.block {
         change_block(&client, "block", &terms)?;
@@ -160,9 +158,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let progress = Progress::start();
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;
-    let look_again = || portions(&terms).map(|terms| mentions(&client, terms)).collect::<Result<Vec<_>, _>>();
+    let look_again = || mentions(&client, &terms, Some(Unclear::Keep));
     if args.no_purge {
-        let is_gone = look_again()?.iter().all(|left| left.quads.is_empty());
+        let is_gone = look_again()?.quads.is_empty();
         _ = fs::remove_file(note);
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
@@ -178,15 +176,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tessera_failpoints::failpoint("erase-after-purge");
     let left = look_again()?;
     _ = fs::remove_file(note);
-    left.iter().try_for_each(check_erased)?;
+    check_erased(&left)?;
     ensure!(
         too_long.is_empty(),
         "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"
     );
     progress.line(format!(
         "erased: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
-         make a new one with `tessera backup TO --keep 1`",
-        purged.version
+         make a new one with `tessera backup TO --keep 1`{}",
+        purged.version,
+        super::status::former_archives(&client.status()?)
     ));
     Ok(())
 }
@@ -243,50 +242,17 @@ fn check_erased(left: &Mentions) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A term may have more aliases than fit one request.
-fn portions(terms: &[String]) -> impl Iterator<Item = &[String]> {
-    let mut rest = terms;
-    iter::from_fn(move || {
-        let mut bytes = 0;
-        let fitting = rest.iter().take_while(|term| {
-            bytes += bytes_in_request(term);
-            bytes <= REQUEST_BYTES_MAX / 2
-        });
-        rest.split_off(..fitting.count().max(1))
-    })
-}
-
-fn bytes_in_request(term: &str) -> usize {
-    serde_json::json!([term]).to_string().len()
-}
-
-fn mentions(client: &Client, terms: &[String]) -> anyhow::Result<Mentions> {
-    let mut found: Mentions =
-        client.call(Method::POST, &["admin", "mentions"], |request| request.json(terms))?;
-    found.quads.sort();
-    Ok(found)
-}
-
-/// What is found in each draft, with a client for that draft. Each first gets the latest version as its base,
-/// as the purge would give it.
-fn mentions_in_drafts(client: &Client, terms: &[String]) -> anyhow::Result<Vec<(Client, Mentions)>> {
-    let terms = BTreeSet::from_iter(terms.iter().filter(|term| bytes_in_request(term) <= REQUEST_BYTES_MAX));
-    let (terms, mut all) = (Vec::from_iter(terms.into_iter().cloned()), Vec::new());
-    for Draft { draft: name, .. } in client.drafts()? {
-        let mut search = || {
-            super::run::publish(&client.in_draft(&name)?, false, &Progress::start(), |_| {})?;
-            for terms in portions(&terms) {
-                let client = client.in_draft(&name)?;
-                let found = mentions(&client, terms)?;
-                all.extend((!found.quads.is_empty() || !found.records.is_empty()).then_some((client, found)));
-            }
-            anyhow::Ok(())
-        };
-        search().with_context(|| {
-            format!("nothing was erased, as draft {name} cannot be searched. Try again, or discard it")
-        })?;
+/// Stops while some blank nodes may be about others too. Their triples go to stderr, since they are no part of the patch.
+fn check_clear<'a>(places: impl Iterator<Item = &'a Mentions>) -> anyhow::Result<()> {
+    let unclear = BTreeSet::from_iter(places.flat_map(|found| &found.unclear));
+    unclear.iter().for_each(|quad| eprintln!("{} .", quad.join(" ")));
+    if unclear.is_empty() {
+        return Ok(());
     }
-    Ok(all)
+    Err(bad_input(
+        "nothing was erased, as the blank nodes above are linked with these terms, but may be about others. Say --unclear keep or \
+         --unclear erase. To erase only some, add those to the terms, and keep the rest",
+    ))
 }
 
 fn patch_of(found: &Mentions) -> String {

@@ -77,7 +77,7 @@ pub struct Args {
     /// The scopes that the console asks for [default: openid, and those of profile, email and groups that the provider has]
     #[arg(long, env = "TESSERA_OIDC_SCOPE", value_name = "SCOPES")]
     oidc_scope: Option<String>,
-    /// Listen beyond loopback without a secret, open to all who can reach the node
+    /// Listen beyond loopback without a secret, open to all who can reach the node, or with one but without TLS
     #[arg(long, env = "TESSERA_INSECURE")]
     insecure: bool,
     /// Serve clients over HTTPS, with this certificate chain (PEM)
@@ -86,6 +86,9 @@ pub struct Args {
     /// The private key of --tls-cert (PEM)
     #[arg(long, env = "TESSERA_TLS_KEY", value_name = "FILE")]
     tls_key: Option<PathBuf>,
+    /// Take tokens over plain HTTP beyond loopback, since clients reach the node only through a proxy that provides TLS
+    #[arg(long, env = "TESSERA_BEHIND_TLS_PROXY")]
+    behind_tls_proxy: bool,
     /// Let the web pages of these origins use the API, such as https://example.org
     #[arg(long, env = "TESSERA_CORS_ORIGINS", value_name = "ORIGIN,...", value_delimiter = ',', value_parser = parse_origin)]
     cors_origins: Vec<String>,
@@ -211,8 +214,14 @@ impl Args {
             (None, None) => None,
             _ => return Err(bad_input("--tls-cert and --tls-key go together")),
         };
-        if self.secret_file.is_none() && !self.insecure && !is_loopback(&self.listen) {
+        let must_be_secure = !self.insecure && !is_loopback(&self.listen);
+        if must_be_secure && self.secret_file.is_none() {
             return Err(bad_input("a node that listens beyond loopback needs --secret-file, or --insecure"));
+        }
+        if must_be_secure && tls.is_none() && !self.behind_tls_proxy {
+            return Err(bad_input(
+                "tokens would travel in the clear: a node that listens beyond loopback needs --tls-cert and --tls-key, or --behind-tls-proxy",
+            ));
         }
         let open_id = match (self.oidc_issuer, self.oidc_audience) {
             (None, None) => None,

@@ -71,10 +71,19 @@ pub fn describe(status: &Status) -> String {
     let lost = status.lost_batches.as_ref().map(|lost| format!("\n\nNO NODE HAS {lost}."));
     lines.join("\n")
         + &status.archive.as_ref().map(archive).unwrap_or_default()
+        + &former_archives(status)
         + &lost.unwrap_or_default()
         + &purge
         + &contradictions.unwrap_or_default()
         + &uncounted
+}
+
+/// A paragraph, unless there are none.
+pub fn former_archives(status: &Status) -> String {
+    match status.former_archives.join(", ") {
+        places if places.is_empty() => places,
+        places => format!("\n\nNo purge reaches the former archive in {places}. Delete it, unless you have."),
+    }
 }
 
 fn archive(

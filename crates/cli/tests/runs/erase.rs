@@ -15,14 +15,14 @@ pub fn save(cluster: &Cluster, target: &str, text: &str) {
     assert_eq!(answer.status / 100, 2, "{answer:?}");
 }
 
-fn erase(cluster: &Cluster, arguments: &[&str]) -> Command {
+pub fn erase(cluster: &Cluster, arguments: &[&str]) -> Command {
     let mut command = cluster.command(&["erase", "--yes"]);
     command.args(arguments).env("XDG_STATE_HOME", cluster.directory());
     command
 }
 
 #[track_caller]
-fn assert_ends(cluster: &Cluster, arguments: &[&str], status: i32, expected: &str) {
+pub fn assert_ends(cluster: &Cluster, arguments: &[&str], status: i32, expected: &str) {
     let output = erase(cluster, arguments).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(

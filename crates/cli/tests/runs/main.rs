@@ -8,6 +8,7 @@ mod curation;
 mod deletion;
 mod disks;
 mod erase;
+mod erase_everywhere;
 mod failures;
 mod false_alarms;
 mod followers;

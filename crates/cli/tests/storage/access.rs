@@ -75,6 +75,15 @@ fn a_node_is_not_opened_to_the_network_by_accident() {
         cluster.command(&["node", "--listen", &listen, "--data"]).arg(cluster.data(0)).output().unwrap();
     assert_eq!(refused.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&refused.stderr).contains("--secret-file"));
+
+    let secret = cluster.directory().join("secret");
+    std::fs::write(&secret, "a secret that is long enough").unwrap();
+    for (options, status) in [(&[][..], 2), (&["--behind-tls-proxy"], 0)] {
+        let mut node = cluster.command(&["node", "--stop-with-stdin", "--listen", &listen, "--secret-file"]);
+        let ended = node.arg(&secret).args(options).arg("--data").arg(cluster.data(0)).output().unwrap();
+        assert_eq!(ended.status.code(), Some(status), "{ended:?}");
+        assert_eq!(String::from_utf8_lossy(&ended.stderr).contains("--tls-cert"), status == 2);
+    }
 }
 
 #[test]

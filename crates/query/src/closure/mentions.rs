@@ -1,10 +1,12 @@
 //! Finds all that is asserted about some terms, so that it can be erased.
 //!
-//! That includes the triples of the blank nodes that hang from those triples. A blank node *hangs from* a triple if it is
-//! the triple's object, or if it is its subject and the object of no triple. The second case covers a record about a
-//! term, such as an annotated axiom, but not the rest of a list that contains the term.
+//! A blank node *hangs from* a triple if it is the triple's object, or if it is its subject and the object of no triple. The second case
+//! covers a note about a term, but not the rest of a list that contains the term.
+//!
+//! Such a node may as well be a patient or a cohort. So it goes with the terms only if it is *plain*: it has no class, name or label, links to
+//! no other IRI, and is linked, in either direction, only with the terms and with plain nodes. Any other is *unclear*, and a person must choose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tessera_rdf::{Kind, Terms};
@@ -22,11 +24,20 @@ const FOUND_MAX: usize = 100_000;
 /// A portion of that list is sent to the holders of all chunks, which may have much less memory than the node that was asked.
 const PORTION_BYTES_MAX: usize = 16 << 20;
 
+/// A blank node with more triples, or more links to it, is unclear.
+const PLAIN_TRIPLES_MAX: usize = 1000;
+const NIL: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#nil>";
+
 /// A triple and a graph that holds it.
 type GraphTriple = ([Id; 3], Id);
 
 /// What [`Closure::mentions`] has found. As text it may be too much to hold.
-pub struct Mentioned(Vec<GraphTriple>);
+#[derive(Default)]
+pub struct Mentioned {
+    triples: Vec<GraphTriple>,
+    /// The unclear nodes that hang from them.
+    unclear: BTreeSet<Id>,
+}
 
 impl Closure {
     /// Those of `terms` that the closure has, and all their aliases.
@@ -38,7 +49,7 @@ impl Closure {
         Ok(all.into_iter().map(|text| String::from_utf8_lossy(text).into_owned()).collect())
     }
 
-    /// The asserted triples that name any of `terms` or `literals`, with those of the blank nodes that hang from them.
+    /// The asserted triples that name any of `terms` or `literals`, with those of the plain nodes that hang from them.
     /// The literals come in portions, of which only one is held at a time.
     pub fn mentions(
         &self,
@@ -46,7 +57,7 @@ impl Closure {
         literals: impl IntoIterator<Item = Result<Terms>>,
     ) -> Result<Mentioned> {
         let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
-        let mut seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
+        let seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
         let as_resource = seen.iter().filter(|term| term.is_resource());
         let patterns = as_resource.flat_map(|&term| [at(0, term), at(1, term)]);
         let mut new = self.held(patterns.chain(seen.iter().map(|&term| at(2, term))).collect())?;
@@ -56,29 +67,80 @@ impl Closure {
             check_size(new.len())?;
         }
 
-        let is_blank = |term: &Id| term.kind() == Kind::Blank;
         let mut roots = BTreeSet::from_iter(new.iter().map(|(triple, _)| triple[0]).filter(is_blank));
         let patterns = Vec::from_iter(roots.iter().map(|&node| at(2, node)));
         for triple in self.triples(View::Asserted, &patterns, Some(1))?.into_iter().flatten() {
             roots.remove(&triple[2]);
         }
-        let mut found = BTreeSet::new();
-        while !new.is_empty() {
-            let objects = new.iter().map(|(triple, _)| triple[2]).filter(is_blank);
-            let nodes = objects.chain(std::mem::take(&mut roots)).filter(|&node| seen.insert(node));
-            let patterns = nodes.map(|node| at(0, node)).collect();
-            found.append(&mut new);
-            check_size(found.len())?;
-            new = self.held(patterns)?;
+        roots.extend(new.iter().map(|(triple, _)| triple[2]).filter(is_blank));
+        let hanging = &roots - &seen;
+        let plain = self.plain_nodes(&hanging, &new.iter().map(|(triple, _)| *triple).collect())?;
+        new.extend(self.held(plain.iter().map(|&node| at(0, node)).collect())?);
+        check_size(new.len())?;
+        Ok(Mentioned { triples: new.into_iter().collect(), unclear: &hanging - &plain })
+    }
+
+    /// The plain ones among the `hanging` nodes and those below them. The triples that have been `found` already do not count.
+    fn plain_nodes(&self, hanging: &BTreeSet<Id>, found: &BTreeSet<[Id; 3]>) -> Result<BTreeSet<Id>> {
+        let nil = self.keys(View::Asserted, &[NIL.as_bytes()])?[0];
+        let (mut nodes, mut next) = (hanging.clone(), Vec::from_iter(hanging.clone()));
+        let (mut unclear, mut neighbours) = (BTreeSet::new(), BTreeMap::<Id, Vec<Id>>::new());
+        while !next.is_empty() {
+            let some = next.split_off(next.len().saturating_sub(FETCH_ROWS.div_ceil(PLAIN_TRIPLES_MAX)));
+            let patterns = Vec::from_iter(some.iter().flat_map(|&node| [at(0, node), at(2, node)]));
+            let matches = self.triples(View::Asserted, &patterns, Some(PLAIN_TRIPLES_MAX + 1))?;
+            let predicates =
+                self.names(View::Asserted, matches.iter().flatten().map(|it| it[1]).collect())?;
+            let is_telling = |&[_, predicate, object]: &[Id; 3]| {
+                let predicate = predicates.iri(predicate).to_lowercase();
+                ["name", "label"].iter().any(|word| predicate.ends_with(word))
+                    || (object.is_resource() && !is_blank(&object) && Some(object) != nil)
+            };
+            for (&node, [own, links]) in some.iter().zip(matches.as_chunks().0) {
+                let is_large = own.len().max(links.len()) > PLAIN_TRIPLES_MAX;
+                let [own, links] = [own, links].map(|all| all.iter().filter(|it| !found.contains(*it)));
+                if is_large || own.clone().any(is_telling) {
+                    unclear.insert(node);
+                    continue;
+                }
+                let below = own.map(|it| it[2]).filter(is_blank);
+                next.extend(below.clone().filter(|&it| nodes.insert(it)));
+                below
+                    .chain(links.map(|it| it[0]))
+                    .for_each(|other| neighbours.entry(other).or_default().push(node));
+            }
+            check_size(nodes.len())?;
         }
-        Ok(Mentioned(found.into_iter().collect()))
+        unclear.extend(neighbours.keys().filter(|other| !nodes.contains(other)));
+        while let Some(node) = unclear.pop_first() {
+            nodes.remove(&node);
+            unclear.extend(neighbours.remove(&node).unwrap_or_default());
+        }
+        Ok(nodes)
+    }
+
+    /// The other triples of the unclear nodes that hang from what was `found`, and of the blank nodes below those.
+    pub fn unclear(&self, found: &Mentioned) -> Result<Mentioned> {
+        let (mut seen, mut next, mut all) = (found.unclear.clone(), found.unclear.clone(), BTreeSet::new());
+        while !next.is_empty() {
+            let mut new = self.held(next.iter().map(|&node| at(0, node)).collect())?;
+            new.retain(|it| found.triples.binary_search(it).is_err());
+            next = new
+                .iter()
+                .map(|(triple, _)| triple[2])
+                .filter(|it| is_blank(it) && seen.insert(*it))
+                .collect();
+            all.append(&mut new);
+            check_size(all.len())?;
+        }
+        Ok(Mentioned { triples: all.into_iter().collect(), unclear: BTreeSet::new() })
     }
 
     /// Hands `take` the triples in portions that can be held, each in order. A triple is three terms, and a fourth for its
     /// graph unless that is the unnamed one.
     pub fn for_each_mentioned(
         &self,
-        Mentioned(found): &Mentioned,
+        Mentioned { triples: found, .. }: &Mentioned,
         mut take: impl FnMut(BTreeSet<Vec<String>>) -> Result<()>,
     ) -> Result<()> {
         let ids = |&(triple, graph): &GraphTriple| {
@@ -114,6 +176,10 @@ impl Closure {
 /// The pattern that has only `term`, at one place.
 pub(super) fn at(place: usize, term: Id) -> Pattern {
     [0, 1, 2].map(|other| (other == place).then_some(term))
+}
+
+fn is_blank(term: &Id) -> bool {
+    term.kind() == Kind::Blank
 }
 
 fn check_size(found: usize) -> Result<()> {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
-use tessera_api::Mentions;
-use tessera_catalog::{Batch, Catalog, Chunk as Stored, Rules};
+use tessera_api::{GraphPatterns, Mentions};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored};
 use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
 use super::origins::{Batches, TIME_MAX, all_batches, finder};
+use super::records::records_with;
 use crate::admission::Weight;
 use crate::scatter::scatter;
 use crate::stream::{Output, output};
@@ -59,22 +60,18 @@ impl Call for ListLiterals {
 impl Batches {
     /// What the latest version, or a `draft`, asserts about the terms `asked` for, which are in canonical text. It is [`Mentions`] in JSON,
     /// written as the client reads it.
-    pub async fn mentions(&self, asked: Vec<String>, draft: Option<String>) -> Result<Output, Error> {
+    pub async fn mentions(
+        &self,
+        asked: Vec<String>,
+        draft: Option<String>,
+        lists_unclear: bool,
+    ) -> Result<Output, Error> {
         let (node, permit) = (&self.versions.node, self.versions.admission.export().await?);
-        let mut absent = BTreeSet::from_iter(asked.clone());
-        let names = move |closure: &Closure| {
-            closure.with_aliases(&Vec::from_iter(asked.iter().map(String::as_bytes)))
-        };
+        let mut absent = BTreeSet::from_iter(asked);
+        let known = self.with_aliases(&absent, &draft).await?;
 
         // No version can list the literals of a datatype, so those come from the chunks.
-        let mut wanted = absent.clone();
-        wanted.extend(
-            self.versions
-                .open(Wanted { draft: draft.clone(), ..Wanted::default() })
-                .await?
-                .run(names.clone())
-                .await?,
-        );
+        let wanted = &absent | &known;
         let (mut pages, wanted) = (node.pages(node.consensus.local(), 0), Arc::new(wanted));
         let of_drafts =
             Vec::from_iter(pages.catalog.draft_batches().map(|(id, it)| (id.clone(), it.clone())));
@@ -95,36 +92,90 @@ impl Batches {
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
             let literals = literals(&node, &reader, lists);
-            let (found, terms) = in_background(|| {
-                let terms = names(&closure)?;
-                Ok::<_, QueryError>((closure.mentions(&terms, literals)?, terms))
+            let (found, unclear, terms) = in_background(|| {
+                let terms = Vec::from_iter(&aliases_in(&closure, &wanted)? | &known);
+                let found = closure.mentions(&terms, literals)?;
+                let unclear = if lists_unclear { closure.unclear(&found)? } else { Mentioned::default() };
+                Ok::<_, QueryError>((found, unclear, terms))
             })?;
             terms.iter().for_each(|term| _ = absent.remove(term));
 
-            out.write_all(br#"{"quads":"#).map_err(Error::unavailable)?;
-            let senders = write_quads(&node, &reader, &found, out)?;
+            let mut senders = BTreeSet::new();
+            for (opening, list) in [(r#"{"quads":"#, &found), (r#","unclear":"#, &unclear)] {
+                out.write_all(opening.as_bytes()).map_err(Error::unavailable)?;
+                senders.extend(write_quads(&node, &reader, list, out)?);
+            }
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| {
                 let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
                 Ok(catalog.listed(id, catalog.batch(id)?))
             });
             let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
+            let drafted = senders.iter().filter_map(|id| catalog.drafts.get(draft.as_ref()?)?.batch(id));
+            let reached = |it: &Arc<Batch>| {
+                it.source.traces.reach.as_ref().map_or(vec!["*".into()], |it| it.graphs.0.clone())
+            };
+            let drafted_graphs = GraphPatterns(drafted.flat_map(reached).collect());
             batches.sort_by_key(|listed| listed.batch.sequence);
 
             let all = terms.iter().chain(&absent).cloned().collect();
             let records = Handle::current().block_on(records_with(&node, &catalog, &all))?;
             let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
-            let (quads, cluster) = (Vec::new(), catalog.cluster);
-            let rest =
-                Mentions { version, terms, quads, batches, only_in_batches, unknown, records, cluster };
+            let (quads, unclear, cluster) = (Vec::new(), Vec::new(), catalog.cluster);
+            let rest = Mentions {
+                version,
+                terms,
+                quads,
+                unclear,
+                drafted_graphs,
+                batches,
+                only_in_batches,
+                unknown,
+                records,
+                cluster,
+            };
             let rest = serde_json::to_value(rest).map_err(Error::internal)?;
-            for (name, value) in rest.as_object().into_iter().flatten().filter(|(name, _)| *name != "quads") {
+            for (name, value) in rest
+                .as_object()
+                .into_iter()
+                .flatten()
+                .filter(|(name, _)| !["quads", "unclear"].contains(&name.as_str()))
+            {
                 write!(out, r#","{name}":{value}"#).map_err(Error::unavailable)?;
             }
             out.write_all(b"}").map_err(Error::unavailable)
         })
         .await
     }
+
+    /// Those of `terms` that a `draft` has, or else the latest version or any of its datasets, with their aliases.
+    /// A dataset's own rules may give aliases that no other closure has.
+    async fn with_aliases(
+        &self,
+        terms: &BTreeSet<String>,
+        draft: &Option<String>,
+    ) -> Result<BTreeSet<String>, Error> {
+        let datasets = self.versions.node.catalog().await?.datasets.clone();
+        let datasets = datasets
+            .into_iter()
+            .filter(|(_, it)| draft.is_none() && it.since.is_some() && it.rules.is_some());
+        let closures = Vec::from_iter(datasets.map(|(name, _)| Some(name)).chain([None]));
+        let (mut known, mut unchanged) = (BTreeSet::new(), 0);
+        for dataset in closures.iter().cycle().cloned() {
+            let reader = self.versions.open(Wanted { version: None, draft: draft.clone(), dataset }).await?;
+            let (wanted, before) = (terms | &known, known.len());
+            known.extend(reader.run(move |closure| aliases_in(closure, &wanted)).await?);
+            unchanged = if known.len() == before { unchanged + 1 } else { 1 };
+            if unchanged == closures.len() {
+                break;
+            }
+        }
+        Ok(known)
+    }
+}
+
+fn aliases_in(closure: &Closure, terms: &BTreeSet<String>) -> Result<BTreeSet<String>, QueryError> {
+    closure.with_aliases(&Vec::from_iter(terms.iter().map(String::as_bytes))).map(BTreeSet::from_iter)
 }
 
 /// Writes what was `found` as a JSON list, and returns the batches that added any of it.
@@ -247,43 +298,4 @@ pub(super) async fn list_literals(
 /// No IRI has a quote, so the last one ends a literal's text.
 fn datatype_of(term: &str) -> Option<&str> {
     term.strip_prefix('"')?.rsplit_once('"')?.1.strip_prefix("^^")
-}
-
-/// The records of batches, the rules of any version, and the shapes, that have one of `terms`.
-async fn records_with(
-    node: &Node,
-    catalog: &Arc<Catalog>,
-    terms: &BTreeSet<String>,
-) -> Result<Vec<String>, Error> {
-    let is_wanted = |iri: &String| terms.contains(&format!("<{iri}>"));
-    let (mut pages, mut records) = (node.pages(catalog.clone(), 0), Vec::new());
-    while let Some(mut page) = pages.next().await? {
-        page.retain(|(id, it)| {
-            [id].into_iter().chain(&it.source.graph).chain(&it.source.imports).any(is_wanted)
-        });
-        records.extend(page.iter().map(|(id, _)| format!("the record of batch {id}")));
-    }
-    records.sort();
-    let shapes = crate::unpack_shapes(&catalog.shapes);
-    records.extend(
-        terms.iter().any(|term| shapes.contains(&format!("{term} "))).then(|| "the shapes".to_owned()),
-    );
-    let mut note = |files: &Rules| {
-        let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
-        // A file that cannot be read may have any term.
-        if !records.contains(&record) && files.iter().any(|file| file.has_any(terms).unwrap_or(true)) {
-            records.push(record);
-        }
-    };
-    let mut noted = Vec::new();
-    for volume in catalog.ledger.volumes.iter() {
-        let sealed = node.read_volume(catalog, volume).await?;
-        if !sealed.rule_sets.is_empty() && sealed.rule_sets != noted {
-            noted.clone_from(&sealed.rule_sets);
-            noted.iter().for_each(&mut note);
-        }
-    }
-    let of_drafts = catalog.drafts.values().filter_map(|draft| draft.contents().rules);
-    catalog.rule_sets.values().chain([&catalog.main.rules]).chain(of_drafts).for_each(note);
-    Ok(records)
 }

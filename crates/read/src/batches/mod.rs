@@ -6,6 +6,7 @@ mod content;
 mod listing;
 mod mentions;
 mod origins;
+mod records;
 mod senders;
 mod undone;
 

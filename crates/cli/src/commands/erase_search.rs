@@ -1,0 +1,113 @@
+//! Finds what `tessera erase` is to delete: all names of a person, in the latest version and in every draft.
+
+use std::collections::BTreeSet;
+use std::iter;
+
+use anyhow::Context;
+use tessera_api::{Draft, Mentions};
+use tessera_client::{Client, Method};
+
+use crate::progress::Progress;
+
+/// What a node takes in one request.
+const REQUEST_BYTES_MAX: usize = 2 << 20;
+
+/// What becomes of the blank nodes that may be about others too.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Unclear {
+    /// Delete only their triples that name the terms
+    Keep,
+    /// Delete all their triples
+    Erase,
+}
+
+/// Where a person is.
+pub struct Found {
+    /// Its terms and records are those of the drafts too.
+    pub live: Mentions,
+    /// What each draft brings itself, with a client for that draft.
+    pub drafts: Vec<(Client, Mentions)>,
+}
+
+/// An alias from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
+pub fn search(client: &Client, terms: &[String], unclear: Option<Unclear>) -> anyhow::Result<Found> {
+    let (mut live, names) = (mentions(client, terms, unclear)?, client.drafts()?);
+    let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
+    loop {
+        wanted.extend(live.terms.iter().filter(|term| fits_a_request(term)).cloned());
+        let (asked, mut drafts) = (Vec::from_iter(wanted.clone()), Vec::new());
+        for Draft { draft: name, .. } in &names {
+            let client = client.in_draft(name)?;
+            let run = super::run::publish(&client, false, &Progress::start(), |_| {});
+            let found = run.and_then(|_| mentions(&client, &asked, unclear)).with_context(|| {
+                format!("nothing was erased, as draft {name} cannot be searched. Try again, or discard it")
+            })?;
+            wanted.extend(found.terms.iter().filter(|term| fits_a_request(term)).cloned());
+            drafts.push((client, found));
+        }
+        if wanted.len() > asked.len() {
+            let unknown = live.unknown;
+            live = Mentions { unknown, ..mentions(client, &Vec::from_iter(wanted.clone()), unclear)? };
+            continue;
+        }
+        for (_, Mentions { quads, drafted_graphs, terms, records, .. }) in &mut drafts {
+            let graph = |quad: &[String]| {
+                quad.get(3).map_or(tessera_rdf::UNNAMED_GRAPH.into(), |it| it[1..it.len() - 1].to_owned())
+            };
+            quads.retain(|quad| {
+                live.quads.binary_search(quad).is_err() || drafted_graphs.covers(&graph(quad))
+            });
+            merge(&mut live.terms, terms.clone());
+            merge(&mut live.records, records.clone());
+        }
+        return Ok(Found { live, drafts });
+    }
+}
+
+/// What one closure has of any number of terms. Its lists are sorted.
+pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> anyhow::Result<Mentions> {
+    let (mut all, options) = (Mentions::default(), [("unclear", unclear != Some(Unclear::Keep))]);
+    for terms in portions(terms) {
+        let found: Mentions =
+            client.call(Method::POST, &["admin", "mentions"], |it| it.query(&options).json(terms))?;
+        (all.version, all.cluster) = (found.version, found.cluster);
+        merge(&mut all.terms, found.terms);
+        merge(&mut all.quads, found.quads);
+        merge(if unclear == Some(Unclear::Erase) { &mut all.quads } else { &mut all.unclear }, found.unclear);
+        merge(&mut all.drafted_graphs.0, found.drafted_graphs.0);
+        merge(&mut all.only_in_batches, found.only_in_batches);
+        merge(&mut all.unknown, found.unknown);
+        merge(&mut all.records, found.records);
+        all.batches.extend(found.batches);
+    }
+    all.batches.sort_by_key(|it| it.batch.sequence);
+    all.batches.dedup();
+    Ok(all)
+}
+
+fn merge<T: Ord>(all: &mut Vec<T>, more: Vec<T>) {
+    all.extend(more);
+    all.sort();
+    all.dedup();
+}
+
+pub fn fits_a_request(term: &str) -> bool {
+    bytes_in_request(term) <= REQUEST_BYTES_MAX
+}
+
+/// A term may have more aliases than fit one request.
+pub fn portions(terms: &[String]) -> impl Iterator<Item = &[String]> {
+    let mut rest = terms;
+    iter::from_fn(move || {
+        let mut bytes = 0;
+        let fitting = rest.iter().take_while(|term| {
+            bytes += bytes_in_request(term);
+            bytes <= REQUEST_BYTES_MAX / 2
+        });
+        rest.split_off(..fitting.count().max(1))
+    })
+}
+
+fn bytes_in_request(term: &str) -> usize {
+    serde_json::json!([term]).to_string().len()
+}

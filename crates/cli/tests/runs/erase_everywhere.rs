@@ -1,0 +1,134 @@
+//! An erasure reaches every place that can have a term, or names it, and takes nobody else.
+
+use std::path::PathBuf;
+
+use tessera_testkit::cluster::{Cluster, wait_until};
+
+use super::TESSERA;
+use super::erase::{assert_ends, save};
+use super::purge::files_with;
+
+const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
+
+fn file(cluster: &Cluster, name: &str, text: &str) -> String {
+    std::fs::write(cluster.directory().join(name), text).unwrap();
+    cluster.directory().join(name).display().to_string()
+}
+
+#[test]
+fn a_blank_node_that_may_be_somebody_else_is_the_operators_choice() {
+    let cluster = Cluster::start(TESSERA, 1);
+    // (text, the choice that it needs, the triples that are left)
+    let cases = [
+        (":ada :lives [ :street 'High' ; :floors (1 2) ] . [] :about :ada ; :says 'well' .", None, 0),
+        ("[] a :Person ; :allergy 'nuts' ; :treatedBy :ada .", Some("keep"), 2),
+        (":ada :treats [ :familyName 'Miller' ] .", Some("keep"), 1),
+        ("[] :member :ada, :cem .", Some("keep"), 1),
+        ("[] :size 2 ; :member :ada, [ a :Donor ] .", Some("keep"), 3),
+        (":ada :lives _:home, [ :flat 1 ] . :ben :lives _:home . _:home :street 'High' .", Some("keep"), 2),
+        (":ada :has [ :on [ a :Visit ; :code :C50 ] ] .", Some("erase"), 0),
+    ];
+    for (number, (text, choice, left)) in cases.into_iter().enumerate() {
+        save(&cluster, &format!("{number}?graph=x:g&replace=true"), &format!("PREFIX : <x:> {text}"));
+        let mut arguments = vec!["--no-purge", "<x:ada>"];
+        if let Some(choice) = choice {
+            assert_ends(&cluster, &arguments, 2, "may be about others");
+            arguments.extend(["--unclear", choice]);
+        }
+        assert_ends(&cluster, &arguments, 0, "deleted");
+        assert_eq!(cluster.tessera(&["export"]).lines().count(), left, "{text}");
+    }
+}
+
+#[test]
+fn a_canary_in_every_place_that_a_purge_reaches_is_gone() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_VOLUME_RECORDS", "3")]);
+    cluster.init();
+    let [former, archive] =
+        ["former", "archive"].map(|it| cluster.directory().join(it).display().to_string());
+    [&former, &archive].into_iter().for_each(|place| _ = cluster.tessera(&["admin", "archive", place]));
+    let linking =
+        file(&cluster, "linking.n3", &format!("{{ ?a <x:matches> ?b }} => {{ ?a {SAME_AS} ?b }} ."));
+    cluster.tessera(&[
+        "dataset",
+        "create",
+        "linked",
+        "--graphs",
+        "x:g",
+        "--rules",
+        "owl-horst",
+        "--rules",
+        &linking,
+    ]);
+    let naming = file(&cluster, "naming.n3", "{ ?a <x:p> ?b } => { ?a <x:contact> <x:canary> } .");
+    cluster.tessera(&["dataset", "create", "dropped", "--graphs", "x:g", "x:canary", "--rules", &naming]);
+    let shapes = file(
+        &cluster,
+        "shapes.ttl",
+        "PREFIX sh: <http://www.w3.org/ns/shacl#> <x:S> sh:targetNode <x:canary> ; sh:nodeKind sh:IRI .",
+    );
+    cluster.tessera(&["admin", "shapes", &shapes]);
+    cluster.tessera(&["admin", "protect", "x:canary"]);
+    let text = "PREFIX me: <x:canary> me: <x:matches> <x:canary-of-dataset> . <x:canary-of-dataset> <x:p> 1 . <x:canary-of-draft> <x:p> 2 .";
+    save(&cluster, "sealed?graph=x:g", text);
+    let mut later = 0..;
+    wait_until("the first record is sealed", || {
+        save(&cluster, &format!("later-{:?}?graph=x:g", later.next().unwrap()), "<x:other> <x:p> 3 .");
+        cluster.tessera(&["run"]);
+        !cluster.get(0, "/metrics").text.contains("tessera_sealed_batches 0")
+    });
+    save(&cluster, "link?draft=one", &format!("<x:canary-of-dataset> {SAME_AS} <x:canary-of-draft> ."));
+    save(&cluster, "more?draft=another", "PREFIX me: <x:canary> <x:canary-of-draft> <x:p> 4 .");
+    save(&cluster, "gone?draft=discarded", "PREFIX me: <x:canary> me: <x:p> 5 .");
+    cluster.tessera(&[
+        "update",
+        "--draft",
+        "reading",
+        "INSERT { <x:other> <x:q> ?o } WHERE { <x:canary> <x:p> ?o }",
+    ]);
+    for command in [
+        "draft discard discarded",
+        "dataset drop dropped",
+        "admin protect --remove x:canary",
+        "admin shapes --clear",
+    ] {
+        cluster.tessera(&Vec::from_iter(command.split(' ')));
+    }
+
+    assert_ends(&cluster, &["<x:canary>", "--block", "--grace", "0s"], 0, &former);
+    for folder in [cluster.data(0), archive.into()] {
+        assert_eq!(files_with(&folder, "canary"), [] as [PathBuf; 0]);
+    }
+    assert!(!cluster.get(0, "/datasets/linked/prefixes").text.contains("canary"));
+    assert_eq!(cluster.put_batch(0, "back", "<x:canary-of-draft> <x:p> <x:o> .").status, 400);
+}
+
+#[test]
+fn a_canary_in_any_other_place_is_named() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let [own, earlier] = ["own.n3", "earlier.n3"]
+        .map(|name| file(&cluster, name, "{ ?a <x:p> ?b } => { ?a <x:contact> <x:canary> } ."));
+    save(&cluster, "donors?graph=x:g", "<x:canary> <x:p> 1 .");
+    cluster.tessera(&["dataset", "create", "lab", "--graphs", "x:g", "x:canary", "--rules", &own]);
+    cluster.tessera(&["admin", "protect", "x:canary*"]);
+    [&*earlier, "rdfs"]
+        .into_iter()
+        .for_each(|rules| _ = cluster.tessera(&["admin", "rules", "--draft", "d", rules]));
+    let ended = super::erase::erase(&cluster, &["<x:canary>", "--grace", "0s"]).output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    let places = ["own.n3", "earlier.n3", "dataset lab", "protected graphs"];
+    assert!(ended.status.code() == Some(1) && places.iter().all(|it| said.contains(it)), "{said}");
+}
+
+#[test]
+fn a_draft_loses_only_what_it_brings_itself() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "donors?graph=x:g", "<x:ada> <x:p> 1 .");
+    save(&cluster, "edit?graph=x:terms&draft=edit", "<x:term> <x:p> 2 .");
+    save(&cluster, "night?graph=x:g&replace=true&draft=night", "<x:ada> <x:p> 1 . <x:ben> <x:p> 3 .");
+    assert_ends(&cluster, &["--no-purge", "<x:ada>"], 0, "deleted");
+    assert_eq!(cluster.get(0, "/drafts/edit").json()["changes"].as_array().unwrap().len(), 1);
+    cluster.tessera(&["draft", "publish", "night"]);
+    assert!(!cluster.tessera(&["export"]).contains("ada"));
+}

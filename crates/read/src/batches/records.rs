@@ -1,0 +1,64 @@
+//! The records that may have a term, and that no purge erases.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessera_api::SettingKind;
+use tessera_catalog::{Catalog, DraftChange, Rules};
+use tessera_node::{Error, Node};
+
+/// The records of batches, the rules of any version, draft or dataset, the settings and the shapes, that have one of `terms`.
+pub(super) async fn records_with(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    terms: &BTreeSet<String>,
+) -> Result<Vec<String>, Error> {
+    let is_wanted =
+        |iri: &String| [iri, iri.trim_end_matches('*')].iter().any(|it| terms.contains(&format!("<{it}>")));
+    let (mut pages, mut records) = (node.pages(catalog.clone(), 0), Vec::new());
+    while let Some(mut page) = pages.next().await? {
+        page.retain(|(id, it)| {
+            [id].into_iter().chain(&it.source.graph).chain(&it.source.imports).any(is_wanted)
+        });
+        records.extend(page.iter().map(|(id, _)| format!("the record of batch {id}")));
+    }
+    records.sort();
+    let shapes = crate::unpack_shapes(&catalog.shapes);
+    records.extend(
+        terms.iter().any(|term| shapes.contains(&format!("{term} "))).then(|| "the shapes".to_owned()),
+    );
+    let naming = catalog.datasets.iter().filter(|(_, it)| it.definition.graphs.0.iter().any(is_wanted));
+    records.extend(naming.map(|(name, _)| format!("the graphs of dataset {name}")));
+    let naming = catalog.settings.values().filter(|it| is_wanted(&it.name)).map(|it| it.kind);
+    records.extend(BTreeSet::from_iter(naming).into_iter().map(|kind| match kind {
+        SettingKind::Protected => "the list of protected graphs".to_owned(),
+        other => format!("a setting of the kind {other:?}").to_lowercase(),
+    }));
+    let mut note = |files: &Rules| {
+        let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
+        // A file that cannot be read may have any term.
+        if !records.contains(&record) && files.iter().any(|file| file.has_any(terms).unwrap_or(true)) {
+            records.push(record);
+        }
+    };
+    let mut noted = Vec::new();
+    for volume in catalog.ledger.volumes.iter() {
+        let sealed = node.read_volume(catalog, volume).await?;
+        if !sealed.rule_sets.is_empty() && sealed.rule_sets != noted {
+            noted.clone_from(&sealed.rule_sets);
+            noted.iter().for_each(&mut note);
+        }
+    }
+    let changes = catalog.drafts.values().flat_map(|draft| draft.changes.values());
+    let of_drafts =
+        changes.filter_map(|it| if let DraftChange::Rules(rules) = &**it { Some(rules) } else { None });
+    let of_datasets = catalog.datasets.values().flat_map(|dataset| &dataset.rules);
+    catalog
+        .rule_sets
+        .values()
+        .chain([&catalog.main.rules])
+        .chain(of_drafts)
+        .chain(of_datasets)
+        .for_each(note);
+    Ok(records)
+}
