@@ -22,6 +22,8 @@ pub enum SettingKind {
     Archive,
     /// The name is that of a dataset, and the value its definition, as JSON.
     Dataset,
+    /// The name is that of a number such as `keep-versions`, and the value that number.
+    Option,
 }
 
 impl fmt::Display for SettingKind {
@@ -34,6 +36,7 @@ impl fmt::Display for SettingKind {
             Self::Revoked => "revocation",
             Self::Blocked => "blocked term",
             Self::Dataset => "dataset",
+            Self::Option => "setting",
         })
     }
 }

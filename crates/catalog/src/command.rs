@@ -46,13 +46,13 @@ pub enum Command {
     /// Forgets a node whose files all have their copies elsewhere.
     Remove { node: NodeId },
     /// An operator changes the numbers of copies. One that is left out stays as it is, and goes on growing with the machines.
-    SetCopies { batch: Option<usize>, segment: Option<usize> },
+    SetCopies { batch: Option<usize>, segment: Option<usize>, at_ms: u64 },
     /// These processes all answer the leader, so the copies grow to [what their machines allow](crate::Catalog::copies_with).
     RaiseCopies { answering: Vec<Holder> },
     /// An operator changes how many of the latest versions keep their files.
-    KeepVersions { count: u64 },
+    KeepVersions { count: u64, at_ms: u64 },
     /// An operator says how many partitions a closure gets when it is next built from the batches.
-    SetPartitions { count: usize },
+    SetPartitions { count: usize, at_ms: u64 },
     /// Gives a version a tag, which keeps it. Without a version, deletes the tag.
     SetTag {
         name: String,
@@ -75,7 +75,7 @@ pub enum Command {
         at_ms: u64,
     },
     /// An operator changes how long the changes between versions are kept.
-    KeepChanges { kept_ms: u64 },
+    KeepChanges { kept_ms: u64, at_ms: u64 },
     /// An operator changes the standing shapes. Those of a backup count only if they were set later than the cluster's.
     SetShapes { shapes: crate::StandingShapes, is_restored: bool },
     /// Records what changed in the [next step](crate::Catalog::next_step).

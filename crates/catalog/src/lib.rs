@@ -31,6 +31,7 @@ mod ledger;
 mod loading;
 mod lost;
 mod nodes;
+mod options;
 mod partition_count;
 pub mod policy;
 mod protection;

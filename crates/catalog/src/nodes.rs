@@ -165,7 +165,7 @@ impl Catalog {
         }
         require(!nodes.is_empty(), "a node")?;
         self.cluster = nodes[0].incarnation as u32;
-        self.copies_wanted = Copies { batch: 3, segment: 2 };
+        self.copies_wanted = crate::options::COPIES;
         self.versions_kept = VERSIONS_KEPT;
         self.edition = crate::EDITION;
         self.changes_kept_ms = crate::change_log::CHANGES_KEPT_MS;

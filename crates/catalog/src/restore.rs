@@ -13,7 +13,7 @@ use tessera_api::{DraftIds, PastPlace, Purged, RestorePart};
 use crate::drafts::RestoredDrafts;
 use crate::fork::Place;
 use crate::refusal::require;
-use crate::{BackedUpChange, Batch, Catalog, Chunk, Event, JobId, Purpose, Refusal, Rules, Version};
+use crate::{BackedUpChange, Batch, Catalog, Chunk, Event, JobId, Purpose, Refusal, Rules, ToDraft, Version};
 
 /// What a backup knows, apart from the triples.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct History {
     /// The changes of its drafts.
     #[serde(default)]
     pub drafts: Vec<BackedUpChange>,
+    /// Those of its drafts that have no changes, with their ids.
+    #[serde(default)]
+    pub empty_drafts: Vec<(ToDraft, u64)>,
     /// As in a [backup](tessera_api::History::draft_ids). Some of them know each of those changes.
     #[serde(default)]
     pub draft_ids: Vec<DraftIds>,
@@ -181,7 +184,7 @@ impl Catalog {
                     .map(|last| (last.number + 1, part.map(|it| it.number)))
                 {
                     Some((next, Some(number))) if number == next && begun.awaited_keys().next().is_none() => {
-                        self.take_over(old, part)
+                        self.take_over(&mut old, part)
                     }
                     Some((next, number)) => require(
                         number.is_some_and(|it| it < next),
@@ -205,14 +208,13 @@ impl Catalog {
         require(part.is_none_or(|part| part.number == 0), "part 0")?;
         self.restore = Some(Restore::new(backup, last_seen));
         (self.main.rules, self.main.versions) = (old.rules.clone(), OrdMap::new());
-        let (drafts, draft_ids) = (std::mem::take(&mut old.drafts), std::mem::take(&mut old.draft_ids));
-        self.take_over(old, part)?;
-        self.take_over_drafts(&History { drafts, draft_ids, ..History::default() });
+        self.take_over(&mut old, part)?;
+        self.take_over_drafts(&old);
         Ok(())
     }
 
     /// Records the versions of a history, or of the next `part` of one, and awaits its batches.
-    fn take_over(&mut self, mut old: History, part: Option<RestorePart>) -> Result<(), Refusal> {
+    fn take_over(&mut self, old: &mut History, part: Option<RestorePart>) -> Result<(), Refusal> {
         let restore = self.restore.take().expect("a restore has begun");
         let Restore { last_seen, mut last_listing, .. } = restore;
         for record in &old.versions {
@@ -232,7 +234,7 @@ impl Catalog {
 
         let mut awaited = OrdMap::new();
         old.batches.sort_by_key(|(_, batch)| (batch.sequence, batch.version));
-        for (id, mut batch) in old.batches {
+        for (id, mut batch) in std::mem::take(&mut old.batches) {
             require(batch.sequence < 1 << 53, "a sequence number that JSON can carry")?;
             let first = batch.version.min(batch.changed_in());
             require(

@@ -108,6 +108,7 @@ impl Catalog {
             SettingKind::Protected => self.follow_protected(),
             SettingKind::Archive => self.follow_archive(),
             SettingKind::Tag => self.follow_tags(),
+            SettingKind::Option => self.follow_options()?,
             SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked => self.access_changes += 1,
         }
         Ok(())

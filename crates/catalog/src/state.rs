@@ -11,7 +11,7 @@ use crate::drafts::{DraftPurge, DraftRun, WaitingRun};
 use crate::{
     Batch, Branch, Command, Copies, Draft, File, FileId, Job, JobId, LastPurge, LayoutId, Ledger,
     LostHistory, Node, NodeId, Outcome, Placement, Preview, Purge, Refusal, Report, Restore, RuleSets, Slot,
-    read_map,
+    options, read_map,
 };
 
 /// All that the cluster has agreed on. Cheap to clone.
@@ -159,6 +159,7 @@ impl Catalog {
     pub fn apply(&mut self, command: &Command) -> Result<Outcome, Refusal> {
         let mut next = self.clone();
         next.note_older_settings();
+        next.note_older_options();
         next.drafts_below.get_or_insert(self.next_job);
         let outcome = next.dispatch(command)?;
         next.advance_purges();
@@ -225,11 +226,24 @@ impl Catalog {
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::NoteSpeeds { percent } => self.note_speeds(percent)?,
             C::Remove { node } => self.remove(*node)?,
-            C::SetCopies { batch, segment } => self.set_copies(*batch, *segment)?,
+            C::SetCopies { batch, segment, at_ms } => {
+                self.set_copies(*batch, *segment)?;
+                batch.inspect(|_| self.note_option(options::BATCH_COPIES, *at_ms));
+                segment.inspect(|_| self.note_option(options::SEGMENT_COPIES, *at_ms));
+            }
             C::RaiseCopies { answering } => self.copies = self.copies_with(answering),
-            C::KeepVersions { count } => self.keep_versions(*count)?,
-            C::SetPartitions { count } => self.set_partitions(*count)?,
-            C::KeepChanges { kept_ms } => self.keep_changes(*kept_ms),
+            C::KeepVersions { count, at_ms } => {
+                self.keep_versions(*count)?;
+                self.note_option(options::KEEP_VERSIONS, *at_ms)
+            }
+            C::SetPartitions { count, at_ms } => {
+                self.set_partitions(*count)?;
+                self.note_option(options::PARTITIONS, *at_ms)
+            }
+            C::KeepChanges { kept_ms, at_ms } => {
+                self.keep_changes(*kept_ms);
+                self.note_option(options::KEEP_CHANGES, *at_ms)
+            }
             C::SetShapes { shapes, is_restored } => self.set_shapes(shapes, *is_restored)?,
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),

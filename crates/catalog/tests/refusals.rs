@@ -278,7 +278,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
 #[test]
 fn two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other() {
     let mut catalog = running();
-    catalog.apply(&SetCopies { batch: Some(1), segment: None }).unwrap();
+    catalog.apply(&SetCopies { batch: Some(1), segment: None, at_ms: 0 }).unwrap();
     // Node 2 was down at the time, so nobody has read its copy.
     for (node, read) in [(0, 1), (1, 0)] {
         let files = vec![(file(0), vec![NodeId(read)])];

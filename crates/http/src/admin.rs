@@ -46,10 +46,10 @@ pub(crate) async fn init(
         ));
     }
     if let Some(count) = init.partitions.filter(|&count| Some(count) != catalog.partitions) {
-        _ = change(&node, Command::SetPartitions { count }).await?;
+        _ = change(&node, Command::SetPartitions { count, at_ms: now_ms() }).await?;
     }
     if batch.or(segment).is_some() && catalog.batches.is_empty() {
-        change(&node, Command::SetCopies { batch, segment }).await
+        change(&node, Command::SetCopies { batch, segment, at_ms: now_ms() }).await
     } else {
         Ok(Json(describe(&node, &catalog)))
     }
@@ -80,7 +80,7 @@ pub(crate) async fn set_copies(
         batch.unwrap_or(now.batch),
         segment.unwrap_or(now.segment)
     ));
-    change(&node, Command::SetCopies { batch, segment }).await
+    change(&node, Command::SetCopies { batch, segment, at_ms: now_ms() }).await
 }
 
 pub(crate) async fn keep_versions(
@@ -89,7 +89,7 @@ pub(crate) async fn keep_versions(
     Json(count): Json<u64>,
 ) -> StatusAnswer {
     caller.changes(format!("{count} versions"));
-    change(&node, Command::KeepVersions { count }).await
+    change(&node, Command::KeepVersions { count, at_ms: now_ms() }).await
 }
 
 pub(crate) async fn keep_changes(
@@ -98,7 +98,7 @@ pub(crate) async fn keep_changes(
     Json(seconds): Json<u64>,
 ) -> StatusAnswer {
     caller.changes(format!("{seconds} seconds of changes"));
-    change(&node, Command::KeepChanges { kept_ms: seconds.saturating_mul(1000) }).await
+    change(&node, Command::KeepChanges { kept_ms: seconds.saturating_mul(1000), at_ms: now_ms() }).await
 }
 
 pub(crate) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {

@@ -225,9 +225,21 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         Ok((past.batch.clone(), record_of(past)?))
     });
     let batches = batches.collect::<Result<_, Error>>()?;
+    let empty = history.drafts.iter().filter(|it| it.changes.is_empty());
+    let empty_drafts = empty.map(|it| (drafts::name_of(it), it.id)).collect();
     let (rules, drafts) = (rule_files(history.rules), drafts::changes_in(history.drafts)?);
     let api::History { other_places, withdrawn_and_purged, .. } = history;
-    Ok(History { rules, rule_sets, versions, batches, drafts, draft_ids, other_places, withdrawn_and_purged })
+    Ok(History {
+        rules,
+        rule_sets,
+        versions,
+        batches,
+        drafts,
+        empty_drafts,
+        draft_ids,
+        other_places,
+        withdrawn_and_purged,
+    })
 }
 
 /// One of them, without its chunks.

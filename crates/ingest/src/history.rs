@@ -48,7 +48,7 @@ pub fn describe_standing(catalog: &Catalog) -> api::History {
     let mut history = describe_history(&catalog.main.rules, std::iter::empty(), std::iter::empty());
     describe_changes(&mut history, catalog.changes(), &RuleSets::new());
     history.cluster = Some(catalog.cluster);
-    history.drafts = crate::drafts::backup::describe(&catalog.draft_records_since(&Catalog::default()));
+    history.drafts = crate::drafts::backup::describe_all(catalog);
     history.draft_ids = catalog.all_draft_ids();
     history.settings.extend(catalog.settings.values().map(|it| api::Setting::clone(it)));
     history

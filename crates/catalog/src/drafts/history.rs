@@ -51,7 +51,7 @@ impl DraftChange {
 
 impl Catalog {
     /// The drafts of clients.
-    pub(super) fn listed_drafts(&self) -> impl Iterator<Item = (&String, &Arc<Draft>)> {
+    pub fn listed_drafts(&self) -> impl Iterator<Item = (&String, &Arc<Draft>)> {
         self.drafts.iter().filter(|(_, draft)| draft.scratch.is_none())
     }
 

@@ -116,7 +116,7 @@ impl<'a> Merge<'a> {
     /// Takes out the changes that a lost history has published or discarded.
     fn end_drafts(&mut self) {
         let Some(sides) = &self.sides else { return };
-        for planned in &mut self.drafts {
+        self.drafts.retain_mut(|planned| {
             let has_ended = |link| sides.iter().any(|ids| ids.has_ended(planned.id, link));
             let awaited = &self.catalog.restore.as_ref().expect("a restore has begun").awaited;
             planned.changes.retain(|PlannedChange { link, change, .. }| {
@@ -130,11 +130,12 @@ impl<'a> Merge<'a> {
                 let of_upload = batch.chunks.first().map(|chunk| Link { id: chunk.file.job.0, after: 0 });
                 !is_repeat && !has_ended(link.or(of_upload))
             });
-            if has_ended(None) {
+            let is_over = has_ended(None);
+            if is_over {
                 planned.id = self.catalog.new_job_id().0;
             }
-        }
-        self.drafts.retain(|planned| !planned.changes.is_empty());
+            !is_over || !planned.changes.is_empty()
+        });
     }
 
     /// Awaits what a lost purge has left of the batches that both sides have. Returns what the backup lacks of that.
@@ -176,30 +177,36 @@ impl<'a> Merge<'a> {
     }
 
     fn add_all(&mut self, old: &History, given_up: &BTreeSet<&String>) {
-        let mut changes = Vec::from_iter(old.drafts.iter().filter(|it| self.is_lost(&it.record)));
+        let is_lost =
+            |it: &DraftRecord| self.is_lost(&it.draft, it.id, it.link, self.catalog.lacks(&it.event()));
+        let mut changes = Vec::from_iter(old.drafts.iter().filter(|it| is_lost(&it.record)));
         changes.sort_by_key(|it| (it.record.id, it.record.position));
         changes
             .chunk_by(|one, other| one.record.id == other.record.id)
             .for_each(|lost| self.add(lost, given_up));
-    }
-
-    fn is_lost(&self, record: &DraftRecord) -> bool {
-        let ToDraft { name, at_ms, .. } = &record.draft;
-        let last_seen = self.catalog.restore.as_ref().map_or(0, |it| it.last_seen);
-        match &self.sides {
-            Some(sides) => {
-                self.catalog.lacks(&record.event())
-                    && !sides.iter().any(|it| it.has_ended(record.id, record.link))
-            }
-            None => {
-                self.drafts.iter().all(|it| it.draft != record.draft)
-                    && !self.catalog.restored_drafts.contains(&(last_seen, name.clone(), *at_ms))
+        for (draft, id) in &old.empty_drafts {
+            let is_free = self.drafts.iter().all(|it| it.draft.name != draft.name);
+            if is_free && self.is_lost(draft, *id, None, !self.catalog.has_had_in_drafts(*id)) {
+                let planned = self.draft_for(draft, id);
+                self.drafts.push(planned);
             }
         }
     }
 
-    /// Takes the draft that is to get this change out of the list, or makes one.
-    fn draft_for(&mut self, DraftRecord { draft, id, .. }: &DraftRecord) -> Planned {
+    /// Whether a draft or its change is to be taken. That the cluster `lacks` it counts only if the backup is its own.
+    fn is_lost(&self, draft: &ToDraft, id: u64, link: Option<Link>, lacks: bool) -> bool {
+        let last_seen = self.catalog.restore.as_ref().map_or(0, |it| it.last_seen);
+        match &self.sides {
+            Some(sides) => lacks && !sides.iter().any(|it| it.has_ended(id, link)),
+            None => {
+                self.drafts.iter().all(|it| it.draft != *draft)
+                    && !self.catalog.restored_drafts.contains(&(last_seen, draft.name.clone(), draft.at_ms))
+            }
+        }
+    }
+
+    /// Takes the draft that is to get the changes of this one out of the list, or makes one.
+    fn draft_for(&mut self, draft: &ToDraft, id: &u64) -> Planned {
         let is_own = self.sides.is_some();
         if let Some(place) = self.drafts.iter().position(|it| is_own && it.id == *id) {
             return self.drafts.remove(place);
@@ -216,7 +223,8 @@ impl<'a> Merge<'a> {
 
     /// Adds the `lost` changes of one draft.
     fn add(&mut self, lost: &[&BackedUpChange], given_up: &BTreeSet<&String>) {
-        let mut planned = self.draft_for(&lost[0].record);
+        let (count, DraftRecord { draft, id, .. }) = (self.drafts.len(), &lost[0].record);
+        let mut planned = self.draft_for(draft, id);
         let hashes_in = |drafts: &[Planned]| {
             let batches = drafts.iter().flat_map(|it| &it.changes).filter_map(|it| it.change.as_batch());
             HashMap::<_, _>::from_iter(batches.map(|(id, batch)| (id.clone(), batch.content_hash)))
@@ -277,7 +285,9 @@ impl<'a> Merge<'a> {
             }
             planned.changes.insert(self.place_of(*link, &planned), new);
         }
-        self.drafts.push(planned);
+        if !planned.changes.is_empty() || self.drafts.len() < count {
+            self.drafts.push(planned);
+        }
     }
 
     /// A lost change follows those that its history had.

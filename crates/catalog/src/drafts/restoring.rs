@@ -151,14 +151,14 @@ impl Catalog {
                 restored.await_chunks(theirs, lacking.remove(&theirs.key).and_then(|it| it.left_here));
             }
         }
-        for planned in Arc::make_mut(&mut restored.drafts) {
-            if planned.changes.iter().flat_map(|it| &it.key).any(|key| lacking.contains_key(key)) {
-                if !accept_loss {
-                    return Err(Refusal::StillLost(format!("a batch of draft {}", planned.draft.name)));
-                }
-                let own = self.listed_drafts().find(|(_, it)| it.id == planned.id);
-                planned.changes = own.map(|it| Planned::of(it).changes).unwrap_or_default();
+        let drafts = Arc::make_mut(&mut restored.drafts);
+        let is_partial =
+            |it: &mut Planned| it.changes.iter().flat_map(|it| &it.key).any(|key| lacking.contains_key(key));
+        for planned in Vec::from_iter(drafts.extract_if(.., is_partial)) {
+            if !accept_loss {
+                return Err(Refusal::StillLost(format!("a batch of draft {}", planned.draft.name)));
             }
+            drafts.extend(self.listed_drafts().find(|(_, it)| it.id == planned.id).map(Planned::of));
         }
         *self.restored_mut() = Some(restored);
         self.finish_drafts();
@@ -215,12 +215,8 @@ impl Catalog {
             draft.links.extend(link.map(|link| (draft.changes.len(), link)));
             draft.push_shared(change);
         }
-        if !draft.changes.is_empty() {
-            self.drafts.insert(name.clone(), Arc::new(draft));
-            self.rebase(&name);
-        } else if self.drafts.contains_key(&name) {
-            self.remove_draft(&name, planned.id).expect("any other of that name has ended");
-        }
+        self.drafts.insert(name.clone(), Arc::new(draft));
+        self.rebase(&name);
     }
 
     /// For a catalog from before a purge.

@@ -136,7 +136,7 @@ async fn curate(world: World) {
 
 /// Records steps, small and large, from a copy of the catalog that may be old. Now and then a disk needs their room.
 pub async fn keep_changes(world: World) {
-    world.apply(Command::KeepChanges { kept_ms: u64::MAX }).unwrap();
+    world.apply(Command::KeepChanges { kept_ms: u64::MAX, at_ms: 0 }).unwrap();
     loop {
         let next = world.catalog().next_step();
         world.idle(60).await;

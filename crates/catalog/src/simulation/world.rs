@@ -286,7 +286,7 @@ impl Sim {
         let nodes: Vec<_> = (0..nodes).map(|node| outside::add_computer(&world, node % machines)).collect();
         world.apply(Command::Create { nodes: nodes.clone(), rules: Rules::default() }).unwrap();
         // Until a test asks for them, with `outside::keep_changes`.
-        world.apply(Command::KeepChanges { kept_ms: 0 }).unwrap();
+        world.apply(Command::KeepChanges { kept_ms: 0, at_ms: 0 }).unwrap();
         (0..nodes.len()).for_each(|node| node::start(&world, NodeId(node as u32)));
         outside::start(&world);
         let tick = Duration::from_millis([5, 50, 500][world.below(3)]);

@@ -299,3 +299,28 @@ fn a_backup_is_not_given_the_chunks_of_another_batch_with_the_same_id() {
     site.update("--id delivery", "INSERT DATA { :other a :Gene }");
     assert_eq!(site.ask("GET", &path, "", "").status, 404);
 }
+
+#[test]
+fn a_restore_keeps_copies_retention_and_empty_drafts() {
+    let mut old = Site::start(3);
+    for setting in ["copies --segment 3", "keep-versions 9", "keep-changes 30days"] {
+        old.ok(&format!("admin {setting}"), "");
+    }
+    old.json("PUT", "/drafts/quiet");
+    old.add_gene("", "first");
+    old.ok("backup", &old.path("backup"));
+    (0..3).for_each(|node| old.kill(node));
+    old.salvage(&old.path("salvage"));
+    let settings = |site: &Site| {
+        ["segment_copies", "versions_kept", "changes_kept_seconds"].map(|name| site.status(0)[name].take())
+    };
+    let same = Site::start(3);
+    same.ok(TAKE_BACK, &old.path("backup"));
+    assert_eq!(settings(&same), [3, 9, 30 * 86_400]);
+    assert_eq!(same.draft_names(), ["quiet"]);
+
+    let smaller = Site::start(1);
+    smaller.ok("admin keep-versions 3", "");
+    smaller.ok(TAKE_BACK, &old.path("salvage"));
+    assert_eq!(settings(&smaller), [1, 3, 30 * 86_400]);
+}

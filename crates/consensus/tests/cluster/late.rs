@@ -92,12 +92,12 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
     let drain = |draining| Command::Drain { node: NodeId(1), draining };
     let cases = [
         (rules("old"), rules("new")),
-        (Command::KeepVersions { count: 2 }, Command::KeepVersions { count: 9 }),
-        (Command::KeepChanges { kept_ms: 1 }, Command::KeepChanges { kept_ms: 9 }),
+        (Command::KeepVersions { count: 2, at_ms: 0 }, Command::KeepVersions { count: 9, at_ms: 0 }),
+        (Command::KeepChanges { kept_ms: 1, at_ms: 0 }, Command::KeepChanges { kept_ms: 9, at_ms: 0 }),
         (drain(true), drain(false)),
         (
             Command::Purge { at_ms: 0, drop_tags: false, runs_first: false },
-            Command::KeepVersions { count: 8 },
+            Command::KeepVersions { count: 8, at_ms: 0 },
         ),
     ];
     for (old, new) in cases {
@@ -128,9 +128,9 @@ async fn a_proposal_that_is_overtaken_while_its_sender_waits_is_applied() {
     let held = set_trap();
     let overtake = async {
         let held = held.await.unwrap();
-        retry(async || leader.propose(Command::KeepChanges { kept_ms: 9 }).await).await;
+        retry(async || leader.propose(Command::KeepChanges { kept_ms: 9, at_ms: 0 }).await).await;
         held.deliver().await;
     };
-    tokio::join!(overtake, retry(async || far.propose(Command::KeepVersions { count: 9 }).await));
+    tokio::join!(overtake, retry(async || far.propose(Command::KeepVersions { count: 9, at_ms: 0 }).await));
     assert_eq!(far.local().versions_kept, 9);
 }

@@ -171,7 +171,10 @@ async fn a_voter_can_be_stopped_as_soon_as_it_has_been_removed() {
     for (leaving, staying) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
         let mut cluster = Cluster::created(2).await;
         let (asked, node) = (cluster.node(staying), cluster.node(leaving).holder().unwrap().node);
-        retry(async || asked.propose(Command::SetCopies { batch: Some(1), segment: Some(1) }).await).await;
+        retry(async || {
+            asked.propose(Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }).await
+        })
+        .await;
         remove(&cluster, staying, node).await;
         cluster.kill([leaving]).await;
         cluster.save(staying).await;
@@ -184,7 +187,10 @@ async fn a_repeated_removal_finds_no_such_node_only_once_it_has_lost_its_vote() 
         let mut cluster = Cluster::created(2).await;
         let staying = cluster.leader().await;
         let (asked, node) = (cluster.node(staying), cluster.node(1 - staying).holder().unwrap().node);
-        retry(async || asked.propose(Command::SetCopies { batch: Some(1), segment: Some(1) }).await).await;
+        retry(async || {
+            asked.propose(Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }).await
+        })
+        .await;
         tokio::select! {
             () = remove(&cluster, staying, node) => {}
             () = remove(&cluster, staying, node) => {}

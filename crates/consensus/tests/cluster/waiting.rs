@@ -186,7 +186,9 @@ async fn an_only_voter_goes_on_although_it_has_heard_of_the_leader_that_it_repla
     cluster.ready().await;
     eventually("two voters", || cluster.voters().len() == 2).await;
     let node = cluster.node(0).holder().unwrap().node;
-    for command in [Command::SetCopies { batch: Some(1), segment: Some(1) }, Command::Remove { node }] {
+    for command in
+        [Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }, Command::Remove { node }]
+    {
         cluster.node(1).propose(command).await.unwrap();
     }
     // The old node soon has no vote, but names itself as the leader for a second.
@@ -237,7 +239,9 @@ async fn a_node_that_only_removed_voters_know_of_must_be_a_seed_to_join_an_only_
     let mut cluster = overridden_without_its_last_node().await;
     let catalog = cluster.node(2).local();
     let (&node, _) = catalog.nodes.iter().find(|(_, it)| it.profile.address == cluster.address(0)).unwrap();
-    for command in [Command::SetCopies { batch: Some(1), segment: Some(1) }, Command::Remove { node }] {
+    for command in
+        [Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }, Command::Remove { node }]
+    {
         cluster.node(2).propose(command).await.unwrap();
     }
     cluster.start([3]).await;

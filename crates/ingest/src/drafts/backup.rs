@@ -45,6 +45,16 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
     drafts.into_values().collect()
 }
 
+/// All drafts of a catalog. One without changes has no records.
+pub(crate) fn describe_all(catalog: &Catalog) -> Vec<PastDraft> {
+    let mut drafts = describe(&catalog.draft_records_since(&Catalog::default()));
+    for (name, it) in catalog.listed_drafts().filter(|(_, it)| it.changes.is_empty()) {
+        let (draft, owner, changes, links) = (name.clone(), it.owner.clone(), Vec::new(), Vec::new());
+        drafts.push(PastDraft { draft, id: it.id, owner, created_ms: it.created_ms, changes, links });
+    }
+    drafts
+}
+
 /// The name under which a backup has the chunks of a draft's batch.
 pub fn key_of(draft: u64, batch: &str) -> String {
     format!("{draft}{SEPARATOR}{batch}")
@@ -85,12 +95,21 @@ pub(crate) fn ids_in(history: &api::History) -> Vec<DraftIds> {
     all
 }
 
+/// What the catalog knows a draft by.
+pub(crate) fn name_of(past: &PastDraft) -> ToDraft {
+    ToDraft {
+        name: past.draft.clone(),
+        sender: past.owner.clone(),
+        at_ms: past.created_ms,
+        ..ToDraft::default()
+    }
+}
+
 /// The changes of a backup's drafts as the catalog has them.
 pub(crate) fn changes_in(drafts: Vec<PastDraft>) -> Result<Vec<BackedUpChange>, Error> {
     let mut all = Vec::new();
     for mut past in drafts {
-        let (name, sender) = (past.draft.clone(), past.owner.clone());
-        let draft = ToDraft { name, sender, at_ms: past.created_ms, ..ToDraft::default() };
+        let draft = name_of(&past);
         for (position, change) in std::mem::take(&mut past.changes).into_iter().enumerate() {
             let (key, chunks) = change.record().map(|it| (it.batch.clone(), it.chunks)).unwrap_or_default();
             let change = Arc::new(match change {
