@@ -179,6 +179,9 @@ impl Catalog {
         if place == Place::Fork {
             self.check_erasures(&mut fork, old, &forks, accept_loss)?;
             self.check_lost_withdrawals(&mut fork, old, accept_loss)?;
+            if let Some(id) = self.withdrawn_and_purged_in_draft(old).filter(|_| !accept_loss) {
+                return Err(Refusal::WithdrawnAndPurged(id.clone()));
+            }
         }
         Ok(fork)
     }

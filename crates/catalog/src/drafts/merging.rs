@@ -11,7 +11,7 @@ use tessera_api::{BatchKind, DraftIds, Link};
 
 use super::renamed;
 use super::restoring::{Planned, PlannedChange, RestoredDrafts};
-use crate::{BackedUpChange, Catalog, DraftChange, DraftRecord, Event, History, ToDraft};
+use crate::{BackedUpChange, Batch, Catalog, DraftChange, DraftRecord, Event, History, ToDraft};
 
 struct Merge<'a> {
     catalog: &'a mut Catalog,
@@ -51,6 +51,37 @@ impl Catalog {
             }
         }
         patches
+    }
+
+    /// A patch or a replacement that one side has withdrawn from a draft, and whose removals there the other has carried out in a purge.
+    pub(crate) fn withdrawn_and_purged_in_draft<'a>(&self, old: &'a History) -> Option<&'a String> {
+        let (sides, mut ours) = (old.sides_in(self)?, HashMap::new());
+        for (_, draft) in self.listed_drafts() {
+            for (position, change) in &draft.changes {
+                let is_new = !is_common(sides.iter().copied(), draft.links.get(position).copied());
+                match &**change {
+                    DraftChange::Batch { id, record, .. } => {
+                        _ = ours.insert((draft.id, id), (&**record, None))
+                    }
+                    DraftChange::Withdrawal(id) => {
+                        _ = ours.entry((draft.id, id)).and_modify(|it| it.1 = Some(is_new))
+                    }
+                    DraftChange::Rules(_) => {}
+                }
+            }
+        }
+        let has_removed = |batch: &Batch| batch.source.kind != BatchKind::Add && batch.purged.is_some();
+        old.drafts.iter().find_map(|BackedUpChange { record, .. }| match &*record.change {
+            DraftChange::Batch { id, record: theirs, .. } => {
+                let is_withdrawn_since = ours.get(&(record.id, id))?.1?;
+                (is_withdrawn_since && has_removed(theirs) && self.lost_purge().is_some()).then_some(id)
+            }
+            DraftChange::Withdrawal(id) => {
+                let (batch, withdrawal) = ours.get(&(record.id, id))?;
+                (has_removed(batch) && withdrawal.is_none()).then_some(id)
+            }
+            DraftChange::Rules(_) => None,
+        })
     }
 
     /// Awaits the drafts of another cluster.

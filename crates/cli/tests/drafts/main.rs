@@ -2,6 +2,7 @@
 
 mod catching_up;
 mod datasets;
+mod forked_histories;
 mod histories;
 mod isolation;
 mod keeping;

@@ -1,0 +1,203 @@
+//! Random histories that fork. A restore either gives what a plain model gives, or is refused and changes nothing.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use fastrand::Rng;
+
+use crate::Site;
+
+/// What the batch with some number does to the one graph. No two batches add the same triple.
+#[derive(Clone, Copy, Debug)]
+enum Rows {
+    Add,
+    Replace,
+    Delete(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Batch(usize),
+    /// A batch, and the step that withdrew it.
+    Withdrawal(usize, usize),
+}
+
+/// One side of a fork.
+#[derive(Clone, Debug, Default)]
+struct Side {
+    live: Vec<Change>,
+    /// The step that made each open draft, by its name.
+    open: BTreeMap<&'static str, usize>,
+    /// The changes of each draft, even if it has ended.
+    drafts: BTreeMap<usize, Vec<Change>>,
+    /// The step of the last purge.
+    purged_at: usize,
+}
+
+struct Story {
+    random: Rng,
+    rows: BTreeMap<usize, Rows>,
+    step: usize,
+}
+
+fn batches(changes: &[Change]) -> impl Iterator<Item = usize> {
+    changes.iter().filter_map(|it| if let Change::Batch(number) = it { Some(*number) } else { None })
+}
+
+fn is_withdrawn(changes: &[Change], batch: usize) -> bool {
+    changes.iter().any(|it| matches!(it, Change::Withdrawal(number, _) if *number == batch))
+}
+
+impl Story {
+    fn play(&mut self, site: &Site, side: &mut Side, steps: usize) {
+        for _ in 0..steps {
+            self.step += 1;
+            let (step, name) = (self.step, self.random.choice([None, Some("a"), Some("b")]).unwrap());
+            match (self.random.usize(..12), name.filter(|name| side.open.contains_key(name))) {
+                (0, _) => {
+                    site.ok("admin purge", "");
+                    side.purged_at = step;
+                }
+                (roll @ 1..=4, Some(name)) => {
+                    site.ok(if roll > 1 { "draft publish --force" } else { "draft discard" }, name);
+                    let changes = &side.drafts[&side.open.remove(name).unwrap()];
+                    side.live.extend(changes.iter().filter(|_| roll > 1));
+                }
+                (roll, _) => self.change(site, side, name, roll >= 10),
+            }
+        }
+    }
+
+    fn change(&mut self, site: &Site, side: &mut Side, draft: Option<&'static str>, withdraws: bool) {
+        let (step, query) = (self.step, draft.map(|name| format!("draft={name}")).unwrap_or_default());
+        let changes = match draft {
+            Some(name) => side.drafts.entry(*side.open.entry(name).or_insert(step)).or_default(),
+            None => &mut side.live,
+        };
+        let earlier = self.random.choice(Vec::from_iter(batches(changes)));
+        if let Some(batch) =
+            earlier.filter(|it| withdraws && *it > side.purged_at && !is_withdrawn(changes, *it))
+        {
+            site.json("DELETE", &format!("/batches/{batch}?{query}"));
+            return changes.push(Change::Withdrawal(batch, step));
+        }
+        let quad = |number| format!("<x:{number}> <x:is> <x:held> <x:g> .\n");
+        let (rows, more, media_type, body) = match (self.random.usize(..5), earlier) {
+            (0, Some(batch)) => {
+                (Rows::Delete(batch), "", "application/rdf-patch", format!("D {}", quad(batch)))
+            }
+            (1, _) => {
+                (Rows::Replace, "&replace=true&graph=x:g", "text/turtle", quad(step).replace("<x:g>", ""))
+            }
+            _ => (Rows::Add, "", "application/n-quads", quad(step)),
+        };
+        let answer = site.ask("PUT", &format!("/batches/{step}?{query}{more}"), media_type, &body);
+        assert!(answer.status < 300, "{answer:?}");
+        self.rows.insert(step, rows);
+        changes.push(Change::Batch(step));
+    }
+
+    fn held(&self, changes: &[Change]) -> BTreeSet<usize> {
+        let mut held = BTreeSet::new();
+        for batch in batches(changes).filter(|it| !is_withdrawn(changes, *it)) {
+            match self.rows[&batch] {
+                Rows::Add => drop(held.insert(batch)),
+                Rows::Replace => held = [batch].into(),
+                Rows::Delete(other) => drop(held.remove(&other)),
+            }
+        }
+        held
+    }
+
+    /// The lost changes come first. Those that both sides have made count there only if another lost batch follows them.
+    fn assert_merged(&self, site: &Site, lost: &Side, since: &Side) {
+        let all = [&lost.live[..], &since.live].concat();
+        let is_lost = |it: &Change| {
+            matches!(it, Change::Batch(number) if !is_withdrawn(&all, *number)) && !since.live.contains(it)
+        };
+        let (first, rest) =
+            lost.live.split_at(lost.live.iter().rposition(is_lost).map_or(0, |place| place + 1));
+        let mut seen = BTreeSet::new();
+        let live =
+            Vec::from_iter([first, &since.live, rest].concat().into_iter().filter(|it| seen.insert(*it)));
+        let read = |options: &str| {
+            BTreeSet::from_iter(
+                site.select(options, "?x :is :held").split_whitespace().map(|it| it.parse().unwrap()),
+            )
+        };
+        assert_eq!(read(""), self.held(&live));
+
+        let mut drafts = BTreeMap::<usize, Vec<Change>>::new();
+        for (draft, changes) in lost.drafts.iter().chain(&since.drafts) {
+            let has_ended = |change, side: &Side| {
+                side.open.values().all(|it| it != draft)
+                    && side.drafts.get(draft).is_some_and(|it| it.contains(change))
+            };
+            let merged = drafts.entry(*draft).or_default();
+            let left = changes
+                .iter()
+                .filter(|it| !merged.contains(it) && !has_ended(*it, lost) && !has_ended(*it, since));
+            merged.extend(Vec::from_iter(left));
+        }
+        let mut expected = BTreeMap::from_iter(drafts.values().map(|it| (Vec::from_iter(batches(it)), it)));
+        expected.remove(&Vec::new());
+        for draft in site.json("GET", "/admin/backup")["drafts"].as_array().unwrap() {
+            let own = draft["changes"].as_array().unwrap().iter().filter(|it| it["change"] == "batch");
+            let own = Vec::from_iter(own.map(|it| it["batch"].as_str().unwrap().parse::<usize>().unwrap()));
+            let Some(changes) = expected.remove(&own) else {
+                assert!(own.is_empty(), "{} has {own:?}", draft["draft"]);
+                continue;
+            };
+            // A purge may have made a live batch final.
+            if !batches(&live).any(|batch| is_withdrawn(changes, batch)) {
+                let options = format!("--draft {}", draft["draft"].as_str().unwrap());
+                assert_eq!(read(&options), self.held(&[&live[..], changes].concat()), "{options}");
+            }
+        }
+        assert!(expected.is_empty(), "the drafts with {expected:?} are missing");
+    }
+}
+
+fn fork_and_restore(seed: u64) {
+    let story = RefCell::new(Story { random: Rng::with_seed(seed), rows: BTreeMap::new(), step: 0 });
+    let [common, lost, since]: [RefCell<Side>; 3] = Default::default();
+    let go_on = |site: &Site, side: &RefCell<Side>, steps| {
+        side.replace(common.borrow().clone());
+        story.borrow_mut().play(site, &mut side.borrow_mut(), steps);
+    };
+    let (mut site, place) = Site::forked(
+        |site| story.borrow_mut().play(site, &mut common.borrow_mut(), 9),
+        |site| {
+            go_on(site, &lost, 8);
+            // So there is an alarm whatever those steps were. It is acknowledged by every node.
+            site.ok("admin rules rdfs", "");
+        },
+        |site| go_on(site, &since, 6),
+    );
+    let (story, lost, since) = (story.into_inner(), lost.into_inner(), since.into_inner());
+    eprintln!("seed {}\n{:?}\n{lost:?}\n{since:?}", seed / 2, story.rows);
+
+    let mut interrupted = site.command(&["restore", &place, "--last-seen", "50"]);
+    let first = interrupted.env("TESSERA_FAILPOINTS", "restore-after-batch=crash").output().unwrap();
+    if first.status.code().is_some_and(|code| code != 0) {
+        let has_purged = lost.purged_at.max(since.purged_at) > common.borrow().purged_at;
+        assert!(has_purged && String::from_utf8_lossy(&first.stderr).contains("purge"), "{first:?}");
+        return assert!(site.get(0, "/status").text.contains("has lost"));
+    }
+    site.ok("restore --last-seen 50", &place);
+    story.assert_merged(&site, &lost, &since);
+
+    site.ok("admin copies --batch 3", "");
+    site.ok("admin rules rdfs", "");
+    site.ok("backup", &site.path("backup"));
+    (0..3).for_each(|node| site.kill(node));
+    site.salvage(&site.path("again"));
+    let new = Site::start(1);
+    new.ok("restore --last-seen 60", &site.path(["backup", "again"][seed as usize % 2]));
+    story.assert_merged(&new, &lost, &since);
+}
+
+#[test]
+fn a_restore_gives_what_the_model_gives_or_is_refused() {
+    crate::histories::seeds().flat_map(|seed| [2 * seed, 2 * seed + 1]).for_each(fork_and_restore);
+}
