@@ -1,16 +1,13 @@
 //! A limit on memory holds for the terms that rules compute. The test has a process to itself, since it reads that one's peak.
 
+#[path = "common/peak.rs"]
+mod peak;
+
 use std::sync::Mutex;
 
 use tessera_conformance::turtle;
 use tessera_engine::{StoredClosure, Tuning};
 use tessera_rules::{RuleFile, RuleSet};
-
-fn peak_bytes() -> usize {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() << 10
-}
 
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
@@ -26,7 +23,7 @@ fn computed_terms_that_do_not_fit_go_to_files() {
     let tuning = Tuning { memory_bytes: Some(64 << 20), compress_terms: false, ..Tuning::default() };
     let input = || Ok(input.lock().unwrap().take());
     let closure = StoredClosure::empty(2).extend(&rules, 2, tuning, input, |_, _, _| ()).unwrap();
-    let (peak_bytes, computed_bytes) = (peak_bytes(), WORDS * WORDS * 2 * WORD_BYTES);
+    let (peak_bytes, computed_bytes) = (peak::peak_bytes(), WORDS * WORDS * 2 * WORD_BYTES);
     assert!(peak_bytes < computed_bytes / 2, "{peak_bytes} for {computed_bytes}");
 
     let closure = tessera_query::Closure::local(closure.header.layout, closure.partitions);

@@ -109,6 +109,34 @@ fn pairs(seed: u64) -> Case {
     Case { seed, rules, increments: vec![triples] }
 }
 
+/// Rules equate terms by bodies that do not say the same of both, or that test values.
+fn lopsided_keys(seed: u64) -> Case {
+    let mut rng = Rng::with_seed(!seed);
+    let rules = [
+        "{ ?x :p ?k . ?y :p ?k . ?k string:startsWith 'a' } => { ?x = ?y }",
+        "{ ?x :p ?k . ?y :p ?k . ?k a tessera:Resource } => { ?x = ?y }",
+        "{ ?x :p ?k ; :in :0 . ?y :p ?k } => { ?x = ?y }",
+        "{ ?x :p ?k ; :in :1 . ?y :p ?k } => { ?x = ?y }",
+        "{ ?x :p ?k ; :in :2 . ?y :p ?k } => { ?x :q ?y }",
+        "{ ?x :q ?k . ?y :p ?k ; :in ?c . ?c :key :p } => { ?x = ?y }",
+        "{ ?k :p ?x ; :q ?y } => { ?x = ?y }",
+        "{ ?x :p ?k . ?y :q ?l . ?k string:startsWith ?l } => { ?x = ?y }",
+        "{ ?x :p ?k ; :in ?c . ?y :q ?l ; :in ?c . ?k string:matches ?l } => { ?x = ?y }",
+        "{ ?x :p ?k ; :q ?l . ?y :q ?k . ?k string:matches ?l } => { ?x = ?y }",
+        "{ ?c :key ?p . ?x ?p ?k . ?y :in ?c ; ?p ?k } => { ?x = ?y }",
+        "{ ?p :via ?q . ?x ?q ?k . ?k :in ?y } => { ?x ?p ?y }",
+    ];
+    let prefixes = "@prefix : <a:> . @prefix tessera: <urn:tessera:> . @prefix string: <http://www.w3.org/2000/10/swap/string#> .";
+    let chosen = rules.into_iter().filter(|_| rng.u8(..4) == 0).map(|rule| format!("{prefixes} {rule} ."));
+    let mut case = Case { rules: chosen.chain(["equality".into()]).collect(), ..pairs(seed) };
+    case.increments[0].extend([SAME_AS, "<a:near>"].map(|it| [it, "<a:via>", "<a:q>"].map(String::from)));
+    for _ in 0..6 {
+        let [predicate, text] = [["<a:p>", "<a:q>"], ["\"a\"", "\"ab\""]].map(|it| it[rng.usize(..2)].into());
+        case.increments[0].push([format!("<a:{}>", rng.u8(..9)), predicate, text]);
+    }
+    case
+}
+
 /// Things agree on most of a key of seven or eight properties, whose list may branch or loop.
 fn long_key(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);
@@ -169,6 +197,11 @@ fn a_rule_that_lists_pairs_and_waits_misses_nothing() {
 }
 
 #[test]
+fn a_rule_that_equates_and_waits_misses_nothing() {
+    check_both_ways(lopsided_keys, 0..48);
+}
+
+#[test]
 fn a_long_key_that_waits_misses_nothing() {
     check_long_keys(4..8);
 }
@@ -178,5 +211,6 @@ fn a_long_key_that_waits_misses_nothing() {
 fn hundreds_more() {
     check_both_ways(transitive, 10_000..10_150);
     check_both_ways(pairs, 10_000..10_150);
+    check_both_ways(lopsided_keys, 10_000..10_150);
     check_long_keys(10_000..10_024);
 }

@@ -11,7 +11,7 @@
 //! | by range | `n`, for ranges that are shorter than 4ⁿ keys | where the range starts |
 //! | by prefix | `n`, for texts of more than 4n bytes | a hash of those bytes, and then the next four |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use tessera_rules::{BuiltIn, Operand, SortKey};
@@ -30,8 +30,12 @@ use crate::{
 const GROUPS: u64 = 255;
 const LEVELS: u64 = 32;
 const LEVEL_BYTES: usize = 4;
-/// Listing a subject takes about as much memory as so many entries.
-const ENTRIES_PER_SUBJECT: usize = 64;
+/// A triple that is being listed takes, with its text, about as much memory as so many entries.
+const ENTRIES_PER_TRIPLE: usize = 32;
+/// The triples of so many subjects are read at a time, until a portion is full.
+const SUBJECTS_PER_READ: usize = 64;
+/// A subject with more pairs of a key and a group is listed just once, among those that every search finds.
+const ENTRIES_PER_SUBJECT_MAX: usize = 1 << 16;
 
 /// Adds the delta to the `indexes`, or all triples to one that is new. The store then has these and no others. Returns the work.
 pub(crate) fn update(
@@ -49,25 +53,43 @@ pub(crate) fn update(
             continue;
         }
         let age = if is_new { Age::All } else { Age::Delta };
-        // Where each partition goes on.
-        let mut next = Vec::from_iter(store.stored().map(|_| Some(Id::MIN)));
-        let room = (exchange.budget.sorted_entries / ENTRIES_PER_SUBJECT / next.len().max(1)).max(1);
+        // The subjects that each partition has yet to list, and where it finds more.
+        let mut next = Vec::from_iter(store.stored().map(|_| (VecDeque::new(), Some(Id::MIN))));
+        let room = (exchange.budget.sorted_entries / ENTRIES_PER_TRIPLE / next.len().max(1)).max(1);
         loop {
-            let portions = Vec::from_iter(store.stored().zip(&mut next).map(|(stored, next)| {
-                let reader = store.reader(stored, Order::BySubject, age);
-                let mut subjects = next.map_or(Vec::new(), |from| subjects(index, reader, from, room + 1));
-                *next = subjects.get(room).copied();
-                subjects.truncate(room);
-                subjects
+            let portions = Vec::from_iter(store.stored().zip(&mut next).map(|(stored, (waiting, next))| {
+                if let Some(from) = next.filter(|_| waiting.is_empty()) {
+                    *waiting =
+                        subjects(index, store.reader(stored, Order::BySubject, age), from, room + 1).into();
+                    *next = waiting.remove(room);
+                }
+                portion(index, waiting, stored, room)
             }));
             work += add(index, &portions, store, exchange);
-            if !exchange.complete(Any(next.iter().any(Option::is_some))) {
+            if !exchange
+                .complete(Any(next.iter().any(|(waiting, next)| !waiting.is_empty() || next.is_some())))
+            {
                 break;
             }
         }
     }
     store.range_indexes = indexes.into_iter().map(RangeIndex::id).collect();
     work
+}
+
+/// Some subjects, each with its [objects].
+type Portion = Vec<(Id, [Vec<Id>; 3])>;
+
+/// Takes the first of the `waiting` subjects, until they have about `triples_max`.
+fn portion(index: RangeIndex, waiting: &mut VecDeque<Id>, stored: &Partition, triples_max: usize) -> Portion {
+    let (mut portion, mut triples) = (Portion::new(), 0);
+    while triples < triples_max && !waiting.is_empty() {
+        let subjects = Vec::from_iter(waiting.drain(..SUBJECTS_PER_READ.min(waiting.len())));
+        let objects = objects(index, &subjects, stored);
+        triples += objects.iter().flatten().map(Vec::len).sum::<usize>();
+        portion.extend(subjects.into_iter().zip(objects));
+    }
+    portion
 }
 
 /// As much of a literal as an index lists.
@@ -87,12 +109,9 @@ impl Listed {
     }
 }
 
-/// Lists some `subjects` of each of the worker's partitions. Returns the work.
-fn add(index: RangeIndex, subjects: &[Vec<Id>], store: &mut Store, exchange: &mut Exchange) -> u64 {
-    let objects = Vec::from_iter(
-        subjects.iter().zip(store.stored()).map(|(subjects, stored)| objects(index, subjects, stored)),
-    );
-    let literals = objects.iter().flatten().flat_map(|[starts, ends, _]| starts.iter().chain(ends));
+/// Lists a portion of each of the worker's partitions. Returns the work.
+fn add(index: RangeIndex, portions: &[Portion], store: &mut Store, exchange: &mut Exchange) -> u64 {
+    let literals = portions.iter().flatten().flat_map(|(_, [starts, ends, _])| starts.iter().chain(ends));
     let (literals, mut texts) = (Vec::from_iter(literals.copied()), HashMap::new());
     fetch_texts(literals.clone(), store, exchange).for_each(
         &literals,
@@ -103,19 +122,26 @@ fn add(index: RangeIndex, subjects: &[Vec<Id>], store: &mut Store, exchange: &mu
         },
     );
     let mut work = texts.len();
-    for (place, (subjects, objects)) in subjects.iter().zip(objects).enumerate() {
-        let mut entries = Vec::new();
-        for (&subject, objects) in subjects.iter().zip(objects) {
-            // A hub's triples are spread out, so no partition knows its range.
-            if store.is_spread(Order::BySubject, subject) {
-                entries.push(Entry::new(predicate(index, GROUPS, 0), Id::MIN, subject));
-            } else {
-                list(index, subject, &objects, &texts, &mut entries);
+    for (place, portion) in portions.iter().enumerate() {
+        let mut left = portion.iter();
+        loop {
+            let mut entries = Vec::new();
+            // Sorting them takes as much again, and so may a growing list.
+            while entries.len() <= exchange.budget.sorted_entries / 4
+                && let Some((subject, objects)) = left.next()
+            {
+                // A hub's triples are spread out, so no partition knows its range.
+                if store.is_spread(Order::BySubject, *subject)
+                    || !list(index, *subject, objects, &texts, &mut entries)
+                {
+                    entries.push(Entry::new(predicate(index, GROUPS, 0), Id::MIN, *subject));
+                }
             }
-        }
-        consolidate(&mut entries);
-        work += entries.len();
-        if !entries.is_empty() {
+            if entries.is_empty() {
+                break;
+            }
+            consolidate(&mut entries);
+            work += entries.len();
             let ranges = store.hold(SortedRun::of_sorted(&entries));
             store.push(place, Segment { ranges, generation: store.generation, ..Segment::default() });
             store.merge_delta(place);
@@ -161,29 +187,38 @@ fn objects(index: RangeIndex, subjects: &[Id], stored: &Partition) -> Vec<[Vec<I
     objects
 }
 
-/// Appends the entries for one subject. If it has several starts or ends, its range covers them all.
+/// Appends the entries for one subject, unless they are too many. If it has several starts or ends, its range covers them all.
 fn list(
     index: RangeIndex,
     subject: Id,
     [starts, ends, groups]: &[Vec<Id>; 3],
     texts: &HashMap<Id, Listed>,
     entries: &mut Vec<Entry>,
-) {
-    let groups = groups.iter().copied().map(Some).chain(index.group.is_none().then_some(None));
+) -> bool {
+    let numbers =
+        groups.iter().copied().map(Some).chain(index.group.is_none().then_some(None)).map(group_number);
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable();
+    numbers.dedup();
     let mut add = |level: u64, key: u64| {
-        let entry =
-            |group| Entry::new(predicate(index, group_number(group), level), Id::from_bits(key), subject);
-        entries.extend(groups.clone().map(entry));
+        entries.extend(
+            numbers.iter().map(|&it| Entry::new(predicate(index, it, level), Id::from_bits(key), subject)),
+        );
     };
     if index.is_by_prefix {
-        for text in starts.iter().map(|literal| &texts[literal].prefix) {
-            (0..=last_level(text)).for_each(|level| add(level, prefix_key(text, level, 0)));
+        let prefixes = starts.iter().map(|literal| &texts[literal].prefix);
+        let keys: usize = prefixes.clone().map(|text| last_level(text) as usize + 1).sum();
+        if keys * numbers.len() > ENTRIES_PER_SUBJECT_MAX {
+            return false;
         }
+        prefixes
+            .for_each(|text| (0..=last_level(text)).for_each(|level| add(level, prefix_key(text, level, 0))));
     } else if let (Some(start), Some(end)) =
         (starts.iter().map(|it| texts[it].keys[0]).min(), ends.iter().map(|it| texts[it].keys[1]).max())
     {
         add(end.saturating_sub(start).checked_ilog(4).map_or(0, |log| log + 1).into(), start);
     }
+    true
 }
 
 /// Hands `take` the subjects in `stored` that may start no later than `latest` and end no sooner than `earliest`, or else have a text that

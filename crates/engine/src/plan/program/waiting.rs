@@ -15,7 +15,7 @@ use crate::{
         instance::{Instance, Strategy},
         joins::Task,
         table::{Row, Table},
-        template::Shape,
+        template::{Predicate, Shape},
     },
     state::{Age, Cardinalities},
 };
@@ -67,12 +67,17 @@ impl Program {
         }
     }
 
-    /// The templates that list pairs in a helper relation and have their tables, and the transitive ones that have lost theirs.
+    /// The templates that list or equate pairs and have their tables, and the transitive ones that have lost theirs.
     fn on_trial(&self) -> impl Iterator<Item = usize> {
         let has_table = |position: &&usize| self.states[**position].schema_use == SchemaUse::Table;
         let is_transitive = |position: &&usize| matches!(self.states[**position].written.shape, Shape::Chain { carried, along } if carried == along);
         let transitive = self.with_schema.iter().filter(is_transitive).filter(move |it| !has_table(it));
-        let all = transitive.chain(self.with_stars.iter().filter(has_table)).copied();
+        let star_may_merge = |position: &&usize| {
+            let TemplateState { written, table, .. } = &self.states[**position];
+            let (head, same_as) = (written.head[0], self.constants.same_as());
+            head.kind != Predicate::Term || table.iter().any(|row| Some(row[head.predicate]) == same_as)
+        };
+        let all = transitive.chain(self.with_stars.iter().filter(has_table).filter(star_may_merge)).copied();
         all.filter(|&position| self.states[position].rows_that_may_wait().next().is_some())
     }
 

@@ -56,6 +56,8 @@ pub(super) struct Template {
 
     pub head: Vec<Atom>,
     pub shape: Shape,
+    /// Whether all that its rules conclude is that two terms are the same.
+    pub equates: bool,
 }
 
 /// The templates of `all` rules.
@@ -64,7 +66,8 @@ pub(super) fn templates(all: &[LoweredRule], equality: bool, constants: &mut Con
     for (lowered, head) in all.iter().flat_map(|it| heads(&it.rule).map(move |head| (it, head))) {
         let Some(mut template) = Template::of(lowered, head, constants) else { continue };
         template.separate_schema();
-        template.recognise_shape(equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS));
+        template.equates = equality && matches!(head, [[_, Slot::Constant(p), _]] if p == SAME_AS);
+        template.recognise_shape();
         if template.shape != Shape::Plain || !template.schema.is_empty() || !template.tail.is_empty() {
             templates.push(template);
             continue;
@@ -75,7 +78,8 @@ pub(super) fn templates(all: &[LoweredRule], equality: bool, constants: &mut Con
 
         let variables = Vec::from_iter(template.rules[0].constants.iter().map(Option::is_none));
         let compared = Vec::from_iter(template.comparisons.iter().map(|comparison| comparison.sides));
-        let likeness = (predicates, variables, atoms, template.conditions.clone(), compared);
+        let likeness =
+            (predicates, variables, atoms, template.conditions.clone(), compared, template.equates);
         let position = *alike.entry(likeness).or_insert(templates.len());
         match templates.get_mut(position) {
             Some(first) => {

@@ -26,8 +26,7 @@ pub(in crate::plan) enum Shape {
 }
 
 impl Template {
-    /// Sets the shape. `equates` says whether all that the rule concludes is that two terms are the same.
-    pub(super) fn recognise_shape(&mut self, equates: bool) {
+    pub(super) fn recognise_shape(&mut self) {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
         if !self.tail.is_empty() || self.data.iter().chain(&self.head).any(is_ternary) {
             return;
@@ -40,7 +39,7 @@ impl Template {
             self.data.sort_by_key(|atom| atom.registers().contains(&head.object));
         }
         let shared_key = || self.shared_key([self.head[0].subject, self.head[0].object]);
-        let shape = self.chain().or_else(|| self.symmetry()).or_else(|| equates.then(shared_key)?);
+        let shape = self.chain().or_else(|| self.symmetry()).or_else(|| self.equates.then(shared_key)?);
         self.shape = shape.unwrap_or(Shape::Plain);
     }
 
@@ -78,9 +77,37 @@ impl Template {
             .then_some(Shape::Symmetry { predicate: atom.predicate })
     }
 
-    /// If the rule lists in a helper relation the pairs of terms that share a key: a version that links just one of them to all the
+    /// If the rule equates, or lists in a helper relation, the pairs of terms that share a key: a version that links just one to all the
     /// others. That derives only some of the same facts. But if the terms are equal, it may be enough for other rules to find that out.
     pub fn star(&self) -> Option<Self> {
+        self.star_of_helper().or_else(|| self.star_of_equation())
+    }
+
+    /// For a rule that may equate two terms by any body that treats them apart. The star merges all the second terms of a key, so
+    /// that the rule itself then finds one pair for each first term.
+    fn star_of_equation(&self) -> Option<Self> {
+        let (&[head], Shape::Plain, []) = (&self.head[..], self.shape, &self.tail[..]) else { return None };
+        let may_equate = self.equates || self.is_variable(head.predicate) && self.is_in_table(head.predicate);
+        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
+        let (first, second) = (head.subject, head.object);
+        (may_equate && !self.data.iter().chain([&head]).any(is_ternary) && self.are_free(&[first, second]))
+            .then_some(())?;
+
+        // The leading atoms are those that the first term leads to without passing the second.
+        let (mut leading, mut rest, mut reached) = (Vec::new(), self.data.clone(), vec![first]);
+        let is_reached = |atom: &Atom, reached: &[Register]| {
+            !atom.registers().contains(&second) && atom.registers().iter().any(|it| reached.contains(it))
+        };
+        while let Some(next) = rest.iter().position(|atom| is_reached(atom, &reached)) {
+            reached.extend(rest[next].registers().into_iter().filter(|&it| !self.is_in_table(it)));
+            leading.push(rest.remove(next));
+        }
+        let shape = Shape::SharedKey { first, second_from: leading.len() };
+        let are_apart = !rest.iter().any(|atom| atom.registers().contains(&first));
+        are_apart.then(|| Self { data: [leading, rest].concat(), shape, ranges: Vec::new(), ..self.clone() })
+    }
+
+    fn star_of_helper(&self) -> Option<Self> {
         let (&[head], Shape::Plain, []) = (&self.head[..], self.shape, &self.comparisons[..]) else {
             return None;
         };
@@ -167,8 +194,12 @@ impl Template {
 
     /// Whether the comparison at this position has to be made before the atoms that are not [leading](Self::leading_atoms).
     pub fn is_leading_comparison(&self, position: usize) -> bool {
-        let second = self.data.get(self.leading_atoms());
-        second.is_some_and(|atom| !self.comparisons[position].sides.contains(&Some(atom.object)))
+        let ((leading, rest), comparison) =
+            (self.data.split_at(self.leading_atoms()), &self.comparisons[position]);
+        let is_bound = |side: &Register| {
+            self.is_in_table(*side) || leading.iter().any(|it| it.registers().contains(side))
+        };
+        !rest.is_empty() && !comparison.may_exceed_limits() && comparison.sides.iter().flatten().all(is_bound)
     }
 
     /// If the rule only restates a triple under another predicate, perhaps the other way round: those two predicates.
