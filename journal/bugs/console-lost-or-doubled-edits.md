@@ -1,11 +1,12 @@
 # The console lost, doubled or misreported edits
 
-An independent test of the clients found the second, and the review of 0.4 the others. Each has a step in `cli/tests/web/outcomes.py`, which fails on 0.4. The scripts' names begin with `client-console-`.
+An independent test of the clients found the second and third, and the review of 0.4 the others. Each has a step in `cli/tests/web/outcomes.py`, which fails on 0.4. The scripts' names begin with `client-console-`.
 
 | script | cause | fix |
 |---|---|---|
 | `save-is-discarded-by-a-link` | The draft still counted as unsaved while it was being published, and the refusal went into an element that had left the page. | Save lets go of the draft first. Every button's work goes through `attempt`, which shows a failure at the top if its place is gone, and asks before the tab closes. |
 | `update-applied-twice` | A browser repeats a POST whose connection closes, and the update had no id. | Each update names its batch. |
+| `save-misses-change-of-subject` | The subject's state hid the unnamed graph if a named one had the same triple. | It reads both. |
 | `undo-after-later-edit` | Undo withdrew at once, past the checks and whatever had come since. | It asks `undone-by`, and withdraws in a draft. |
 | `save-publishes-unseen-changes` | Only the draft's page compared the number of changes. | Both share one `publish`. |
 | `sign-out-keeps-queries`, `sign-out-leaves-draft` | Only the token was removed, and before the draft was. | The draft goes first, and then both storages and the address. |

@@ -191,11 +191,16 @@ fn an_export_that_breaks_off_is_begun_again_only_if_its_start_can_be_taken_back(
         // It stands in for a node that dies halfway through the first export.
         let node = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", node.local_addr().unwrap());
-        let (version, export, mut share) = (version.clone(), whole.clone(), 2);
+        let (mut version, export, mut share) = (version.clone(), whole.clone(), 2);
         std::thread::spawn(move || {
             for mut client in node.incoming().flatten() {
                 let lines = BufReader::new(&client).lines().map_while(Result::ok);
                 let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                // By then that version has been dropped.
+                if share == 1 {
+                    version = version.replace(r#""version":1"#, r#""version":2"#);
+                }
+                let status = if share == 1 && head.contains("/versions/1/") { 410 } else { 200 };
                 let (body, share) = if head.contains("form=") {
                     (&export, std::mem::replace(&mut share, 1))
                 } else {
@@ -204,7 +209,7 @@ fn an_export_that_breaks_off_is_begun_again_only_if_its_start_can_be_taken_back(
                 let (bytes, sent) = (body.len(), &body[..body.len() / share]);
                 let _ = write!(
                     client,
-                    "HTTP/1.1 200 OK\r\ntessera-version: 1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n{sent}"
+                    "HTTP/1.1 {status} \r\ntessera-version: 1\r\nconnection: close\r\ncontent-length: {bytes}\r\n\r\n{sent}"
                 );
             }
         });

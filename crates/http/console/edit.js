@@ -140,7 +140,7 @@ function withLineEndsOf(original, edited) {
 function stateOf(subject) {
   const parts = ["STR(?graph)", "STR(?property)", "STR(?value)", "LANG(?value)", "STR(DATATYPE(?value))"].map((it) => `COALESCE(${it}, "")`);
   const digits = `SUBSTR(REPLACE(SHA1(CONCAT(${parts.join(', " ", ')})), "[a-f]", ""), 1, 12)`;
-  const facts = `${values("?it", [subject])} ?it ?property ?value OPTIONAL { GRAPH ?graph { ?it ?property ?value } }`;
+  const facts = `${values("?it", [subject])} { GRAPH <urn:tessera:unnamed> { ?it ?property ?value } } UNION { GRAPH ?graph { ?it ?property ?value } }`;
   return `SELECT (SUM(<http://www.w3.org/2001/XMLSchema#integer>(CONCAT("1", ${digits}))) AS ?state) { ${facts} }`;
 }
 

@@ -64,19 +64,22 @@ fn download(
 ) -> anyhow::Result<()> {
     content.compression_in(&args.output)?;
     let client = args.connection.client()?;
-    let version = match client.draft() {
-        Some(name) => args.version.number(&client)?.unwrap_or(client.find_draft(name)?.base),
-        None => client.version(args.version.number(&client)?)?.version,
-    };
-    let form = args.form();
-    let write = |show: &dyn Fn(u64)| {
-        copy(open(&client, version, form)?, Output::create(&args.output, content)?, show)
+    let (named, form) = (args.version.number(&client)?, args.form());
+    let write = |show: &dyn Fn(u64, u64)| {
+        // What was the latest when an earlier try began may be gone.
+        let version = match client.draft() {
+            Some(name) => named.unwrap_or(client.find_draft(name)?.base),
+            None => client.version(named)?.version,
+        };
+        copy(open(&client, version, form)?, Output::create(&args.output, content)?, &|bytes| {
+            show(version, bytes)
+        })
     };
     if !can_be_taken_back(&args.output) {
-        return write(&|_| {});
+        return write(&|_, _| {});
     }
     let progress = Progress::start();
-    let show = |bytes| progress.show(format!("version {version}: {}", size(bytes)), None);
+    let show = |version, bytes| progress.show(format!("version {version}: {}", size(bytes)), None);
     let broke_off = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionAborted;
     for _ in 1..FILE_TRIES {
         match write(&show) {

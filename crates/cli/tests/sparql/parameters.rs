@@ -97,3 +97,24 @@ fn every_line_of_a_repeated_header_counts() {
         assert_eq!(answer.status, status, "{headers:?}: {answer:?}");
     }
 }
+
+#[test]
+fn a_name_for_the_default_graph_counts_beside_another_graph() {
+    let cluster = Cluster::start(crate::BINARY, 1);
+    crate::updates::update(
+        &cluster,
+        "",
+        &[],
+        "INSERT DATA { <e:a> <e:p> 1 GRAPH <e:g> { <e:b> <e:p> 1 } GRAPH <e:h> { <e:c> <e:p> 1 } }",
+    );
+    let subjects = |more| {
+        crate::rows(
+            &cluster,
+            0,
+            &format!("default-graph-uri=urn:x-arq:DefaultGraph{more}"),
+            "SELECT ?s { ?s <e:p> 1 }",
+        )
+    };
+    assert_eq!(subjects("&default-graph-uri=e:g"), ["<e:a>", "<e:b>"]);
+    assert_eq!(subjects("").len(), 3);
+}

@@ -226,3 +226,21 @@ fn a_service_resolves_iris_against_the_base_of_the_query() {
         format!("BASE <http://e/gene/> SELECT ?g {{ SERVICE <{url}> {{ BIND(IRI('7157') AS ?g) }} }}");
     assert_eq!(rows(&allowing(&url, 1), 0, "", &query), ["<http://e/gene/7157>"]);
 }
+
+#[test]
+fn a_service_within_exists_is_refused_if_it_would_miss_the_tested_row() {
+    let far = Cluster::start(BINARY, 1);
+    publish(&far, "far", "<e:ann> <e:until> 2030 . <e:ben> <e:until> 2020 .");
+    let url = far.url(0, "/sparql");
+    let near = allowing(&url, 1);
+    publish(&near, "near", "<e:1> <e:of> <e:ann> ; <e:in> 2025 . <e:2> <e:of> <e:ben> ; <e:in> 2025 .");
+    let query = |end| {
+        format!(
+            "SELECT ?s {{ ?s <e:of> ?d ; <e:in> ?y FILTER NOT EXISTS {{ SERVICE <{url}> {{ ?d <e:until> ?u {end} }} }}"
+        )
+    };
+    assert_eq!(retried(|| ask(&near, 0, "", "*/*", &query("FILTER(?u > ?y) }"))).status, 400);
+    for end in ["} FILTER(?u > ?y)", "FILTER(?u > 2025 && isIRI(?d)) }"] {
+        assert_eq!(rows(&near, 0, "", &query(end)), ["<e:2>"]);
+    }
+}

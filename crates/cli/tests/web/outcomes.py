@@ -98,6 +98,16 @@ def save_publishes_nothing_unseen(page):
     assert notes(page, "box") == ["full"]
 
 
+def save_sees_a_deletion_from_the_unnamed_graph(page):
+    sign_in(page, "WRITER")
+    sparql(page, update='INSERT DATA { GRAPH :private { :ann :note "Smyth" } }')
+    correct(page, "ann", '"Smyth"', "Smith")
+    expect(page.locator(".preview")).to_be_visible()
+    sparql(page, update='DELETE DATA { GRAPH <urn:tessera:unnamed> { :ann :note "Smyth" } }')
+    press(page, "Save")
+    expect(page.locator(".preview")).to_contain_text("Nothing was saved")
+
+
 def an_update_that_the_browser_repeats_takes_effect_once(page):
     def twice(route):
         route.fetch()
@@ -170,6 +180,7 @@ STEPS = [
     a_refusal_outlasts_its_page,
     undo_leaves_a_later_edit_alone,
     save_publishes_nothing_unseen,
+    save_sees_a_deletion_from_the_unnamed_graph,
     an_update_that_the_browser_repeats_takes_effect_once,
     a_number_stays_a_number,
     spaces_and_blank_nodes_are_shown,

@@ -45,7 +45,7 @@ impl<'a> Subtree<'a> {
                 variables.extend([variable])
             }
             Self::Pattern(GraphPattern::Service { name, inner, .. }) => {
-                variables.extend(in_scope(inner));
+                variables.extend(in_scope(inner).into_iter().chain(Self::Pattern(inner).mentioned()));
                 if let NamedNodePattern::Variable(endpoint) = name {
                     variables.insert(endpoint);
                 }

@@ -18,20 +18,20 @@ pub struct Dataset {
 
 impl Dataset {
     /// Adds a graph to those that `GRAPH` sees if it is `named`, and otherwise merges it into the default graph.
-    /// A client's word for the default graph changes nothing.
     pub fn add(&mut self, iri: &str, named: bool) -> Result<()> {
-        if !DEFAULT_GRAPH_NAMES.contains(&iri) {
-            let why = |error| Error::BadQuery(format!("a graph's name must be an absolute IRI: {error}"));
-            if named { &mut self.named } else { &mut self.default }
-                .push(NamedNode::new(iri).map_err(why)?.into_string());
-        }
+        let why = |error| Error::BadQuery(format!("a graph's name must be an absolute IRI: {error}"));
+        if named { &mut self.named } else { &mut self.default }
+            .push(NamedNode::new(iri).map_err(why)?.into_string());
         Ok(())
     }
 
+    /// A client's word for the default graph changes nothing by itself. Beside another graph it means the unnamed one.
     pub(super) fn given(&self) -> Option<QueryDataset> {
         let [default, named] =
             [&self.default, &self.named].map(|it| Vec::from_iter(it.iter().map(NamedNode::new_unchecked)));
-        (!default.is_empty() || !named.is_empty()).then_some(QueryDataset { default, named: Some(named) })
+        let names_a_graph =
+            default.iter().chain(&named).any(|it| !DEFAULT_GRAPH_NAMES.contains(&it.as_str()));
+        names_a_graph.then_some(QueryDataset { default, named: Some(named) })
     }
 }
 

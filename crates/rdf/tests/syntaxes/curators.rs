@@ -111,3 +111,21 @@ fn some_self_is_self() {
         |how| read(format!("Prefix: : <e:> Ontology: Class: A SubClassOf: p {how}"), Format::Manchester);
     assert_eq!(read("some Self").unwrap(), read("Self").unwrap());
 }
+
+#[test]
+fn four_datatypes_are_keywords_in_manchester_syntax() {
+    let text = "Prefix: : <e:> Ontology: <e:o> DataProperty: p Range: #integer[> 1] or #decimal \
+        Class: C SubClassOf: p some #float, imported min 1 #string Individual: i Facts: p \"1\"^^#integer";
+    let [bare, prefixed] = ["", "xsd:"].map(|it| read(text.replace('#', it), Format::Manchester).unwrap());
+    assert_eq!(bare, prefixed);
+    let own =
+        read("Prefix: : <e:> Ontology: <e:o> Class: C SubClassOf: float Class: float", Format::Manchester);
+    assert!(!own.unwrap().concat().contains("XMLSchema"));
+}
+
+#[test]
+fn a_table_of_mappings_to_literals_is_told_so() {
+    let text =
+        "#object_type: rdfs literal\nsubject_id\tpredicate_id\tobject_label\nA:1\tskos:exactMatch\tticker\n";
+    assert!(read(text, Format::Sssom).unwrap_err().to_string().contains("literal"));
+}

@@ -81,3 +81,10 @@ fn a_stanza_that_is_there_twice_defines_its_term_as_it_would_alone() {
     let stanza = "[Term]\nid: X:1\nintersection_of: X:2\nintersection_of: R:1 X:3\n";
     assert_eq!(obo(&stanza.repeat(2)).unwrap(), obo(stanza).unwrap());
 }
+
+#[test]
+fn the_scope_of_a_synonym_may_be_in_lower_case_or_missing() {
+    let synonym = |words| obo(&format!("[Term]\nid: X:1\nsynonym: \"CSF\" {words} []")).unwrap();
+    assert_eq!(synonym("exact"), synonym("EXACT"));
+    assert_eq!(synonym("ABBREVIATION"), synonym("RELATED ABBREVIATION"));
+}

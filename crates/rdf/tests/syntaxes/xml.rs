@@ -176,3 +176,10 @@ fn a_byte_order_mark_overrules_the_declared_encoding() {
         assert_eq!(read(marked, Format::RdfXml).unwrap(), read(text, Format::RdfXml).unwrap());
     }
 }
+
+#[test]
+fn markup_in_a_literal_of_owl_xml_is_refused() {
+    let text = "<Ontology><AnnotationAssertion><AnnotationProperty IRI='e:p'/><IRI>e:s</IRI>\
+        <Literal>is <b>not</b> infectious</Literal></AnnotationAssertion></Ontology>";
+    assert!(read(text, Format::OwlXml).unwrap_err().to_string().contains("only text"));
+}

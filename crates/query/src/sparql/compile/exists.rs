@@ -11,6 +11,7 @@ use spargebra::algebra::GraphPattern;
 use super::builder::PlanBuilder;
 use super::cardinality::Cardinality;
 use super::compiler::Compiler;
+use crate::Error;
 use crate::error::Result;
 use crate::sparql::algebra::{Subtree, certain, ends_of_empty_path, exposed};
 use crate::sparql::plan::{Source, Step};
@@ -19,6 +20,11 @@ use crate::sparql::row::Vars;
 impl Compiler<'_> {
     /// A plan that extends those rows of `plan` for which `pattern` has a solution.
     pub(super) fn exists(&mut self, plan: &PlanBuilder, pattern: &GraphPattern) -> Result<PlanBuilder> {
+        if Subtree::Pattern(pattern).has_service() {
+            let mut names = visible(Subtree::Pattern(pattern));
+            names.retain(|name| plan.maybe.contains(&self.variable(name)));
+            check_services(Subtree::Pattern(pattern), &names)?;
+        }
         let mut inner =
             PlanBuilder { substituted: plan.maybe.clone(), rebound: Vars::new(), ..plan.branch() };
         self.append(&mut inner, pattern, &[])?;
@@ -111,4 +117,15 @@ fn can_be_joined(part: Subtree, variables: &IndexSet<&Variable>) -> bool {
     };
     variables.is_empty()
         || holds_here() && part.children().into_iter().all(|it| can_be_joined(it, &variables))
+}
+
+/// Another endpoint's solutions can only be joined with the tested row. Fails if its `variables` would have to be put into the pattern.
+fn check_services(part: Subtree, variables: &IndexSet<&Variable>) -> Result<()> {
+    let variables = variables & &visible(part);
+    match part {
+        Subtree::Pattern(GraphPattern::Service { inner, .. }) if !can_be_joined(Subtree::Pattern(inner), &variables) => {
+            Err(Error::BadQuery("a SERVICE within EXISTS is told the tested row only in triples that it must match: move its FILTER, BIND, OPTIONAL or LIMIT outside it".into()))
+        }
+        _ => part.children().into_iter().try_for_each(|it| check_services(it, &variables)),
+    }
 }

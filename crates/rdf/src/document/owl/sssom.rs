@@ -63,6 +63,11 @@ impl Sssom {
         let names = Vec::from_iter(header.iter().map(|it| it.trim().to_lowercase().replace([' ', '-'], "_")));
         let (fields, column) = (header.len(), |name| names.iter().position(|it| it == name));
         let [Some(predicate), Some(subject), Some(object)] = COLUMNS.map(column) else {
+            if are_literals.contains(&true) {
+                return Err(Error::unusable(
+                    "the table has only mappings of literals, which state nothing about two terms",
+                ));
+            }
             return Err(Error::unusable(
                 "it is no SSSOM table, whose first row after the # lines has subject_id, predicate_id and object_id, with tabs between",
             ));

@@ -101,6 +101,9 @@ impl<R: Read> OwlXml<R> {
                 self.prefixes.declare(required("name")?, required("IRI")?);
                 return Ok(());
             }
+            name @ ("IRI" | "AbbreviatedIRI" | "Import" | "Literal") if !children.is_empty() => {
+                return Err(fault(format!("<{name}> may hold only text. Write `<` as `&lt;`")));
+            }
             "IRI" => Node::term(self.resolve(text.trim())?),
             "AbbreviatedIRI" => Node::term(self.prefixes.expand(text.trim())?),
             "Import" => Node::call("Import", [Node::term(self.resolve(text.trim())?)]),

@@ -19,6 +19,7 @@ impl Parser<'_> {
             None if is_keyword(token) || token.starts_with(|it| "()[]{},<>^\"'".contains(it)) => {
                 return Err(fault(format!("expected a name, and not `{token}`")));
             }
+            None if self.datatypes.contains(&token) => standard(&format!("xsd:{token}")),
             None => self.prefixes.expand(token)?,
         };
         self.tokens.take();
@@ -168,7 +169,7 @@ impl Parser<'_> {
         let mut arguments = vec![cardinality(self.tokens.take())?, property];
         let next = self.tokens.peek();
         // The property may be declared in another file.
-        let sort = if next.starts_with("xsd:") { "Data" } else { sort };
+        let sort = if next.starts_with("xsd:") || self.datatypes.contains(&next) { "Data" } else { sort };
         if !["", ")", ",", "and", "that", "or"].contains(&next) && !is_keyword(next) {
             // Protégé writes these two where there is no filler.
             match self.primary(sort, depth)? {

@@ -27,6 +27,8 @@ const UNFRAMED: [(&str, &str); 6] = [
     ("SameIndividual:", "SameIndividual"),
     ("DifferentIndividuals:", "DifferentIndividuals"),
 ];
+/// The grammar has these as keywords.
+const DATATYPES: [&str; 4] = ["integer", "decimal", "float", "string"];
 const CHARACTERISTICS: [&str; 7] =
     ["Functional", "InverseFunctional", "Reflexive", "Irreflexive", "Symmetric", "Asymmetric", "Transitive"];
 const SECTIONS: &str = "Annotations: SubClassOf: EquivalentTo: DisjointWith: DisjointUnionOf: HasKey: Domain: Range: \
@@ -49,12 +51,21 @@ pub struct Manchester {
     has_begun: bool,
     prefixes: Prefixes,
     data_properties: HashSet<Term>,
+    /// The [`DATATYPES`], but for those that the file has as names of its own.
+    datatypes: Vec<&'static str>,
 }
 
 impl Manchester {
     pub fn new(text: impl Read) -> Result<Self, Error> {
         let (text, prefixes) = (read_whole(text)?, Prefixes::default());
-        Ok(Self { text, offset: 0, has_begun: false, prefixes, data_properties: HashSet::new() })
+        Ok(Self {
+            text,
+            offset: 0,
+            has_begun: false,
+            prefixes,
+            data_properties: HashSet::new(),
+            datatypes: DATATYPES.into(),
+        })
     }
 
     /// Reads the prefixes, and looks ahead for the data properties.
@@ -73,7 +84,11 @@ impl Manchester {
             return Err(fault("expected `Ontology:`"));
         }
         while !tokens.peek().is_empty() {
-            if tokens.take() == "DataProperty:" {
+            let frame = tokens.take();
+            if frame != "Datatype:" && FRAMES.contains(&frame) {
+                self.datatypes.retain(|it| *it != tokens.peek());
+            }
+            if frame == "DataProperty:" {
                 let name = match tokens.peek().strip_prefix('<') {
                     Some(full) => iri(full.trim_end_matches('>').to_owned()),
                     None => self.prefixes.expand(tokens.peek()),
@@ -94,7 +109,12 @@ impl Reader for Manchester {
             self.begin()?;
         }
         let Self { text, offset, prefixes, data_properties, .. } = self;
-        let mut parser = Parser { tokens: Tokens::new(&text[*offset..]), prefixes, data_properties };
+        let mut parser = Parser {
+            tokens: Tokens::new(&text[*offset..]),
+            prefixes,
+            data_properties,
+            datatypes: &self.datatypes,
+        };
         let axioms = match parser.tokens.peek() {
             _ if is_first => parser.header().map(Some),
             "" => Ok(None),
@@ -115,6 +135,7 @@ struct Parser<'a> {
     tokens: Tokens<'a>,
     prefixes: &'a Prefixes,
     data_properties: &'a HashSet<Term>,
+    datatypes: &'a [&'static str],
 }
 
 impl Parser<'_> {

@@ -214,7 +214,10 @@ impl<'a> Translation<'a> {
             }
             "synonym" | "exact_synonym" | "narrow_synonym" | "broad_synonym" | "related_synonym" => {
                 let text = values.string()?;
-                if let Some(scope) = values.word() {
+                let is_scope =
+                    |word: &String| ["EXACT", "NARROW", "BROAD", "RELATED"].contains(&word.as_str());
+                if let Some(scope) = { values }.word().map(|it| it.to_uppercase()).filter(is_scope) {
+                    values.word();
                     property = names.property(&scope)?;
                 }
                 if let Some(kind) = values.word() {
