@@ -1,6 +1,6 @@
 # The console lost, doubled or misreported edits
 
-An independent test of the clients found the second and third, and the review of 0.4 the others. Each has a step in `cli/tests/web/outcomes.py`, which fails on 0.4. The scripts' names begin with `client-console-`.
+An independent test of the clients found the second, the third and the last, and the review of 0.4 the others. Each has a step in `cli/tests/web/outcomes.py`, which fails on 0.4. The scripts' names begin with `client-console-`.
 
 | script | cause | fix |
 |---|---|---|
@@ -18,5 +18,6 @@ An independent test of the clients found the second and third, and the review of
 | `undo-vanishes` | Any link hid the banner. | One with a button stays. |
 | `earlier-run-is-missing` | A draft's run leaves a gap in the numbers. | The gap has a page that links on. |
 | `confined-token-told-no-runs` | What the status leaves out was shown as zero. | Those pages lead to Browse. |
+| `drafts-page-stays-stale` | The list was made once. | It follows the status. |
 
 Undo and Save still ask and then act in two requests. A change that lands between the two is seen only by the draft's checks.

@@ -35,7 +35,7 @@ const PAGES = new Map([
   ["search", [{ make: searchPage, stays: true }]],
   ["query", [{ make: queryPage }]],
   ["batch", [{ make: batchPage }]],
-  ["drafts", [{ make: draftsPage }]],
+  ["drafts", [{ make: draftsPage, follows: always }]],
   ["drafts/", [{ make: draftPage }]],
   ["changes", [{ make: changesPage }]],
 ]);

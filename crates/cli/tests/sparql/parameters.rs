@@ -100,7 +100,7 @@ fn every_line_of_a_repeated_header_counts() {
 
 #[test]
 fn a_name_for_the_default_graph_counts_beside_another_graph() {
-    let cluster = Cluster::start(crate::BINARY, 1);
+    let cluster = Cluster::start(crate::BINARY, 2);
     crate::updates::update(
         &cluster,
         "",

@@ -150,6 +150,13 @@ def the_runs_can_be_walked_past_a_draft(page):
     expect(page.locator(".heading")).to_contain_text("published")
 
 
+def the_list_of_drafts_keeps_up(page):
+    sign_in(page, "WRITER", URL + "#drafts")
+    expect(page.get_by_role("heading", name="Drafts")).to_be_visible()
+    assert page.request.post(URL + "sparql", form={"update": "INSERT DATA { <x:a> <x:b> 1 }", "draft": "tonight"}).ok
+    expect(page.get_by_role("link", name="tonight")).to_be_visible()
+
+
 def signing_out_leaves_nothing(page):
     sign_in(page, "WRITER", URL + "#query")
     ask(page, 'SELECT ("hepatitis" AS ?it) {}')
@@ -185,6 +192,7 @@ STEPS = [
     a_number_stays_a_number,
     spaces_and_blank_nodes_are_shown,
     the_runs_can_be_walked_past_a_draft,
+    the_list_of_drafts_keeps_up,
     signing_out_leaves_nothing,
     a_link_keeps_its_dataset,
 ]

@@ -19,6 +19,10 @@ pub struct Dataset {
 impl Dataset {
     /// Adds a graph to those that `GRAPH` sees if it is `named`, and otherwise merges it into the default graph.
     pub fn add(&mut self, iri: &str, named: bool) -> Result<()> {
+        // A form sends its empty fields too.
+        if iri.is_empty() {
+            return Ok(());
+        }
         let why = |error| Error::BadQuery(format!("a graph's name must be an absolute IRI: {error}"));
         if named { &mut self.named } else { &mut self.default }
             .push(NamedNode::new(iri).map_err(why)?.into_string());
