@@ -159,6 +159,7 @@ impl Catalog {
         let is_held = || self.jobs.values().any(|job| job.purpose == Purpose::Read(version));
         version == 0
             || (self.main.closures.contains_key(&version)
+                && !self.broken_versions.contains(&version)
                 && (version >= self.oldest_kept() || self.is_kept_by_name(version) || is_held()))
     }
 
@@ -169,8 +170,7 @@ impl Catalog {
 
     /// The two versions whose step is to be recorded next.
     pub fn next_step(&self) -> Option<(u64, u64)> {
-        let (head, first_from) =
-            (self.main.change_log.head, |from| Some(*self.main.closures.range(from..).next()?.0));
+        let (head, first_from) = (self.main.change_log.head, |from| self.kept_versions(from..).next());
         let since = if head == 0 { 0 } else { first_from(head)? };
         Some((since, first_from(since + 1)?)).filter(|_| self.changes_kept_ms > 0)
     }

@@ -251,6 +251,9 @@ impl Catalog {
             }
             self.forget_if_replaced(*id);
         }
+        if !self.broken_versions.is_empty() {
+            self.drop_versions(..0);
+        }
         Ok(())
     }
 

@@ -56,6 +56,7 @@ mod slots;
 mod state;
 mod stored;
 mod tags;
+mod two_zones;
 mod unclaimed;
 mod versions;
 

@@ -107,6 +107,9 @@ pub struct Catalog {
     /// The version that each tag keeps. The settings also have the [lost tags](Self::lost_tags).
     #[serde(default)]
     pub tags: BTreeMap<String, u64>,
+    /// The tagged versions that have lost a segment. They cannot be read, but keep their other files, in case that one is found again.
+    #[serde(default)]
+    pub(crate) broken_versions: OrdSet<u64>,
     /// The versions that requests have named, and until when they are kept for that.
     #[serde(default)]
     pub(crate) named_until: BTreeMap<u64, u64>,
@@ -204,6 +207,16 @@ impl Catalog {
                 self.check_serving()?
             }
             C::Restore { .. } if self.awaited_archive().is_some() => self.check_serving()?,
+            C::SaveBatch { .. }
+            | C::SaveBatches { .. }
+            | C::SaveInDraft { .. }
+            | C::Withdraw { .. }
+            | C::SetRules { .. }
+            | C::PublishDraft { .. }
+                if let Err(refusal) = self.check_zones() =>
+            {
+                return Err(refusal);
+            }
             C::NoteArchive { place, term, note } => self.note_archive(place, *term, note)?,
             C::Recovered { jobs_skipped } => {
                 self.await_archive();

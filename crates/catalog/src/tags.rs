@@ -68,7 +68,8 @@ impl Catalog {
     pub(crate) fn follow_tags(&mut self) {
         let mut tags = BTreeMap::new();
         for (tag, version, name) in self.tag_settings() {
-            let is_here = self.closure(version).is_some() && self.tag_setting(tag, version) == name;
+            let is_here = (version == 0 || self.main.closures.contains_key(&version))
+                && self.tag_setting(tag, version) == name;
             tags.entry(tag.to_owned()).and_modify(|it| *it = None).or_insert(is_here.then_some(version));
         }
         self.tags = tags.into_iter().filter_map(|(tag, version)| Some((tag, version?))).collect();

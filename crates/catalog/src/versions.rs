@@ -125,7 +125,16 @@ impl Catalog {
 
     /// The same, but there is none of version 0.
     pub fn kept_closure(&self, version: u64) -> Option<&Arc<ClosureFiles>> {
-        self.main.closures.get(&version).or_else(|| Some(&self.previews.get(&version)?.files))
+        self.main
+            .closures
+            .get(&version)
+            .filter(|_| !self.broken_versions.contains(&version))
+            .or_else(|| Some(&self.previews.get(&version)?.files))
+    }
+
+    /// Those of these `versions` whose closures are kept.
+    pub fn kept_versions(&self, versions: impl RangeBounds<u64>) -> impl DoubleEndedIterator<Item = u64> {
+        self.main.closures.range(versions).map(|(it, _)| *it).filter(|it| !self.broken_versions.contains(it))
     }
 
     /// Whether two versions are kept, follow the same rules and number their terms alike. A preview gives its new terms the ids
@@ -268,13 +277,17 @@ impl Catalog {
 
     /// The same, where only the `suspects` may be beyond repair. Finding that out takes a pass over all files for each.
     pub(crate) fn drop_versions(&mut self, suspects: impl RangeBounds<u64>) {
-        let latest = self.latest().version;
+        let (latest, broken) = (self.latest().version, std::mem::take(&mut self.broken_versions));
         for (version, closure) in self.main.closures.clone().range(..latest) {
             let is_old = *version < self.oldest_kept()
                 && !self.is_kept_for_changes(*version)
                 && !self.is_a_base(*version)
                 && !self.is_kept_by_name(*version);
-            if (is_old || suspects.contains(version) && self.is_beyond_repair(closure))
+            let is_broken =
+                (broken.contains(version) || suspects.contains(version)) && self.is_beyond_repair(closure);
+            if is_broken && self.tags.values().any(|tagged| tagged == version) {
+                self.broken_versions.insert(*version);
+            } else if (is_old || is_broken)
                 && self.jobs.values().all(|job| job.purpose != Purpose::Read(*version))
             {
                 let closure = self.main.closures.remove(version);

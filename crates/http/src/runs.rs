@@ -167,7 +167,10 @@ async fn report(
     let archive = catalog.unerased_archive(report.version).filter(|_| report.state == RunState::Erasing);
     let archive = archive
         .and_then(|it| Some(format!("the archive in {} to be erased: {}", it.place, it.error.as_ref()?)));
-    let waiting_for = keeping.map(|node| catalog.why_unerased(*node)).or(archive).or_else(lost_input);
+    let zone =
+        catalog.check_zones().err().filter(|_| is_running(&catalog)).map(|why| format!("a zone: {why}"));
+    let waiting_for =
+        keeping.map(|node| catalog.why_unerased(*node)).or(archive).or(zone).or_else(lost_input);
     let dataset = catalog.dataset_in(Slot::Live).filter(|_| is_running(&catalog)).map(|it| it.name.clone());
     let dataset = dataset.or_else(|| catalog.dataset_of_run(run).cloned());
     let draft = catalog.draft_of_run(run).map(|(name, _)| name.clone());

@@ -51,7 +51,7 @@ async fn note_while_kept(
     run: u64,
     version: u64,
 ) -> Result<(), Error> {
-    let before = || catalog.main.closures.range(..version).next_back().map_or(0, |(since, _)| *since);
+    let before = || catalog.kept_versions(..version).next_back().unwrap_or(0);
     let since = catalog.previews.get(&version).map_or_else(before, |preview| preview.base);
     let is_dropped =
         |now: &Arc<Catalog>| [since, version].iter().any(|it| *it > 0 && now.kept_closure(*it).is_none());
@@ -128,9 +128,8 @@ impl Versions {
     pub async fn report(self: &Arc<Self>, wanted: Wanted) -> Result<(ClosureName, Changes), Error> {
         let later = self.open(wanted).await?;
         let (catalog, name) = (self.node.consensus.local(), later.name.clone());
-        let before = catalog.main.closures.range(..name.version).next_back();
-        let earlier = match before.map(|(it, _)| self.open_dataset_in(&catalog, *it, name.dataset.as_deref()))
-        {
+        let before = catalog.kept_versions(..name.version).next_back();
+        let earlier = match before.map(|it| self.open_dataset_in(&catalog, it, name.dataset.as_deref())) {
             Some(Ok(earlier)) => earlier,
             _ => self.open_in(&catalog, Some(0))?,
         };

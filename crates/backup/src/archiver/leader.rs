@@ -162,8 +162,10 @@ impl Leader {
         let (catalog, mut refilled) = (self.catalog().await?, Ok(()));
         catalog.check_serving()?;
         if catalog.has_lost_a_chunk() {
+            let index = &memory.known.index;
+            refilled = refill::refill_volumes(&self.archiver.node, &catalog, archive, index).await;
             refilled =
-                refill::refill_lost(&self.archiver.uploads, &catalog, archive, &memory.known.index).await;
+                refilled.and(refill::refill_lost(&self.archiver.uploads, &catalog, archive, index).await);
         }
         drop(catalog);
         // A batch that stays lost is the reason why the backup fails, if it does.
@@ -183,6 +185,8 @@ impl Leader {
         let (sound, index) = archive.with(move |it| it.last_sound_index(&names)).await?.unzip();
         // In this order, so that the backup is never newer than the catalog.
         let (index, catalog, node) = (index.unwrap_or_default(), self.catalog().await?, &self.archiver.node);
+        // The comparison may need them. If it does not, a failure is reported later.
+        _ = refill::refill_volumes(node, &catalog, archive, &index).await;
         let (lacking, are_pages_sound) = compare::lacking(node, &catalog, archive, &index).await?;
         // A catalog that has noted a backup has all of it.
         let is_unknown = catalog.archive.as_ref().is_some_and(|it| it.is_awaited && it.backup != last);

@@ -1,4 +1,4 @@
-//! Gives lost batches their chunks back from the archive, as `tessera restore` does from a backup.
+//! Gives lost batches their chunks back from the archive, as `tessera restore` does from a backup. Lost volumes get their files back too.
 
 use std::io;
 use std::sync::Arc;
@@ -9,13 +9,41 @@ use futures::{StreamExt, stream};
 use tessera_catalog::Catalog;
 use tessera_ingest::Uploads;
 use tessera_ingest::backup::checksum_of;
+use tessera_node::Node;
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use super::chunks::Archived;
 use super::without_keys;
-use super::writer::read_page;
+use super::writer::{VOLUME, read_page};
 use crate::manifest::Index;
 use crate::{Archive, StoredChunk};
+
+/// Puts the very files of the volumes that have no copy on this node's disk. Repair does the rest.
+pub(super) async fn refill_volumes(
+    node: &Node,
+    catalog: &Catalog,
+    archive: &Arc<Archive>,
+    index: &Index,
+) -> anyhow::Result<()> {
+    for volume in catalog.ledger.volumes.iter() {
+        let is_lost = volume.labels.iter().all(|it| catalog.is_any_lost(&[it.id]));
+        let Some(&label) = volume.labels.first().filter(|_| is_lost) else { continue };
+        let advice =
+            || format!("file {}, with the records of old batches, was lost before it was archived", label.id);
+        let page = index.pages.iter().find(|it| (it.after, it.through) == (volume.after, volume.through));
+        let page = read_page(archive, page.with_context(advice)?).await?;
+        let stored = page.and_then(|mut it| it.chunks.remove(VOLUME)?.pop()).with_context(advice)?;
+        let content = archive.with(move |it| it.chunk(&stored)).await?;
+        let me = node.consensus.ready().await.node;
+        node.files
+            .put(&node.consensus.latest_addressee(catalog, me), label, content)
+            .await
+            .with_context(advice)?;
+        node.fetch_copies(vec![label.id]).await?;
+        tracing::warn!(file = %label.id, "refilled the records of old batches");
+    }
+    Ok(())
+}
 
 /// Tries every lost batch, and fails if any is left.
 pub(super) async fn refill_lost(

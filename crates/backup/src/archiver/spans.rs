@@ -41,7 +41,7 @@ pub(super) fn spans(catalog: &Catalog) -> Vec<Span> {
             versions: take_while(&mut versions, |record| record.version <= volume.through.version),
             rule_sets: Vec::new(),
         };
-        let all = (&volume.labels, open, ledger.final_through, catalog.last_purge);
+        let all = (super::writer::VOLUME, &volume.labels, open, ledger.final_through, catalog.last_purge);
         let key = checksum(&postcard::to_stdvec(&all).expect("records can be encoded"));
         spans.push(Span { volume, key });
     }

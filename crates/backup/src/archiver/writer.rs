@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use tessera_catalog::{Batch, Catalog, LastPurge, Volume};
+use tessera_catalog::{Batch, Catalog, Chunk, LastPurge, Volume};
 use tessera_ingest::backup::{checksum_of, describe_history, describe_standing, versions_in, with_checksums};
 use tessera_ingest::drafts::backup::key_of;
 
@@ -13,6 +13,9 @@ use super::spans::{Span, spans};
 use crate::manifest::{Index, Page};
 use crate::store::checksum;
 use crate::{Archive, Chunks, Manifest};
+
+/// Under this id, which no batch can have, a page lists the file of its volume. Only its own cluster has a use for that.
+pub(super) const VOLUME: &str = "";
 
 /// What the leader knows to be in the archive. It outlasts a try that fails, so the next one goes on from there.
 #[derive(Default)]
@@ -125,10 +128,14 @@ impl Writer<'_> {
             self.known.of_page.extend(chunks);
         }
         let sealed = self.archiver.node.read_volume(catalog, volume).await?;
-        let batches = catalog.page(volume.sequences(), &sealed);
+        let mut batches = catalog.page(volume.sequences(), &sealed);
         let mut history = describe_history(&Arc::default(), std::iter::empty(), std::iter::empty());
         history.versions = versions_in(catalog, volume.versions(), &sealed, &mut None);
         history.batches = batches.iter().map(|(id, batch)| with_checksums(catalog, id, batch)).collect();
+        if let Some(label) = volume.labels.iter().find(|it| !catalog.is_any_lost(&[it.id])) {
+            let chunks = vec![Chunk { file: label.id, triples: 0, part: None }];
+            batches.push((VOLUME.to_owned(), Arc::new(Batch { chunks, ..Batch::default() })));
+        }
         Ok(Manifest { history, chunks: self.chunks_of(&batches).await? })
     }
 

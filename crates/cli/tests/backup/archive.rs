@@ -38,7 +38,7 @@ pub fn catch_up(cluster: &Cluster) {
 }
 
 /// Batches of all sizes and kinds, some of them sealed, and a draft.
-fn fill(cluster: &Cluster) {
+pub fn fill(cluster: &Cluster) {
     let mut generated = Vec::new();
     Graph::new(60_000, 0).write(0, Part::WHOLE, &mut generated).unwrap();
     save(cluster, "generated", generated);

@@ -47,6 +47,23 @@ fn backups_go_on_while_the_leader_tidies() {
     (0..2).for_each(|_| catch_up(&cluster));
 }
 
+#[test]
+fn sealed_records_that_no_disk_has_are_refilled() {
+    let (mut cluster, _) = archiving(1);
+    crate::archive::fill(&cluster);
+    catch_up(&cluster);
+    let before = cluster.tessera(&["verify", "--fingerprint-only"]);
+    cluster.kill(0);
+    let job = |path: &PathBuf| path.file_name()?.to_str()?.split_once('-')?.0.parse::<u64>().ok();
+    let volumes = cluster.files(0).into_iter().filter(|it| fs::read(it).unwrap().starts_with(b"TSVL"));
+    let first = volumes.map(|it| job(&it)).min().unwrap();
+    cluster.files(0).iter().filter(|it| job(it) == first).for_each(|it| fs::remove_file(it).unwrap());
+    cluster.start_all();
+    assert_eq!(save(&cluster, "new", "").0, 201);
+    cluster.tessera(&["run", "--rebuild"]);
+    assert_eq!(cluster.tessera(&["verify", "--fingerprint-only"]), before);
+}
+
 fn wait_for_refusal(cluster: &Cluster, reason: &str) {
     wait_until(reason, || {
         let answer = cluster.get(0, "/versions/latest");

@@ -30,6 +30,7 @@ mod remnants;
 mod sealed;
 mod sent_chunks;
 mod slow_clients;
+mod two_zones;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;

@@ -112,3 +112,35 @@ fn an_upload_that_is_damaged_while_it_waits_for_its_turn_is_not_saved() {
     cluster.tessera(&["run"]);
     assert!(exported(&cluster) == body.lines().map(str::to_owned).collect());
 }
+
+#[test]
+fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save_batches(&cluster, "b", 1);
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["tag", "cited"]);
+    cluster.tessera(&["run", "--rebuild"]);
+    let (chunks, mut segments) = (files(&cluster, Chunk::MAGIC), cluster.files(0));
+    let away = |path: &std::path::PathBuf| cluster.directory().join(path.file_name().unwrap());
+    segments.retain(|path| !chunks.contains(path) && fs::rename(path, away(path)).is_ok());
+    let read = || cluster.get(0, "/versions/cited/triples");
+    wait_until("the tag is lost", || read().status == 410);
+    cluster.tessera(&["tag", "another"]);
+    segments.iter().for_each(|path| fs::rename(away(path), path).unwrap());
+    wait_until("the tag is back", || read().status == 200);
+    assert_eq!(retried(read).text.lines().count(), 10);
+}
+
+#[test]
+fn the_scrub_gets_through_many_small_files_during_a_run() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "before-publication=sleep:3600000")]);
+    cluster.init();
+    save_batches(&cluster, "b", 300);
+    retried(|| cluster.send(0, "POST", "/runs", "", ""));
+    wait_until("the run is held", || cluster.log(0).contains("failpoint before-publication"));
+    for path in files(&cluster, Chunk::MAGIC) {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"decay", 20).unwrap();
+    }
+    wait_until("all damage is found", || cluster.status(0)["lost_batches"]["count"] == 300);
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, FileId, NodeId, Upload};
+use tessera_catalog::{Catalog, FileId, NodeId, Refusal, Upload};
 use tokio::time::{sleep, timeout};
 
 use super::progress::Confirmed;
@@ -97,6 +97,10 @@ impl Consensus {
         let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
         let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
         nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
+        let other_zone = catalog.zone_without(nodes.iter().copied().take(catalog.copies.batch));
+        if let Some(place) = nodes.iter().position(|node| Some(catalog.zone(*node)) == other_zone) {
+            nodes[..=place].rotate_right(1);
+        }
 
         let (catalog, wanted) = (&catalog, catalog.copies.batch);
         let confirm = async |(place, node): (usize, NodeId)| {
@@ -107,7 +111,11 @@ impl Consensus {
         };
         let mut answers: FuturesUnordered<_> = nodes.into_iter().enumerate().map(confirm).collect();
         let (mut machines, mut known) = (BTreeMap::new(), self.0.history_progress.borrow().confirmed);
-        while machines.len() < wanted
+        let zone_lacking =
+            |machines: &BTreeMap<&str, NodeId>| catalog.zone_without(machines.values().copied());
+        let are_enough =
+            |machines: &BTreeMap<&str, NodeId>| machines.len() >= wanted && zone_lacking(machines).is_none();
+        while !are_enough(&machines)
             && let Some(answer) = answers.next().await
         {
             let Some((node, confirmed)) = answer else { continue };
@@ -115,7 +123,7 @@ impl Consensus {
             known = known.max(confirmed);
         }
         match batch.and_then(|id| Confirmed::through(id, position.epoch, catalog)) {
-            Some(this) if machines.len() >= wanted || known.covers(this) => {
+            Some(this) if are_enough(&machines) || known.covers(this) => {
                 self.share(this, catalog, machines.into_values()).await;
                 return Ok(());
             }
@@ -125,6 +133,9 @@ impl Consensus {
             count if count < needed => Err(Error::unavailable(format!(
                 "the change is in the history files of only {count} of {needed} machines; start or mend more, or lower `tessera admin copies`"
             ))),
+            _ if let Some(zone) = zone_lacking(&machines).filter(|_| needed >= wanted) => {
+                Err(Refusal::ZoneAway(zone.to_owned()).into())
+            }
             _ => Ok(()),
         }
     }

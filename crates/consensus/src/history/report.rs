@@ -119,6 +119,10 @@ impl Consensus {
 
     /// They will if this node's group has a leader, and that calls theirs.
     async fn give_way_unless_they_will(&self, leader: &Leader) {
+        // That group's leader is this very node, which has gone over already. Its new leader may merely be slow to answer.
+        if leader.address == self.0.profile.address {
+            return;
+        }
         let members = self.local().members();
         let is_stranger = !members.disks.is_empty() && !members.disks.contains_key(&leader.address);
         if !is_stranger && (self.was_pushed_within(LEADER_LOST) || self.own_leader_answers().await) {
@@ -134,4 +138,37 @@ impl Consensus {
         self.leave_for_good().await;
         self.until_recorded().await.ok();
     }
+}
+
+#[tokio::test]
+async fn a_leader_that_has_heard_of_a_later_group_does_not_give_way_to_its_own() {
+    use std::sync::Arc;
+
+    let folder = tempfile::tempdir().unwrap();
+    // A name without a port cannot be called.
+    let [own, later] = [(1, "own"), (2, "later")].map(|(count, address)| Leader {
+        epoch: Epoch { count, ..Epoch::default() },
+        term: 1,
+        address: address.into(),
+    });
+    let config = crate::Config {
+        dir: folder.path().into(),
+        history: folder.path().join("history"),
+        address: own.address.clone(),
+        seeds: Vec::new(),
+        machine: String::new(),
+        zone: String::new(),
+        workers: 1,
+        room_bytes: None,
+        gone_after: Duration::MAX,
+        holds: Arc::new(|_| true),
+        unknown_chunks: Arc::new(|_| Ok(Vec::new())),
+        read_file: Arc::new(|_, _| Box::pin(async { None })),
+    };
+    let node = Consensus::start(config, tessera_peer::Network::new(None)).await.unwrap();
+    node.take_leader(later).unwrap();
+    node.give_way_unless_they_will(&own).await;
+    assert!(!node.has_given_way());
+    node.give_way_unless_they_will(&Leader { address: "another".into(), ..own }).await;
+    assert!(node.has_given_way());
 }

@@ -20,6 +20,9 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
 /// If one or two voters and all their seeds have stale disks, only a call can show that the cluster has grown. This is enough for
 /// the others to elect a leader, or for a call that was under way to time out. It is mere slack: no rule is waived after it.
 const CALL_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for a cluster of one that is its own only seed. It cannot grow, but its settings may be as old as its disk.
+/// A leader calls a silent member several times meanwhile.
+const LONE_PATIENCE: Duration = Duration::from_secs(1);
 /// Asking all the seeds each time would cost the square of the nodes.
 const SEEDS_ASKED: usize = 3;
 
@@ -122,7 +125,9 @@ impl Consensus {
         }
         if surveyed.voter_count() <= 2
             && self.0.started_at.elapsed() < CALL_PATIENCE
-            && !(members.disks.len() == 1 && self.is_own_only_seed().await)
+            && !(members.disks.len() == 1
+                && self.0.started_at.elapsed() >= LONE_PATIENCE
+                && self.is_own_only_seed().await)
         {
             return Err("a call from other members, for a while".into());
         }

@@ -123,3 +123,13 @@ async fn a_node_that_was_removed_raises_the_alarm() {
     cluster.start([witness]).await;
     eventually("the lost history", || cluster.knows_of_loss(voters[0])).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_seeds_are_as_old_as_its_disk_leaves_the_others_time_to_call() {
+    let mut cluster = Cluster::created(1).await;
+    cluster.kill([0]).await;
+    let started = std::time::Instant::now();
+    cluster.start([0]).await;
+    cluster.ready().await;
+    assert!(started.elapsed().as_secs() >= 1);
+}

@@ -14,6 +14,7 @@ const BYTES_PER_SECOND: f64 = 32e6;
 const PAUSE_OVER_PASS: u32 = 9;
 /// A file is read in one go, at the full speed of the disk. So during a run the wait before it follows its size.
 const SLOWER_DURING_RUN: u32 = 9;
+const SEEK_TIME: Duration = Duration::from_millis(2);
 
 pub(super) async fn keep_scrubbing(node: Arc<Node>) {
     loop {
@@ -23,7 +24,7 @@ pub(super) async fn keep_scrubbing(node: Arc<Node>) {
             let mut catalog = node.consensus.watch();
             let share = time_for(catalog.borrow().label(id).map_or(0, |label| label.bytes));
             let idle = async { drop(catalog.wait_for(|catalog| !catalog.is_reasoning()).await) };
-            let _ = tokio::time::timeout(Duration::from_secs(1) + SLOWER_DURING_RUN * share, idle).await;
+            let _ = tokio::time::timeout(SLOWER_DURING_RUN * (SEEK_TIME + share), idle).await;
             if let Ok(bytes) = node.files.check_local(id, FileStore::scrub).await {
                 node.counters.scrubbed_bytes.add(bytes);
                 tokio::time::sleep(time_for(bytes)).await;

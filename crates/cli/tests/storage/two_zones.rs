@@ -1,0 +1,29 @@
+//! Neither of two zones goes on alone, unless an operator says so.
+
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use crate::{TESSERA, lines, save_batches};
+
+#[test]
+fn nothing_is_acknowledged_or_published_in_one_of_two_zones_until_the_other_is_drained() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    for (node, zone) in ["a", "a", "a", "b", "b"].into_iter().enumerate() {
+        cluster.start_node(node, &[("TESSERA_ZONE", zone)]);
+    }
+    cluster.init();
+    save_batches(&cluster, "both", 2);
+    cluster.tessera(&["withdraw", "both-1"]);
+    (3..5).for_each(|node| cluster.kill(node));
+    wait_until("the zone is waited for", || {
+        let answers =
+            [cluster.send(0, "DELETE", "/batches/both-0", "", ""), cluster.put_batch(0, "one", lines(0..1))];
+        assert!(answers.iter().all(|it| matches!(it.status, 0 | 503)), "{answers:?}");
+        answers.iter().all(|it| it.text.contains("zone b"))
+    });
+    let run = retried(|| cluster.send(0, "POST", "/runs", "", "")).json()["run"].clone();
+    assert!(retried(|| cluster.get(0, &format!("/runs/{run}"))).text.contains("zone b"));
+
+    (3..5).for_each(|node| drop(cluster.tessera(&["admin", "drain", &cluster.address(node)])));
+    save_batches(&cluster, "alone", 1);
+    cluster.tessera(&["run"]);
+}

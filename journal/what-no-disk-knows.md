@@ -1,0 +1,21 @@
+# Losses that no node can notice
+
+Two known issues say that old disks can lose acknowledged batches. This is what could be mended of them, and why the rest cannot.
+
+## One old disk of a node that is its own only seed
+Such a node refuses to grow, so the case needs its settings to go back together with its disk, as with the image of a virtual machine. It then founded a group at once.
+With the three other nodes running, 0.4 answered from the old version in 4 tries of 4, after absences of 0, 1, 4 and 20 s.
+
+It now waits one second for a call, and gave the latest version in 4 of 4. Five seconds, as for other small groups, would leave more slack, but every restart of a cluster of one pays it.
+The test is `a_node_whose_seeds_are_as_old_as_its_disk_leaves_the_others_time_to_call`.
+
+If no other node can call in that time, its disk, settings and network are those of a cluster of one that never grew, which must start unattended. The alarm then comes with the first call.
+
+## Every disk that knew of a batch goes back
+The disks are then, byte for byte, those of a cluster that was stopped before the batch came. That cluster must serve, so this one does too. Only a witness elsewhere can tell them apart.
+The archive is one, and a restart now [waits for it](bugs/a-timer-stood-in-for-the-archive.md). It cannot be on by default, since only an operator knows a place that does not go back with the disks.
+
+## All copies of a file go
+What is on no disk cannot be computed. What could be done was to look harder before saying so: in [damaged packs and the files from before a seal](lost-packs.md),
+in [the archive for sealed records](bugs/sealed-records-were-not-refilled.md), and [again later for a tag](bugs/a-tag-went-with-one-bad-reading.md).
+An earlier version could in principle be computed again from its batches, unless a purge or an upgrade has come since. That was not built.
