@@ -19,6 +19,11 @@ impl Sequences {
         self.range_with(number).is_some()
     }
 
+    /// The highest number, or 0.
+    pub(crate) fn last(&self) -> u64 {
+        self.0.values().next_back().copied().unwrap_or(0)
+    }
+
     pub(crate) fn insert(&mut self, number: u64) {
         if !self.contains(number) {
             self.insert_new(number, number);

@@ -13,13 +13,9 @@ pub(super) const ROOM: u64 = if cfg!(test) { 8 } else { 1 << 20 };
 impl Batch {
     /// Whether what a closure has stored of this batch may be wrong, once an `earlier` one is put before it.
     pub(super) fn depends_on(&self, earlier: &Self) -> bool {
-        let overlaps = |reach: &tessera_api::Reach| {
-            let mut found = reach.everywhere.iter();
-            self.may_reach(&reach.graphs)
-                || found.any(|found| {
-                    found.version + 1 < earlier.version || found.version == 0 || self.may_reach(&found.graphs)
-                })
-        };
+        // The graphs in which a deletion from every graph found its triples say nothing here: after a withdrawal it reaches others.
+        let overlaps =
+            |reach: &tessera_api::Reach| reach.everywhere.is_some() || self.may_reach(&reach.graphs);
         self.source.kind != tessera_api::BatchKind::Add
             && earlier.source.traces.reach.as_deref().is_none_or(overlaps)
     }

@@ -31,7 +31,7 @@ pub(crate) use self::restoring::RestoredDrafts;
 pub use self::restoring::{AwaitedInDraft, BackedUpChange};
 pub(crate) use self::runs::DraftRun;
 pub use self::scratch::{is_scratch_draft, scratch_draft};
-use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, Upload, read_map};
+use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, RulesId, Upload, read_map};
 
 /// Each keeps the closure of its base from being dropped, and every command looks at them all.
 const DRAFTS_MAX: usize = 256;
@@ -53,6 +53,12 @@ pub struct Draft {
     pub changes: OrdMap<usize, Arc<DraftChange>>,
     /// The version that they come after.
     pub base: u64,
+    /// The base that it began with, or 0 if that is not known.
+    #[serde(default)]
+    pub first_base: u64,
+    /// The live rules when its own were last set, which those are meant to replace.
+    #[serde(default)]
+    pub replaced_rules: Option<RulesId>,
     /// The reports of its last few runs, and of those that have not ended.
     pub reports: BTreeMap<u64, Arc<Report>>,
     /// No batch of its base has a higher sequence number. In its closure its own batches count on from there.
@@ -288,7 +294,9 @@ impl Catalog {
 
     pub(crate) fn set_rules_in_draft(&mut self, to: &ToDraft, rules: &Rules) -> Result<(), Refusal> {
         self.check_own_id(rules)?;
+        let live = RulesId::of(&self.main.rules);
         let draft = self.open_draft(to)?;
+        draft.replaced_rules = Some(live);
         if draft.contents().rules != Some(rules) {
             draft.push(DraftChange::Rules(rules.clone()));
         }
@@ -339,9 +347,9 @@ impl Catalog {
             let draft = Draft { id, owner, created_ms: to.at_ms, ..Draft::default() };
             self.drafts.insert(to.name.clone(), Arc::new(draft));
             self.rebase(&to.name);
-            if let Some(read) = closure {
-                self.draft_mut(&to.name).base = read;
-            }
+            let draft = self.draft_mut(&to.name);
+            draft.base = closure.unwrap_or(draft.base);
+            draft.first_base = draft.base;
         }
         self.link_next_change(&to.name);
         Ok(self.draft_mut(&to.name))

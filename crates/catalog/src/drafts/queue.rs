@@ -162,3 +162,14 @@ impl Catalog {
         }
     }
 }
+
+#[test]
+fn a_paused_run_keeps_the_records_that_it_is_loading_from_being_sealed() {
+    let (mut catalog, mut run) = (Catalog::default(), crate::Run::new(1));
+    catalog.batches.insert("old".into(), Arc::default());
+    let changeset = crate::Changeset { batches: vec!["old".into()], ..Default::default() };
+    run.loading = Some(crate::Loading { changeset, loaded: crate::Loaded::none_of(&[]) }.into());
+    catalog.side = Some(DraftRun { run, draft: "night".into(), changes: 1, merges: Vec::new() });
+    catalog.pause_side_run();
+    assert!(catalog.side.is_none() && catalog.loads_old_batches());
+}

@@ -115,15 +115,20 @@ impl Catalog {
         }
     }
 
-    /// The run goes on from the draft's last closure, unless that has too many changes or other rules.
+    /// The run goes on from the draft's last closure, unless that has too many changes or other rules, or the base has since been given other partitions.
     fn go_to_start(&mut self) {
         let (draft, changes) = self.running_draft();
         let previews =
             draft.preview.iter().chain(&draft.earlier_preview).map(|number| &self.previews[number]);
+        let is_recut = |own: &ClosureFiles| {
+            let base = self.kept_closure(draft.base).filter(|_| draft.scratch.is_none());
+            base.is_some_and(|base| base.layout > own.layout && base.partitions.len() != own.partitions.len())
+        };
         let usable = previews.filter(|it| {
             it.changes <= changes
                 && it.files.rules == self.rules_of_running_draft()
                 && !self.is_lost(&it.files)
+                && !is_recut(&it.files)
         });
         let (last, base) = (usable.max_by_key(|it| (it.changes, it.base)), draft.base);
         let last = last.map(|it| match it.base == base {
@@ -197,7 +202,13 @@ impl Catalog {
         let sequence = |id: &String| self.input_of_draft(draft, id).0;
         let is_held = |id: &String| closure.batches.contains(sequence(id));
         let going = live.iter().filter(|(id, _, is_withdrawn)| *is_withdrawn && is_held(id)).map(|it| it.1);
-        let sealed_live = self.ledger.live.without(&self.ledger.live.from(draft.base_through() + 1));
+        // A draft that an update has opened on an earlier version counts on from the batches of the latest.
+        let through = match self.kept_closure(draft.base) {
+            Some(base) => base.batches.last(),
+            None if draft.base == 0 => 0,
+            None => draft.base_through(),
+        };
+        let sealed_live = self.ledger.live.without(&self.ledger.live.from(through + 1));
         let sealed = crate::SealedChanges::of(&sealed_live, closure, going);
         let all = live.iter().copied().chain(own.clone());
         let (mut forgotten, mut batches) = to_forget(all.clone().filter(|(id, ..)| is_held(id)));

@@ -117,19 +117,23 @@ impl Catalog {
             || [0, self.latest().version, self.last_purge.version, restored].contains(&version)
     }
 
-    /// Not while a purge or a restore works on all the records, or an attempt on the chunks of published batches.
+    /// Not while a purge or a restore works on all the records, or a run on the chunks of published batches, even one that is paused.
     fn may_seal(&self) -> bool {
-        let begun =
-            Slot::ALL.into_iter().filter_map(|slot| Some(&self.run(slot)?.loading.as_ref()?.changeset));
+        self.is_created()
+            && !(self.loads_old_batches() || self.purge.is_some())
+            && (self.restore_in_parts().is_some() || !(self.is_restoring() || self.is_incomplete()))
+    }
+
+    pub(crate) fn loads_old_batches(&self) -> bool {
+        let runs =
+            self.run(Slot::Live).into_iter().chain(&self.main.run).chain(self.draft_runs().map(|it| &it.run));
+        let begun = runs.filter_map(|run| Some(&run.loading.as_ref()?.changeset));
         let mut changesets = self.attempts().flat_map(|attempt| &attempt.changesets).chain(begun);
-        let loads_old_batches = changesets.any(|changeset| {
+        changesets.any(|changeset| {
             let mut ids = changeset.batches.iter().chain(&changeset.forgotten);
             !changeset.sealed.is_empty()
                 || ids.any(|id| self.batches.contains_key(id) && !self.main.pending.contains(id))
-        });
-        self.is_created()
-            && !(loads_old_batches || self.purge.is_some())
-            && (self.restore_in_parts().is_some() || !(self.is_restoring() || self.is_incomplete()))
+        })
     }
 
     pub(crate) fn seal(&mut self, job: JobId, seal: &Seal) -> Result<(), Refusal> {
