@@ -73,7 +73,7 @@ pub use changes::ChangeOfRules;
 pub use changesets::{Changeset, SealedChanges};
 pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
-pub use datasets::{Company, Dataset, DatasetDefinition};
+pub use datasets::{Dataset, DatasetDefinition};
 pub use drafts::{
     AwaitedInDraft, BackedUpChange, Draft, DraftBatchKey, DraftChange, DraftContents, DraftRecord,
     DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,

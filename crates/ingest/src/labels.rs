@@ -2,10 +2,10 @@
 //!
 //! The graph's structures are read from the latest version and from the batches that wait, however they came there.
 //! A structure is kept only if no other graph has one of its nodes, since that graph speaks of the earlier release.
-//! A graph counts for that only if it is in the [`Company`] of the replaced one, or a new label would tell a dataset's readers of a hidden graph.
 //! For that to hold at the replacement's place in the order, it is saved on condition that it knows of every batch before it.
 //!
-//! Keeping a node only spares changes. So if anything cannot be read, or does not fit in memory, all nodes are new ones.
+//! A graph of a dataset keeps no node, since a new label would then tell the dataset's readers that a hidden graph speaks of it.
+//! Nor does a graph whose structures do not fit in memory.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,9 +13,10 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Catalog, Company};
+use tessera_catalog::{Batch, Catalog};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
+use tessera_query_error::Error as QueryError;
 use tessera_rdf::{Chunk, Relabelling, Scope, Structures, graph_iri};
 use tokio::task::spawn_blocking;
 
@@ -41,7 +42,6 @@ pub type TakeRoom = Box<dyn Fn(usize) -> bool + Send>;
 pub(crate) struct Labels {
     held: Held,
     graph: Option<Vec<u8>>,
-    company: Company,
     scope: Scope,
     relabelling: Mutex<Relabelling>,
     /// The version that was read.
@@ -91,23 +91,36 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
     batches
 }
 
+/// Whether it would not help to send the replacement again later.
+fn is_lasting(error: &Error, catalog: &Catalog) -> bool {
+    matches!(error, Error::Query(QueryError::OverLimit(_)))
+        || catalog.closure(catalog.latest().version).is_none_or(|it| catalog.is_lost(&it))
+        || catalog.pending_batches().any(|(_, batch)| catalog.is_batch_lost(batch))
+}
+
 impl Uploads {
     /// The labels for what the replacement `id` of `graph` has `held`. They have yet to [catch up](Self::catch_up).
     pub(crate) async fn labels(&self, id: &str, state: &UploadState, held: Held) -> Result<Labels, Error> {
         let (graph, draft) = (state.content.graph.clone(), state.draft.clone());
         let catalog = self.node.consensus.local().with_draft(draft.as_deref());
         let waiting = waiting_for(&catalog, graph.as_deref());
-        let (version, stored) = self.stored(&graph, &waiting, &held.room).await.unwrap_or_else(|error| {
-            tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
-            (catalog.latest().version, Structures::default())
-        });
+        let none = || (catalog.latest().version, Structures::default());
+        let (version, stored) = match catalog.is_read_without_others(&graph_iri(graph.as_deref())) {
+            true => none(),
+            false => match self.stored(&graph, &waiting, &held.room).await {
+                Err(error) if is_lasting(&error, &catalog) => {
+                    tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
+                    none()
+                }
+                read => read?,
+            },
+        };
         let (scope, waiting) = (Scope::of_batch(id), waiting.iter().map(|batch| batch.sequence).collect());
-        let company = catalog.company_of(&graph_iri(graph.as_deref()));
         let label = move || {
             let mut relabelling = Relabelling::new(&held.chunks, stored);
             relabelling.pair();
             failpoint("upload-labelled");
-            Labels { held, graph, company, scope, relabelling: relabelling.into(), version, waiting, draft }
+            Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting, draft }
         };
         spawn_blocking(label).await.map_err(Error::internal)
     }
@@ -129,7 +142,8 @@ impl Uploads {
                 })
             };
             let added = self.with_chunk(chunk, add).await?;
-            stored = added.ok_or_else(|| Error::unavailable("the graph has too many blank nodes"))?;
+            stored =
+                added.ok_or_else(|| QueryError::OverLimit("the graph has too many blank nodes".into()))?;
         }
         let room = room.clone();
         let take_room = Box::new(move |triples| room.take(triples * Structures::TRIPLE_BYTES));
@@ -182,7 +196,6 @@ impl Uploads {
                 let mut relabelling = shared.relabelling.lock();
                 let elsewhere =
                     chunk.added_with_blank_nodes().filter(|(to, _)| *to != shared.graph.as_deref());
-                let elsewhere = elsewhere.filter(|(to, _)| shared.company.has(&graph_iri(*to)));
                 let terms = elsewhere.flat_map(|(_, triple)| triple);
                 let has_news = terms.fold(false, |any, term| relabelling.stored().withhold(term) | any);
                 if has_news {

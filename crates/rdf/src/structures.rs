@@ -65,19 +65,6 @@ impl Structures {
         self.nodes.terms()
     }
 
-    /// Numbers the nodes from the `first` on by their labels, so that no choice among them depends on the order in which they were added.
-    pub fn sort_from(&mut self, first: usize) {
-        let old = std::mem::take(&mut self.nodes);
-        let mut order = Vec::from_iter(0..old.terms().len());
-        order[first..].sort_unstable_by_key(|&node| old.terms().get(node));
-        let mut numbers = vec![0; order.len()];
-        order.into_iter().for_each(|node| numbers[node] = self.nodes.intern(old.terms().get(node)));
-        for end in self.triples.as_flattened_mut() {
-            *end = node(*end).map_or(*end, |node| numbers[node].into());
-        }
-        self.withheld = self.withheld.iter().map(|&node| numbers[node] as usize).collect();
-    }
-
     /// Keeps the structure of `term` from being matched, if that is one of the nodes. Says whether that is news.
     pub fn withhold(&mut self, term: &[u8]) -> bool {
         self.nodes.position(term).is_some_and(|node| self.withheld.insert(node as usize))

@@ -64,11 +64,8 @@ impl Versions {
         let reader = self.open(None).await?;
         reader.mark_heavy();
         let version = reader.version;
-        let company = self.node.consensus.local().company_of(&tessera_rdf::graph_iri(graph.as_deref()));
         let add = reader.run(move |closure| {
-            let has = |iri: &str| company.has(iri);
-            let count = (!company.is_all()).then_some(&has as _);
-            closure.add_structures(graph.as_deref(), count, &mut structures, take_room).map(|()| structures)
+            closure.add_structures(graph.as_deref(), &mut structures, take_room).map(|()| structures)
         });
         Ok((version, add.await?))
     }

@@ -54,21 +54,6 @@ impl Dataset {
     }
 }
 
-/// The graphs that every dataset has that has one given graph. Whoever may read that graph may read them all.
-pub struct Company(Vec<Arc<DatasetDefinition>>);
-
-impl Company {
-    /// Whether no dataset has the given graph.
-    pub fn is_all(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Whether the graph with this IRI is among them.
-    pub fn has(&self, iri: &str) -> bool {
-        self.0.iter().all(|dataset| dataset.graphs.covers(iri))
-    }
-}
-
 impl Batch {
     /// Whether some row of it may be for one of these graphs.
     pub fn may_reach(&self, graphs: &GraphPatterns) -> bool {
@@ -93,10 +78,10 @@ impl Catalog {
         self.datasets.get(name).map(Arc::as_ref).ok_or_else(|| Refusal::UnknownDataset(name.to_owned()))
     }
 
-    /// That of the graph with this IRI.
-    pub fn company_of(&self, iri: &str) -> Company {
-        let all = self.datasets.values().map(|dataset| &dataset.definition);
-        Company(all.filter(|it| it.graphs.covers(iri)).cloned().collect())
+    /// Whether some dataset has the graph with this IRI, and not all other graphs.
+    pub fn is_read_without_others(&self, iri: &str) -> bool {
+        let mut all = self.datasets.values().map(|dataset| &dataset.definition.graphs);
+        all.any(|graphs| graphs.covers(iri) && !graphs.0.iter().any(|pattern| pattern == "*"))
     }
 
     /// The number of the closure that a `version` has of a `dataset`, or else of all graphs.

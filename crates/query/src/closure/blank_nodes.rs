@@ -1,8 +1,6 @@
 //! The structures of blank nodes that a graph holds, which its next release may keep.
 
-use std::collections::hash_map::{Entry, HashMap};
-
-use tessera_rdf::{Structures, UNNAMED_GRAPH};
+use tessera_rdf::Structures;
 use tessera_store::Id;
 
 use super::mentions::at;
@@ -16,12 +14,9 @@ const NODES_AT_ONCE: usize = 1 << 13;
 impl Closure {
     /// Adds to `structures` the triples with blank nodes that `graph` holds, which is given as a term. Then withholds every
     /// node there that another graph has. Fails once `take_room` has none for so many more triples.
-    ///
-    /// If only some graphs `count`, by their IRIs, the outcome does not depend on the others.
     pub fn add_structures(
         &self,
         graph: Option<&[u8]>,
-        count: Option<&dyn Fn(&str) -> bool>,
         structures: &mut Structures,
         take_room: impl Fn(usize) -> bool,
     ) -> Result<()> {
@@ -29,7 +24,6 @@ impl Closure {
             Some(graph) => self.keys(View::Asserted, &[graph])?[0],
             None => Some(Id::UNNAMED_GRAPH),
         };
-        let nodes_before = structures.nodes().len();
         if let Some(own) = own {
             self.quads(&[[None; 3]], &GraphFilter::WithBlankNodesIn(own), None, FETCH_ROWS, &mut |found| {
                 if !take_room(found.len()) {
@@ -51,11 +45,6 @@ impl Closure {
                 )
             })?;
         }
-        if count.is_some() {
-            // They have come in the order of their ids.
-            structures.sort_from(nodes_before);
-        }
-        let mut counted = HashMap::new();
         let nodes = structures.nodes().clone();
         for nodes in Vec::from_iter(nodes.iter()).chunks(NODES_AT_ONCE) {
             let keys = self.keys(View::Asserted, nodes)?;
@@ -63,27 +52,12 @@ impl Closure {
                 nodes.iter().zip(keys).filter_map(|(node, key)| Some((*node, key?))).unzip();
             let patterns = Vec::from_iter(keys.into_iter().flat_map(|key| [at(0, key), at(2, key)]));
             self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut |found| {
-                for (position, _, graph) in found.into_iter().filter(|&(.., graph)| Some(graph) != own) {
-                    let counts = match (count, counted.entry(graph)) {
-                        (None, _) => true,
-                        (_, Entry::Occupied(known)) => *known.get(),
-                        (Some(count), Entry::Vacant(new)) => *new.insert(count(&self.graph_iri(graph)?)),
-                    };
-                    if counts {
-                        structures.withhold(nodes[position / 2]);
-                    }
+                for (position, ..) in found.into_iter().filter(|&(.., graph)| Some(graph) != own) {
+                    structures.withhold(nodes[position / 2]);
                 }
                 Ok(())
             })?;
         }
         Ok(())
-    }
-
-    fn graph_iri(&self, graph: Id) -> Result<String> {
-        if graph == Id::UNNAMED_GRAPH {
-            return Ok(UNNAMED_GRAPH.to_owned());
-        }
-        let names = self.names(View::Asserted, vec![graph])?;
-        Ok(String::from_utf8_lossy(names.one(graph)).trim_matches(['<', '>']).to_owned())
     }
 }

@@ -102,7 +102,7 @@ pub(super) fn nodes_to_keep(
             _ => None,
         };
         let mut structures = Structures::default();
-        match closure.add_structures(term.as_deref(), None, &mut structures, take_room) {
+        match closure.add_structures(term.as_deref(), &mut structures, take_room) {
             Err(Error::OverLimit(_)) => Ok(None),
             read => read.map(|()| (!structures.nodes().is_empty()).then_some(structures)),
         }

@@ -9,7 +9,7 @@ fn twins() -> [Twin; 2] {
 }
 
 #[test]
-fn a_replacement_keeps_the_same_labels_whatever_hidden_graphs_say_of_its_nodes() {
+fn a_replacement_gets_the_same_labels_whatever_hidden_graphs_say_of_its_nodes() {
     let [mut bare, mut full] = twins();
     let open = String::from_iter((0..20).map(|it| format!("_:n{it} a :Donor . ")));
     let hidden = String::from_iter((0..20).rev().step_by(2).map(|it| format!("_:n{it} a :Patient . ")));
@@ -26,7 +26,7 @@ fn a_replacement_keeps_the_same_labels_whatever_hidden_graphs_say_of_its_nodes()
         twin.site.ok("run", "");
         let changes = twin.fetch("GET /versions/latest/changes", "", "");
         let added = Vec::from_iter(changes.lines().filter(|row| row.starts_with('A')));
-        assert!(matches!(added[..], [shared] if shared.contains("Sample")), "{changes}");
+        assert!(added.len() == 13, "{changes}");
         twin.read_everything();
     }
     bare.assert_told_the_same(&full, "after the replacement");
