@@ -6,14 +6,14 @@ use tessera_rdf::Imports;
 
 use crate::output::tell;
 
-#[derive(clap::Args)]
-pub(crate) struct Options {
+#[derive(clap::Args, Default)]
+pub struct Options {
     /// Do not follow owl:imports to the files that a catalog-v001.xml beside the input names
     #[arg(long)]
-    no_imports: bool,
+    pub no_imports: bool,
     /// Allow imports from this folder too, and not only from that of the input; may be repeated
     #[arg(long, value_name = "DIR")]
-    imports_from: Vec<PathBuf>,
+    pub imports_from: Vec<PathBuf>,
 }
 
 impl Options {

@@ -106,41 +106,39 @@ impl Caller {
         Ok(())
     }
 
-    /// Turns each deletion from every graph into deletions from the graphs that hold its triple, as `reader` sees them. So it
-    /// reaches no graph that is hidden from the caller, and is refused if it reaches another's. It blocks.
-    pub fn name_graphs(
-        &self,
-        reader: &VersionReader,
-        protection: &Protection,
-        chunk: &Chunk,
-    ) -> Result<Chunk, Error> {
-        // A triple that no graph holds must stay in the batch, or the answer could not say that it still holds.
+    /// The graph from which its updates delete a triple that no graph holds. That must stay in the batch, or the answer could not say that it still holds.
+    pub fn idle_graph(&self, protection: &Protection) -> Option<&str> {
         let patterns =
             [&self.writable, &self.readable].into_iter().flat_map(|it| it.patterns().unwrap_or_default());
         let starts = patterns.map(|it| it.trim_end_matches('*')).filter(|it| !it.is_empty());
-        let idle = starts
+        starts
             .chain([UNNAMED_GRAPH])
-            .find(|it| self.writable.has(Some(it)) && self.readable.has(Some(it)) && !protection.covers(it));
-        let mut named = ChunkBuilder::default();
-        for (action, graph, triples) in chunk.changes() {
-            let triples = Vec::from_iter(triples.iter().map(|it| it.map(|at| chunk.terms.get(at as usize))));
-            match action {
-                Action::Clear => named.clear(chunk.graph(graph)),
-                Action::Add | Action::Delete => {
-                    triples.iter().for_each(|it| named.push(action, chunk.graph(graph), *it))
-                }
-                Action::DeleteEverywhere => reader.for_graphs_holding(&triples, |triple, mut graphs| {
-                    graphs.extend(idle.filter(|_| graphs.is_empty()).map(|it| Some(it.to_owned())));
-                    for graph in graphs {
-                        named.push(
-                            Action::Delete,
-                            graph.map(|iri| format!("<{iri}>").into_bytes()).as_deref(),
-                            triple,
-                        );
-                    }
-                })?,
-            }
-        }
-        Ok(named.finish())
+            .find(|it| self.writable.has(Some(it)) && self.readable.has(Some(it)) && !protection.covers(it))
     }
+}
+
+/// Turns each deletion from every graph into deletions from the graphs that hold its triple, as `reader` sees them. So it
+/// reaches no graph that is hidden from the caller, and is refused if it reaches another's. It blocks.
+pub(crate) fn name_graphs(reader: &VersionReader, idle: Option<&str>, chunk: &Chunk) -> Result<Chunk, Error> {
+    let mut named = ChunkBuilder::default();
+    for (action, graph, triples) in chunk.changes() {
+        let triples = Vec::from_iter(triples.iter().map(|it| it.map(|at| chunk.terms.get(at as usize))));
+        match action {
+            Action::Clear => named.clear(chunk.graph(graph)),
+            Action::Add | Action::Delete => {
+                triples.iter().for_each(|it| named.push(action, chunk.graph(graph), *it))
+            }
+            Action::DeleteEverywhere => reader.for_graphs_holding(&triples, |triple, mut graphs| {
+                graphs.extend(idle.filter(|_| graphs.is_empty()).map(|it| Some(it.to_owned())));
+                for graph in graphs {
+                    named.push(
+                        Action::Delete,
+                        graph.map(|iri| format!("<{iri}>").into_bytes()).as_deref(),
+                        triple,
+                    );
+                }
+            })?,
+        }
+    }
+    Ok(named.finish())
 }

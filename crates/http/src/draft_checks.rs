@@ -3,64 +3,139 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, DraftChange};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Batch, Catalog, DraftChange, DraftUpdate, Refusal, RulesId};
+use tessera_ingest::DescribeUpdate;
+use tessera_query::sparql::Outline;
+use tessera_read::{Digests, UpdateRequest};
 
 use crate::publication::Publication;
-use crate::update_steps::Evaluation;
+use crate::update_steps::{Circumstances, Evaluation};
 use crate::{Problem, Role};
+
+const SEND_AGAIN: &str = "Withdraw that batch from the draft, and send the update again";
+
+/// What it takes to evaluate an update again as it was evaluated in its draft. The catalog keeps it as JSON, or `null` if the update
+/// does not read, and only empties graphs.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct KeptUpdate {
+    #[serde(flatten)]
+    request: Arc<UpdateRequest>,
+    #[serde(default)]
+    circumstances: Circumstances,
+    #[serde(default)]
+    digests: Option<Vec<u64>>,
+}
+
+impl KeptUpdate {
+    /// `None` if its effect does not depend on the data.
+    pub fn describe(
+        request: &Arc<UpdateRequest>,
+        outline: &Outline,
+        circumstances: &Circumstances,
+        digests: &Digests,
+    ) -> Option<DescribeUpdate> {
+        let kept = Self { request: request.clone(), circumstances: circumstances.clone(), digests: None };
+        let (reads, digests) = (outline.reads.is_some(), digests.clone());
+        let describe = move || {
+            let kept =
+                reads.then(|| Self { digests: digests.lock().iter().copied().collect(), ..kept.clone() });
+            serde_json::to_string(&kept).expect("plain data")
+        };
+        (reads || outline.clears).then(|| Box::new(describe) as _)
+    }
+}
 
 impl Publication<'_> {
     pub fn check_records(&self, catalog: &Catalog) -> Result<(), Problem> {
-        if catalog.draft(self.name)?.contents().rules.is_some() {
+        let (draft, live_rules) = (catalog.draft(self.name)?, RulesId::of(&catalog.main.rules));
+        let own_rules = draft.contents().rules;
+        if own_rules.is_some() {
             self.caller.role.require(Role::Admin)?;
         }
         catalog.check_unchanged(self.if_match)?;
-        match catalog.check_withdrawals(self.name) {
-            Err(refusal) if !self.force => Err(self.refusal(&refusal.to_string())),
-            _ => Ok(()),
+        if let Some(seen) = self.if_match
+            && catalog.version(seen).is_none_or(|it| *catalog.rules_of(it) != catalog.main.rules)
+        {
+            return Err(Refusal::Changed(seen).into());
         }
+        if self.force {
+            return Ok(());
+        }
+        if own_rules.is_some_and(|own| *own != catalog.main.rules)
+            && draft.replaced_rules.is_some_and(|replaced| replaced != live_rules)
+        {
+            let names = Vec::from_iter(catalog.main.rules.iter().map(|file| &*file.name)).join(" + ");
+            return Err(self.refusal(&format!(
+                "its rules would undo a later change of the live rules, which are now {names}. Set the draft's rules again"
+            )));
+        }
+        catalog.check_withdrawals(self.name).map_err(|refusal| self.refusal(&refusal.to_string()))
     }
 
-    /// Evaluates each update that has read again, on the draft's new base and the changes before it.
-    pub async fn check_updates(&self, catalog: &Catalog) -> Result<(), Problem> {
-        for (&position, change) in &catalog.draft(self.name)?.changes {
+    /// Holds each update against the draft's new base and the changes before it.
+    pub async fn check_updates(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
+        let draft = catalog.draft(self.name)?;
+        let withdrawn = draft.contents().withdrawn;
+        for (&position, change) in &draft.changes {
             let DraftChange::Batch { id, record, update: Some(update) } = &**change else { continue };
             let has_same_rules =
                 catalog.version(update.base).is_some_and(|it| it.rules == catalog.latest().rules);
-            let is_withdrawn = || catalog.drafts[self.name].contents().withdrawn.contains(id);
-            if (has_same_rules && !catalog.is_outdated(update.base) && catalog.has_all_changes(update.base))
-                || is_withdrawn()
-            {
-                continue;
-            }
-            let Some(request) = &update.request else {
-                // Whoever names the version has seen what the draft does to it.
-                if self.if_match.is_some() {
-                    continue;
-                }
-                return Err(self.refusal(&format!(
-                    "a purge has erased the text of its update {id}, which therefore cannot be tried on version {0}. \
-                     Look at `tessera diff --draft`, and publish with --if-match {0}",
-                    catalog.latest().version
-                )));
-            };
-            let request: &Arc<tessera_read::UpdateRequest> =
-                &Arc::new(serde_json::from_str(request).map_err(Problem::internal)?);
-            let Self { uploads, reads, caller, .. } = *self;
-            let latest = Arc::new(reads.versions.open_in(catalog, None)?);
-            let outline = &reads.queries.outline(latest, request.clone(), &caller.principal()).await?;
-            let evaluation =
-                &Evaluation { uploads, reads, caller, request, outline, id, names_graphs: false };
-            let changes = |reader| evaluation.chunks(reader).boxed();
-            if !reads.queries.has_same_effect((self.name, position), (id, record), request, changes).await? {
-                return Err(self.refusal(&format!(
-                    "its update {id} read version {}, and would have another effect on version {}. \
-                     Withdraw that batch from the draft, and send the update again",
-                    update.base,
-                    catalog.latest().version
-                )));
+            let is_current =
+                has_same_rules && !catalog.is_outdated(update.base) && catalog.has_all_changes(update.base);
+            if !is_current && !withdrawn.contains(id) {
+                self.check_update(catalog, position, (id, record), update).await?;
             }
         }
         Ok(())
+    }
+
+    async fn check_update(
+        &self,
+        catalog: &Arc<Catalog>,
+        position: usize,
+        (id, record): (&str, &Batch),
+        DraftUpdate { base, request: kept }: &DraftUpdate,
+    ) -> Result<(), Problem> {
+        let (Self { uploads, reads, caller, name, .. }, latest) = (self, catalog.latest().version);
+        // Whoever names the version has seen what the draft does to it.
+        let cannot_tell = |why: &str| match self.if_match {
+            Some(_) => Ok(()),
+            None => Err(self.refusal(&format!(
+                "{why} of its update {id}, which therefore cannot be tried on version {latest}. \
+                 Look at `tessera diff --draft`, and publish with --if-match {latest}"
+            ))),
+        };
+        let other_effect =
+            format!("its update {id} read version {base}, and would have another effect on version {latest}");
+        let Some(kept) = kept else { return cannot_tell("a purge has erased the text") };
+        if let Some((graph, live)) =
+            reads.queries.edit_of_cleared_graph(catalog, (name, record), *base).await?
+        {
+            return Err(self.refusal(&format!(
+                "{other_effect}: it empties <{graph}>, for which batch {live} has since been saved or withdrawn. {SEND_AGAIN}"
+            )));
+        }
+        let kept: Option<KeptUpdate> = serde_json::from_str(kept).map_err(Problem::internal)?;
+        let Some(KeptUpdate { request, circumstances, digests: before }) = &kept else { return Ok(()) };
+        let (reader, digests) = (Arc::new(reads.versions.open_in(catalog, None)?), &Digests::default());
+        let outline = &reads.queries.outline(reader, request.clone(), &caller.principal()).await?;
+        let evaluation = &Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests };
+        let changes = |reader| evaluation.chunks(reader).boxed();
+        let [removes_the_same, adds_the_same] =
+            match reads.queries.has_same_rows((name, position), record, changes).await {
+                Err(tessera_node::Error::Query(tessera_query::Error::BadQuery(why))) => {
+                    return Err(self.refusal(&format!("{other_effect}: {why}. {SEND_AGAIN}")));
+                }
+                compared => compared?,
+            };
+        let adds_alike = before.is_some() && *before == digests.lock().iter().copied().collect();
+        if removes_the_same && (adds_the_same || adds_alike) {
+            Ok(())
+        } else if before.is_none() && outline.has_chance {
+            cannot_tell("chance decides the solutions")
+        } else {
+            Err(self.refusal(&format!("{other_effect}. {SEND_AGAIN}")))
+        }
     }
 }

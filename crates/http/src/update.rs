@@ -18,18 +18,19 @@ use tessera_consensus::{OpenJob, guarded};
 use tessera_failpoints::planted;
 use tessera_ingest::protection::check_graph;
 use tessera_ingest::{Condition, NewBatch};
-use tessera_node::{Error, Node};
+use tessera_node::{Error, Node, now_ms};
 use tessera_query::Footprint;
 use tessera_query::sparql::Outline;
-use tessera_read::{ClosureName, Reads, UpdateRequest, VersionReader, Wanted};
+use tessera_read::{ClosureName, Digests, Reads, UpdateRequest, VersionReader, Wanted};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::draft_checks::KeptUpdate;
 use crate::guards::same_protection;
 use crate::parameters::{Parameters, check_conditions};
 use crate::reservation::{WAIT_MAX, wait_for_earlier};
 use crate::sparql::BASE_IRI;
-use crate::update_steps::Evaluation;
+use crate::update_steps::{Circumstances, Evaluation};
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -121,17 +122,24 @@ impl Update<'_> {
     }
 
     /// Evaluates it on the version of `reader`, and saves the changes.
-    async fn save(&self, reader: Arc<VersionReader>, new: NewBatch) -> Result<Batch, Error> {
-        let uploads = &self.write.uploads;
+    async fn save(&self, reader: Arc<VersionReader>, mut new: NewBatch) -> Result<Batch, Error> {
+        let Self { reads, request, outline, write: WriteRequest { uploads, caller, id, .. }, .. } = self;
+        let circumstances = &Circumstances {
+            now_ms: now_ms(),
+            names_graphs: outline.deletes_everywhere && caller.is_confined(),
+            idle_graph: caller.idle_graph(&self.node.consensus.local().protection).map(str::to_owned),
+        };
+        let digests = &Digests::default();
+        if new.draft.is_some() {
+            new.update = KeptUpdate::describe(request, outline, circumstances, digests);
+        }
         if new.kind == BatchKind::Replace {
             drop(reader);
             return Ok(uploads.save_chunks(new, std::iter::empty()).await?.1);
         }
         let _stop = reader.stop_on_drop();
         self.node.counters.update_evaluations.add(1);
-        let (Self { reads, request, outline, .. }, WriteRequest { caller, id, .. }) = (self, self.write);
-        let names_graphs = outline.deletes_everywhere && caller.is_confined();
-        let changes = Evaluation { uploads, reads, caller, request, outline, id, names_graphs }
+        let changes = Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests }
             .chunks(reader.clone())
             .await?;
         // A deletion reaches the protected graphs outside the dataset that it has read, too.
@@ -202,7 +210,6 @@ impl Update<'_> {
             let new = NewBatch {
                 request: Some(self.request.digest()),
                 draft: Some(ToDraft { if_closure: Some(reader.version), ..draft.clone() }),
-                update: Some(request.clone()),
                 ..self.batch()
             };
             // A new draft takes the version as its base, so that stays held.

@@ -4,20 +4,31 @@
 //! draft's closure. The chunks of all steps then make one batch, which is saved like that of any other update.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use serde::{Deserialize, Serialize};
 use tessera_api::BatchKind;
 use tessera_catalog::{Command, Purpose, Refusal, ToDraft, scratch_draft};
 use tessera_failpoints::failpoint;
 use tessera_ingest::{NewBatch, Uploads};
 use tessera_node::{Error, now_ms};
-use tessera_query::sparql::Outline;
+use tessera_query::sparql::{Outline, Step};
 use tessera_rdf::{Chunk, Scope};
-use tessera_read::{Chunks, Reads, UpdateRequest, VersionReader, Wanted};
+use tessera_read::{Chunks, Digests, Reads, UpdateRequest, VersionReader, Wanted};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use crate::Caller;
+use crate::confinement::name_graphs;
+
+/// What decides the rows of an update, beside its request and the data.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Circumstances {
+    pub now_ms: u64,
+    /// Whether its deletions from every graph are to [name their graphs](name_graphs).
+    pub names_graphs: bool,
+    pub idle_graph: Option<String>,
+}
 
 /// An update that is to become the batch `id`.
 pub(crate) struct Evaluation<'a> {
@@ -27,8 +38,8 @@ pub(crate) struct Evaluation<'a> {
     pub request: &'a Arc<UpdateRequest>,
     pub outline: &'a Outline,
     pub id: &'a str,
-    /// Whether its deletions from every graph are to [name their graphs](Caller::name_graphs).
-    pub names_graphs: bool,
+    pub circumstances: &'a Circumstances,
+    pub digests: &'a Digests,
 }
 
 impl Evaluation<'_> {
@@ -86,14 +97,15 @@ impl Evaluation<'_> {
         })))
     }
 
-    async fn step(&self, step: usize, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
+    async fn step(&self, number: usize, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
+        let Circumstances { now_ms, names_graphs, idle_graph } = self.circumstances.clone();
         let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
-        let chunks =
-            self.reads.queries.changes(reader.clone(), (self.request.clone(), step), sender, scope).await?;
-        let (caller, protection) =
-            (self.caller.clone(), self.uploads.node.consensus.local().protection.clone());
-        Ok(if self.names_graphs {
-            Box::new(chunks.map(move |it| caller.name_graphs(&reader, &protection, &it?)))
+        let now = UNIX_EPOCH + Duration::from_millis(now_ms);
+        let step = Step { number, scope, has_all_graphs: reader.name.dataset.is_none(), now };
+        let (request, digests) = (self.request.clone(), self.digests.clone());
+        let chunks = self.reads.queries.changes(reader.clone(), (request, step), sender, digests).await?;
+        Ok(if names_graphs {
+            Box::new(chunks.map(move |it| name_graphs(&reader, idle_graph.as_deref(), &it?)))
         } else {
             chunks
         })

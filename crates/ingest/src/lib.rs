@@ -100,8 +100,11 @@ pub struct NewBatch {
     /// The draft that it goes to, unless it is live.
     pub draft: Option<ToDraft>,
     /// If it is an update that reads a draft: the request, as JSON.
-    pub update: Option<String>,
+    pub update: Option<DescribeUpdate>,
 }
+
+/// Gives what a draft keeps of an update, once all of its chunks have been taken.
+pub type DescribeUpdate = Box<dyn Fn() -> String + Send + Sync>;
 
 /// What must be so for a batch to be saved. The catalog decides it together with the change, so nothing can come between them.
 pub enum Condition {

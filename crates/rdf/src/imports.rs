@@ -39,6 +39,16 @@ impl Imports {
     /// Fails on a file or catalog that cannot be read, and on an import that is not among `paths` and lies neither in its
     /// input's folder nor in a `trusted` one. Bad lines of N-Triples and N-Quads are left to whoever reads the file.
     pub fn of(paths: &[PathBuf], trusted: &[PathBuf]) -> Result<Self, Error> {
+        Ok(Self::with_supplied(paths, trusted)?.0)
+    }
+
+    /// The IRIs of the ontologies that a file is, and does not just mention.
+    pub fn supplied_by(path: &Path) -> Result<Vec<String>, Error> {
+        Ok(if path.is_file() && path != Path::new("-") { Header::of(path, true)?.names } else { Vec::new() })
+    }
+
+    /// [`Self::of`], with all the IRIs for which there is a file.
+    pub fn with_supplied(paths: &[PathBuf], trusted: &[PathBuf]) -> Result<(Self, Vec<String>), Error> {
         let trusted = Vec::from_iter(trusted.iter().filter_map(|folder| folder.canonicalize().ok()));
         let (mut imports, mut supplied, mut wanted) = (Self::default(), HashSet::new(), VecDeque::new());
         let mut files: HashSet<_> = paths.iter().filter_map(|path| path.canonicalize().ok()).collect();
@@ -79,8 +89,9 @@ impl Imports {
             wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), input.clone())));
             imports.found.push((iri, file));
         }
+        let with_files = supplied.iter().cloned().collect();
         imports.missing.retain(|(iri, _)| supplied.insert(iri.clone()));
-        Ok(imports)
+        Ok((imports, with_files))
     }
 }
 

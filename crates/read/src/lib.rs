@@ -9,6 +9,7 @@ mod audit;
 mod batches;
 mod change_log;
 mod draft_checks;
+mod draft_updates;
 mod explain;
 mod export;
 mod followers;
@@ -34,7 +35,9 @@ pub use self::{
     batches::{Batches, Ranking},
     explain::ProofFormat,
     followers::Followers,
-    queries::{Chunks, Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes},
+    queries::{
+        Chunks, Digests, Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes,
+    },
     stream::Output,
     validation::Failing,
     versions::{

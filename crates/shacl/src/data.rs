@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::SystemTime;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_query::sparql::Limits;
@@ -94,6 +95,7 @@ pub(crate) struct Data<'a> {
     pub closure: &'a Closure,
     pub view: View,
     pub limits: Limits<'a>,
+    pub now: SystemTime,
     /// The node of each of the shapes' constants.
     pub constants: Vec<Node>,
     constant_of: HashMap<Node, Constant>,
@@ -102,12 +104,27 @@ pub(crate) struct Data<'a> {
 }
 
 impl<'a> Data<'a> {
-    pub fn new(shapes: &'a Shapes, closure: &'a Closure, view: View, limits: Limits<'a>) -> Result<Self> {
+    pub fn new(
+        shapes: &'a Shapes,
+        closure: &'a Closure,
+        view: View,
+        limits: Limits<'a>,
+        now: SystemTime,
+    ) -> Result<Self> {
         let keys = closure.keys(view, &Vec::from_iter(shapes.constants.iter().map(String::as_bytes)))?;
         let node = |(key, absent): (Option<Id>, u64)| key.map_or(Node(absent), Node::from);
         let constants = Vec::from_iter(keys.into_iter().zip(Node::FIRST_ABSENT..).map(node));
         let constant_of = constants.iter().copied().zip(0..).collect();
-        Ok(Self { shapes, closure, view, limits, constants, constant_of, superclasses: RefCell::default() })
+        Ok(Self {
+            shapes,
+            closure,
+            view,
+            limits,
+            now,
+            constants,
+            constant_of,
+            superclasses: RefCell::default(),
+        })
     }
 
     /// Fails if a list of so many `items` is too long to hold. The work may then be tried for fewer nodes.

@@ -21,6 +21,7 @@ pub struct Job {
     pub(crate) scope: Scope,
     /// Otherwise only the ids of the nodes that have any are wanted.
     pub(crate) wants_results: bool,
+    pub(crate) now: std::time::SystemTime,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +62,7 @@ impl Job {
 
     /// Does it, with the data graph that `view` shows of `closure`.
     pub fn run(&self, shapes: &Shapes, closure: &Closure, view: View, limits: Limits) -> Result<Output> {
-        let data = &Data::new(shapes, closure, view, limits)?;
+        let data = &Data::new(shapes, closure, view, limits, self.now)?;
         let (targets, mut output, mut bytes) = (Targets::new(data), Output::default(), 0);
         let can_be_cut = matches!(&self.scope, Scope::Keys(keys) if keys.len() > 1);
         let mut note = |nodes: &[Node], findings: Vec<Finding>| {

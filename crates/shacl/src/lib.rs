@@ -10,6 +10,7 @@
 //! Each module uses only those before it: `shapes`, `data`, `targets`, `check`, `reach`, `report`, `job`, `validation`.
 
 mod check;
+mod comparison;
 mod data;
 mod job;
 mod reach;

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 
 use oxrdf::{Literal, Term};
 use serde::{Deserialize, Serialize};
+use tessera_expression::Value;
 use tessera_query::Holding;
 use tessera_query::sparql::Solution;
 
@@ -34,10 +35,16 @@ pub struct ValidationResult {
     pub source_constraint: Option<String>,
     /// Tells apart the constraints of one shape and component, such as two `sh:class`.
     pub constraint: usize,
+    /// Tells apart the results of one constraint and value: the repeated language, the value that it was compared with, or each variable
+    /// of a query's solution and its value.
+    pub details: Vec<String>,
     pub messages: Vec<String>,
     /// Where the triples at fault come from. An inferred triple has no origin.
     pub origins: Vec<Origin>,
 }
+
+/// The constraint of a result, and its terms, of which the first is its target.
+pub(crate) type Identity<'a> = ((&'a str, usize), Vec<&'a str>);
 
 /// A graph that holds a triple at fault.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,8 +64,9 @@ impl ValidationResult {
     }
 
     /// What makes it the same result in two versions.
-    pub(crate) fn identity(&self) -> impl Ord + use<'_> {
-        (&self.focus_node, &self.path, &self.value, &self.source_shape, self.constraint)
+    pub(crate) fn identity(&self) -> Identity<'_> {
+        let terms = [&self.target, &self.focus_node].into_iter().chain(&self.value).chain(&self.details);
+        ((&self.source_shape, self.constraint), terms.chain(&self.path).map(String::as_str).collect())
     }
 
     /// About how much memory it takes.
@@ -67,6 +75,7 @@ impl ValidationResult {
             .into_iter()
             .chain(&self.value)
             .chain(&self.path)
+            .chain(&self.details)
             .chain(&self.messages);
         2 * size_of::<Self>() + texts.map(String::len).sum::<usize>()
     }
@@ -103,7 +112,7 @@ pub(crate) fn describe(data: &Data, targets: &[Node], findings: &[Finding]) -> R
     let blamed = distinct(findings.iter().flat_map(|it| it.blamed.iter().copied()));
     let nodes = findings
         .iter()
-        .flat_map(|it| [Some(targets[it.from]), Some(it.focus), it.value, it.predicate])
+        .flat_map(|it| [Some(targets[it.from]), Some(it.focus), it.value, it.predicate, it.other])
         .flatten();
     let texts = data.texts(nodes.chain(blamed.as_flattened().iter().map(|&key| key.into())))?;
     let triples = Vec::from_iter(blamed.iter().map(|triple| triple.map(|key| texts.of(key.into()))));
@@ -128,6 +137,10 @@ fn describe_one(
 ) -> ValidationResult {
     let (shape, text) = (&data.shapes.shapes[finding.shape], |node| texts.string(node));
     let (component, constraint) = &shape.constraints[finding.constraint];
+    let detail = |other| match (constraint, Value::parse(texts.of(other))) {
+        (Constraint::UniqueLang, Value::String { language, .. }) => format!("@{language}"),
+        _ => text(other),
+    };
     let mut result = ValidationResult {
         target: text(target),
         focus_node: text(finding.focus),
@@ -138,6 +151,7 @@ fn describe_one(
         component: component.clone(),
         source_constraint: None,
         constraint: finding.constraint,
+        details: finding.other.map(detail).into_iter().collect(),
         messages: shape.messages.iter().map(Literal::to_string).collect(),
         origins,
     };
@@ -146,6 +160,9 @@ fn describe_one(
         result.value = value.map(Term::to_string);
         result.path =
             bound(solution, "path").filter(|it| it.is_named_node()).map(Term::to_string).or(result.path);
+        result.details =
+            solution.iter().flat_map(|(variable, term)| [variable.to_string(), term.to_string()]).collect();
+        result.severity = sparql.severity.clone().unwrap_or(result.severity);
         result.source_constraint = sparql.source.clone();
         // The more particular message wins: that of a `sh:sparql` over the shape's, and the shape's over that of a component.
         let is_own = shape.messages.is_empty() || sparql.source.is_some() && !sparql.messages.is_empty();

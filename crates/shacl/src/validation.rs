@@ -1,6 +1,6 @@
 //! Cuts a validation into jobs, and puts their outputs together. It never sees the shapes, so a node can run it outside a sandbox.
 
-use std::collections::BTreeSet;
+use std::time::SystemTime;
 
 use tessera_query::sparql::Limits;
 use tessera_query::{Closure, Error, View, in_parallel};
@@ -54,7 +54,13 @@ impl Threads<'_> {
     /// The validation that they carry out.
     pub fn validation(&self) -> Validation<'_> {
         let partitions = self.closure.layout().partitions;
-        Validation { workers: self, partitions, watched_max: usize::MAX, outputs_max: 4 * self.threads }
+        Validation {
+            workers: self,
+            partitions,
+            watched_max: usize::MAX,
+            outputs_max: 4 * self.threads,
+            now: SystemTime::now(),
+        }
     }
 
     /// Validates the whole version, and finishes the `report` of that.
@@ -78,6 +84,8 @@ pub struct Validation<'a> {
     pub watched_max: usize,
     /// How many jobs' results it may hold.
     pub outputs_max: usize,
+    /// What `NOW()` gives in all its queries.
+    pub now: SystemTime,
 }
 
 impl Validation<'_> {
@@ -101,6 +109,7 @@ impl Validation<'_> {
             Job {
                 scope: Scope::Changes { since, partitions: partitions.clone(), changes_max },
                 wants_results: false,
+                now: self.now,
             }
         };
         while !groups.is_empty() {
@@ -129,7 +138,7 @@ impl Validation<'_> {
     fn failing_in(self, scopes: Vec<Scope>) -> Result<Vec<Id>> {
         let (scopes, mut failing) =
             (scopes.into_iter().chain([Scope::Named { are_stored: true }]), Vec::new());
-        let jobs = Vec::from_iter(scopes.map(|scope| Job { scope, wants_results: false }));
+        let jobs = Vec::from_iter(scopes.map(|scope| Job { scope, wants_results: false, now: self.now }));
         self.workers.run(&jobs, &mut |_, output| self.add(&mut failing, output.keys))?;
         Ok(distinct(failing))
     }
@@ -160,12 +169,13 @@ impl Validation<'_> {
         )
     }
 
-    fn results_in(
+    pub(crate) fn results_in(
         self,
         scopes: Vec<Scope>,
         take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
     ) -> Result<()> {
-        let jobs = Vec::from_iter(scopes.into_iter().map(|scope| Job { scope, wants_results: true }));
+        let jobs =
+            Vec::from_iter(scopes.into_iter().map(|scope| Job { scope, wants_results: true, now: self.now }));
         for jobs in jobs.chunks(self.outputs_max) {
             let mut outputs = Vec::from_iter(jobs.iter().map(|_| Output::default()));
             self.workers.run(jobs, &mut |position, output| {
@@ -183,26 +193,6 @@ impl Validation<'_> {
             }
         }
         Ok(())
-    }
-
-    /// The same, but only the violations that an `earlier` version lacks. The two need not have the same ids.
-    pub fn violations_beyond(
-        self,
-        earlier: Validation,
-        watched: &[Id],
-        take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
-    ) -> Result<()> {
-        self.results(watched, &mut |mut results| {
-            results.retain(ValidationResult::is_violation);
-            let targets = distinct(results.iter().map(|it| it.target.clone()));
-            earlier.results_in(
-                Vec::from_iter((!targets.is_empty()).then_some(Scope::Terms(targets))),
-                &mut |old| {
-                    let old = BTreeSet::from_iter(old.iter().map(ValidationResult::identity));
-                    take(results.iter().filter(|it| !old.contains(&it.identity())).cloned().collect())
-                },
-            )
-        })
     }
 }
 

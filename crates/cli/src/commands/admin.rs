@@ -49,6 +49,8 @@ pub enum Args {
         #[arg(long, conflicts_with_all = ["files", "infer"])]
         clear: bool,
         #[command(flatten)]
+        imports: crate::imports::Options,
+        #[command(flatten)]
         connection: Connection,
     },
     /// Have the nodes write backups by themselves, within seconds of each change
@@ -145,8 +147,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Shapes { clear: true, connection, .. } => {
             connection.client()?.call(Method::DELETE, &["admin", "shapes"], |it| it)?
         }
-        Args::Shapes { files, infer, connection, .. } => {
-            let shapes = crate::shapes::read(&files, &[])?;
+        Args::Shapes { files, infer, imports, connection, .. } => {
+            let shapes = crate::shapes::read_with(&imports, &files, &[])?;
             connection.client()?.call(Method::PUT, &["admin", "shapes"], |it| {
                 it.query(&[("infer", infer)]).body(shapes.clone())
             })?

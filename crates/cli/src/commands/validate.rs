@@ -54,7 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let output = Some(Output::create(&args.output, Content::Turtle)?);
     let mut report = Report { output, summary: Vec::new(), line_start: None };
     if args.paths.is_empty() {
-        let shapes = (!args.shapes.is_empty()).then(|| shapes::read(&args.shapes, &[])).transpose()?;
+        let shapes = (!args.shapes.is_empty())
+            .then(|| shapes::read_with(&args.imports, &args.shapes, &[]))
+            .transpose()?;
         let client = args.connection.client()?;
         io::copy(
             &mut client.validation(args.version.number(&client)?, args.infer, shapes.as_deref())?,
@@ -74,7 +76,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn validate_files(args: &Args, threads: usize, out: &mut Report) -> anyhow::Result<()> {
     let imported = args.imports.follow(&args.paths)?.found.into_iter().map(|(_, file)| file);
     let files = Vec::from_iter(args.paths.iter().cloned().chain(imported));
-    let shapes = &Shapes::parse(&shapes::read(&args.shapes, &files)?).map_err(bad_input)?;
+    let shapes =
+        &Shapes::parse(&shapes::read_with(&args.imports, &args.shapes, &files)?).map_err(bad_input)?;
     if !shapes.have_targets() {
         tell("No shape has a target, so nothing is validated.");
     }

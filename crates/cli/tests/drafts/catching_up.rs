@@ -5,7 +5,7 @@ use std::process::{Output, Stdio};
 use fastrand::Rng;
 use tessera_testkit::cluster::{Cluster, Signal, wait_until};
 
-use crate::datasets::changes::{Change, GRAPHS, Row, random_rows, replay};
+use crate::datasets::changes::{Change, GRAPHS, Row, publishing, random_rows, replay};
 use crate::histories::{patch, seeds};
 use crate::{Site, TESSERA};
 
@@ -29,8 +29,9 @@ impl Site {
     }
 
     /// Publishes that draft, with `live` changes between its checks and its publication. Also gives the last version before it.
-    fn publish_around(&self, live: impl FnOnce()) -> (Output, u64) {
-        let mut command = self.command(&["draft", "publish", "night", "--url", &self.url(PUBLISHER, "")]);
+    fn publish_around(&self, drafted: &[Change], live: impl FnOnce()) -> (Output, u64) {
+        let mut command = self.command(&publishing("night", drafted));
+        command.args(["--url", &self.url(PUBLISHER, "")]);
         let publisher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         wait_until("the draft has been checked", || self.log(PUBLISHER).contains("failpoint draft-before"));
         live();
@@ -67,7 +68,7 @@ fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_ow
         extend(&mut live, 8);
         site.ok("dataset create open --graphs x:open/a", "");
         let (ended, before) =
-            site.publish_around(|| live[6..].iter().for_each(|change| site.save(change, "")));
+            site.publish_around(&drafted[6..], || live[6..].iter().for_each(|change| site.save(change, "")));
         assert!(ended.status.success(), "{ended:?}");
         caught_up += usize::from(site.log(PUBLISHER).contains("has_caught_up=true"));
 
@@ -101,8 +102,58 @@ fn the_gate_judges_the_closure_that_has_caught_up() {
         site.ok("admin shapes", &site.file("shapes.ttl", shapes));
         site.update("", "INSERT DATA { :old :donor :a, :b }");
         site.update("--draft night --no-wait", "INSERT DATA { :new :donor :a . :old :donor :b }");
-        let (ended, _) = site.publish_around(|| drop(site.update("", live)));
+        let (ended, _) = site.publish_around(&[], || drop(site.update("", live)));
         assert!(String::from_utf8_lossy(&ended.stderr).contains("lacks: 1"), "{live}: {ended:?}");
         assert_eq!(site.lines("diff --draft night").len(), 51 + usize::from(live.starts_with("DELETE")));
     }
+}
+
+impl Site {
+    /// Fills the draft `night` with a large release of a graph, and has the shapes refuse it until `:tube` has a donor.
+    fn refuse_a_night(&self) {
+        let shapes = "PREFIX sh: <http://www.w3.org/ns/shacl#> :S sh:targetClass :Tube; sh:path :donor; sh:minCount 1 .";
+        self.ok("admin shapes", &self.file("shapes.ttl", shapes));
+        let rows = String::from_iter((0..10_001).map(|n| format!(":item{n} :is {n} . ")));
+        let release = self.file("lab.ttl", &format!(":tube a :Tube . :fact :is 1 . {rows}"));
+        self.ok("ingest --draft night --replace --graph x:lab", &release);
+        assert!(self.fails("draft publish night", "").contains("violation"));
+    }
+}
+
+#[test]
+fn a_live_deletion_from_every_graph_comes_before_a_drafts_replacement() {
+    let site = Site::start(1);
+    site.ok("dataset create public --graphs x:public", "");
+    site.update("", "INSERT DATA { GRAPH :lab { :fact :is 1 } }");
+    site.refuse_a_night();
+    site.update(
+        "--id slip",
+        "DELETE DATA { GRAPH :lab { :fact :is 1 } }; INSERT DATA { GRAPH :notes { :fact :is 1 } }",
+    );
+    site.update("", "DELETE DATA { :fact :is 1 }");
+    site.ok("withdraw slip", "");
+    site.update("--draft night", "INSERT DATA { :tube :donor :ann }");
+    site.ok("draft publish night", "");
+    assert_eq!(site.select("", "GRAPH ?x { :fact :is 1 }"), "lab");
+}
+
+#[test]
+fn a_draft_does_not_bring_back_the_partitions_from_before_a_rebuild() {
+    let site = Site::start(2);
+    let imbalance = |name: &str| {
+        site.ok(
+            "ingest",
+            &site.file("rows.ttl", &String::from_iter((0..2000).map(|n| format!(":{name}{n} :p {n} . ")))),
+        );
+        let report: serde_json::Value = serde_json::from_str(&site.ok("run --json", "")).unwrap();
+        report["work_max_over_mean"].as_f64().unwrap()
+    };
+    site.ok("init --nodes 2 --partitions 1", "");
+    let of_one_partition = imbalance("first");
+    site.refuse_a_night();
+    site.ok("init --nodes 2 --partitions 16", "");
+    site.ok("run --rebuild", "");
+    site.update("--draft night", "INSERT DATA { :tube :donor :ann }");
+    site.ok("draft publish night", "");
+    assert!(imbalance("last") < 0.9 * of_one_partition);
 }

@@ -1,8 +1,10 @@
 //! Drafts on real node processes.
 
+mod blank_nodes;
 mod catching_up;
 mod datasets;
 mod forked_histories;
+mod gate;
 mod histories;
 mod isolation;
 mod keeping;
@@ -13,6 +15,7 @@ mod restores;
 mod settings;
 mod steps;
 mod tags;
+mod updates;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -51,6 +51,33 @@ fn files_are_validated_together_and_each_result_names_its_file() {
 }
 
 #[test]
+fn shapes_have_all_that_they_import_or_are_refused() {
+    let place = Cluster::stopped(BINARY, 1);
+    ["lab", "common"].iter().for_each(|it| std::fs::create_dir(place.directory().join(it)).unwrap());
+    let [core, lab] = [
+        ("common/core.ttl", "<e:core> a owl:Ontology ; sh:declare [ sh:prefix 'ex' ; sh:namespace 'e:' ] ."),
+        ("lab/lab.ttl", "<e:lab> a owl:Ontology ; owl:imports <e:core> . <e:core> a owl:Ontology .
+            <e:S> sh:targetNode <e:s1> ; sh:sparql [ sh:prefixes <e:lab> ; sh:select 'SELECT $this { $this ex:from [] }' ] ."),
+    ].map(|(name, text)| {
+        let prefixes = "PREFIX sh: <http://www.w3.org/ns/shacl#> PREFIX owl: <http://www.w3.org/2002/07/owl#>";
+        file(&place, name, &format!("{prefixes} {text}"))
+    });
+    let (data, common) = (file(&place, "data.ttl", SOUND), core.trim_end_matches("core.ttl"));
+    let validate = |more: &[&str], status| {
+        printed(place.command(&[&["validate", &data, "--shapes", &lab], more].concat()), status)
+    };
+    assert_has(&validate(&[], 2), &["import <e:core>"]);
+    assert_has(&validate(&["--shapes", &core], 1), &["Results: 1."]);
+    file(
+        &place,
+        "lab/catalog-v001.xml",
+        r#"<catalog><uri name="e:core" uri="../common/core.ttl"/></catalog>"#,
+    );
+    assert_has(&validate(&["--imports-from", common], 1), &["Results: 1."]);
+    assert_has(&validate(&["--no-imports"], 2), &["import <e:core>"]);
+}
+
+#[test]
 fn a_report_follows_the_changes_and_outlasts_a_leader_a_purge_and_a_restore() {
     let mut cluster = Cluster::start(BINARY, 3);
     let shapes = file(&cluster, "shapes.ttl", SHAPES);

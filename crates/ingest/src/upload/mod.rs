@@ -67,7 +67,7 @@ struct Unsaved {
     /// While it is a replacement that keeps stored blank nodes.
     closing: Option<Closing>,
     draft: Option<ToDraft>,
-    update: Option<String>,
+    update: Option<crate::DescribeUpdate>,
 }
 
 /// The last chunks of a replacement, which have its blank nodes.

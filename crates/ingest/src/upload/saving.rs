@@ -30,7 +30,13 @@ impl Unsaved {
     fn command(&self, job: JobId, after: Option<u64>) -> Command {
         let (batch, upload) = (self.id.clone(), Box::new(Upload { if_after: after, ..self.upload.clone() }));
         match self.draft.clone() {
-            Some(draft) => Command::SaveInDraft { draft, job, batch, upload, request: self.update.clone() },
+            Some(draft) => Command::SaveInDraft {
+                draft,
+                job,
+                batch,
+                upload,
+                request: self.update.as_ref().map(|kept| kept()),
+            },
             None => Command::SaveBatch { job, batch, upload },
         }
     }

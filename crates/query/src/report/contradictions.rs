@@ -1,48 +1,27 @@
 //! Counts the facts `x <urn:tessera:violates> rule` by rule, and finds those that an earlier version lacks.
+//!
+//! Invariant: if any is new, some rule is listed with new ones. A fact about a clique is old only if the earlier version had it of each member
+//! that it knew. So a further name for a contradictory thing is nothing new, and to merge a sound thing with it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use tessera_api::Contradictions;
 use tessera_store::{Entry, Id, Span};
 
 use super::shortened;
+use crate::closure::search::SearchBounds;
 use crate::error::Result;
 use crate::request::counts::OBJECTS_COUNTED_MAX;
 use crate::request::expect_reply;
 use crate::{Closure, Reply, Request, VersionPair, View};
 
 const VIOLATES: &str = "<urn:tessera:violates>";
-/// So many contradictions of each rule are looked for in the earlier version.
-const COMPARED_MAX: usize = 50_000;
-
-/// For each rule, some things that violate it.
-type Violators = BTreeMap<Id, Vec<Id>>;
 
 impl VersionPair<'_> {
     /// Those of the later version.
     pub fn contradictions(self, examples_max: usize) -> Result<Vec<Contradictions>> {
-        self.to.1.contradictions_since(Some(self.from.1), self.unshared_violators()?, examples_max)
-    }
-
-    /// Those of the facts that only the later version has stored, if they are few. No other can be new.
-    fn unshared_violators(self) -> Result<Option<Violators>> {
-        let ((since, _), (_, later)) = (self.from, self.to);
-        let Some(violates) = later.stored_key(VIOLATES)?.filter(|_| self.same_ids) else { return Ok(None) };
-        let (mut violators, mut count) = (Violators::new(), 0);
-        for partition in later.all_partitions() {
-            later.beyond(since, partition, Span::predicate(violates), &mut |facts| {
-                count += facts.len();
-                for &[violator, _, rule] in facts.iter().filter(|_| count <= COMPARED_MAX) {
-                    violators.entry(rule).or_default().push(violator);
-                }
-                Ok(())
-            })?;
-            if count > COMPARED_MAX {
-                return Ok(None);
-            }
-        }
-        Ok(Some(violators))
+        self.to.1.contradictions_since(Some(self.from.1), self.same_ids.then_some(self.from.0), examples_max)
     }
 }
 
@@ -52,59 +31,55 @@ impl Closure {
         self.contradictions_since(earlier, None, examples_max)
     }
 
+    /// If the earlier version has the same ids, it has this `number`.
     fn contradictions_since(
         &self,
         earlier: Option<&Self>,
-        mut perhaps_new: Option<Violators>,
+        number: Option<u64>,
         examples_max: usize,
     ) -> Result<Vec<Contradictions>> {
         let Some((violates, counts)) = self.violations()? else { return Ok(Vec::new()) };
-        let before = earlier.map(Self::violations).transpose()?.flatten();
-        let mut found = Vec::new();
-        for (&rule, &count) in &counts {
-            let names = self.names(View::Canonical, vec![rule])?;
-            let name = names.one(rule);
-            // The earlier version and a pattern for the rule's contradictions there, if it had any.
-            let mut known = None;
-            if let Some((earlier, (violates, counts))) = earlier.zip(before.as_ref())
-                && let [Some(rule)] = earlier.keys(View::Stored, &[name])?[..]
-            {
-                known = counts.get(&rule).map(|&count| (earlier, [*violates, rule], count));
+        let earlier = earlier.zip(earlier.map(Self::violations).transpose()?.flatten().map(|it| it.0));
+        // For each rule, how many are new, and the first of their violators.
+        let mut news = BTreeMap::<Id, (u64, Vec<Id>)>::new();
+        let mut note = |facts: &[[Id; 3]]| {
+            let lacking = earlier.map(|earlier| self.lacking_in(earlier, facts)).transpose()?;
+            for &[violator, _, rule] in lacking.as_deref().unwrap_or(facts) {
+                if news.len() < OBJECTS_COUNTED_MAX || news.contains_key(&rule) || counts.contains_key(&rule)
+                {
+                    let (new, examples) = news.entry(rule).or_default();
+                    *new += 1;
+                    examples.extend((examples.len() < examples_max).then_some(violator));
+                }
             }
-            let limit = if known.is_some() { COMPARED_MAX } else { examples_max };
-            let violators = match perhaps_new.as_mut().filter(|_| known.is_some()) {
-                Some(violators) => violators.remove(&rule).unwrap_or_default(),
-                None => {
-                    let facts =
-                        self.triples(View::Stored, &[[None, Some(violates), Some(rule)]], Some(limit))?;
-                    facts[0].iter().map(|&[violator, ..]| violator).collect()
-                }
-            };
-            let (mut new, mut examples) = (0, Vec::new());
+            Ok(())
+        };
+        let span = Span::predicate(violates);
+        match number.filter(|_| earlier.is_some()) {
+            Some(since) if !self.has_merged_into_contradiction(since, violates)? => {
+                self.all_partitions()
+                    .into_iter()
+                    .try_for_each(|it| self.beyond(since, it, span, &mut note))?;
+            }
+            _ => self
+                .all_partitions()
+                .into_iter()
+                .try_for_each(|it| self.for_each_page(it, span, &mut note))?,
+        }
+        let mut found = Vec::new();
+        for rule in BTreeSet::from_iter(counts.keys().chain(news.keys()).copied()) {
+            let ((new, violators), mut examples) = (news.remove(&rule).unwrap_or_default(), Vec::new());
             self.for_each_texts(View::Stored, &violators, |_, names| {
-                let mut names = names.to_vec();
-                if let Some((earlier, violation, _)) = known {
-                    names = earlier.not_violating(names, violation)?;
-                }
-                new += names.len() as u64;
-                let room = examples_max - examples.len();
-                examples.extend(names.into_iter().take(room).map(shortened));
+                examples.extend(names.iter().copied().map(shortened));
                 Ok(())
             })?;
-            let gain = count.saturating_sub(known.map_or(0, |(.., count)| count));
-            let name = String::from_utf8_lossy(name);
-            let short = name.strip_prefix("<urn:tessera:").and_then(|name| name.strip_suffix('>'));
             examples.sort();
-            let are_all_compared =
-                violators.len() as u64 == count || perhaps_new.is_some() && known.is_some();
-            let new = if are_all_compared { new } else { new.max(gain) };
-            found.push(Contradictions {
-                rule: shortened(short.unwrap_or(&name).as_bytes()),
-                count,
-                new,
-                examples,
-                roots: Vec::new(),
-            });
+            let count =
+                counts.get(&rule).map_or_else(|| self.count_violators(violates, rule), |it| Ok(*it))?;
+            let name = self.names(View::Canonical, vec![rule])?.text(rule);
+            let short = name.strip_prefix("<urn:tessera:").and_then(|name| name.strip_suffix('>'));
+            let rule = shortened(short.unwrap_or(&name).as_bytes());
+            found.push(Contradictions { rule, count, new, examples, roots: Vec::new() });
         }
         found.sort_by(|one, other| {
             (other.new, other.count, &one.rule).cmp(&(one.new, one.count, &other.rule))
@@ -112,7 +87,7 @@ impl Closure {
         Ok(found)
     }
 
-    /// The key of `violates`, and how many contradictions each rule has.
+    /// The key of `violates`, and how many contradictions each of the first few rules has, unless there are none.
     fn violations(&self) -> Result<Option<(Id, BTreeMap<Id, u64>)>> {
         let Some(violates) = self.stored_key(VIOLATES)? else { return Ok(None) };
         let mut counts = BTreeMap::new();
@@ -121,15 +96,76 @@ impl Closure {
                 *counts.entry(rule).or_default() += count;
             }
         }
-        Ok(Some((violates, counts.into_iter().take(OBJECTS_COUNTED_MAX).collect())))
+        Ok((!counts.is_empty()).then(|| (violates, counts.into_iter().take(OBJECTS_COUNTED_MAX).collect())))
     }
 
-    /// Those of `terms` that do not violate `rule` here.
-    fn not_violating<'a>(&self, terms: Vec<&'a [u8]>, [violates, rule]: [Id; 2]) -> Result<Vec<&'a [u8]>> {
-        let keys = self.keys(View::Stored, &terms)?;
-        let facts = keys.iter().flatten().map(|&term| Entry::new(violates, term, rule));
-        let lacking: HashSet<Id> = self.lacking(facts)?.into_iter().map(|entry| entry.key()).collect();
-        let is_lacking = |key: &Option<Id>| key.is_none_or(|key| lacking.contains(&key));
-        Ok(terms.into_iter().zip(keys).filter(|(_, key)| is_lacking(key)).map(|(term, _)| term).collect())
+    fn count_violators(&self, violates: Id, rule: Id) -> Result<u64> {
+        let (mut count, pattern) = (0, [None, Some(violates), Some(rule)]);
+        self.for_each_match(View::Stored, [pattern], SearchBounds::NONE, |found| {
+            count += found.len() as u64;
+            Ok(())
+        })?;
+        Ok(count)
+    }
+
+    /// Whether a clique of some contradiction has gained a member since a version. A fact that both have stored may then be new.
+    fn has_merged_into_contradiction(&self, since: u64, violates: Id) -> Result<bool> {
+        let mut has_any = false;
+        for partition in self.all_partitions() {
+            self.beyond(since, partition, Span::predicate(Id::ALIAS_OF), &mut |aliases| {
+                let cliques = BTreeSet::from_iter(aliases.iter().map(|&[.., clique]| Some(clique)));
+                let facts_of = |clique| [[clique, Some(violates), None], [None, Some(violates), clique]];
+                let patterns = Vec::from_iter(cliques.into_iter().flat_map(facts_of));
+                has_any = has_any
+                    || self.triples(View::Stored, &patterns, Some(1))?.iter().any(|it| !it.is_empty());
+                Ok(())
+            })?;
+        }
+        Ok(has_any)
+    }
+
+    /// Those of its `facts` that an `earlier` version lacks, which has its own key for `violates`.
+    fn lacking_in(&self, (earlier, violates): (&Self, Id), facts: &[[Id; 3]]) -> Result<Vec<[Id; 3]>> {
+        let ends = BTreeSet::from_iter(facts.iter().flat_map(|&[violator, _, rule]| [violator, rule]));
+        let ends = Vec::from_iter(ends);
+        let before = HashMap::<_, _>::from_iter(ends.iter().copied().zip(self.forerunners(earlier, &ends)?));
+        let needed = |&[violator, _, rule]: &[Id; 3]| {
+            let rules = &before[&rule];
+            before[&violator]
+                .iter()
+                .flat_map(move |&it| rules.iter().map(move |&rule| Entry::new(violates, it, rule)))
+        };
+        let lacking = HashSet::<Entry>::from_iter(earlier.lacking(facts.iter().flat_map(needed))?);
+        let is_new = |fact: &&[Id; 3]| {
+            needed(fact).next().is_none() || needed(fact).any(|it| lacking.contains(&it.bare()))
+        };
+        Ok(facts.iter().filter(is_new).copied().collect())
+    }
+
+    /// For each of some `representatives`, those that the members of its clique have in an `earlier` version.
+    pub(crate) fn forerunners(&self, earlier: &Self, representatives: &[Id]) -> Result<Vec<BTreeSet<Id>>> {
+        let mut all = vec![BTreeSet::new(); representatives.len()];
+        self.for_each_members(representatives, |members, texts| {
+            let keys = earlier.keys(View::Stored, texts)?;
+            members.iter().zip(keys).for_each(|(&(position, _), key)| all[position].extend(key));
+            Ok(())
+        })?;
+        // A term keeps its id when its last triple goes.
+        let merged = Vec::from_iter(all.iter().filter(|keys| keys.len() > 1).flatten().copied());
+        let patterns = merged.iter().flat_map(|&key| [[Some(key), None, None], [None, None, Some(key)]]);
+        let found = earlier.triples(View::Stored, &Vec::from_iter(patterns), Some(1))?;
+        let unused = merged.iter().zip(found.chunks(2)).filter(|(_, it)| it.iter().all(Vec::is_empty));
+        let unused = HashSet::<Id>::from_iter(unused.map(|(key, _)| *key));
+        all.iter_mut().for_each(|keys| keys.retain(|key| !unused.contains(key)));
+        Ok(all)
+    }
+
+    /// For each of some `terms`, the canonical names that an `earlier` version has for the members of its clique.
+    pub fn earlier_names(&self, earlier: &Self, terms: &[&[u8]]) -> Result<Vec<Vec<String>>> {
+        let keys = self.keys(View::Stored, terms)?;
+        let before = self.forerunners(earlier, &Vec::from_iter(keys.iter().flatten().copied()))?;
+        let names = earlier.names(View::Canonical, before.iter().flatten().copied().collect())?;
+        let mut before = before.iter().map(|keys| keys.iter().map(|&key| names.text(key)).collect());
+        Ok(keys.iter().map(|key| key.and_then(|_| before.next()).unwrap_or_default()).collect())
     }
 }

@@ -8,7 +8,9 @@ use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Pat
 use spargebra::term::{GroundTerm, TermPattern};
 use tessera_rdf::to_text;
 
-use super::algebra::{SEARCH, Subtree, conjuncts, ends_of_empty_path, has_predicate, positions};
+use super::algebra::{
+    SEARCH, STORED_BLANK, Subtree, conjuncts, ends_of_empty_path, has_predicate, positions,
+};
 use crate::influence::{Body, Footprint, Place};
 
 /// A larger footprint is taken for everything.
@@ -87,8 +89,9 @@ impl Footprint {
             }
             Values { variables, bindings } => {
                 let only = if let [row] = &bindings[..] { &row[..] } else { &[] };
-                let value = |(name, value): (&Variable, &Option<GroundTerm>)| {
-                    Some((name.clone(), oxrdf::Term::from(value.clone()?).into()))
+                let value = |(name, value): (&Variable, &Option<GroundTerm>)| match value.clone()? {
+                    GroundTerm::NamedNode(iri) if iri.as_str().starts_with(STORED_BLANK) => None,
+                    term => Some((name.clone(), oxrdf::Term::from(term).into())),
                 };
                 required.values.extend(variables.iter().zip(only).filter_map(value));
             }

@@ -8,6 +8,7 @@
 
 mod algebra;
 mod budget;
+mod chance;
 mod compile;
 mod dataset;
 mod describe;
@@ -34,7 +35,7 @@ pub use evaluate::run_task;
 pub use parse::QUERY_BYTES_MAX;
 pub use prebound::{Chain, PreboundQuery, Solution};
 pub use results::{Format, ResultKind};
-pub use update::{Outline, Update};
+pub use update::{Outline, Step, Update};
 
 /// A query, and what it is to be asked of.
 #[derive(Clone, Copy, Debug)]

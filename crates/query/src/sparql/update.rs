@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::mem::take;
+use std::time::SystemTime;
 
 use hashbrown::HashMap;
 use oxrdf::{BlankNode, NamedNode, Term, TermRef};
@@ -17,7 +18,9 @@ use tessera_rdf::{
     to_text,
 };
 
+use super::algebra::Subtree;
 use super::budget::{Budget, Limits};
+use super::chance::{Deciding, Solution, stop_clock};
 use super::compile::{Purpose, compile};
 use super::dataset::Dataset;
 use super::evaluate::Evaluator;
@@ -60,8 +63,25 @@ pub struct Outline {
     pub reads: Option<Footprint>,
     /// Whether it may delete a triple from every graph that has it.
     pub deletes_everywhere: bool,
+    /// Whether it may empty a graph.
+    pub clears: bool,
+    /// Whether it calls `RAND`, `UUID`, `STRUUID` or `BNODE`.
+    pub has_chance: bool,
     /// How many steps it has.
     pub steps: usize,
+}
+
+/// One step of an update, and the setting in which it is evaluated.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Step {
+    /// From 0.
+    pub number: usize,
+    /// That of the batch's new blank nodes.
+    pub scope: Scope,
+    /// Whether the closure is that of all graphs, and not that of a dataset.
+    pub has_all_graphs: bool,
+    /// What `NOW()` gives.
+    pub now: SystemTime,
 }
 
 impl Update<'_> {
@@ -98,25 +118,33 @@ impl Update<'_> {
             _ => false,
         };
         let deletes_everywhere = !self.deletes_only_unnamed && operations.iter().any(names_no_graph);
-        Ok(Outline { kind, graph, reads, deletes_everywhere, steps })
+        let clears =
+            operations.iter().any(|it| matches!(it, Operation::Clear { .. } | Operation::Drop { .. }));
+        let has_chance = operations.iter().any(
+            |it| matches!(it, Operation::DeleteInsert { pattern, .. } if Subtree::Pattern(pattern).is_volatile()),
+        );
+        Ok(Outline { kind, graph, reads, deletes_everywhere, clears, has_chance, steps })
     }
 
-    /// Hands `take` the chunks of one `step` of the batch whose new blank nodes are in `scope`. After an error they are no batch.
+    /// Hands `take` the chunks of one step. After an error they are no batch.
     ///
-    /// Unless the closure `has_all_graphs`, a `MOVE` cannot tell which of its target's blank nodes it may keep.
+    /// Gives a digest of the solutions that it adds triples for, in any order and without the values of chance. Two evaluations with the same
+    /// digest add the same triples, but for those values and the labels of new blank nodes. There is none if that cannot be told.
     pub fn changes(
         self,
-        step: usize,
-        (closure, has_all_graphs): (&Closure, bool),
+        &Step { number: step, ref scope, has_all_graphs, now }: &Step,
+        closure: &Closure,
         limits: Limits,
-        scope: &Scope,
         take: &mut dyn FnMut(Chunk) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         let (budget, closure) = (&Budget::new(limits), &closure.within(limits.memory_bytes));
         let mut batch = BatchBuilder {
             closure,
             budget,
             scope,
+            has_all_graphs,
+            now,
+            digest: Some(0),
             deletes_only_unnamed: self.deletes_only_unnamed,
             step: if step == 0 { String::new() } else { format!("s{step}x") },
             blank_nodes: 0,
@@ -137,6 +165,7 @@ impl Update<'_> {
                 false => self.dataset.given(),
             };
             batch.kept = None;
+            batch.digest.take_if(|_| statement.copies);
             if statement.copies && has_all_graphs {
                 batch.kept = nodes_to_keep(&statement, closure, limits.memory_bytes / 2)?;
             }
@@ -144,7 +173,7 @@ impl Update<'_> {
                 batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
             }
         }
-        batch.flush()
+        batch.flush().map(|()| batch.digest)
     }
 
     fn parse(self) -> Result<Vec<UpdateStatement>> {
@@ -197,6 +226,9 @@ struct BatchBuilder<'a> {
     closure: &'a Closure,
     budget: &'a Budget<'a>,
     scope: &'a Scope,
+    has_all_graphs: bool,
+    now: SystemTime,
+    digest: Option<u64>,
     deletes_only_unnamed: bool,
     /// Sets the labels of this step's blank nodes apart.
     step: String,
@@ -207,9 +239,6 @@ struct BatchBuilder<'a> {
     chunk: ChunkBuilder,
     take: &'a mut dyn FnMut(Chunk) -> Result<()>,
 }
-
-/// The text of the term that a variable of the `WHERE` is bound to.
-type Solution<'a> = &'a dyn Fn(&oxrdf::Variable) -> Option<Vec<u8>>;
 
 impl BatchBuilder<'_> {
     fn apply(
@@ -230,15 +259,17 @@ impl BatchBuilder<'_> {
                 };
                 self.data(Action::Delete, data.into_iter().map(quad).collect())
             }
-            Operation::DeleteInsert { delete, insert, using, pattern } => {
+            Operation::DeleteInsert { delete, insert, using, mut pattern } => {
+                stop_clock(&mut pattern, self.now);
                 let delete = Vec::from_iter(delete.into_iter().map(|it| QuadPattern {
                     subject: it.subject.into(),
                     predicate: it.predicate,
                     object: it.object.into(),
                     graph_name: it.graph_name,
                 }));
+                let deciding = Deciding::of(&insert, &pattern);
                 let query = spargebra::Query::Select { dataset: using, pattern: *pattern, base_iri };
-                self.modify(&delete, &insert, &query, view, dataset)
+                self.modify(&delete, (&insert, deciding.as_ref()), &query, view, dataset)
             }
             Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => self.clear(graph),
             // A graph exists for as long as it holds something.
@@ -263,7 +294,7 @@ impl BatchBuilder<'_> {
     fn modify(
         &mut self,
         delete: &[QuadPattern],
-        insert: &[QuadPattern],
+        (insert, deciding): (&[QuadPattern], Option<&Deciding>),
         query: &spargebra::Query,
         view: View,
         dataset: Option<&QueryDataset>,
@@ -279,9 +310,13 @@ impl BatchBuilder<'_> {
         let (mut additions, mut waiting, mut held) =
             (ChunkBuilder::default(), Vec::new(), self.budget.hold(0)?);
         self.flush()?;
+        self.digest.take_if(|_| deciding.is_none());
         Evaluator::new(self.closure, self.budget, &program).solutions(&program.plan, |row| {
             let solution =
                 |name: &oxrdf::Variable| Some(row.values[*columns.get(name)?].term()?.text.to_vec());
+            self.digest = self.digest.zip(deciding).and_then(|(sum, deciding)| {
+                Some(sum.wrapping_add(deciding.hash(&solution, self.scope)?.wrapping_mul(row.count)))
+            });
             let mut deletions = take(&mut self.chunk);
             self.instantiate(Action::Delete, delete, &solution, &mut deletions)?;
             self.chunk = deletions;
@@ -362,6 +397,8 @@ impl BatchBuilder<'_> {
     fn clear(&mut self, target: GraphTarget) -> Result<()> {
         match &target {
             GraphTarget::NamedNode(iri) => self.chunk.clear(Some(&to_text(iri))),
+            // The unnamed graph may be outside the dataset.
+            GraphTarget::AllGraphs if !self.has_all_graphs && !self.closure.holds_any_in(None)? => {}
             GraphTarget::DefaultGraph | GraphTarget::AllGraphs => self.chunk.clear(None),
             GraphTarget::NamedGraphs => {}
         }

@@ -24,7 +24,7 @@ pub use self::{
     running::{Principal, Running},
     shapes::unpack_shapes,
     shared::Queries,
-    update::{Chunks, UpdateRequest},
+    update::{Chunks, Digests, UpdateRequest},
 };
 pub(crate) use self::{
     sandboxed::{ReadGrant, SandboxCall},

@@ -101,7 +101,8 @@ pub(super) fn run_job(
     let mut last = LAST.lock().expect("a panic ends the sandbox");
     let (standing, shapes) = match last.take().filter(|(known, _)| *known == standing) {
         Some(known) => last.insert(known),
-        None => last.insert((standing.clone(), Shapes::parse(&unpack_shapes(&standing)).map_err(refusal)?)),
+        None => last
+            .insert((standing.clone(), Shapes::parse_accepted(&unpack_shapes(&standing)).map_err(refusal)?)),
     };
     let view = if standing.infer { View::Canonical } else { View::Asserted };
     let (position, job): (usize, Job) = postcard::from_bytes(job).expect("a job");
@@ -122,6 +123,7 @@ impl ClusterWorkers {
             partitions: self.reader.closure.layout().partitions,
             watched_max: self.queries.versions.admission.query_memory_bytes / BYTES_PER_WATCHED_NODE,
             outputs_max: OUTPUTS_HELD_MAX,
+            now: std::time::SystemTime::now(),
         }
     }
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tessera_failpoints::failpoint;
 use tessera_node::Error as NodeError;
-use tessera_query::sparql::{Dataset, Outline, Update};
+use tessera_query::sparql::{Dataset, Outline, Step, Update};
 use tessera_query::{Error, View};
-use tessera_rdf::{Chunk, Scope};
+use tessera_rdf::Chunk;
 use tessera_sandbox::{Parent, Task};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -25,6 +26,9 @@ const CHUNKS_QUEUED_MAX: usize = 2;
 
 /// The changes of an update, for a thread that may block. They end without an error only if they are all.
 pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, NodeError>> + Send>;
+
+/// The [digests](Update::changes) of the steps whose chunks have all been taken.
+pub type Digests = Arc<Mutex<Vec<Option<u64>>>>;
 
 /// An update, and how it is to be evaluated.
 #[derive(Serialize, Deserialize)]
@@ -70,26 +74,22 @@ impl Task for OutlineEvaluation {
 #[derive(Serialize, Deserialize)]
 pub(super) struct UpdateEvaluation {
     request: Arc<UpdateRequest>,
-    step: usize,
+    step: Step,
     grant: ReadGrant,
-    has_all_graphs: bool,
-    scope: Scope,
 }
 
 impl Task for UpdateEvaluation {
     const NAME: &'static str = "update";
     type Call = SandboxCall<Chunk>;
-    type Outcome = Result<(), Error>;
+    type Outcome = Result<Option<u64>, Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
-        let Self { request, step, grant, has_all_graphs, scope } = self;
+        let Self { request, step, grant } = self;
         let send = &mut |chunk| {
             parent.call::<()>(&SandboxCall::Part(chunk));
             Ok(())
         };
-        grant.read(parent, |closure, limits| {
-            request.update().changes(step, (closure, has_all_graphs), limits, &scope, send)
-        })
+        grant.read(parent, |closure, limits| request.update().changes(&step, closure, limits, send))
     }
 }
 
@@ -109,13 +109,13 @@ impl Queries {
         outline.await.map_err(NodeError::internal)?
     }
 
-    /// The chunks of one `step` of its batch, whose blank nodes are in `scope`.
+    /// The chunks of one `step` of its batch.
     pub async fn changes(
         self: &Arc<Self>,
         reader: Arc<VersionReader>,
-        (request, step): (Arc<UpdateRequest>, usize),
+        (request, step): (Arc<UpdateRequest>, Step),
         sender: Principal,
-        scope: Scope,
+        digests: Digests,
     ) -> Result<Chunks, NodeError> {
         let (id, listed) = (sender.id(), self.running.add(sender, &reader, &request.text));
         let (queries, permit) = (self.clone(), self.versions.admission.look_up(id).await?);
@@ -124,8 +124,10 @@ impl Queries {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);
             let outcome =
                 Supervisor::new(&queries, &reader, permit, request.time_limit).and_then(|supervisor| {
-                    let (grant, has_all_graphs) = (supervisor.grant(), reader.name.dataset.is_none());
-                    supervisor.run(&UpdateEvaluation { request, step, grant, has_all_graphs, scope }, send)
+                    let grant = supervisor.grant();
+                    supervisor
+                        .run(&UpdateEvaluation { request, step, grant }, send)
+                        .map(|it| digests.lock().push(it))
                 });
             failpoint("update-evaluated");
             drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));

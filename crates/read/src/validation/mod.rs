@@ -3,11 +3,12 @@
 mod watched;
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use tessera_catalog::{Catalog, StandingShapes};
 use tessera_node::Error;
 use tessera_query::Error as QueryError;
-use tessera_shacl::{ReportWriter, ValidationResult};
+use tessera_shacl::{ReportWriter, Validation, ValidationResult};
 
 pub(crate) use self::watched::{KeptWatched, start};
 use self::watched::{can_follow_changes, with_workers};
@@ -25,6 +26,8 @@ const VIOLATIONS_LISTED: usize = 10;
 pub struct Failing {
     shapes: u64,
     closure: u64,
+    /// The moment as of which one publication judges all closures.
+    now: Option<SystemTime>,
     keys: Vec<tessera_store::Id>,
 }
 
@@ -63,7 +66,7 @@ impl Queries {
         let Some(shapes) = catalog.standing_shapes() else { return Ok(None) };
         // A closure that it extends, and the nodes that fail there. Those of its base matter only to a closure that catches up.
         let start = match &failing {
-            Some(Failing { shapes: number, closure, keys })
+            Some(Failing { shapes: number, closure, keys, .. })
                 if *number == shapes.number && can_follow_changes(&catalog, *closure, later) =>
             {
                 Some((*closure, keys.clone()))
@@ -72,14 +75,18 @@ impl Queries {
             Some(_) => self.watched_from_leader(base, shapes).await?.map(|keys| (base, keys)),
             None => Some((base, Vec::new())),
         };
-        let number = shapes.number;
+        let (number, infer) = (shapes.number, shapes.infer);
+        let now = failing.as_ref().and_then(|it| it.now).unwrap_or_else(SystemTime::now);
         let _permit = self.versions.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX).await?;
         let open =
             |version| self.versions.open_in(&catalog, Some(version)).map(|it| self.workers(it, shapes));
         let (before, after) = (open(base)?, open(later)?);
         let _stop = before.reader.stop_on_drop();
+        [&before, &after].into_iter().for_each(|it| it.reader.mark_heavy());
         let with_batches = self.naming_batches(catalog.clone(), later);
+        let closures = infer.then(|| [&before, &after].map(|it| it.reader.bounded()));
         let compare = with_workers(after, move |validation| {
+            let validation = Validation { now, ..validation };
             let changed = match start {
                 Some((since, keys)) => validation.failing_since(since)?.map(|more| [keys, more].concat()),
                 None => None,
@@ -88,7 +95,8 @@ impl Queries {
             watched.sort_unstable();
             watched.dedup();
             let (mut count, mut lines) = (0, String::new());
-            validation.violations_beyond(before.validation(), &watched, &mut |results| {
+            let earlier = (before.validation(), closures.as_ref().map(<[_; 2]>::each_ref));
+            validation.violations_beyond(earlier, &watched, &mut |results| {
                 let wanted = VIOLATIONS_LISTED.saturating_sub(count);
                 count += results.len();
                 let listed = with_batches(results.into_iter().take(wanted).collect())?;
@@ -100,7 +108,7 @@ impl Queries {
         });
         let (text, keys) = compare.await?;
         if let Some(failing) = failing {
-            *failing = Failing { shapes: number, closure: later, keys };
+            *failing = Failing { shapes: number, closure: later, now: Some(now), keys };
         }
         Ok(text)
     }

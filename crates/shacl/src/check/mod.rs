@@ -31,6 +31,8 @@ pub(crate) struct Finding {
     pub value: Option<Node>,
     /// The one that a closed shape does not allow.
     pub predicate: Option<Node>,
+    /// The value that it was compared with, or one that has the repeated language.
+    pub other: Option<Node>,
     pub shape: ShapeId,
     /// Its position among the shape's.
     pub constraint: usize,
@@ -170,6 +172,7 @@ impl<'a> Batch<'a> {
             focus: self.focus[from],
             value: None,
             predicate: None,
+            other: None,
             shape: self.shape,
             constraint: self.constraint,
             blamed: blamed.iter().filter_map(|it| it.by).take(BLAMED_MAX).collect(),
@@ -235,7 +238,7 @@ impl<'a> Batch<'a> {
         Ok(by_language
             .values()
             .filter(|same| same.len() > 1)
-            .map(|same| self.about_focus(same[0].from, same))
+            .map(|same| Finding { other: Some(same[0].node), ..self.about_focus(same[0].from, same) })
             .collect())
     }
 
@@ -258,6 +261,7 @@ impl<'a> Batch<'a> {
                         if !compare(texts.of(value.node), theirs.of(other.node)).is_some_and(is_wanted) {
                             findings.push(Finding {
                                 value: Some(value.node),
+                                other: Some(other.node),
                                 ..self.about_focus(value.from, &[*value, *other])
                             });
                         }

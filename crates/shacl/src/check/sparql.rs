@@ -27,7 +27,7 @@ impl Batch<'_> {
         if query.is_ask {
             let rows = Vec::from_iter(self.values.iter().map(|it| row(&[self.focus[it.from], it.node])));
             let mut passed = HashSet::new();
-            query.solutions(data.closure, data.view, data.limits, &rows, &mut |solution| {
+            query.solutions(data.closure, data.view, (data.limits, data.now), &rows, &mut |solution| {
                 passed.insert(["this", "value"].map(|name| prebound(&solution, name)));
                 Ok(())
             })?;
@@ -40,7 +40,7 @@ impl Batch<'_> {
 
         let (rows, mut findings) = (Vec::from_iter(self.focus.chunks(1).map(row)), Vec::new());
         let positions = HashMap::<_, _>::from_iter(rows.iter().map(|row| &row[0]).zip(0..));
-        query.solutions(data.closure, data.view, data.limits, &rows, &mut |solution| {
+        query.solutions(data.closure, data.view, (data.limits, data.now), &rows, &mut |solution| {
             let this = prebound(&solution, "this");
             if bound(&solution, "failure") == Some(&oxrdf::Literal::from(true).into()) {
                 let shape = &data.shapes.shapes[self.shape].name;

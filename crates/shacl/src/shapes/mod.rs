@@ -1,5 +1,6 @@
 //! Shapes as data. Reading them refuses whatever is ill-formed or would not be checked, so no constraint is silently left out.
 
+mod admission;
 mod constraints;
 mod graph;
 mod parse;
@@ -128,8 +129,10 @@ pub(crate) struct SparqlConstraint {
     pub parameters: Vec<Term>,
     /// The value of `sh:sparql`.
     pub source: Option<String>,
+    /// It overrides that of the shape.
+    pub severity: Option<String>,
     pub messages: Vec<Literal>,
-    /// All that it reads, unless its answer also depends on something else, such as the time.
+    /// All that it reads, unless its answer also depends on chance or on a search.
     pub reads: Option<Vec<(Start, Path)>>,
 }
 
@@ -142,8 +145,18 @@ pub(crate) enum Start {
 }
 
 impl Shapes {
+    /// The class of the imported ontologies that a shapes graph holds whole.
+    pub const INCLUDED: &str = "<urn:tessera:Included>";
+
     /// Reads a shapes graph in Turtle.
     pub fn parse(turtle: &str) -> Result<Self> {
+        let graph = graph::Graph::parse(turtle)?;
+        admission::check(&graph)?;
+        parse::shapes(&graph)
+    }
+
+    /// The same for shapes that this release or an earlier one has accepted.
+    pub fn parse_accepted(turtle: &str) -> Result<Self> {
         parse::shapes(&graph::Graph::parse(turtle)?)
     }
 
@@ -160,6 +173,6 @@ impl Shapes {
     /// Whether the results follow from the triples near each focus node, so that watched nodes can be carried to the next version.
     pub fn are_steady(&self) -> bool {
         let mut constraints = self.shapes.iter().flat_map(|shape| &shape.constraints);
-        !constraints.any(|(_, it)| matches!(it, Constraint::Sparql(sparql) if sparql.reads.is_none()))
+        !constraints.any(|(_, it)| matches!(it, Constraint::Sparql(sparql) if sparql.reads.is_none() || sparql.query.reads_clock()))
     }
 }

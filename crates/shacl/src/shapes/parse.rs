@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use spargebra::algebra::PropertyPathExpression as SparqlPath;
 
 use super::constraints::PARAMETERS;
-use super::graph::{Graph, IMPORTS, SUBCLASS_OF, TYPE, local_name, sh};
+use super::graph::{Graph, SUBCLASS_OF, TYPE, local_name, sh};
 use super::sparql::Component;
 use super::{Constant, Path, Result, Shape, ShapeId, Shapes, ShapesError, Target, path};
 
@@ -22,7 +22,6 @@ const OTHER_PROPERTIES: &str = "path severity message deactivated flags ignoredP
 /// `owl:Class` is a subclass of `rdfs:Class`, though few shapes graphs say so.
 const CLASSES: [&str; 2] =
     ["<http://www.w3.org/2000/01/rdf-schema#Class>", "<http://www.w3.org/2002/07/owl#Class>"];
-const VERSION_IRI: &str = "<http://www.w3.org/2002/07/owl#versionIRI>";
 
 pub(super) struct Parser<'a> {
     pub graph: &'a Graph,
@@ -66,7 +65,7 @@ pub(super) fn shapes(graph: &Graph) -> Result<Shapes> {
     Ok(parser.shapes)
 }
 
-/// Refuses a graph that needs more than it holds, or more than SHACL 1.0.
+/// Refuses a graph that needs more than SHACL 1.0.
 fn check_whole(graph: &Graph) -> Result<()> {
     if let Some(regime) = graph.all_objects(&sh("entailment")).first() {
         return Err(ShapesError(format!(
@@ -78,17 +77,7 @@ fn check_whole(graph: &Graph) -> Result<()> {
             graph.refusal(node, "is a sh:ShapeClass, which is not in SHACL 1.0: give it a sh:targetClass")
         );
     }
-    let is_missing = |iri: &&str| {
-        graph.predicates(iri).is_empty()
-            && graph.subjects(VERSION_IRI, iri).is_empty()
-            && iri.trim_end_matches(['#', '>']) != "<http://www.w3.org/ns/shacl"
-    };
-    match graph.all_objects(IMPORTS).into_iter().find(is_missing) {
-        Some(iri) => Err(ShapesError(format!(
-            "the shapes import {iri}, and nothing is fetched: give its file as shapes too, or remove the owl:imports"
-        ))),
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 impl<'a> Parser<'a> {

@@ -11,6 +11,9 @@ use super::parse::Parser;
 use super::{Constraint, Result, SparqlConstraint, Start};
 
 const TRIAL_BYTES: usize = 16 << 20;
+/// Any other property of a component may be a misspelt validator.
+const OF_COMPONENTS: &str =
+    "parameter nodeValidator propertyValidator message labelTemplate name description targetClass";
 
 /// A constraint component that is not SHACL's own.
 pub(super) struct Component<'a> {
@@ -44,7 +47,11 @@ impl<'a> Parser<'a> {
             return Ok(None);
         }
         let constraint = self.query(node, "select", path, &[])?;
-        Ok(Some(Constraint::Sparql(SparqlConstraint { source: Some(node.to_owned()), ..constraint }.into())))
+        let severity =
+            self.graph.value(node, "severity")?.map(|it| it.iri().map(str::to_owned)).transpose()?;
+        Ok(Some(Constraint::Sparql(
+            SparqlConstraint { source: Some(node.to_owned()), severity, ..constraint }.into(),
+        )))
     }
 
     /// The constraints that the shape at `node` has by giving values to the parameters of components.
@@ -54,6 +61,7 @@ impl<'a> Parser<'a> {
         path: Option<&SparqlPath>,
     ) -> Result<Vec<(String, Constraint)>> {
         let (graph, mut constraints) = (self.graph, Vec::new());
+        let is_unknown = |name: &&str| !OF_COMPONENTS.split(' ').any(|it| it == *name);
         for component in self.components {
             let mut uses = Vec::from_iter((!component.parameters.is_empty()).then(Vec::new));
             for &(predicate, is_optional) in &component.parameters {
@@ -76,12 +84,21 @@ impl<'a> Parser<'a> {
                 ) {
                     (Some(validator), _) => self.query(validator.value, "select", path, &parameters)?,
                     (_, Some(validator)) => self.query(validator.value, "ask", path, &parameters)?,
-                    _ => {
-                        return Err(graph.refusal(
-                            node,
-                            format!("uses {}, which has no sh:{special} or sh:validator", component.node),
-                        ));
-                    }
+                    // The standard has such a constraint ignored. It may be for forms, or for the other kind of shape.
+                    _ => match graph
+                        .predicates(component.node)
+                        .into_iter()
+                        .filter_map(local_name)
+                        .find(is_unknown)
+                    {
+                        Some(name) => {
+                            return Err(graph.refusal(
+                                component.node,
+                                format!("has sh:{name}, but no sh:{special} or sh:validator"),
+                            ));
+                        }
+                        None => continue,
+                    },
                 };
                 if constraint.messages.is_empty() {
                     constraint.messages = graph.messages(component.node)?;
@@ -141,7 +158,14 @@ impl<'a> Parser<'a> {
             (start, self.path(&whole.expect("a chain has a path")))
         };
         let reads = query.reads().map(|chains| chains.into_iter().map(&mut read).collect());
-        Ok(SparqlConstraint { query, parameters, source: None, messages: graph.messages(node)?, reads })
+        Ok(SparqlConstraint {
+            query,
+            parameters,
+            source: None,
+            severity: None,
+            messages: graph.messages(node)?,
+            reads,
+        })
     }
 }
 
@@ -154,7 +178,7 @@ fn try_on_nothing(
     let nothing = Closure::local(Layout::new(1), vec![Partition::new(0, Vec::new())]);
     let row = [&vec![Literal::from(0).into(); nodes], parameters].concat();
     let limits = Limits { memory_bytes: TRIAL_BYTES, proceed: &|| Ok(()) };
-    query.solutions(&nothing, View::Asserted, limits, &[row], &mut |_| Ok(()))
+    query.solutions(&nothing, View::Asserted, (limits, std::time::UNIX_EPOCH), &[row], &mut |_| Ok(()))
 }
 
 /// The declarations for the query of `node`, all on one line, so that an error gives the line of the query as it was written.

@@ -17,12 +17,21 @@ pub(crate) enum TextTest {
     Holds(Formula),
 }
 
+/// Whether a literal would have a value, were it not for the white space around it. In RDF, that makes it ill-typed.
+fn is_padded(value: &Value) -> bool {
+    let Value::Typed { lexical, datatype } = value else { return false };
+    let trimmed = Value::Typed { lexical: lexical.trim_ascii().into(), datatype: datatype.as_ref().into() };
+    trimmed != *value && !matches!(trimmed.interpreted(), Value::Typed { .. } | Value::String { .. })
+}
+
 impl TextTest {
     pub fn passes(&self, text: &[u8]) -> Result<bool, OverLimit> {
         let value = Value::parse(text);
         Ok(match self {
             Self::Datatype(iri) => {
-                value.datatype().is_some_and(|it| it == *iri) && !tessera_rules::is_ill_typed(&value)
+                value.datatype().is_some_and(|it| it == *iri)
+                    && !tessera_rules::is_ill_typed(&value)
+                    && !is_padded(&value)
             }
             Self::Bound(bound, is_wanted) => compare(text, bound.as_bytes()).is_some_and(is_wanted),
             Self::Length(range) => value.lexical().is_some_and(|it| range.contains(&it.chars().count())),

@@ -1,8 +1,8 @@
 //! Following a version's changes gives what validating all of it gives, and costs what those changes cost.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
+use itertools::Itertools;
 use tessera_query::View;
 use tessera_shacl::{Threads, Validation, ValidationResult};
 
@@ -47,24 +47,19 @@ fn check_history(seed: u64, view: View) -> usize {
         assert_eq!(results(&after, Some(&watched)), fresh, "{case}");
 
         let identities = |results: Vec<ValidationResult>| {
-            BTreeSet::from_iter(
-                results
-                    .into_iter()
-                    .map(|it| (it.focus_node, it.path, it.value, it.source_shape, it.constraint)),
-            )
+            let bare = |it| ValidationResult { messages: Vec::new(), origins: Vec::new(), ..it };
+            Vec::from_iter(results.into_iter().map(bare).sorted())
         };
-        let mut new = BTreeSet::new();
+        let (mut new, mut expected) = (Vec::new(), identities(fresh));
         let mut take = |results| {
-            new.extend(identities(results));
+            new.extend(results);
             Ok(())
         };
-        validation.violations_beyond(before.validation(), &changed, &mut take).unwrap();
-        let is_nested = fresh.iter().chain(&old).any(|it| it.target != it.focus_node);
-        let expected = &identities(fresh) - &identities(old);
-        assert!(
-            new == expected || is_nested && new.is_superset(&expected),
-            "{new:?} for {expected:?}: {case}"
-        );
+        validation.violations_beyond((before.validation(), None), &changed, &mut take).unwrap();
+        for result in identities(old) {
+            expected.extract_if(.., |it| *it == result).next();
+        }
+        assert_eq!(identities(new), expected, "{case}");
         earlier = later;
     }
     followed

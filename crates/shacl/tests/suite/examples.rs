@@ -3,7 +3,7 @@
 use tessera_query::View;
 use tessera_shacl::Threads;
 
-use crate::fixture::{results, shapes, threads, version};
+use crate::fixture::{Versions, results, shapes, threads, version};
 
 #[test]
 fn what_is_ill_formed_or_would_not_be_checked_is_refused() {
@@ -35,7 +35,13 @@ fn what_is_ill_formed_or_would_not_be_checked_is_refused() {
         ("sh:sparql [ sh:select 'ASK {}' ]", "another form"),
         ("sh:sparql [ sh:select 'SELECT $this { GRAPH ?g { $this ?p ?o } }' ]", "GRAPH"),
         ("sh:sparql [ sh:select 'SELECT $this { $this ?p ?o FILTER <e:unknown>(?o) }' ]", "e:unknown"),
-        (":size 1 . :Own a sh:ConstraintComponent ; sh:parameter [ sh:path :size ]", "no sh:nodeValidator"),
+        (
+            ":size 1 . :Own a sh:ConstraintComponent ; sh:parameter [ sh:path :size ] ; sh:validater []",
+            "no sh:nodeValidator",
+        ),
+        ("owl:imports :more . :more a owl:Ontology", "nothing is fetched"),
+        ("owl:imports :more . :more sh:declare [ sh:prefix 'e' ; sh:namespace 'e:' ]", "nothing is fetched"),
+        ("sh:sparql [ sh:deactivate true ; sh:select 'SELECT $this {}' ]", "sh:deactivate,"),
     ] {
         let error = shapes(&format!(":S sh:targetClass :C ; {turtle} .")).expect_err(turtle).to_string();
         assert!(error.contains(expected), "{turtle}: {error}");
@@ -89,4 +95,37 @@ fn a_node_may_have_more_values_than_fit_the_memory() {
     let ample = threads(&shapes, &data, View::Asserted);
     let found = results(&Threads { memory_bytes: 128 << 10, ..ample }, None);
     assert_eq!((found.len(), &found), (5, &results(&ample, None)));
+}
+
+#[test]
+fn each_constraint_counts_as_its_author_meant_it() {
+    let data = version(":a :padded ' 5 '^^<http://www.w3.org/2001/XMLSchema#integer> ; :text ' 5 ' .");
+    // (the rest of a shape, the severities of its results)
+    for (turtle, expected) in [
+        ("sh:sparql [ sh:severity sh:Warning ; sh:select 'SELECT $this {}' ]", "Warning"),
+        (
+            "sh:class :C ; :shown true . :Form a sh:ConstraintComponent ; sh:parameter [ sh:path :shown ]",
+            "Violation",
+        ),
+        ("sh:path :padded ; sh:datatype <http://www.w3.org/2001/XMLSchema#integer>", "Violation"),
+        ("sh:path :text ; sh:datatype <http://www.w3.org/2001/XMLSchema#string>", ""),
+        ("owl:imports :more . :more a <urn:tessera:Included>", ""),
+    ] {
+        let shapes = shapes(&format!(":S sh:targetNode :a ; {turtle} .")).unwrap();
+        let found = results(&threads(&shapes, &data, View::Asserted), None);
+        let severities = found.iter().flat_map(|it| it.severity.trim_end_matches('>').rsplit('#').next());
+        assert_eq!(String::from_iter(severities), expected, "{turtle}");
+    }
+}
+
+#[test]
+fn a_query_with_the_time_follows_changes() {
+    let query = "SELECT $this { $this <http://e/born> ?year FILTER(?year > YEAR(NOW())) }";
+    let shapes =
+        shapes(&format!(":S sh:targetSubjectsOf :born ; sh:sparql [ sh:select '{query}' ] .")).unwrap();
+    let mut versions = Versions::new("owl-horst", 8);
+    versions.change("", ":a :born 9000 .");
+    let later = versions.change("", ":b :born 9000 . :c :born 1900 .");
+    let failing = threads(&shapes, &later, View::Asserted).validation().failing_since(1).unwrap();
+    assert_eq!((failing.map(|it| it.len()), shapes.are_steady()), (Some(1), false));
 }

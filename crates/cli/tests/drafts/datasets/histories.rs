@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::changes::{Change, GRAPHS, random_rows, replay};
+use super::changes::{Change, GRAPHS, publishing, random_rows, replay};
 use crate::Site;
 use crate::histories::{patch, seeds};
 
@@ -64,8 +64,9 @@ impl History {
                 drafted.push(batch);
             }
             9..12 if !drafted.is_empty() => {
+                let command = publishing("edit", drafted);
                 live.append(drafted);
-                self.publish(&["draft", "publish", "edit"]);
+                self.publish(&command);
             }
             choice => {
                 site.save(&batch, "");

@@ -16,6 +16,7 @@ use spargebra::term::GroundTerm;
 pub use self::reads::Chain;
 use super::algebra::{SEARCH, STORED_BLANK, Subtree, has_predicate};
 use super::budget::{Budget, Limits};
+use super::chance::stop_clock;
 use super::compile::{Purpose, compile, parts_mut};
 use super::evaluate::Evaluator;
 use super::parse::{has_nested_star, parse};
@@ -98,16 +99,20 @@ impl PreboundQuery {
         Subtree::Pattern(&self.pattern).mentioned().iter().any(|it| it.as_str() == name)
     }
 
-    /// All the ways along which it reads triples. `None` if its answer depends on more, such as the time.
+    /// Whether it calls `NOW`.
+    pub fn reads_clock(&self) -> bool {
+        self.parts().any(|it| matches!(it, Subtree::Expression(Expression::FunctionCall(Function::Now, _))))
+    }
+
+    /// All the ways along which it reads triples. `None` if its answer at a given time depends on more.
     pub fn reads(&self) -> Option<Vec<Chain>> {
-        let is_unsteady = |part| match part {
-            Subtree::Expression(Expression::FunctionCall(Function::Now, _)) => true,
+        let searches = |part| match part {
             Subtree::Pattern(GraphPattern::Bgp { patterns }) => {
                 patterns.iter().any(|it| has_predicate(it, SEARCH))
             }
             _ => false,
         };
-        let varies = Subtree::Pattern(&self.pattern).is_volatile() || self.parts().any(is_unsteady);
+        let varies = Subtree::Pattern(&self.pattern).is_volatile() || self.parts().any(searches);
         (!varies).then(|| reads::chains(&self.pattern, &self.prebound))
     }
 
@@ -116,7 +121,7 @@ impl PreboundQuery {
         &self,
         closure: &Closure,
         view: View,
-        limits: Limits,
+        (limits, now): (Limits, std::time::SystemTime),
         rows: &[Vec<Term>],
         take: &mut dyn FnMut(Solution) -> Result<()>,
     ) -> Result<()> {
@@ -126,6 +131,7 @@ impl PreboundQuery {
             let bindings =
                 rows.iter().map(|row| row.iter().map(|term| Some(ground(term))).collect()).collect();
             let mut pattern = self.pattern.clone();
+            stop_clock(&mut pattern, now);
             self.insert(&GraphPattern::Values { variables: self.prebound.clone(), bindings }, &mut pattern);
             let query = Query::Select { pattern, base_iri: self.base_iri.clone(), dataset: None };
             let program = compile(&query, closure, view, None, &budget, Purpose::Run)?;

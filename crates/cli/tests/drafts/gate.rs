@@ -1,0 +1,131 @@
+//! A draft is refused for every new violation and contradiction, and for no old one. `TESSERA_SEEDS=FROM..TO` chooses the seeds.
+
+use fastrand::Rng;
+
+use crate::Site;
+use crate::histories::seeds;
+
+impl Site {
+    fn set_shapes(&self, options: &str, turtle: &str) {
+        let file = self.file("shapes.ttl", &format!("PREFIX sh: <http://www.w3.org/ns/shacl#> {turtle}"));
+        self.ok(&format!("admin shapes {options}"), &file);
+    }
+
+    fn refuses(&self, update: &str) -> bool {
+        self.update("--draft edit", update);
+        self.refusal_of("edit").is_some()
+    }
+
+    /// The results of a whole validation, without their origins.
+    fn results(&self, options: &[&str]) -> Vec<String> {
+        let shapes = self.directory().join("shapes.ttl").display().to_string();
+        let report = self.command(&[&["validate", "--shapes", &shapes], options].concat()).output().unwrap();
+        let report = String::from_utf8(report.stdout).unwrap();
+        assert!(report.contains("sh:conforms"));
+        let result = |it: &str| it.split("sh:sourceConstraint").next().unwrap().to_owned();
+        report.split("a sh:ValidationResult").skip(1).map(result).collect()
+    }
+}
+
+#[test]
+fn the_verdict_on_violations_is_that_of_two_whole_validations() {
+    let site = Site::sealing(1);
+    site.set_shapes(
+        "",
+        ":S sh:targetNode :s0, :s1 ;
+            sh:sparql [ sh:message '{?who}' ; sh:select 'SELECT $this ?who { $this <x:enrols> ?who FILTER(YEAR(NOW()) > 0) }' ] ;
+            sh:sparql [ sh:message 'unnamed' ; sh:select 'SELECT $this { $this <x:loses> ?what }' ] ;
+            sh:property [ sh:path :title ; sh:uniqueLang true ], [ sh:path :start ; sh:lessThan :visit ] .",
+    );
+    site.update("", "INSERT { ?s :start 9 ; :title 'a'@en, 'a'@de, 'a'@fr } WHERE { VALUES ?s { :s0 :s1 } }");
+    for seed in seeds() {
+        let mut random = Rng::with_seed(seed);
+        for step in 0..14 {
+            let (subject, n) = (random.u8(..2), random.usize(..3));
+            let rest = match random.usize(..4) {
+                3 => format!(":title 'b'@{}", ["en", "de", "fr"][n]),
+                other => format!("{} {n}", [":enrols", ":loses", ":visit"][other]),
+            };
+            let edit = format!(
+                "{} DATA {{ :s{subject} {rest} }}",
+                if random.u8(..4) == 0 { "DELETE" } else { "INSERT" }
+            );
+            site.update("--draft edit", &edit);
+            let (old, now) = (site.results(&[]), site.results(&["--draft", "edit"]));
+            let count = |all: &[String], result| all.iter().filter(|it| *it == result).count();
+            let has_new = now.iter().any(|it| count(&now, it) > count(&old, it));
+            assert_eq!(site.refusal_of("edit").is_some(), has_new, "seed {seed}, step {step}: {edit}");
+            site.update("", &edit);
+        }
+    }
+}
+
+#[test]
+fn to_mend_one_violation_excuses_no_other_of_its_constraint() {
+    let site = Site::start(1);
+    site.set_shapes(
+        "",
+        ":S sh:targetNode :s ; sh:sparql [ sh:select 'SELECT $this ?who (NOW() AS ?at) { $this <x:enrols> ?who }' ] ;
+            sh:property [ sh:path :title ; sh:uniqueLang true ], [ sh:path :start ; sh:lessThan :visit ] .",
+    );
+    site.update("", "INSERT DATA { :s :start 9 ; :visit 1 ; :enrols :ann ; :title 'a'@en, 'b'@en, 'a'@de }");
+    for (old, new) in
+        [(":visit 1", ":visit 2"), (":enrols :ann", ":enrols :bob"), (":title 'b'@en", ":title 'b'@de")]
+    {
+        assert!(site.refuses(&format!("DELETE DATA {{ :s {old} }}; INSERT DATA {{ :s {new} }}")), "{new}");
+    }
+    assert!(!site.refuses("INSERT DATA { :s :visit 10 }"));
+}
+
+#[test]
+fn the_verdict_on_a_clique_does_not_depend_on_the_names_of_its_members() {
+    for has_shapes in [false, true] {
+        let site = Site::start(1);
+        match has_shapes {
+            true => site.set_shapes("--infer", ":S sh:targetClass :Blood ; sh:not [ sh:class :Urine ] ."),
+            false => drop(site.ok("admin rules owl-horst consistency", "")),
+        }
+        let names = ["a", "b", "c", "x", "y", "z"];
+        let things =
+            String::from_iter(names.map(|it| format!(":m{it} a :Blood, :Urine . :{it}1 a :Person . ")));
+        site.update("", &format!("INSERT DATA {{ :Blood owl:disjointWith :Urine . {things} }}"));
+        for name in names {
+            assert!(site.refuses(&format!("INSERT DATA {{ :m{name} owl:sameAs :{name}1 }}")), "{name}");
+            for edit in ["INSERT", "DELETE", "INSERT"] {
+                assert!(
+                    !site.refuses(&format!("{edit} DATA {{ :m{name} owl:sameAs :{name}2 }}")),
+                    "{edit} {name}"
+                );
+            }
+        }
+        assert!(!site.refuses("INSERT DATA { :ma owl:sameAs :mz }"));
+        assert!(!site.refuses("DELETE DATA { :ma owl:sameAs :mz }"));
+    }
+}
+
+#[test]
+fn a_new_contradiction_is_found_among_any_number_of_old_ones() {
+    for (things, rules) in [(300, 300), (120_000, 1)] {
+        let site = Site::start(1);
+        let own = site.file("own.n3", "{ ?x :misusedIn ?study } => { ?x <urn:tessera:violates> ?study } .");
+        site.ok("admin rules rdfs", &own);
+        let old = String::from_iter((0..things).map(|n| format!(":t{n} :misusedIn :study{} .\n", n % rules)));
+        site.ok("ingest", &site.file("old.ttl", &old));
+        site.ok("run", "");
+        for n in 0..3 {
+            // Equality takes a rebuild, and so other ids.
+            site.ok("admin rules --draft edit owl-horst", &own);
+            let study = if rules > 1 { rules + n } else { 0 };
+            let new = format!("INSERT DATA {{ :new{n} :misusedIn :study{study} }}");
+            site.update(
+                "--draft edit --no-wait",
+                &format!("DELETE DATA {{ :t0 :misusedIn :study0 }}; {new}"),
+            );
+            let refusal = site.refusal_of("edit").unwrap_or_default();
+            assert!(
+                refusal.contains(&format!("brings 1 new contradiction of <x:study{study}>: <x:new{n}>")),
+                "{refusal}"
+            );
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Whether an update in a draft would still add and delete what it did.
+
+use std::collections::{BTreeSet, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tessera_api::{BatchKind, GraphPatterns};
+use tessera_catalog::{Batch, Catalog};
+use tessera_node::Error;
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
+use tokio::task::spawn_blocking;
+
+use crate::batches::with_chunk;
+use crate::queries::{Chunks, Queries};
+use crate::versions::{VersionReader, closure_of_draft};
+
+/// Of more rows only the sum of their hashes is kept, so they must also be repeated equally often.
+const HASHES_MAX: usize = 400_000;
+
+/// The hashes of some rows.
+#[derive(Clone)]
+struct Hashes {
+    distinct: Option<HashSet<u64>>,
+    sum: u64,
+}
+
+impl Hashes {
+    fn add(&mut self, hash: u64) {
+        self.sum = self.sum.wrapping_add(hash);
+        self.distinct.take_if(|all| all.insert(hash) && all.len() > HASHES_MAX);
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        self.sum == other.sum || self.distinct.is_some() && self.distinct == other.distinct
+    }
+}
+
+/// The rows of an update. Their order counts only where it turns from removing to adding, or back.
+#[derive(Clone)]
+struct Rows {
+    hasher: RandomState,
+    /// It is odd while they add.
+    turns: usize,
+    removals_and_additions: [Hashes; 2],
+}
+
+impl Rows {
+    fn with(mut self, chunk: &Chunk) -> Self {
+        for (action, graph, triples) in chunk.changes() {
+            let triples = triples.iter().map(|it| Some(it.map(|at| chunk.terms.get(at as usize))));
+            for triple in triples.chain((action == Action::Clear).then_some(None)) {
+                let side = usize::from(action == Action::Add);
+                self.turns += (self.turns + side) % 2;
+                let row = (self.turns, action as u8, chunk.graph(graph), triple);
+                self.removals_and_additions[side].add(self.hasher.hash_one(row));
+            }
+        }
+        self
+    }
+}
+
+impl Queries {
+    /// Whether the update that made the `batch` at `position` of a draft would now have the very same rows that remove, and that add.
+    /// `changes` evaluates it on a closure.
+    pub async fn has_same_rows<'a>(
+        &self,
+        (draft, position): (&str, usize),
+        batch: &Batch,
+        changes: impl FnOnce(Arc<VersionReader>) -> BoxFuture<'a, Result<Chunks, Error>>,
+    ) -> Result<[bool; 2], Error> {
+        let (node, none) = (&self.versions.node, Hashes { distinct: Some(HashSet::new()), sum: 0 });
+        let none =
+            Rows { hasher: RandomState::new(), turns: 0, removals_and_additions: [none.clone(), none] };
+        let mut saved = none.clone();
+        for chunk in &batch.chunks {
+            saved = with_chunk(node, *chunk, move |chunk| saved.with(&chunk)).await?;
+        }
+        let (catalog, before) = closure_of_draft(node, draft, Some(position)).await?;
+        let reader = Arc::new(self.versions.open_in(&catalog, Some(before))?);
+        let _stop = reader.stop_on_drop();
+        let mut chunks = changes(reader.clone()).await?;
+        let now = spawn_blocking(move || chunks.try_fold(none, |rows, chunk| chunk.map(|it| rows.with(&it))));
+        let now = now.await.map_err(Error::internal)??;
+        Ok([0, 1].map(|side| saved.removals_and_additions[side].is_same(&now.removals_and_additions[side])))
+    }
+
+    /// A graph that a `batch` of a `draft` empties, and a live batch with rows for it that was saved or withdrawn after version `since`.
+    pub async fn edit_of_cleared_graph(
+        &self,
+        catalog: &Arc<Catalog>,
+        (draft, batch): (&str, &Batch),
+        since: u64,
+    ) -> Result<Option<(String, String)>, Error> {
+        let (cleared, withdrawn) =
+            (self.cleared_by(batch).await?, catalog.draft(draft)?.contents().withdrawn);
+        let mut pages = self.versions.node.pages(catalog.clone(), 0).only_from(|it| it.changed_in > since);
+        while !cleared.is_empty()
+            && let Some(page) = pages.next().await?
+        {
+            for (id, live) in page {
+                let is_new = live.version > since && live.withdrawn.is_none() && !withdrawn.contains(&id);
+                let reaches = |iri: &&String| match live.source.traces.reach.as_ref().filter(|_| is_new) {
+                    // What it deletes from every graph leaves nothing to lose.
+                    Some(reach) => reach.graphs.covers(iri),
+                    None => live.may_reach(&GraphPatterns(vec![String::clone(iri)])),
+                };
+                if (is_new || live.is_held_by(since) && live.withdrawn.is_some())
+                    && let Some(graph) = cleared.iter().find(reaches)
+                {
+                    return Ok(Some((graph.clone(), id)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn cleared_by(&self, batch: &Batch) -> Result<BTreeSet<String>, Error> {
+        let replaced = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+        let mut graphs =
+            BTreeSet::from_iter((batch.source.kind == BatchKind::Replace).then(|| replaced.to_owned()));
+        for chunk in batch.chunks.iter().filter(|_| batch.source.kind == BatchKind::Patch) {
+            let cleared = |chunk: Chunk| {
+                let rows = chunk.changes().filter(|(action, ..)| *action == Action::Clear);
+                Vec::from_iter(rows.map(|(_, graph, _)| chunk.graph_iri(graph).to_string()))
+            };
+            graphs.extend(with_chunk(&self.versions.node, *chunk, cleared).await?);
+        }
+        Ok(graphs)
+    }
+}

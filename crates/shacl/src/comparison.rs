@@ -1,0 +1,62 @@
+//! Finds the violations that an earlier version lacks. Each of that version's results excuses one of the same [identity](Identity).
+//!
+//! Where equal terms count once, a result is old only if the earlier version had it for all that its terms were merged from. So neither
+//! a further name for a node, nor the parting of two that both were at fault, brings a new one.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use tessera_query::Closure;
+
+use crate::data::{Result, distinct};
+use crate::job::Scope;
+use crate::report::Identity;
+use crate::{Validation, ValidationResult};
+
+impl Validation<'_> {
+    /// Hands `take` those [results](Self::results) that are violations, and that an `earlier` version lacks. The two need not have the
+    /// same ids. If they are validated in their canonical forms, that takes both `closures`, the earlier one first.
+    pub fn violations_beyond(
+        self,
+        (earlier, closures): (Validation, Option<[&Closure; 2]>),
+        watched: &[tessera_store::Id],
+        take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
+    ) -> Result<()> {
+        let earlier = Validation { now: self.now, ..earlier };
+        self.results(watched, &mut |mut results| {
+            results.retain(ValidationResult::is_violation);
+            let names = earlier_names(closures, distinct(results.iter().flat_map(|it| it.identity().1)))?;
+            let targets = distinct(results.iter().flat_map(|it| &names[&*it.target]).cloned());
+            let scopes = Vec::from_iter((!targets.is_empty()).then_some(Scope::Terms(targets)));
+            earlier.results_in(scopes, &mut |old| {
+                let (old, mut seen) = (old.iter().map(ValidationResult::identity).counts(), BTreeMap::new());
+                let new = results.iter().filter(|&result| {
+                    let identity: Identity = result.identity();
+                    let nth = *seen.entry(identity.clone()).and_modify(|count| *count += 1).or_insert(1);
+                    let (constraint, terms) = identity;
+                    let own = distinct(terms.iter().copied());
+                    let choices = own.iter().map(|term| names[term].iter().map(String::as_str));
+                    choices.multi_cartesian_product().any(|chosen| {
+                        let renamed = terms.iter().map(|term| chosen[own.partition_point(|it| it < term)]);
+                        old.get(&(constraint, renamed.collect())) < Some(&nth)
+                    })
+                });
+                take(new.cloned().collect())
+            })
+        })
+    }
+}
+
+/// One or more for each of `texts`. A text that is no resource of both versions stands for itself.
+fn earlier_names<'a>(
+    closures: Option<[&Closure; 2]>,
+    mut texts: Vec<&'a str>,
+) -> Result<BTreeMap<&'a str, Vec<String>>> {
+    let mut names = BTreeMap::from_iter(texts.iter().map(|&text| (text, vec![text.to_owned()])));
+    if let Some([earlier, later]) = closures {
+        texts.retain(|text| text.starts_with(['<', '_']));
+        let found = later.earlier_names(earlier, &Vec::from_iter(texts.iter().map(|it| it.as_bytes())))?;
+        names.extend(texts.into_iter().zip(found).filter(|(_, found)| !found.is_empty()));
+    }
+    Ok(names)
+}
