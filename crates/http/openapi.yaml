@@ -44,6 +44,9 @@ paths:
         - { name: erasure, in: query, schema: { type: boolean }, description: "It is the patch of `tessera erase`, which needs the role `admin`. It may only delete, and reaches protected graphs too." }
         - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
         - { name: since, in: query, schema: { type: integer }, description: "With `replace`, a sequence. It is a 412 if a later batch adds to the graph, or if the body is empty and a later replacement has imports." }
+        - { name: part, in: query, schema: { enum: [own, import, dropped] }, description: "With `replace`, what the batch is to a release. For `import` and `dropped` it is a 409 if the graph holds triples that no import put there, and for `dropped` also if any graph or draft imports it." }
+        - { name: release, in: query, schema: { type: string }, description: "With such a `part`, the id of the release's own batch. Withdrawing that withdraws its imports too." }
+        - { name: tenth, in: query, schema: { type: boolean }, description: "With `replace` in a draft: publishing is a 409 if the batch would then leave under a tenth of its graph." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
@@ -71,8 +74,11 @@ paths:
     delete:
       x-confined: [graphs, datasets]
       summary: Leave a batch out from the next version on
+      description: The imports that came with it go too, unless another release needs them, and those that are needed again come back.
       security: [token: [write]]
-      parameters: [$ref: "#/components/parameters/IfMatch"]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - { name: unless-needed, in: query, schema: { type: boolean }, description: It is a 409 if the batch is an import that another release than its own needs. }
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
@@ -113,6 +119,27 @@ paths:
           description: The replacements first.
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        default: { $ref: "#/components/responses/Problem" }
+  /holdings:
+    parameters: [$ref: "#/components/parameters/Draft"]
+    get:
+      x-confined: [graphs, datasets]
+      summary: What a replacement of a graph would take the place of
+      description: Batches count that no version has yet. Of a graph that the token may not read, only its own batches do.
+      security: [token: [write]]
+      parameters:
+        - { name: graph, in: query, required: true, schema: { type: string }, description: The graph's IRI. }
+        - { name: by-hand, in: query, schema: { type: boolean }, description: Also look for triples that no import has put there. }
+      responses:
+        "200":
+          description: Repeats count, and deletions that still wait do not, so `triples` can be too many.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  triples: { type: integer }
+                  by_hand: { type: [string, "null"], description: "The id of a batch that has put such triples there. It is empty if the token may not see that batch." }
         default: { $ref: "#/components/responses/Problem" }
   /graphs:
     servers: &whole-or-dataset
@@ -1251,6 +1278,7 @@ components:
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
+        delivery: { type: [object, "null"], description: "The parameters `part`, `release` and `tenth` of a replacement, and `is_edit` if it came through /store." }
         traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
     Dataset:
       type: object
@@ -1274,6 +1302,7 @@ components:
         saved_ms: { $ref: "#/components/schemas/Source/properties/saved_ms" }
         prefixes: { $ref: "#/components/schemas/Source/properties/prefixes" }
         imports: { $ref: "#/components/schemas/Source/properties/imports" }
+        delivery: { $ref: "#/components/schemas/Source/properties/delivery" }
         bytes: { type: integer, description: The size of one copy. }
         batch: { type: string }
         triples: { type: integer }

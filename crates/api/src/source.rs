@@ -20,6 +20,8 @@ pub struct Source {
     pub prefixes: Prefixes,
     /// What it imports, if it is a replacement: the graphs that were replaced along with it, and any other `owl:imports`.
     pub imports: Vec<String>,
+    /// What `ingest` has said of it, if it is a replacement. Release 0.4 did not record that.
+    pub delivery: Option<Box<crate::Delivery>>,
     /// Backups have these, and lists of batches do not.
     pub traces: Traces,
 }
@@ -95,6 +97,7 @@ pub(crate) struct ListedSource {
     saved_ms: u64,
     prefixes: Prefixes,
     imports: Vec<String>,
+    delivery: Option<Box<crate::Delivery>>,
     #[serde(skip)]
     traces: Traces,
 }

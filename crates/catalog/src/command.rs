@@ -135,7 +135,8 @@ pub enum Command {
     },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
     /// It is refused if a batch or withdrawal is on record that version `if_match` lacks.
-    Withdraw { batch: String, if_match: Option<u64> },
+    /// The batches `along` go with it, or none does.
+    Withdraw { batch: String, along: Vec<String>, if_match: Option<u64> },
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
 
@@ -144,7 +145,8 @@ pub enum Command {
     /// As [`SaveBatch`](Self::SaveBatch), but the batch goes to a draft, and its version is 0. An update that reads brings its `request`.
     SaveInDraft { draft: ToDraft, job: JobId, batch: String, upload: Box<Upload>, request: Option<String> },
     /// Leaves a batch out of a draft's closure, and out of the version that publishes the draft.
-    WithdrawInDraft { draft: ToDraft, batch: String },
+    /// With `if_id`, it is for the draft of that id alone, and creates none.
+    WithdrawInDraft { draft: ToDraft, batch: String, along: Vec<String>, if_id: Option<u64> },
     /// The same for a change of rules.
     SetRulesInDraft { draft: ToDraft, rules: Rules },
     /// Names the [`Outcome::Run`] that makes a closure of the first so many `changes` of a draft, or of all. It may have ended, or be

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessera_api::{DROPPED_PREFIX, IMPORT_PREFIX, Source};
+use tessera_api::{Part, Source};
 
 use crate::change_log::ChangeLog;
 use crate::{Batch, Catalog, Report, RunState};
@@ -19,9 +19,8 @@ const ERASED_GRAPH: &str = "urn:tessera:purged";
 impl Batch {
     /// The graph that the record of the batch `id` keeps on record, once those up to the sequence `through` have been rewritten.
     pub fn graph_after_purge(&self, id: &str, through: u64) -> Option<&String> {
-        let is_spent_import = id.trim_start_matches(DROPPED_PREFIX).starts_with(IMPORT_PREFIX)
-            && self.sequence <= through
-            && self.chunks.is_empty();
+        let is_spent_import =
+            self.source.part(id) != Part::Own && self.sequence <= through && self.chunks.is_empty();
         self.source.graph.as_ref().filter(|_| !is_spent_import)
     }
 

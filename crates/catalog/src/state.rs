@@ -275,14 +275,24 @@ impl Catalog {
             C::RefillBatch { job, batch, old, new, rows_hash, is_relabelled } => {
                 self.refill_batch(*job, batch, (old, new), (*rows_hash, *is_relabelled))?
             }
-            C::Withdraw { batch, if_match } => return self.withdraw(batch, *if_match).map(Outcome::Version),
+            C::Withdraw { batch, along, if_match } => {
+                let version = self.withdraw(batch, *if_match)?;
+                let last =
+                    along.iter().try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
+                return last.map(Outcome::Version);
+            }
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::SaveInDraft { draft, job, batch, upload, request } => {
                 return self.save_in_draft(draft, (*job, batch), upload, request.as_ref());
             }
             C::CreateDraft { draft } if self.drafts.contains_key(&draft.name) => {}
             C::CreateDraft { draft } => _ = self.open_draft(draft)?,
-            C::WithdrawInDraft { draft, batch } => self.withdraw_in_draft(draft, batch)?,
+            C::WithdrawInDraft { draft, if_id: Some(id), .. } if self.draft(&draft.name)?.id != *id => {
+                return Err(Refusal::UnknownDraft(draft.name.clone()));
+            }
+            C::WithdrawInDraft { draft, batch, along, .. } => {
+                [batch].into_iter().chain(along).try_for_each(|id| self.withdraw_in_draft(draft, id))?
+            }
             C::SetRulesInDraft { draft, rules } => self.set_rules_in_draft(draft, rules)?,
             C::StartDraftRun { draft, rebase, changes, at_ms } => {
                 return self.start_draft_run(draft, (*rebase, *changes), *at_ms).map(Outcome::Run);

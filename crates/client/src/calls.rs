@@ -124,11 +124,16 @@ impl Client {
         })
     }
 
-    /// The same, but the last of each graph is read for the imports that its record lacks.
-    pub fn replacements_with_all_imports(&self) -> Result<Vec<ListedBatch>, Error> {
-        self.call(Method::GET, &["batches"], |request| {
-            request.query(&[("kind", "replace"), ("read-imports", "true")]).query(&[("limit", u32::MAX)])
+    /// What the graph `iri` will hold once all saved batches have taken effect.
+    pub fn holdings(&self, iri: &str, by_hand: bool) -> Result<tessera_api::Holdings, Error> {
+        self.call(Method::GET, &["holdings"], |request| {
+            request.query(&[("graph", iri)]).query(&[("by-hand", by_hand)])
         })
+    }
+
+    /// Withdraws the batch of an import. It is a 409 if a release needs that.
+    pub fn withdraw_unless_needed(&self, id: &str) -> Result<Withdrawal, Error> {
+        self.call(Method::DELETE, &["batches", id], |request| request.query(&[("unless-needed", true)]))
     }
 
     /// Up to `limit` later batches that undo some of what the batch `id` did, the replacements first.
@@ -148,38 +153,6 @@ impl Client {
         let parameters =
             [("adds-to", graphs.join(" ")), ("since", since.to_string()), ("limit", usize::MAX.to_string())];
         self.call(Method::GET, &["batches"], |request| request.query(&parameters))
-    }
-
-    /// Whether the graph `iri` holds anything in the latest version.
-    pub fn has_graph(&self, iri: &str) -> Result<bool, Error> {
-        let answers = self.ask(&format!("ASK {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
-        answers.iter().try_fold(false, |any, it| Ok(any || serde_json::from_value(it["boolean"].clone())?))
-    }
-
-    /// How many triples the graph `iri` holds in the latest version.
-    pub fn graph_size(&self, iri: &str) -> Result<u64, Error> {
-        let answers = self.ask(&format!("SELECT (COUNT(*) AS ?n) {{ GRAPH <{iri}> {{ ?s ?p ?o }} }}"))?;
-        let mut sizes =
-            answers.iter().map(|it| it["results"]["bindings"][0]["n"]["value"].as_str().unwrap_or_default());
-        sizes.try_fold(0, |most: u64, size| Ok(most.max(serde_json::from_str(size)?)))
-    }
-
-    /// The answer of all graphs, or that of each dataset if the token has several.
-    fn ask(&self, query: &str) -> Result<Vec<serde_json::Value>, Error> {
-        let ask = |path: &[&str]| {
-            self.call(Method::GET, path, |request| {
-                request.query(&[("query", query)]).header(ACCEPT, "application/sparql-results+json")
-            })
-        };
-        match ask(&["sparql"]) {
-            Err(error) if error.status() == Some(403) => self
-                .own_datasets()?
-                .ok_or(error)?
-                .iter()
-                .map(|name| ask(&["datasets", name, "sparql"]))
-                .collect(),
-            answer => Ok(vec![answer?]),
-        }
     }
 
     /// The datasets that the token is confined to, if it is.

@@ -43,8 +43,8 @@ pub struct Target<'a> {
     pub imports: &'a [String],
     /// The id under which the same file was first sent. It then gets no new blank nodes.
     pub again: Option<&'a str>,
-    /// It is a 412 if a batch after this sequence needs the graph that is to be replaced.
-    pub since: Option<u64>,
+    /// What the cluster is to judge a replacement by.
+    pub delivery: Option<&'a tessera_api::Delivery>,
     /// Whether it is worth asking the nodes which of them is free.
     pub is_large: bool,
 }
@@ -58,7 +58,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             is_erasure: false,
             imports: &[],
             again: None,
-            since: None,
+            delivery: None,
             is_large: false,
         }
     }
@@ -173,9 +173,8 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, is_erasure, imports, again, since, is_large } = target;
-        // A draft comes after all live batches, whenever those are saved.
-        let since = since.filter(|_| self.draft().is_none()).map(|sequence| sequence.to_string());
+        let Target { id, graph, replace, is_erasure, imports, again, delivery, is_large } = target;
+        let part = delivery.map(|it| serde_json::to_value(it.part)).transpose()?;
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
             ("graph", graph),
@@ -183,7 +182,9 @@ impl Client {
             ("erasure", is_erasure.then_some("true")),
             ("imports", imports.as_deref()),
             ("again", again),
-            ("since", since.as_deref()),
+            ("part", part.as_ref().and_then(|it| it.as_str())),
+            ("release", delivery.and_then(|it| it.release.as_deref())),
+            ("tenth", delivery.filter(|it| it.tenth).map(|_| "true")),
         ];
         self.put(self.node_for_upload(is_large), &["batches", id], &parameters, coding, content)
     }

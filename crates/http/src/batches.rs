@@ -15,7 +15,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, ListedBatch, Prefixes, RunStarted, Withdrawal};
+use tessera_api::{Batch, BatchKind, Delivery, ListedBatch, Part, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
 use tessera_node::{Node, now_ms};
@@ -28,6 +28,7 @@ use crate::confinement::unknown_batch;
 use crate::guards::under_same_guards;
 use crate::if_match::if_match;
 use crate::output::body;
+use crate::releases::Target;
 use crate::sequences::Sequences;
 use crate::{Caller, InDraft, Problem, Reading, Role};
 
@@ -40,6 +41,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(undone_by))
+        .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))
         .route("/admin/purge", post(start_purge))
@@ -68,6 +70,11 @@ struct SaveOptions {
     again: Option<String>,
     /// The sequence of the last batch that the client knew when it chose to replace the graph.
     since: Option<u64>,
+    #[serde(default)]
+    part: Part,
+    release: Option<String>,
+    #[serde(default)]
+    tenth: bool,
 }
 
 async fn save(
@@ -75,7 +82,9 @@ async fn save(
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(SaveOptions { graph, replace, erasure, imports, again, since }): Query<SaveOptions>,
+    Query(SaveOptions { graph, replace, erasure, imports, again, since, part, release, tenth }): Query<
+        SaveOptions,
+    >,
     (version, headers, draft): (Version, HeaderMap, InDraft),
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
@@ -89,6 +98,15 @@ async fn save(
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
     let imports = imports.split_whitespace().map(str::to_owned).collect();
     let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
+        (None, None, graph @ Some(_)) if part != Part::Own => Some(
+            Target { node: uploads.node.clone(), reads, caller: caller.clone(), draft: draft.clone(), graph }
+                .condition(part),
+        ),
+        _ if part != Part::Own || release.is_some() => {
+            return Err(Problem::bad_request(
+                "`part` and `release` are for replacing an import's graph, without If-Match or `since`",
+            ));
+        }
         (version, None, _) => version.map(Condition::Unchanged),
         (None, Some(sequence), Some(graph)) if draft.0.is_none() => {
             let (node, caller) = (&uploads.node, caller.clone());
@@ -115,7 +133,12 @@ async fn save(
         Some(first) => Some(caller.stored_id(&uploads.node, &first).await?),
         None => None,
     };
+    let release = match release {
+        Some(id) => Some(caller.id_to_save(&uploads.node, &id).await?),
+        None => None,
+    };
     let new = NewBatch {
+        delivery: Delivery { part, release, tenth, is_edit: false },
         id: caller.id_to_save(&uploads.node, &id).await?,
         sent_as,
         kind,
@@ -315,25 +338,47 @@ async fn undone_by(
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WithdrawOptions {
+    #[serde(default, rename = "unless-needed")]
+    unless_needed: bool,
+}
+
 async fn withdraw(
-    State(node): State<Arc<Node>>,
     StoredId(batch): StoredId,
     Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
+    Query(WithdrawOptions { unless_needed }): Query<WithdrawOptions>,
     draft: InDraft,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
-    caller.check_withdrawal(&node, draft.name(), &batch).await?;
-    uploads.check_stays_blocked(draft.name(), &batch).await?;
+    let node = &uploads.node;
+    caller.check_withdrawal(node, draft.name(), &batch).await?;
+    let view = node.catalog_with_batch(&batch).await?.with_draft(draft.name());
+    if unless_needed && reads.batches.is_counted_on(&view, &batch).await? {
+        return Err(Problem::conflict("nothing was withdrawn, as a release needs that import"));
+    }
+    let mut along = Vec::new();
+    if view.batches.contains_key(&batch) {
+        along = reads.batches.going_with(&view, &batch).boxed().await?;
+    }
+    drop(view);
+    for id in &along {
+        caller.check_withdrawal(node, draft.name(), id).await?;
+    }
+    for id in [&batch].into_iter().chain(&along) {
+        uploads.check_stays_blocked(draft.name(), id).await?;
+        if draft.0.is_none() {
+            tessera_ingest::protection::check_withdrawal(node, id).await?;
+        }
+    }
     if let Some(draft) = draft.0 {
-        node.propose_for_batch(&batch, Command::WithdrawInDraft { draft, batch: batch.clone() }).await?;
+        node.propose_for_batches(Command::WithdrawInDraft { draft, batch, along, if_id: None }).await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
     }
-    tessera_ingest::protection::check_withdrawal(&node, &batch).await?;
-    match node
-        .propose_for_batch(&batch, Command::Withdraw { batch: batch.clone(), if_match: if_match(&headers)? })
-        .await?
-    {
+    match node.propose_for_batches(Command::Withdraw { batch, along, if_match: if_match(&headers)? }).await? {
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
     }

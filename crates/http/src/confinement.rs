@@ -65,6 +65,11 @@ impl Caller {
             (purged.triples_left, listed.bytes) = (purged.triples_sent, 0);
         }
         listed.batch.batch = self.shown_id(&listed.batch.batch).to_owned();
+        let is_its_own = self.datasets.is_none() || self.has_sent(&listed.source);
+        if let Some(delivery) = &mut listed.source.delivery {
+            delivery.release =
+                delivery.release.take().filter(|_| is_its_own).map(|id| self.shown_id(&id).to_owned());
+        }
         // They include what its imports import.
         listed.source.imports.retain(|iri| self.readable.has(Some(iri)));
         listed.batch.sequence = sequences.shown(listed.batch.sequence);

@@ -78,7 +78,7 @@ pub(crate) fn check_name(kind: &str, name: &str) -> Result<(), Problem> {
 fn takes_a_draft(path: &str) -> bool {
     matches!(
         Vec::from_iter(path.split('/').skip(1))[..],
-        ["sparql" | "store" | "explain" | "graphs" | "prefixes" | "runs" | "validation"]
+        ["sparql" | "store" | "explain" | "graphs" | "holdings" | "prefixes" | "runs" | "validation"]
             | ["batches", ..]
             | ["admin", "rules" | "mentions"]
             | ["versions", _, "triples" | "changes"]

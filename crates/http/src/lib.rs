@@ -31,6 +31,7 @@ mod problem;
 mod protection;
 mod publication;
 mod publishers;
+mod releases;
 mod reservation;
 mod runs;
 mod sequences;

@@ -162,6 +162,9 @@ impl Publication<'_> {
             self.check_records(&catalog)?;
         }
         self.caller.check_draft(self.node, &catalog, self.name).await?;
+        if Box::pin(self.settle_releases(&catalog)).await? {
+            return Ok(None);
+        }
         if !self.force {
             self.check_updates(&catalog).await?;
         }

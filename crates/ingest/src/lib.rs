@@ -83,6 +83,8 @@ pub struct NewBatch {
     pub sender: String,
     /// The graphs that were replaced along with it.
     pub imports: Vec<String>,
+    /// For the record of a replacement.
+    pub delivery: tessera_api::Delivery,
     /// The id under which the same file was first sent, so that its blank nodes are the same ones.
     pub again: Option<String>,
     /// What its sender calls that id, or else its own, if the sender may have made chunks.

@@ -59,6 +59,7 @@ pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
     source.graph.as_deref().map_or(Ok(()), check_graph)?;
     source.traces.request.take_if(|digest| digest.len() > DIGEST_BYTES_MAX);
     source.traces.reach.take_if(|reach| crate::reach::is_too_large(reach));
+    source.delivery.iter_mut().for_each(|it| drop(it.release.take_if(|id| crate::check_id(id).is_err())));
     let (mut seen, mut bytes) = (HashSet::new(), 0);
     let imports = source.imports.iter().filter(|iri| seen.insert(*iri) && is_graph(iri)).take_while(|iri| {
         bytes += iri.len() + 1;

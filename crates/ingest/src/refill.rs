@@ -138,10 +138,14 @@ impl Uploads {
         self.read_back(new.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
         let (job, old) = (self.job_of(state).await?, saved.chunks.clone());
         self.node
-            .propose_for_batch(
-                id,
-                Command::RefillBatch { job, batch: id.to_owned(), old, new, rows_hash, is_relabelled },
-            )
+            .propose_for_batches(Command::RefillBatch {
+                job,
+                batch: id.to_owned(),
+                old,
+                new,
+                rows_hash,
+                is_relabelled,
+            })
             .await?;
         tracing::warn!(batch = id, is_relabelled, "refilled a batch that could not be read");
         Ok(saved.acknowledgement(id))

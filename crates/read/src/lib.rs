@@ -32,7 +32,7 @@ use tessera_sandbox::{Entry, entry};
 #[cfg(feature = "fuzzing")]
 pub use self::change_log::NetChanges;
 pub use self::{
-    batches::{Batches, Ranking},
+    batches::{Batches, Prospect, Ranking},
     explain::ProofFormat,
     followers::Followers,
     queries::{

@@ -161,6 +161,7 @@ impl Batch {
             .into_iter()
             .chain(graph)
             .chain(imports)
+            .chain(self.source.delivery.iter().flat_map(|it| &it.release))
             .chain(&traces.request)
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));

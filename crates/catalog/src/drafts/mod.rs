@@ -14,6 +14,7 @@ mod queue;
 mod restoring;
 mod runs;
 mod scratch;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -40,6 +40,8 @@ impl Process {
                 let own = draft.contents().batches.into_iter().map(|(id, _)| id);
                 Command::WithdrawInDraft {
                     draft: to,
+                    along: Vec::new(),
+                    if_id: None,
                     batch: world.pick(view.batches.keys().chain(own))?.clone(),
                 }
             }

@@ -128,7 +128,7 @@ async fn curate(world: World) {
                 if let Some(reopening) = world.reopening(&batch) {
                     world.propose(reopening).await;
                 }
-                world.propose(Command::Withdraw { batch, if_match: None }).await;
+                world.propose(Command::Withdraw { batch, along: Vec::new(), if_match: None }).await;
             }
         }
     }
@@ -177,7 +177,11 @@ async fn operate(world: World) {
 fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
     let draining = catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| *id);
     Some(match world.below(7) {
-        0 | 1 => Command::Withdraw { batch: world.pick(catalog.batches.keys())?.clone(), if_match: None },
+        0 | 1 => Command::Withdraw {
+            batch: world.pick(catalog.batches.keys())?.clone(),
+            along: Vec::new(),
+            if_match: None,
+        },
         2 => {
             let file = RuleFile { name: String::new(), text: String::new() };
             Command::SetRules { rules: Arc::new(vec![file; world.below(2)]), at_ms: 0 }

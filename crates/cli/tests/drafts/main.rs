@@ -11,6 +11,7 @@ mod keeping;
 mod nights;
 mod protection;
 mod publishing;
+mod releases;
 mod restores;
 mod settings;
 mod steps;

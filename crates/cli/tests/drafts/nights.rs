@@ -60,7 +60,13 @@ fn an_unchanged_file_takes_back_no_edit_or_erasure() {
     site.ok("admin shapes", &site.file("shapes.ttl", "[] <http://www.w3.org/ns/shacl#targetClass> :Donor ."));
     site.ok("validate --draft night", "");
     assert_eq!(site.ok("diff --draft night", ""), "");
+    let (backup, restored) = (site.directory().join("backup").display().to_string(), Site::start(1));
+    site.ok("backup", &backup);
+    restored.ok("restore --last-seen 9", &backup);
+    assert_eq!(restored.night("", "ann ben"), "ann cy");
     assert!(site.fails("draft publish misspelt", "").contains("no draft"));
+    site.ask("PUT", "/store?graph=x:donors", "text/turtle", "<x:cy> a <x:Donor> .");
+    assert_eq!(site.night("", "ann ben"), "cy");
     assert_eq!(site.night("--again", "ann ben"), "ann ben");
     assert_eq!([site.night("", "ann di"), site.night("", "ann ben")], ["ann di", "ann ben"]);
 

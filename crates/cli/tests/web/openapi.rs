@@ -79,6 +79,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("delete /store?graph=x:g", "", "", 200),
     ("get /batches/genes/content", "", "", 200),
     ("post /admin/mentions", JSON, r#"["<x:a>"]"#, 200),
+    ("get /holdings?graph=x:genes&by-hand=true", "", "", 200),
     ("get /batches/genes/undone-by?limit=5", "", "", 200),
     ("get /batches", "", "", 200),
     ("get /queries", "", "", 200),

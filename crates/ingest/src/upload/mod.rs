@@ -127,6 +127,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
+        let delivery = (new.kind == BatchKind::Replace).then(|| Box::new(new.delivery.clone()));
         let NewBatch {
             id, kind, graph, sender, imports, request, condition, is_patient, draft, update, ..
         } = new;
@@ -171,6 +172,7 @@ impl Uploads {
             saved_ms: now_ms(),
             prefixes,
             imports: state.content.imports(imports),
+            delivery,
             traces: Traces {
                 request,
                 keyed_hash: Some(state.sent.keyed_hash(sent)),

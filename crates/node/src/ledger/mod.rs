@@ -93,13 +93,14 @@ impl Node {
         Ok(catalog)
     }
 
-    /// Proposes a `command` that changes the record of the batch `id`, which is reopened for that if it is sealed.
-    pub async fn propose_for_batch(&self, id: &str, command: Command) -> Result<Outcome, Error> {
+    /// Proposes a `command` that changes the records of batches, which are reopened for that if they are sealed.
+    pub async fn propose_for_batches(&self, command: Command) -> Result<Outcome, Error> {
         loop {
-            let unknown = match self.propose(command.clone()).await {
-                Err(unknown @ Error::Refused(Refusal::UnknownBatch(_))) => unknown,
+            let id = &match self.propose(command.clone()).await {
+                Err(Error::Refused(Refusal::UnknownBatch(id))) => id,
                 outcome => return outcome,
             };
+            let unknown = Refusal::UnknownBatch(id.clone());
             let mut catalog = self.consensus.local();
             let Some((volume, records)) = self.find_sealed(&mut catalog, id).await? else {
                 catalog.batches.get(id).ok_or(unknown)?;
@@ -113,6 +114,7 @@ impl Node {
                 Ok(outcome) if (&trial.batches, &trial.drafts) == (&before.batches, &before.drafts) => {
                     return Ok(outcome);
                 }
+                Err(Refusal::UnknownBatch(other)) if other != *id => {}
                 Err(refusal) if !refusal.retry_may_help() => return Err(refusal.into()),
                 _ => {}
             }

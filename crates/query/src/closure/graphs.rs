@@ -184,6 +184,15 @@ impl Closure {
         id.map_or(Ok(false), |id| self.has_graph(id))
     }
 
+    /// How many triples a named graph, or the unnamed one, holds.
+    pub fn size_of(&self, iri: Option<&str>) -> Result<u64> {
+        let id = match iri {
+            Some(iri) => self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0],
+            None => Some(Id::UNNAMED_GRAPH),
+        };
+        id.map_or(Ok(0), |id| Ok(self.graph_sizes(id, 1)?.get(&id).copied().unwrap_or(0)))
+    }
+
     /// Whether `graph` holds anything.
     pub(crate) fn has_graph(&self, graph: Id) -> Result<bool> {
         if let Some(known) = self.cache.named_graphs.get().filter(|_| graph != Id::UNNAMED_GRAPH) {

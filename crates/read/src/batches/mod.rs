@@ -3,16 +3,20 @@
 mod additions;
 mod chunks;
 mod content;
+mod holdings;
+mod importers;
 mod listing;
 mod mentions;
 mod origins;
 mod records;
 mod senders;
 mod undone;
+mod withdrawals;
 
 pub(crate) use self::chunks::{
     ChunkNumber, check_kept, check_whole, chunks, find_chunk, holders_up, part_of, with_chunk,
 };
+pub use self::holdings::Prospect;
 pub use self::listing::Ranking;
 pub use self::origins::Batches;
 pub(crate) use self::origins::replay;

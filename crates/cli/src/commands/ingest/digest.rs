@@ -26,22 +26,29 @@ pub struct Digests<'a> {
     upload: &'a Upload,
     /// How the ids of all files of this name begin.
     pub prefix: String,
-    /// What is hashed before the bytes.
-    purpose: String,
+    replace: bool,
 }
 
 impl<'a> Digests<'a> {
-    pub fn new(upload @ Upload { path, graph, is_import, imports, .. }: &'a Upload, replace: bool) -> Self {
+    pub fn new(upload @ Upload { path, is_import, .. }: &'a Upload, replace: bool) -> Self {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
         let name: String = name.chars().take(100).map(plain).collect();
-        let graph = graph.iter().map(|iri| format!("{} <{iri}>", if replace { "replace" } else { "add to" }));
-        let purpose = graph.chain(imports.iter().map(|iri| format!(" <{iri}>"))).collect();
-        Self { upload, prefix: format!("{}{name}-", if *is_import { IMPORT_PREFIX } else { "" }), purpose }
+        Self { upload, prefix: format!("{}{name}-", if *is_import { IMPORT_PREFIX } else { "" }), replace }
     }
 
-    /// It ends in the BLAKE3 hash of those of the purpose and of each part.
-    pub fn id(&self) -> anyhow::Result<String> {
+    /// What is hashed before the bytes of a file that is sent with these `imports`.
+    fn purpose(&self, imports: &[String]) -> String {
+        let graph = self
+            .upload
+            .graph
+            .iter()
+            .map(|iri| format!("{} <{iri}>", if self.replace { "replace" } else { "add to" }));
+        graph.chain(imports.iter().map(|iri| format!(" <{iri}>"))).collect()
+    }
+
+    /// The hash of each part of the file.
+    pub fn content(&self) -> anyhow::Result<Vec<blake3::Hash>> {
         let file = File::open(&self.upload.path)?;
         let bytes = file.metadata()?.len();
         let parts =
@@ -55,12 +62,17 @@ impl<'a> Digests<'a> {
         // A change explains a failed read.
         self.upload.stamp.check(&file)?;
         hashed?;
+        Ok(parts.into_iter().map(|(_, hash)| hash.into_inner().expect("no part has failed")).collect())
+    }
+
+    /// It ends in the BLAKE3 hash of those of the purpose and of the `content`.
+    pub fn id(&self, content: &[blake3::Hash], imports: &[String]) -> String {
         let mut whole = blake3::Hasher::new();
-        whole.update(blake3::hash(self.purpose.as_bytes()).as_bytes());
-        for (_, hash) in &parts {
-            whole.update(hash.get().expect("no part has failed").as_bytes());
+        whole.update(blake3::hash(self.purpose(imports).as_bytes()).as_bytes());
+        for hash in content {
+            whole.update(hash.as_bytes());
         }
-        Ok(format!("{}{}", self.prefix, &whole.finalize().to_hex()[..DIGITS]))
+        format!("{}{}", self.prefix, &whole.finalize().to_hex()[..DIGITS])
     }
 
     /// Whether release 0.3 or 0.2 may have given `id` to a file of this name.
@@ -78,7 +90,7 @@ impl<'a> Digests<'a> {
             of_0_3.update(bytes);
             of_0_2.update(bytes);
         };
-        take(self.purpose.as_bytes());
+        take(self.purpose(&self.upload.imports).as_bytes());
         let file = File::open(&self.upload.path)?;
         let hashed = read(&file, 0..file.metadata()?.len(), take);
         self.upload.stamp.check(&file).and(hashed)?;

@@ -17,6 +17,13 @@ pub enum Choice {
     InForce(Batch),
 }
 
+impl Choice {
+    pub fn id(&self) -> &str {
+        let (Self::Send(id) | Self::InForce(Batch { batch: id, .. })) = self;
+        id
+    }
+}
+
 impl Ingest {
     pub(super) fn choose_id(&self, upload: &Upload) -> anyhow::Result<Choice> {
         if let Some(id) = &upload.id {
@@ -72,8 +79,17 @@ impl Ingest {
         let digests = Digests::new(upload, self.args.replace);
         let unreadable = || format!("cannot read {}", upload.path.display());
         let listed = self.client.batches_beginning(&digests.prefix)?;
-        let used = Vec::from_iter(listed.into_iter().map(|it| it.batch.batch));
-        let mut id = digests.id().with_context(unreadable)?;
+        let content = digests.content().with_context(unreadable)?;
+        let used = Vec::from_iter(listed.iter().map(|it| it.batch.batch.clone()));
+        // It is the same file, whichever of its imports were found. A record lists those first.
+        let of_graph = listed
+            .iter()
+            .filter(|it| self.args.replace && it.source.graph.as_deref() == upload.named_graph());
+        let found = of_graph
+            .flat_map(|it| (0..=it.source.imports.len()).map(move |count| (it, &it.source.imports[..count])));
+        let mut ids = found.map(|(it, imports)| (it, digests.id(&content, imports)));
+        let earlier = ids.find(|(it, id)| it.batch.batch.starts_with(id));
+        let mut id = earlier.map_or_else(|| digests.id(&content, &upload.imports), |(_, id)| id);
         if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
             let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
             if used.contains(&id_of_0_3) {

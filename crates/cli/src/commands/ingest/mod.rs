@@ -2,8 +2,8 @@
 //!
 //! Each file becomes one batch, and the same command again sends only what is missing: see [`ids`].
 
-mod by_hand;
 mod digest;
+mod dropped;
 mod ids;
 mod parsed;
 mod refill;
@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use tessera_api::{Batch, Problem};
+use tessera_api::{Batch, Delivery, Problem};
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
@@ -109,7 +109,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !ingest.refill_lost()? {
         match ingest.args.replace {
             true => ingest.save_release()?,
-            false => in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload, None).map(drop))?,
+            false => in_parallel(&ingest.uploads, jobs, |upload| {
+                ingest.save(upload, &ingest.choose_id(upload)?).map(drop)
+            })?,
         }
     }
     // The job's later steps name the draft, even if no file has changed.
@@ -136,6 +138,8 @@ struct Upload {
     /// The imports that have no file here, if it is what imports them.
     missing_imports: Vec<String>,
     derived_id: OnceLock<String>,
+    /// If it is a replacement.
+    delivery: OnceLock<Delivery>,
     /// What it must come up to, if it is a replacement that can be read only once.
     tally_of_pipe: OnceLock<Tally>,
 }
@@ -169,10 +173,9 @@ struct Ingest {
 }
 
 impl Ingest {
-    /// See [`Target::since`].
-    fn save(&self, upload: &Upload, since: Option<u64>) -> anyhow::Result<Batch> {
-        let saved = match self.choose_id(upload)? {
-            Choice::Send(id) => self.send(upload, &id, since)?,
+    fn save(&self, upload: &Upload, choice: &Choice) -> anyhow::Result<Batch> {
+        let saved = match choice {
+            Choice::Send(id) => self.send(upload, id)?,
             Choice::InForce(batch) => {
                 self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
                 // The command that sent it may have got a 503.
@@ -183,7 +186,7 @@ impl Ingest {
         Ok(saved.batch)
     }
 
-    fn send(&self, upload: &Upload, id: &str, since: Option<u64>) -> anyhow::Result<Saved> {
+    fn send(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
         // What was not undone of it is still there, and must not be doubled. A replacement leaves nothing of that.
         let again =
             upload.derived_id.get().map(String::as_str).filter(|first| *first != id && !self.args.replace);
@@ -194,7 +197,7 @@ impl Ingest {
             None => None,
         };
         let is_filtered = first_way.unwrap_or(self.args.skip_bad_lines && has_lines);
-        self.send_to(Target { again, since, ..self.target(upload, id) }, upload, is_filtered)
+        self.send_to(Target { again, ..self.target(upload, id) }, upload, is_filtered)
     }
 
     /// Whether the saved batch `id` has the file without its bad lines, or as it is; unless it has neither.
@@ -212,9 +215,21 @@ impl Ingest {
         Ok(went_the_other_way.then_some(!is_filtered))
     }
 
-    fn target<'a>(&self, Upload { path, graph, imports, .. }: &'a Upload, id: &'a str) -> Target<'a> {
+    fn target<'a>(
+        &self,
+        Upload { path, graph, imports, delivery, .. }: &'a Upload,
+        id: &'a str,
+    ) -> Target<'a> {
         let is_large = file_bytes(path).is_none_or(|bytes| bytes >= LARGE_BYTES);
-        Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, is_large, ..id.into() }
+        Target {
+            id,
+            graph: graph.as_deref(),
+            replace: self.args.replace,
+            imports,
+            delivery: delivery.get(),
+            is_large,
+            ..id.into()
+        }
     }
 
     fn format_of(&self, upload: &Upload) -> anyhow::Result<(Format, Compression)> {
@@ -291,15 +306,22 @@ impl Ingest {
         saved.map_err(|error| explain(error, path, Format::NTriples))
     }
 
+    fn check_not_withdrawn(&self, upload: &Upload, id: &str) -> anyhow::Result<()> {
+        if self.client.withdrawal(id)?.is_some() {
+            let (name, advice) =
+                (upload.path.display(), "To have its triples back, ingest it under a new --id");
+            return Err(bad_input(format!("{name}: its batch {id} has been withdrawn, for good. {advice}")));
+        }
+        Ok(())
+    }
+
     fn report(
         &self,
-        Upload { path, id, .. }: &Upload,
+        upload @ Upload { path, id, .. }: &Upload,
         Saved { batch, already }: &Saved,
     ) -> anyhow::Result<()> {
-        if *already && self.client.withdrawal(&batch.batch)?.is_some() {
-            let (name, id) = (path.display(), &batch.batch);
-            let advice = "To have its triples back, ingest it under a new --id";
-            return Err(bad_input(format!("{name}: its batch {id} has been withdrawn, for good. {advice}")));
+        if *already {
+            self.check_not_withdrawn(upload, &batch.batch)?;
         }
         if *already && id.is_some() && (self.args.replace || self.args.patch || is_patch(path)) {
             let advice =

@@ -1,175 +1,202 @@
 //! `ingest --replace`: a release of an ontology, with its imports.
 //!
-//! The imports are saved first, and then the file itself, whose record names their graphs. A node adds any other imports that it
-//! finds in a replacement, however that was sent. From those records it follows
-//! which imports no release has any more, even if no run has published them. The same command finishes any of these steps.
-//!
-//! An import fills or empties its graph on condition that no batch has come to need that graph since it was judged.
+//! All that can be judged beforehand is. Then the imports are saved, and then the file itself. If that is refused, the imports are
+//! withdrawn. Last, the imports that the release no longer has are [emptied](super::dropped). The same command finishes any of these steps.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use tessera_api::{Batch, BatchKind, Delivery, Part};
 
-use tessera_api::{Batch, BatchKind, DROPPED_PREFIX, IMPORT_PREFIX, ListedBatch};
-use tessera_client::Target;
-use tessera_rdf::Format;
-
+use super::dropped::{dropped_imports, latest};
 use super::ids::Choice;
-use super::{Ingest, Upload};
+use super::{Ingest, Upload, is_same_content};
 use crate::exit::bad_input;
 use crate::parallel::in_parallel;
 
-/// How often a step is judged anew because another command has come between.
-const TRIES_MAX: usize = 20;
+/// The imports that are to replace their graphs, or have.
+type Plan<'a> = Vec<(&'a Upload, Choice)>;
 
 impl Ingest {
     pub(super) fn save_release(&self) -> anyhow::Result<()> {
         let (file, imports) = self.uploads.split_last().expect("a replacement is of one file");
+        let choice = self.choose_id(file)?;
+        let release = choice.id();
+        self.check_not_withdrawn(file, release)?;
+        file.delivery.get_or_init(|| self.delivery(Part::Own, None));
+        imports.iter().for_each(|it| _ = it.delivery.set(self.delivery(Part::Import, Some(release))));
+
+        let (plan, is_saved) = (self.plan(file, imports)?, self.client.batch(release)?.is_some());
+        let mut due = Vec::from_iter(plan.iter().filter(|it| matches!(it.1, Choice::Send(_))).map(|it| it.0));
+        match is_saved {
+            true => due.iter().try_for_each(|import| self.check_no_mixing(file, release, import))?,
+            false => due.push(file),
+        }
         let drops_imports = self.args.imports.are_followed_in(&file.path);
-        let mut filled = until_undisturbed(|| {
-            let (imports, since) = self.permitted(file, imports)?;
-            self.check_no_mixing(file, &imports)?;
+        if !self.args.force {
             let replacements = if drops_imports { self.client.replacements()? } else { Vec::new() };
-            let dropped = Vec::from_iter(dropped_imports(&replacements, file, false).into_keys());
-            self.check_tenths(file, &imports, &dropped)?;
-            self.save_imports(&imports, since).map(Some)
-        })?;
-        let saved = self.save(file, None)?;
+            self.check_tenths(
+                file,
+                &due,
+                &Vec::from_iter(dropped_imports(&replacements, file, false).into_keys()),
+            )?;
+            self.check_holds_no_missing_import(file)?;
+        }
+
+        let saved = self.save_imports(&plan).and_then(|()| self.save(file, &choice));
+        let saved = saved.inspect_err(|error| self.take_back(&plan, release, is_saved, error))?;
         // Until now no record has told other commands that these imports are needed.
-        until_undisturbed(|| {
-            if filled.is_empty() || !has_lost_import(&self.client.replacements()?, file, &saved, &filled) {
-                return Ok(Some(()));
-            }
-            let (imports, since) = self.permitted(file, imports)?;
-            filled = self.save_imports(&imports, since)?;
-            Ok(None)
-        })?;
-        if drops_imports {
-            until_undisturbed(|| self.empty_dropped_imports(file).map(Some))?;
+        if self.has_lost_import(file, &saved, &plan)? {
+            self.save_imports(&self.plan(file, imports)?)?;
         }
-        Ok(())
+        if drops_imports { self.empty_dropped_imports(file, release) } else { Ok(()) }
     }
 
-    /// Gives the batch that fills each graph.
-    fn save_imports<'a>(&self, imports: &[&'a Upload], since: u64) -> anyhow::Result<Filled<'a>> {
-        let filled = Mutex::new(Filled::new());
-        in_parallel(imports, self.args.jobs, |&import| {
-            let batch = self.save(import, Some(since))?;
-            filled.lock().expect("no panic while it is held").insert(import.named_graph(), batch);
-            Ok(())
-        })?;
-        Ok(filled.into_inner().expect("no panic while it is held"))
+    pub(super) fn delivery(&self, part: Part, release: Option<&str>) -> Delivery {
+        Delivery { part, release: release.map(str::to_owned), tenth: !self.args.force, is_edit: false }
     }
 
-    /// Under a used id the file itself changes nothing, so its imports must not either.
-    fn check_no_mixing(&self, file: &Upload, imports: &[&Upload]) -> anyhow::Result<()> {
-        let Some(id) = &file.id else { return Ok(()) };
-        if self.client.batch(id)?.is_none() {
-            return Ok(());
-        }
+    /// It leaves out any import that the user has loaded into its graph already, and fails if a graph holds something else of theirs.
+    fn plan<'a>(&self, file: &Upload, imports: &'a [Upload]) -> anyhow::Result<Plan<'a>> {
+        let mut plan = Vec::new();
         for import in imports {
-            if let Choice::Send(_) = self.choose_id(import)? {
-                let name = import.path.display();
-                return Err(bad_input(format!(
-                    "batch {id} was saved before, and {name} is not what its graph holds now. Give a new --id"
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    fn empty_dropped_imports(&self, file: &Upload) -> anyhow::Result<()> {
-        if dropped_imports(&self.client.replacements()?, file, true).is_empty() {
-            return Ok(());
-        }
-        // A record may lack imports, so the records alone can only tell that nothing is to be emptied.
-        let replacements = self.client.replacements_with_all_imports()?;
-        let since = replacements.iter().map(|it| it.batch.sequence).max();
-        for (graph, import) in dropped_imports(&replacements, file, true) {
-            if let Some(Batch { batch, .. }) = self.added_by_hand(&[graph], import.sequence)? {
-                self.progress.line(format!(
-                    "<{graph}> is no longer imported, but stays: batch {batch} has added to it"
+            let Some(graph) = import.named_graph().filter(|graph| Some(*graph) != file.named_graph()) else {
+                return Err(refusal(
+                    import,
+                    "which is no graph of its own. Pass --no-imports, or another --graph",
                 ));
+            };
+            let by_hand = self.client.holdings(graph, true)?.by_hand;
+            if let Some(id) = &by_hand
+                && latest(&self.client.replacements()?)
+                    .get(&Some(graph))
+                    .is_some_and(|it| it.batch.batch == *id)
+                && is_same_content(self.send(import, id))?
+            {
+                self.progress
+                    .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
                 continue;
             }
-            let id = format!("{DROPPED_PREFIX}{}", import.batch);
-            let target = Target { graph: Some(graph), replace: true, since, ..Target::from(&id) };
-            if !self.client.upload_text(target, Format::NTriples, |_| Ok(()))?.already {
-                self.progress.line(format!("<{graph}> is no longer imported, and is emptied by batch {id}"));
+            match (self.choose_id(import)?, by_hand) {
+                (Choice::Send(_), Some(id)) => return Err(taken(import, &id)),
+                (choice, _) => plan.push((import, choice)),
             }
         }
-        Ok(())
+        Ok(plan)
+    }
+
+    fn save_imports(&self, plan: &Plan<'_>) -> anyhow::Result<()> {
+        in_parallel(plan, self.args.jobs, |(import, choice)| self.save(import, choice).map(drop))
+    }
+
+    /// For an `import` that is due, though the `release` has been saved.
+    fn check_no_mixing(&self, file: &Upload, release: &str, import: &Upload) -> anyhow::Result<()> {
+        let name = import.path.display();
+        if file.id.is_some() {
+            return Err(bad_input(format!(
+                "batch {release} was saved before, and {name} is not what its graph holds now. Give a new --id"
+            )));
+        }
+        let last = self
+            .client
+            .batches_beginning(self.derived_id(import)?)?
+            .into_iter()
+            .max_by_key(|it| it.batch.sequence);
+        match last
+            .filter(|it| it.withdrawn.is_some() && it.source.release() == Some(release) && !self.args.again)
+        {
+            Some(last) => Err(bad_input(format!(
+                "{name}: its batch {} has been withdrawn. To have its triples back, pass --again",
+                last.batch.batch
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Without `--replace`, imports are added to the file's own graph. The first replacement moves them out, and would lose one that is not found.
+    fn check_holds_no_missing_import(&self, file: &Upload) -> anyhow::Result<()> {
+        let Some(missing) = file.missing_imports.first() else { return Ok(()) };
+        if latest(&self.client.replacements()?).contains_key(&file.named_graph()) {
+            return Ok(());
+        }
+        let mut added = self.client.batches(usize::MAX)?;
+        added.retain(|it| {
+            it.source.kind == BatchKind::Add
+                && it.withdrawn.is_none()
+                && it.source.graph.as_deref() == file.named_graph()
+        });
+        if added.len() < 2 {
+            return Ok(());
+        }
+        Err(bad_input(format!(
+            "{}: its import <{missing}> is not found, and may be one of the files that were added to its graph. \
+             Supply it, or pass --force to replace them all the same",
+            file.path.display()
+        )))
+    }
+
+    /// Withdraws the imports of a release that an `error` has kept from being saved whole.
+    fn take_back(&self, plan: &Plan<'_>, release: &str, was_saved: bool, error: &anyhow::Error) {
+        let withdraw = || {
+            let is_unsure = error.downcast_ref().is_some_and(|it| {
+                matches!(it, tessera_client::Error::Unavailable { .. } | tessera_client::Error::NodesDied(_))
+            });
+            anyhow::ensure!(!is_unsure, "the release may yet be saved");
+            if !was_saved && self.client.batch(release)?.is_some() {
+                return Ok(());
+            }
+            for listed in self.client.replacements()? {
+                let id = &listed.batch.batch;
+                let is_new =
+                    !was_saved || plan.iter().any(|it| matches!(&it.1, Choice::Send(sent) if sent == id));
+                if is_new && listed.withdrawn.is_none() && listed.source.release() == Some(release) {
+                    match self.client.withdraw_unless_needed(id) {
+                        Err(error) if error.status() == Some(409) => {
+                            self.progress.line(format!("batch {id} stays: {error}"))
+                        }
+                        outcome => {
+                            self.progress.line(outcome.map(|_| format!("batch {id} is withdrawn again"))?)
+                        }
+                    }
+                }
+            }
+            Ok(())
+        };
+        if !plan.is_empty()
+            && let Err(why) = withdraw()
+        {
+            self.progress.line(format!(
+                "imports may have been saved without their release ({why}). Repeat the command"
+            ));
+        }
+    }
+
+    /// Whether the release that was `saved` is in force, but the graph of an import has been emptied, or replaced before it.
+    fn has_lost_import(&self, file: &Upload, saved: &Batch, plan: &Plan<'_>) -> anyhow::Result<bool> {
+        let replacements = if plan.is_empty() { Vec::new() } else { self.client.replacements()? };
+        let latest = latest(&replacements);
+        let Some(own) = latest.get(&file.named_graph()).filter(|it| it.batch.batch == saved.batch) else {
+            return Ok(false);
+        };
+        Ok(plan.iter().any(|(import, choice)| {
+            latest.get(&import.named_graph()).is_none_or(|now| {
+                now.batch.batch != choice.id()
+                    && (now.batch.triples == 0 || now.batch.sequence < own.batch.sequence)
+            })
+        }))
     }
 }
 
-type Filled<'a> = BTreeMap<Option<&'a str>, Batch>;
-
-/// Repeats a `step` while it gives nothing, or the cluster says that a batch has come between its judging and its saving.
-fn until_undisturbed<T>(mut step: impl FnMut() -> anyhow::Result<Option<T>>) -> anyhow::Result<T> {
-    for _ in 0..TRIES_MAX {
-        match step() {
-            Ok(Some(done)) => return Ok(done),
-            Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) != Some(412) => {
-                return Err(error);
-            }
-            _ => {}
-        }
-    }
-    anyhow::bail!("other commands keep changing the graphs of the imports. Run this one again")
+fn taken(import: &Upload, id: &str) -> anyhow::Error {
+    let adder = if id.is_empty() { "somebody else".into() } else { format!("batch {id}") };
+    let advice = format!(
+        "to which {adder} has added. Keep those triples in a graph of your own, and then empty this one or withdraw that batch. \
+         To replace them, first ingest this file yourself with that --graph and --replace. Otherwise pass --no-imports"
+    );
+    refusal(import, &advice)
 }
 
-/// The last replacement of each graph.
-fn latest(replacements: &[ListedBatch]) -> BTreeMap<Option<&str>, &ListedBatch> {
-    let mut live = Vec::from_iter(replacements.iter().filter(|it| it.withdrawn.is_none()));
-    live.sort_by_key(|it| it.batch.sequence);
-    let mut latest = BTreeMap::new();
-    latest.extend(live.into_iter().map(|it| (it.source.graph.as_deref(), it)));
-    latest
-}
-
-/// Whether the release that was `saved` is in force, but the graph of an import has been emptied, or replaced before it.
-fn has_lost_import(replacements: &[ListedBatch], file: &Upload, saved: &Batch, filled: &Filled) -> bool {
-    let latest = latest(replacements);
-    let is_lost = |(graph, import): (_, &Batch)| {
-        latest.get(graph).is_some_and(|now| {
-            now.batch != *import && (now.batch.triples == 0 || now.batch.sequence < saved.sequence)
-        })
-    };
-    latest.get(&file.named_graph()).is_some_and(|it| it.batch == *saved) && filled.iter().any(is_lost)
-}
-
-/// Whether an import has replaced its graph by this batch.
-pub(super) fn is_import(listed: &ListedBatch) -> bool {
-    listed.source.kind == BatchKind::Replace && listed.batch.batch.starts_with(IMPORT_PREFIX)
-}
-
-/// The graphs that some release of the graph of `file` has imported, that no graph's latest release imports, directly or not,
-/// and that nobody has replaced by hand. Each comes with the batch that filled it. Until `file` is saved, this
-/// is what it would drop.
-fn dropped_imports<'a>(
-    replacements: &'a [ListedBatch],
-    file: &'a Upload,
-    is_saved: bool,
-) -> BTreeMap<&'a str, &'a Batch> {
-    let latest = latest(replacements);
-    let with_their_imports = |mut unread: Vec<&'a String>| {
-        let mut graphs = BTreeSet::new();
-        while let Some(iri) = unread.pop() {
-            let import = latest.get(&Some(iri.as_str())).filter(|it| is_import(it));
-            if graphs.insert(iri) {
-                unread.extend(import.into_iter().flat_map(|it| &it.source.imports));
-            }
-        }
-        graphs
-    };
-    let is_own = |it: &&ListedBatch| it.source.graph.as_deref() == file.named_graph();
-    let in_force = latest.values().filter(|it| !is_import(it) && (is_saved || !is_own(it)));
-    // An import whose file was not found is still an import.
-    let mut wanted =
-        with_their_imports(in_force.flat_map(|it| &it.source.imports).chain(&file.missing_imports).collect());
-    wanted.extend(&file.imports);
-    let ever_imported = replacements.iter().filter(is_own).flat_map(|it| &it.source.imports);
-    let unwanted =
-        with_their_imports(ever_imported.collect()).into_iter().filter(|iri| !wanted.contains(iri));
-    let filled = unwanted.filter_map(|iri| Some((iri.as_str(), *latest.get(&Some(iri.as_str()))?)));
-    filled.filter(|(_, it)| is_import(it)).map(|(iri, it)| (iri, &it.batch)).collect()
+fn refusal(Upload { path, graph, .. }: &Upload, why: &str) -> anyhow::Error {
+    bad_input(format!(
+        "{}: as an import it would replace <{}>, {why}",
+        path.display(),
+        graph.as_deref().unwrap_or_default()
+    ))
 }

@@ -48,6 +48,8 @@ impl Ingest {
     /// The batches that have undone some of the batch `id`, or may have.
     fn undoing(&self, upload: &Upload, id: &str) -> anyhow::Result<Vec<ListedBatch>> {
         let mut undoing = self.client.undone_by(id, usize::MAX)?;
+        // A draft may have published the same batch once more.
+        undoing.retain(|other| tessera_catalog::Batch::first_id(&other.batch.batch) != Some(id));
         // A later file of this command is meant to undo it.
         for file in &self.uploads[upload.position + 1..] {
             if !undoing.is_empty() && file.id.is_none() {
@@ -71,7 +73,7 @@ impl Ingest {
                 self.client.replacements()?.into_iter().filter(|it| it.batch.sequence > own.batch.sequence);
             undoing.extend(later.filter(|it| it.withdrawn.is_none()));
         }
-        undoing.retain(|it| it.source.kind == BatchKind::Replace || is_of_repeat(&it.batch.batch));
+        undoing.retain(|it| it.source.is_replacing_file(&it.batch.batch) || is_of_repeat(&it.batch.batch));
         if undoing.is_empty() {
             return Ok(None);
         }

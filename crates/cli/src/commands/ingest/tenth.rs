@@ -9,10 +9,9 @@ use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
-use tessera_api::{BatchKind, ListedBatch};
-use tessera_client::Method;
+use tessera_api::leaves_a_tenth;
 use tessera_rdf::{
-    Action, BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, UNNAMED_GRAPH,
+    BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, UNNAMED_GRAPH,
 };
 
 use super::{Ingest, Upload, file_bytes};
@@ -43,7 +42,7 @@ impl Tally {
     }
 
     fn is_enough(&self) -> bool {
-        self.found >= self.held.div_ceil(10)
+        leaves_a_tenth(self.found, self.held)
     }
 
     /// For when all has been read. `holder` is what is replaced.
@@ -61,38 +60,35 @@ impl Tally {
 }
 
 impl Ingest {
-    /// Judges each file of a release against its own graph, and all of them against those graphs together with the `dropped` imports.
+    /// Judges each file of a release that is `due` against its own graph, and all files against their graphs together with the `dropped` imports.
     pub(super) fn check_tenths(
         &self,
         file: &Upload,
-        imports: &[&Upload],
+        due: &[&Upload],
         dropped: &[&str],
     ) -> anyhow::Result<()> {
-        if self.args.force {
-            return Ok(());
-        }
-        // Under a used id nothing takes effect.
-        if file.id.as_ref().map(|id| self.client.batch(id)).transpose()?.flatten().is_some() {
-            return Ok(());
-        }
-        let sizes = Sizes::new(self)?;
-        let (uploads, mut held_by_all) = ([imports, &[file]].concat(), 0);
-        for upload in &uploads {
-            let tally = Tally::against(sizes.of(upload.named_graph())?);
-            held_by_all += tally.held;
+        for upload in due {
+            let tally = Tally::against(self.size_of(upload.named_graph())?);
             match file_bytes(&upload.path) {
                 Some(_) => self.check_files(&[upload], tally, &name_of(upload))?,
                 None => _ = upload.tally_of_pipe.set(tally),
             }
         }
-        if !dropped.is_empty() {
-            for graph in dropped {
-                held_by_all += sizes.of(Some(graph))?;
-            }
+        if !dropped.is_empty() && !due.is_empty() {
+            let graphs =
+                self.uploads.iter().map(Upload::named_graph).chain(dropped.iter().copied().map(Some));
+            let held = graphs.map(|graph| self.size_of(graph)).sum::<anyhow::Result<_>>()?;
             let holder = format!("{} and its imports", name_of(file));
-            self.check_files(&uploads, Tally::against(held_by_all), &holder)?;
+            self.check_files(&Vec::from_iter(&self.uploads), Tally::against(held), &holder)?;
         }
         Ok(())
+    }
+
+    fn size_of(&self, graph: Option<&str>) -> anyhow::Result<u64> {
+        let holdings = self.client.holdings(graph.unwrap_or(UNNAMED_GRAPH), false);
+        Ok(holdings
+            .context("cannot count the triples that would be replaced. To do without, pass --force")?
+            .triples)
     }
 
     /// The error names the last of the `uploads`.
@@ -112,74 +108,6 @@ impl Ingest {
 
 fn name_of(upload: &Upload) -> String {
     format!("<{}>", upload.named_graph().unwrap_or(UNNAMED_GRAPH))
-}
-
-/// How many triples graphs hold, with the batches that no version has yet.
-struct Sizes<'a> {
-    ingest: &'a Ingest,
-    version: u64,
-    /// In order.
-    batches: Vec<ListedBatch>,
-}
-
-impl<'a> Sizes<'a> {
-    fn new(ingest: &'a Ingest) -> anyhow::Result<Self> {
-        // In this order, so that each batch is either in the version or known to wait.
-        let version = ingest.client.status()?.version;
-        let mut batches = ingest.client.batches(usize::MAX)?;
-        batches.sort_by_key(|it| it.batch.sequence);
-        Ok(Self { ingest, version, batches })
-    }
-
-    /// Repeats count, and deletions that still wait may not, so this can be too many.
-    fn of(&self, graph: Option<&str>) -> anyhow::Result<u64> {
-        let client = &self.ingest.client;
-        let replaces = |it: &ListedBatch| it.source.kind == BatchKind::Replace;
-        let may_change = |it: &&ListedBatch| !replaces(it) || it.source.graph.as_deref() == graph;
-        let relevant = Vec::from_iter(self.batches.iter().filter(may_change));
-        let mut live = Vec::from_iter(relevant.iter().copied().filter(|it| it.withdrawn.is_none()));
-        let mut later = live.split_off(live.iter().rposition(|it| replaces(it)).map_or(0, |last| last + 1));
-        let last = live.last().map(|it| &it.batch);
-        let mut triples = last.map_or(0, |it| it.triples);
-
-        let builds_on_version = last.is_none_or(|it| it.version <= self.version)
-            && relevant.iter().all(|it| it.withdrawn.is_none_or(|version| version <= self.version));
-        if builds_on_version && later.iter().any(|it| it.batch.version <= self.version) {
-            triples = client
-                .graph_size(graph.unwrap_or(UNNAMED_GRAPH))
-                .context("cannot count the triples that would be replaced. To do without, pass --force")?;
-            later.retain(|it| it.batch.version > self.version);
-        }
-        if let (Some(graph), Some(first)) = (graph, later.first()) {
-            let adding = client.adding_to(&[graph], first.batch.sequence - 1)?;
-            later.retain(|it| adding.iter().any(|other| other.batch == it.batch));
-        }
-        for listed in later {
-            let is_all_for_it =
-                listed.source.kind == BatchKind::Add && listed.source.graph.as_deref() == graph;
-            triples += match listed.purged {
-                Some(purged) => purged.triples_left,
-                None if is_all_for_it => listed.batch.triples,
-                None => self.added_by(&listed.batch.batch, graph)?,
-            };
-        }
-        Ok(triples)
-    }
-
-    /// A quad may name any graph, so only the rows of a batch tell.
-    fn added_by(&self, id: &str, graph: Option<&str>) -> anyhow::Result<u64> {
-        let rows = self.ingest.client.open(Method::GET, &["batches", id, "content"], |request| request)?;
-        let (name, mut added) = (graph.map(|iri| format!("<{iri}>").into_bytes()), 0);
-        for piece in pieces(rows, Format::Patch) {
-            let chunk = piece?.parse()?;
-            for (action, graph, triples) in chunk.changes() {
-                if action == Action::Add && chunk.graph(graph) == name.as_deref() {
-                    added += triples.len() as u64;
-                }
-            }
-        }
-        Ok(added)
-    }
 }
 
 fn pieces<'a>(text: impl Read + Send + 'a, format: Format) -> Pieces<'a> {

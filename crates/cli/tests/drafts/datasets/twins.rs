@@ -153,6 +153,9 @@ impl Twin {
             "text/turtle",
             &format!("PREFIX ward: <x:own/> {text}"),
         );
+        for graph in ["x:open/a", "x:open/own", "x:secret"] {
+            self.fetch(&format!("GET /holdings?graph={graph}&by-hand=true"), "", "");
+        }
         let started: Value = serde_json::from_str(&self.fetch("POST /runs", "", "")).unwrap();
         self.fetch(&format!("GET /runs/{}?wait_ms=60000", started["run"]), "", "");
         for method in ["POST", "PUT", "DELETE"] {

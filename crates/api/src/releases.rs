@@ -1,0 +1,72 @@
+//! A release of an ontology is several replacements: its own, one for each import that has changed, and one for each that it drops.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchKind, DROPPED_PREFIX, IMPORT_PREFIX, Source};
+
+/// What a batch is to a release.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Part {
+    /// Its sender chose its graph.
+    #[default]
+    Own,
+    /// It fills the graph of an import.
+    Import,
+    /// It empties the graph of an import that is no longer needed.
+    Dropped,
+}
+
+/// What its sender has said of a replacement, so that the cluster can judge it when it takes effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Delivery {
+    /// What it is to its release.
+    pub part: Part,
+    /// If it fills or empties an import's graph, the id of the release's own batch.
+    pub release: Option<String>,
+    /// Whether it is to be taken for a failed download if it leaves under a tenth of its graph.
+    pub tenth: bool,
+    /// Whether it came through `/store`, as from an editor.
+    pub is_edit: bool,
+}
+
+/// The answer to `GET /holdings`: what a graph will hold once all saved batches have taken effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// How many triples. Repeats count, and deletions that still wait do not, so it can be too many.
+    pub triples: u64,
+    /// If that was asked: a batch other than an import whose triples it holds. The id is empty if the asker may not know it.
+    pub by_hand: Option<String>,
+}
+
+/// Whether so many triples are `left` of those that were `held` that the download has probably not failed.
+pub fn leaves_a_tenth(left: u64, held: u64) -> bool {
+    left >= held.div_ceil(10)
+}
+
+impl Source {
+    /// What the batch `id` is to its release. Up to release 0.4, only the id told.
+    pub fn part(&self, id: &str) -> Part {
+        match &self.delivery {
+            Some(delivery) => delivery.part,
+            None if self.kind != BatchKind::Replace => Part::Own,
+            None if id.starts_with(IMPORT_PREFIX) => Part::Import,
+            None if id.strip_prefix(DROPPED_PREFIX).is_some_and(|it| it.starts_with(IMPORT_PREFIX)) => {
+                Part::Dropped
+            }
+            None => Part::Own,
+        }
+    }
+
+    /// Whether the batch `id` is a file that has replaced its graph, and no edit.
+    pub fn is_replacing_file(&self, id: &str) -> bool {
+        self.kind == BatchKind::Replace
+            && !self.delivery.as_ref().map_or(id.starts_with("update-"), |it| it.is_edit)
+    }
+
+    /// The id of the release that it came with, unless it is that itself.
+    pub fn release(&self) -> Option<&str> {
+        self.delivery.as_ref()?.release.as_deref()
+    }
+}

@@ -1,0 +1,244 @@
+//! Releases with their imports, among drafts, withdrawals and edits. `TESSERA_SEEDS=FROM..TO` chooses the seeds.
+
+use std::fs;
+
+use fastrand::Rng;
+use tessera_testkit::cluster::Cluster;
+
+use crate::histories::seeds;
+use crate::{Site, TESSERA};
+
+impl Site {
+    /// `<x:NAME>` is imported from `NAME.ttl`, and `upper` imports `deep`. Records are soon sealed.
+    fn with_imports() -> Self {
+        let mut site = Self(Cluster::stopped(TESSERA, 1));
+        site.environment.push(("TESSERA_VOLUME_RECORDS".into(), "3".into()));
+        let secret = site.file("secret", "");
+        site.environment.push(("TESSERA_SECRET_FILE".into(), secret));
+        let admin = site.ok("token --role admin", "").trim().to_owned();
+        site.environment.push(("TESSERA_TOKEN".into(), admin));
+        site.start_all();
+        site.ok("init --nodes 1", "");
+        let entries =
+            ["upper", "deep", "units", "module"].map(|it| format!("<uri name='x:{it}' uri='{it}.ttl'/>"));
+        fs::write(
+            site.directory().join("catalog-v001.xml"),
+            format!("<catalog>{}</catalog>", entries.concat()),
+        )
+        .unwrap();
+        site.upper("upper");
+        site.file("deep.ttl", ":deep :is :here .");
+        site.file("units.ttl", ":units :is :here ; owl:versionIRI :units-1 .");
+        site
+    }
+
+    fn upper(&self, name: &str) {
+        self.file("upper.ttl", &format!(":{name} :is :here . :upper owl:imports :deep ."));
+    }
+
+    /// The command that replaces a `graph` by a release with this `name`.
+    fn releasing(&self, graph: &str, name: &str, imports: &str) -> String {
+        let imports = String::from_iter(imports.split_whitespace().map(|it| format!("; owl:imports :{it} ")));
+        let file = self.file(&format!("{graph}.ttl"), &format!(":{name} :is :here {imports}."));
+        format!("ingest --json --replace --graph x:{graph} {file}")
+    }
+
+    /// Gives the id of its own batch.
+    #[track_caller]
+    fn ontology(&self, graph: &str, name: &str, imports: &str, option: &str) -> String {
+        last_id(&self.ok(&self.releasing(graph, name, imports), option))
+    }
+
+    fn here(&self) -> String {
+        self.ok("run", "");
+        self.select("", "?x :is :here")
+    }
+}
+
+fn last_id(output: &str) -> String {
+    let last: serde_json::Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    last["batch"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn withdrawing_a_release_brings_back_the_imports_of_the_one_before() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "upper units", "");
+    for (name, option) in [("a2", ""), ("a3", "--draft=night")] {
+        site.upper("bad");
+        let bad = site.ontology("a", name, "upper", option);
+        site.ok("run", "");
+        site.ok(&format!("withdraw {bad}"), option);
+        assert_eq!(site.here(), "a1 deep units upper");
+    }
+    site.ok("draft publish night", "");
+    assert_eq!(site.here(), "a1 deep units upper");
+    assert!(site.fails(&site.releasing("a", "a2", "upper"), "").contains("withdrawn"));
+    assert_eq!(site.here(), "a1 deep units upper");
+    site.ontology("a", "a4", "", "");
+    assert_eq!(site.here(), "a4");
+}
+
+#[test]
+fn a_refused_release_leaves_its_imports_as_they_were() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "upper", "");
+    site.ok("admin protect x:a", "");
+    site.upper("new");
+    site.fails(&site.releasing("a", "a2", "upper units"), "");
+    assert_eq!(site.here(), "a1 deep upper");
+    site.ontology("a", "a2", "upper units", "--draft=night");
+    site.ok("draft publish night", "");
+    assert_eq!(site.here(), "a2 deep new units");
+}
+
+#[test]
+fn a_draft_is_judged_again_when_it_is_published() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "upper units", "");
+    site.ontology("a", "a2", "", "--draft=night");
+    site.ontology("b", "b1", "upper", "");
+    site.update("", "INSERT DATA { GRAPH :units { :mine :is :here } }");
+    site.ok("draft publish night", "");
+    assert_eq!(site.here(), "a2 b1 deep mine units upper");
+
+    site.ontology("c", "c1", "upper", "--draft=night");
+    site.ontology("b", "b2", "", "");
+    site.ok("draft publish night", "");
+    assert_eq!(site.here(), "a2 b2 c1 deep mine units upper");
+
+    site.upper("new");
+    site.ontology("c", "c2", "upper", "--draft=night");
+    site.update("--id hers", "INSERT DATA { GRAPH :upper { :hers :is :here } }");
+    assert!(site.fails("draft publish night", "").contains("batch hers"));
+    site.update("", "DELETE DATA { :hers :is :here }");
+    site.ok("draft publish night", "");
+
+    site.ok("ingest --draft night --replace --graph x:lab", &site.file("lab.ttl", ""));
+    site.ontology("lab", "lab", "", "");
+    assert!(site.fails("draft publish night", "").contains("under a tenth"));
+}
+
+#[test]
+fn an_import_stays_however_it_is_needed() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "upper units", "");
+    site.ontology("a", "a2", "module", "");
+    assert_eq!(site.here(), "a2 deep units upper", "the module that is not found may import them");
+    site.ontology("a", "a3", "upper", "--no-imports");
+    site.update("", "MOVE :a TO :moved");
+    site.ontology("b", "b1", "units-1", "--no-imports");
+    site.ontology("a", "a4", "", "");
+    assert_eq!(site.here(), "a3 a4 b1 deep units upper");
+
+    site.ok("ingest --replace --graph x:mine", &site.file("owl_imports_mine.ttl", ":mine :is :here ."));
+    site.ontology("c", "c1", "mine", "");
+    site.ontology("c", "c2", "", "");
+    assert!(site.here().contains("mine"));
+}
+
+#[test]
+fn an_import_that_is_not_found_costs_no_triples() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "units", "");
+    site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
+    site.ok(&site.releasing("b", "b1", "deep").replace("--replace", ""), "");
+    ["units.ttl", "deep.ttl"].iter().for_each(|it| fs::remove_file(site.directory().join(it)).unwrap());
+    site.ontology("a", "a1", "units", "");
+    assert!(site.fails(&site.releasing("b", "b2", "deep"), "").contains("--force"));
+    assert_eq!(site.here(), "a1 b1 deep edit units");
+}
+
+#[test]
+fn a_confined_token_is_held_to_what_others_have_saved() {
+    let site = Site::with_imports();
+    site.ok("dataset create study --graphs x:a x:units x:lab", "");
+    site.ok("run", "");
+    let confined =
+        &format!("--token={}", site.ok("token --role write --name job --dataset study", "").trim());
+    site.ok("ingest --graph x:lab", &site.file("first.ttl", ":lab :is :here ."));
+    for _ in 0..2 {
+        let command = format!("ingest --replace --graph x:lab {}", site.file("lab.ttl", ""));
+        assert!(site.fails(&command, confined).contains("under a tenth"));
+        site.ok("run", "");
+    }
+    site.ontology("a", "a1", "units", confined);
+    site.ontology("hidden", "hidden", "units", "");
+    site.ontology("a", "a2", "", confined);
+    assert_eq!(site.here(), "a2 hidden lab units");
+    site.update("", "INSERT DATA { GRAPH :units { :hers :is :here } }");
+    site.ontology("a", "a3", "", confined);
+    site.file("units.ttl", ":new :is :here .");
+    assert!(site.fails(&site.releasing("a", "a4", "units"), confined).contains("somebody else"));
+    assert_eq!(site.here(), "a3 hers hidden lab units");
+}
+
+#[test]
+fn a_withdrawal_reaches_a_file_wherever_it_was_sent() {
+    let site = Site::with_imports();
+    // A deletion before it in the draft makes it take effect there again.
+    for (name, steps) in [
+        ("a", ["draft publish two", "withdraw a"]),
+        ("b", ["withdraw b --draft two", "draft publish two"]),
+        ("c", ["withdraw c", "draft publish two"]),
+    ] {
+        site.update("--draft two", &format!("DELETE DATA {{ :{name} :is :here }}"));
+        let file = site.file("file.ttl", &format!(":{name} :is :here ."));
+        ["one", "two"]
+            .iter()
+            .for_each(|draft| drop(site.ok(&format!("ingest --id {name} --draft {draft}"), &file)));
+        site.ok("draft publish one", "");
+        steps.iter().for_each(|step| drop(site.ok(step, "")));
+        assert_eq!(site.here(), "", "{steps:?}");
+    }
+    ["--draft=old", ""].iter().for_each(|option| drop(site.ontology("g", "g1", "", option)));
+    site.update("", "INSERT DATA { GRAPH :g { :edit :is :here } }");
+    site.ok("draft publish old", "");
+    assert_eq!(site.here(), "edit g1");
+}
+
+#[test]
+fn each_import_that_is_asserted_has_its_triples_and_no_edit_goes() {
+    for seed in seeds() {
+        let (site, mut random) = (Site::with_imports(), Rng::with_seed(seed));
+        let (mut releases, mut edits) = (Vec::new(), 0);
+        for step in 0..30 {
+            let place = *random.choice(&["", "", "--draft=one", "--draft=two"]).unwrap();
+            let command = match random.u8(..10) {
+                0..5 => {
+                    let imports = Vec::from_iter(
+                        ["upper", "deep", "units"].into_iter().filter(|_| random.u8(..3) == 0),
+                    );
+                    site.file("units.ttl", &format!(":units :is :here ; :edition {} .", random.u8(..2)));
+                    format!(
+                        "{} {place}",
+                        site.releasing(
+                            ["a", "b"][random.usize(..2)],
+                            &format!("r{step}"),
+                            &imports.join(" ")
+                        )
+                    )
+                }
+                5 | 6 if let Some(id) = random.choice(&releases) => format!("withdraw {id} {place}"),
+                7 if step > 15 => {
+                    edits += 1;
+                    let graph = ["upper", "deep", "units"][random.usize(..3)];
+                    format!(
+                        "ingest --graph x:{graph} {}",
+                        site.file("edit.ttl", &format!(":e{step} a :Edit ."))
+                    )
+                }
+                _ => format!("draft publish {}", ["one", "two"][random.usize(..2)]),
+            };
+            let output = site.command(&Vec::from_iter(command.split_whitespace())).output().unwrap();
+            println!("seed {seed}: {command}: {output:?}");
+            assert!(matches!(output.status.code(), Some(0 | 2)));
+            if output.status.success() && command.contains("--replace") {
+                releases.push(last_id(str::from_utf8(&output.stdout).unwrap()));
+            }
+            site.ok("run", "");
+            assert_eq!(site.select("", "VALUES ?g { :a :b } GRAPH ?g { ?it owl:imports ?first } ?first owl:imports* ?x FILTER NOT EXISTS { ?x :is :here }"), "");
+            assert_eq!(site.select("", "?x a :Edit").split_whitespace().count(), edits);
+        }
+    }
+}

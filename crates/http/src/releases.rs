@@ -1,0 +1,244 @@
+//! Judges the batches of a release where they take effect: a live one as it is saved, and a draft's again as that is published.
+//!
+//! An import's IRI is whatever a downloaded file says. So it gets only a graph that holds nothing, or only what an import has put there.
+//! Its graph is emptied on the same condition, and only if nothing imports it any more.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::{Extension, Json};
+use futures::FutureExt;
+use serde::Deserialize;
+use tessera_api::{BatchKind, Holdings, Part, Source, leaves_a_tenth};
+use tessera_catalog::{Batch, Catalog, Command, ToDraft};
+use tessera_ingest::Condition;
+use tessera_node::{Error, now_ms};
+use tessera_rdf::{Scope, UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_read::{Prospect, Reads};
+
+use crate::publication::Publication;
+use crate::{Caller, InDraft, Problem};
+
+/// A graph, after all the batches that a caller's next one would follow.
+pub(crate) struct Target {
+    pub node: Arc<tessera_node::Node>,
+    pub reads: Arc<Reads>,
+    pub caller: Arc<Caller>,
+    pub draft: InDraft,
+    pub graph: Option<String>,
+}
+
+impl Target {
+    fn prospect<'a>(
+        &'a self,
+        catalog: &'a Arc<Catalog>,
+        knows: &'a (dyn Fn(&Source) -> bool + Sync),
+    ) -> Prospect<'a> {
+        let graph = self.graph.as_deref();
+        let only = (!self.caller.readable.has(graph)).then_some(knows);
+        Prospect { catalog, draft: self.draft.name(), graph, before: u64::MAX, only }
+    }
+
+    /// See [`Holdings::by_hand`].
+    async fn by_hand(&self, catalog: &Arc<Catalog>) -> Result<Option<String>, Error> {
+        let knows = |source: &Source| self.caller.knows(source);
+        let found = self.reads.batches.by_hand(&self.prospect(catalog, &knows)).await?;
+        Ok(found.map(
+            |(id, it)| if knows(&it.source) { self.caller.shown_id(&id).to_owned() } else { String::new() },
+        ))
+    }
+
+    /// What must be so for an import to fill the graph, or to be dropped.
+    pub fn condition(self, part: Part) -> Condition {
+        let target = Arc::new(self);
+        let test = move |tested, _| {
+            let target = target.clone();
+            async move { target.check(part, tested).await }.boxed()
+        };
+        Condition::Since(0, Box::new(test))
+    }
+
+    /// Gives the last sequence on record. The condition held at the sequence that was `tested`.
+    async fn check(&self, part: Part, tested: u64) -> Result<u64, Error> {
+        let (catalog, batches) = (self.node.catalog().await?, &self.reads.batches);
+        let graph = self.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+        if (tested == 0 || !batches.adding_to(&catalog, &[graph], tested).await?.is_empty())
+            && let Some(id) = self.by_hand(&catalog).await?
+        {
+            return Err(Error::Conflict(holds_triples_of(graph, &id)));
+        }
+        if part == Part::Dropped
+            && (tested == 0 || batches.imports_after(&catalog, tested).await?)
+            && batches.needed_imports(&catalog, self.draft.name()).await?.contains(graph)
+        {
+            return Err(Error::Conflict(format!("another graph, or a draft, imports <{graph}>")));
+        }
+        Ok(catalog.last_sequence)
+    }
+}
+
+fn holds_triples_of(graph: &str, id: &str) -> String {
+    let batch = if id.is_empty() { "somebody else".into() } else { format!("batch {id}") };
+    format!("<{graph}> holds triples that {batch} has put there")
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HoldingsOptions {
+    graph: String,
+    #[serde(default, rename = "by-hand")]
+    by_hand: bool,
+}
+
+pub(crate) async fn holdings(
+    axum::extract::State(node): axum::extract::State<Arc<tessera_node::Node>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Query(HoldingsOptions { graph, by_hand }): Query<HoldingsOptions>,
+    draft: InDraft,
+) -> Result<Json<Holdings>, Problem> {
+    Scope::of_file(0).in_graph(Some(&graph))?;
+    let (catalog, graph) = (node.catalog().await?, Some(graph).filter(|iri| !means_unnamed_graph(iri)));
+    let target = Target { node, reads, caller, draft, graph };
+    let knows = |source: &Source| target.caller.knows(source);
+    let triples = target.reads.batches.size(&target.prospect(&catalog, &knows), 0).await?;
+    Ok(Json(Holdings { triples, by_hand: if by_hand { target.by_hand(&catalog).await? } else { None } }))
+}
+
+impl Publication<'_> {
+    /// Judges the draft's batches at the end of the live order. It withdraws in the draft those that are no longer to take effect,
+    /// and says whether there were any.
+    pub(crate) async fn settle_releases(&self, catalog: &Arc<Catalog>) -> Result<bool, Problem> {
+        let (draft, view) = (catalog.draft(self.name)?, catalog.clone().with_draft(Some(self.name)));
+        let (contents, batches) = (draft.contents(), &self.reads.batches);
+        let (mut going, mut staying, mut needed) = (BTreeSet::new(), Vec::new(), None);
+        for &(id, _) in &contents.batches {
+            let batch = view.batch(id)?;
+            let (part, graph) =
+                (batch.source.part(id), batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
+            if batch.withdrawn.is_some() {
+                continue;
+            }
+            let mut goes = self.is_idle_twin(catalog, id, batch).await?;
+            if !goes
+                && part != Part::Own
+                && let Some((other, _)) = batches.by_hand(&self.before(catalog, batch)).await?
+            {
+                goes = part == Part::Dropped;
+                if !goes && !self.force {
+                    return Err(self.refusal(&format!(
+                        "{}, and its import {id} would replace them. Keep those triples in a graph of your own, or withdraw one of the two batches",
+                        holds_triples_of(graph, &other)
+                    )));
+                }
+            }
+            if !goes && part == Part::Dropped {
+                if needed.is_none() {
+                    needed = Some(batches.needed_imports(catalog, Some(self.name)).await?);
+                }
+                goes = needed.as_ref().is_some_and(|it| it.contains(graph));
+            }
+            match goes {
+                true => _ = going.insert(id.clone()),
+                false => staying.push((id, batch)),
+            }
+        }
+        let mut first_removing = u64::MAX;
+        for &id in &contents.withdrawn {
+            let Ok(batch) = view.batch(id) else { continue };
+            going.extend(batches.going_with(&view, id).await?);
+            if batch.source.kind != BatchKind::Add && batch.source.part(id) != Part::Dropped {
+                first_removing = first_removing.min(batch.sequence);
+            }
+        }
+        if first_removing < u64::MAX {
+            going.extend(batches.emptying_needed(&view, first_removing, |_| true).await?);
+        }
+        if !self.force {
+            self.check_tenths(catalog, &staying).await?;
+        }
+        let Some(batch) = going.pop_first() else { return Ok(false) };
+        let draft = ToDraft {
+            name: self.name.to_owned(),
+            sender: draft.owner.clone(),
+            at_ms: now_ms(),
+            if_closure: None,
+        };
+        let command = Command::WithdrawInDraft {
+            draft,
+            batch,
+            along: going.into_iter().collect(),
+            if_id: Some(self.id),
+        };
+        self.node.propose_for_batches(command).await?;
+        Ok(true)
+    }
+
+    fn before<'a>(&'a self, catalog: &'a Arc<Catalog>, batch: &'a Batch) -> Prospect<'a> {
+        Prospect {
+            catalog,
+            draft: Some(self.name),
+            graph: batch.source.graph.as_deref(),
+            before: batch.sequence,
+            only: None,
+        }
+    }
+
+    /// Whether the draft's batch `id` has gone live in another way, and so is not to take effect again.
+    async fn is_idle_twin(&self, catalog: &Arc<Catalog>, id: &str, batch: &Batch) -> Result<bool, Error> {
+        let Some(first_id) = Batch::first_id(id) else { return Ok(false) };
+        let (draft, catalog) =
+            (catalog.draft(self.name)?, self.node.with_batch(catalog.clone(), first_id).await?);
+        let first = catalog.batches.get(first_id).filter(|first| batch.is_twin_of(id, (first_id, first)));
+        Ok(first.is_some_and(|first| first.withdrawn.is_some() || !draft.may_undo_before(id)))
+    }
+
+    /// Judges each replacement against its own graph, and a release together with its imports and those that it drops.
+    async fn check_tenths(
+        &self,
+        catalog: &Arc<Catalog>,
+        batches: &[(&String, &Batch)],
+    ) -> Result<(), Problem> {
+        let check = |id: &str, holder: &str, (left, held)| {
+            match leaves_a_tenth(left, held) {
+            true => Ok(()),
+            false => Err(self.refusal(&format!(
+                "its batch {id} would leave {left} triples in place of the {held} that {holder} now, which is under a tenth. \
+                 Is it a failed download? Withdraw it from the draft. If it is meant, ingest it with --force and a new --id"
+            ))),
+        }
+        };
+        let (mut sizes, drops_any) =
+            (Vec::new(), batches.iter().any(|(id, it)| it.source.part(id) == Part::Dropped));
+        for &(id, batch) in batches {
+            if batch.source.delivery.as_ref().is_some_and(|it| it.tenth) {
+                let few = if drops_any { 0 } else { 10 * batch.triples() };
+                sizes.push((id, batch, self.reads.batches.size(&self.before(catalog, batch), few).await?));
+            }
+        }
+        for &(id, batch, held) in &sizes {
+            let mut all = (batch.triples(), held);
+            if batch.source.part(id) != Part::Dropped {
+                check(id, &format!("<{}> has", batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH)), all)?;
+            }
+            let parts = Vec::from_iter(sizes.iter().filter(|it| it.1.source.release() == Some(id)));
+            if parts.iter().all(|it| it.1.source.part(it.0) != Part::Dropped) {
+                continue;
+            }
+            all = parts.iter().fold(all, |(left, held), it| (left + it.1.triples(), held + it.2));
+            for graph in &batch.source.imports {
+                if !parts.iter().any(|it| it.1.source.graph.as_ref() == Some(graph)) {
+                    let kept = self
+                        .reads
+                        .batches
+                        .size(&Prospect { graph: Some(graph), ..self.before(catalog, batch) }, 0)
+                        .await?;
+                    all = (all.0 + kept, all.1 + kept);
+                }
+            }
+            check(id, "its graph and its imports have", all)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,182 @@
+//! What a replacement would take the place of: all that its graph holds at its place in the order, published or not.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use tessera_api::{BatchKind, GraphPatterns, Part, Source};
+use tessera_catalog::{Batch, Catalog};
+use tessera_node::Error;
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
+
+use super::chunks::with_chunk;
+use super::origins::Batches;
+
+/// So many triples that were added by hand are followed, to see whether all have been deleted again.
+const FOLLOWED_MAX: usize = 100_000;
+
+/// A graph at a place in the order.
+pub struct Prospect<'a> {
+    /// The live records.
+    pub catalog: &'a Arc<Catalog>,
+    /// The draft whose changes come after those.
+    pub draft: Option<&'a str>,
+    /// Its IRI, unless it is the unnamed graph.
+    pub graph: Option<&'a str>,
+    /// The sequence of the first batch that does not count.
+    pub before: u64,
+    /// If the asker may not read the graph, the only batches that count.
+    pub only: Option<&'a (dyn Fn(&Source) -> bool + Sync)>,
+}
+
+impl Prospect<'_> {
+    fn view(&self) -> Arc<Catalog> {
+        self.catalog.clone().with_draft(self.draft)
+    }
+
+    fn term(&self) -> Option<Vec<u8>> {
+        self.graph.map(|iri| format!("<{iri}>").into_bytes())
+    }
+
+    fn is_reached_by(&self, batch: &Batch) -> bool {
+        let is_named = match batch.source.kind {
+            BatchKind::Replace => batch.source.graph.as_deref() == self.graph,
+            _ => batch.may_reach(&GraphPatterns(vec![self.graph.unwrap_or(UNNAMED_GRAPH).to_owned()])),
+        };
+        is_named && batch.sequence < self.before && self.only.is_none_or(|counts| counts(&batch.source))
+    }
+
+    fn counts(&self, batch: &Batch) -> bool {
+        batch.withdrawn.is_none() && self.is_reached_by(batch)
+    }
+
+    /// The last version whose batches need not be read, since the latest version shows what they have left.
+    fn shown_through(&self, view: &Catalog) -> u64 {
+        let mut withdrawn = view.pending_batches().filter(|(_, it)| it.withdrawn.is_some());
+        let is_shown = self.only.is_none() && !withdrawn.any(|(_, it)| self.is_reached_by(it));
+        if is_shown { view.latest().version } else { 0 }
+    }
+}
+
+fn stored_triples(batch: &Batch) -> u64 {
+    batch.chunks.iter().map(|chunk| chunk.triples).sum()
+}
+
+impl Batches {
+    async fn last_replacement(&self, at: &Prospect<'_>) -> Result<Option<(String, Arc<Batch>)>, Error> {
+        let (mut pages, mut last) =
+            (self.versions.node.pages(at.view(), 0).only_from(|it| it.has_replacements), None);
+        while let Some(page) = pages.next().await? {
+            last = page
+                .into_iter()
+                .rfind(|(_, it)| it.source.kind == BatchKind::Replace && at.counts(it))
+                .or(last);
+        }
+        Ok(last)
+    }
+
+    /// See [`tessera_api::Holdings::triples`]. If the records show that it has no more than `few`, it may give their bound.
+    pub async fn size(&self, at: &Prospect<'_>, few: u64) -> Result<u64, Error> {
+        let (view, last) = (at.view(), self.last_replacement(at).await?);
+        let (mut base, since) = last.map_or((0, 0), |(_, it)| (stored_triples(&it), it.sequence));
+        let (shown, mut is_base_outdated, mut added) = (at.shown_through(&view), false, 0);
+        let mut pages = self.versions.node.pages(view, since);
+        while let Some(page) = pages.next().await? {
+            for (_, batch) in page.iter().filter(|(_, it)| at.counts(it)) {
+                if batch.version <= shown {
+                    (base, is_base_outdated) = (base + stored_triples(batch), true);
+                    continue;
+                }
+                for chunk in &batch.chunks {
+                    let (term, mut is_cleared) = (at.term(), false);
+                    let count = move |chunk: Chunk| {
+                        for (action, _, triples) in
+                            chunk.changes().filter(|it| chunk.graph(it.1) == term.as_deref())
+                        {
+                            match action {
+                                Action::Add => added += triples.len() as u64,
+                                Action::Clear => (added, is_cleared) = (0, true),
+                                Action::Delete | Action::DeleteEverywhere => {}
+                            }
+                        }
+                        (added, is_cleared)
+                    };
+                    (added, is_cleared) = with_chunk(&self.versions.node, *chunk, count).await?;
+                    if is_cleared {
+                        (base, is_base_outdated) = (0, false);
+                    }
+                }
+            }
+        }
+        if is_base_outdated && base + added > few {
+            let (reader, graph) = (self.versions.open_in(at.catalog, None)?, at.graph.map(str::to_owned));
+            let _permit = self.versions.admission.export().await?;
+            reader.mark_heavy();
+            base = reader.run(move |closure| closure.size_of(graph.as_deref())).await?;
+        }
+        Ok(base + added)
+    }
+
+    /// A batch other than an import, of which the graph holds a triple.
+    pub async fn by_hand(&self, at: &Prospect<'_>) -> Result<Option<(String, Arc<Batch>)>, Error> {
+        let (view, last) = (at.view(), self.last_replacement(at).await?);
+        let (since, shown) = (last.as_ref().map_or(0, |(_, it)| it.sequence - 1), at.shown_through(&view));
+        let (mut pages, mut held, mut is_filled) =
+            (self.versions.node.pages(view, since), Held::default(), None);
+        while let Some(mut page) = pages.next().await? {
+            page.retain(|(id, it)| at.counts(it) && it.source.part(id) == Part::Own);
+            for batch in page.into_iter().map(Arc::new) {
+                if batch.1.version <= shown {
+                    if is_filled.is_none() {
+                        let reader = self.versions.open_in(at.catalog, None)?;
+                        is_filled = Some(reader.has_graph(at.graph.map(str::to_owned)).await?);
+                    }
+                    if is_filled == Some(false) {
+                        continue;
+                    }
+                }
+                for chunk in &batch.1.chunks {
+                    let (term, batch) = (at.term(), batch.clone());
+                    let follow = move |chunk: Chunk| held.after(&chunk, term.as_deref(), &batch);
+                    held = with_chunk(&self.versions.node, *chunk, follow).await?;
+                }
+            }
+        }
+        let adders = held.triples.into_values().chain(held.beyond);
+        Ok(adders.min_by_key(|it| it.1.sequence).map(Arc::unwrap_or_clone))
+    }
+}
+
+type Adder = Arc<(String, Arc<Batch>)>;
+
+/// The triples of a graph, by their hashes.
+#[derive(Default)]
+struct Held {
+    triples: HashMap<u64, Adder>,
+    /// The first batch whose triples there was no room for.
+    beyond: Option<Adder>,
+}
+
+impl Held {
+    fn after(mut self, chunk: &Chunk, graph: Option<&[u8]>, batch: &Adder) -> Self {
+        let hasher = self.triples.hasher().clone();
+        for (action, named, triples) in chunk.changes() {
+            let hashes = triples.iter().map(|it| hasher.hash_one(it.map(|at| chunk.terms.get(at as usize))));
+            match action {
+                _ if action != Action::DeleteEverywhere && chunk.graph(named) != graph => {}
+                Action::Delete | Action::DeleteEverywhere => {
+                    hashes.for_each(|it| drop(self.triples.remove(&it)))
+                }
+                Action::Add if self.triples.len() + triples.len() > FOLLOWED_MAX => {
+                    self.beyond.get_or_insert_with(|| batch.clone());
+                }
+                Action::Add => self.triples.extend(hashes.map(|it| (it, batch.clone()))),
+                Action::Clear => {
+                    self.triples.clear();
+                    self.beyond = None;
+                }
+            }
+        }
+        self
+    }
+}
