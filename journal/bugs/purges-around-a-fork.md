@@ -1,6 +1,6 @@
 # Two purges around a fork need an operator for nothing
 
-The first is mended, and the second is **open**. Neither loses a batch, gives a wrong answer, or calls a purge done too early. The [check of the promises](../promise-checks.md#3af2d0b) found them.
+Neither loses a batch, gives a wrong answer, or calls a purge done too early. The [check of the promises](../promise-checks.md#3af2d0b) found them.
 
 ## A restore is refused over the cluster's own purge
 **How it shows.** `storage-restore-refused-over-own-purge`: a node returns with lost batches, learns of a purge that the cluster has made since, and lacks a chunk that this has rewritten.
@@ -21,5 +21,8 @@ no batch counts as rewritten. A lost patch or replacement that has been purged s
 
 **Cause.** Only a record that names such a chunk [lets it go](unclaimed-chunks.md), and a purge takes the records that it supersedes out of the history files. The script passes without the lost purge.
 
-**Why it stays.** The chunk looks like the last of a batch whose record is on a node that nobody knows. That its job is older than the lost purge does not rule that out: the upload may have been under way then,
+**Why it stayed.** The chunk looks like the last of a batch whose record is on a node that nobody knows. That its job is older than the lost purge does not rule that out: the upload may have been under way then,
 or belong to another fork. A wrong guess would lose a batch, where the wait costs an operator one file.
+
+**Fix.** No guess is needed: a batch's record keeps the job of its upload, and so still claims those chunks after a purge. That takes some 20 bytes.
+The chunks of a discarded draft, or those that one lost purge wrote and the next erased, still have no record and wait. The test is `a_chunk_that_a_lost_purge_had_erased_holds_up_no_later_purge`.

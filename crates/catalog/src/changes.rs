@@ -103,7 +103,6 @@ impl Catalog {
         require(numbers.all(|number| number < EXACT_IN_JSON), "a number that JSON can carry")?;
         if self.has_lost_history() {
             self.take_back_rules(&old, changes);
-            self.settle_lost_shapes(changes);
             // The batches of these are taken from the backup, since they count as versions that were lost.
             let purges = changes.iter().filter(|event| matches!(event, Event::Purged { .. }));
             let reported = Vec::from_iter(purges.filter(|event| self.lost.events.contains(event)).cloned());
@@ -111,6 +110,7 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
+        self.restore_shapes(&old.shapes);
         let kinds = self.restore_settings(changes)?;
         self.begin_restore(backup, last_seen, (old, part), accept_loss, place)?;
         kinds.into_iter().try_for_each(|kind| self.take_effect(kind))?;

@@ -76,8 +76,8 @@ pub enum Command {
     },
     /// An operator changes how long the changes between versions are kept.
     KeepChanges { kept_ms: u64, at_ms: u64 },
-    /// An operator changes the standing shapes. Those of a backup count only if they were set later than the cluster's.
-    SetShapes { shapes: crate::StandingShapes, is_restored: bool },
+    /// An operator changes the standing shapes.
+    SetShapes { shapes: crate::StandingShapes },
     /// Records what changed in the [next step](crate::Catalog::next_step).
     RecordStep { step: std::sync::Arc<crate::ChangeStep> },
     /// A disk needs the room of the versions that only readers and their changes keep.

@@ -26,6 +26,9 @@ pub struct History {
     pub versions: Vec<Version>,
     /// Its batches, without their chunks.
     pub batches: Vec<(String, Batch)>,
+    /// Its standing shapes.
+    #[serde(default)]
+    pub shapes: crate::StandingShapes,
     /// The changes of its drafts.
     #[serde(default)]
     pub drafts: Vec<BackedUpChange>,
@@ -195,6 +198,7 @@ impl Catalog {
             } else if begun.part.or(part).is_none()
                 && self.is_restoring()
                 && !old.batches.iter().any(brings_more)
+                && old.drafts.iter().all(|it| self.has_heard_of_change(&it.record))
             {
                 self.go_on_from(backup, &old, accept_loss)
             } else {

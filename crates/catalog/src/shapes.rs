@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Event, Refusal};
+use crate::{Catalog, Refusal};
 
 /// The SHACL shapes against which a cluster validates its versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,24 +26,20 @@ impl Catalog {
         Some(&self.shapes).filter(|it| !it.packed.is_empty())
     }
 
-    /// The shapes of a backup that tells of these `changes` follow its restore, and make up for every lost change up to theirs.
-    pub(crate) fn settle_lost_shapes(&mut self, changes: &[Event]) {
-        let is_of_shapes = |event: &&Event| matches!(event, Event::ShapesSet { .. });
-        let restored = changes.iter().find(is_of_shapes);
-        let overruled = self.lost.events.iter().filter(is_of_shapes).filter(|lost| Some(*lost) <= restored);
-        Vec::from_iter(overruled.cloned()).into_iter().for_each(|event| self.settle(event));
+    /// Those of a backup count only if they were set later than the cluster's.
+    pub(crate) fn restore_shapes(&mut self, shapes: &StandingShapes) {
+        if shapes.number > self.shapes.number {
+            self.shapes = shapes.clone();
+            self.access_changes += 1;
+        }
     }
 
-    pub(crate) fn set_shapes(&mut self, shapes: &StandingShapes, is_restored: bool) -> Result<(), Refusal> {
-        if !is_restored {
-            self.check_serving()?;
-            let number = shapes.number.max(self.shapes.number.saturating_add(1));
-            self.shapes = StandingShapes { number, ..shapes.clone() };
-            // A draft that waits for datasets has been validated against the old ones.
-            self.give_up_publication(shapes.number);
-        } else if shapes.number > self.shapes.number {
-            self.shapes = shapes.clone();
-        }
+    pub(crate) fn set_shapes(&mut self, shapes: &StandingShapes) -> Result<(), Refusal> {
+        self.check_serving()?;
+        let number = shapes.number.max(self.shapes.number.saturating_add(1));
+        self.shapes = StandingShapes { number, ..shapes.clone() };
+        // A draft that waits for datasets has been validated against the old ones.
+        self.give_up_publication(shapes.number);
         self.access_changes += 1;
         Ok(())
     }

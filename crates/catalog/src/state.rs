@@ -257,7 +257,7 @@ impl Catalog {
                 self.keep_changes(*kept_ms);
                 self.note_option(options::KEEP_CHANGES, *at_ms)
             }
-            C::SetShapes { shapes, is_restored } => self.set_shapes(shapes, *is_restored)?,
+            C::SetShapes { shapes } => self.set_shapes(shapes)?,
             C::RecordStep { step } => self.record_step(step)?,
             C::FreeLargeSteps { before } => self.free_large_steps(*before),
             C::FreeOldVersions => self.free_old_versions(),

@@ -106,10 +106,11 @@ async fn begin_restore(
         restore;
     history.drafts.iter().try_for_each(|it| crate::in_draft::check_name("draft", &it.draft))?;
     crate::datasets::check_restored(node, &history.settings).await?;
-    let restore_shapes = validation::to_restore(&reads, history.shapes.clone()).await?;
+    let shapes = validation::to_restore(&reads, history.shapes.clone()).await?;
     let (changes, rules) = (changes_of(&history), rules.map(rule_files));
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
-    let (history, mut room) = records.await.map_err(Problem::internal)??;
+    let (mut history, mut room) = records.await.map_err(Problem::internal)??;
+    history.shapes = shapes;
     let bytes = backup::bytes_to_restore(&history, &changes, rules.as_ref());
     room.grow_to(bytes)?;
     room.check_members(bytes).await?;
@@ -127,9 +128,6 @@ async fn begin_restore(
         rules,
     )
     .await?;
-    if let Some(command) = restore_shapes {
-        node.consensus.propose(command).await?;
-    }
     Ok(Json(awaited))
 }
 

@@ -83,7 +83,7 @@ async fn set_shapes(
 ) -> StatusAnswer {
     caller.changes("the shapes".to_owned());
     let shapes = StandingShapes { number: now_ms(), infer, ..shapes_in(&reads, request).await? };
-    change(&node, Command::SetShapes { shapes, is_restored: false }).await
+    change(&node, Command::SetShapes { shapes }).await
 }
 
 async fn clear_shapes(
@@ -93,7 +93,7 @@ async fn clear_shapes(
 ) -> StatusAnswer {
     caller.changes("no shapes".to_owned());
     let shapes = StandingShapes { number: now_ms(), ..StandingShapes::default() };
-    change(&node, Command::SetShapes { shapes, is_restored: false }).await
+    change(&node, Command::SetShapes { shapes }).await
 }
 
 fn standing(catalog: &Catalog) -> Result<&StandingShapes, Problem> {
@@ -128,9 +128,9 @@ pub fn past_shapes(shapes: &StandingShapes) -> Option<api::PastShapes> {
 pub(crate) async fn to_restore(
     reads: &Reads,
     past: Option<api::PastShapes>,
-) -> Result<Option<Command>, Problem> {
-    let Some(api::PastShapes { number, infer, graph }) = past else { return Ok(None) };
+) -> Result<StandingShapes, Problem> {
+    let Some(api::PastShapes { number, infer, graph }) = past else { return Ok(StandingShapes::default()) };
     let packed =
         if graph.is_empty() { StandingShapes::default() } else { reads.queries.pack_shapes(graph).await? };
-    Ok(Some(Command::SetShapes { shapes: StandingShapes { number, infer, ..packed }, is_restored: true }))
+    Ok(StandingShapes { number, infer, ..packed })
 }

@@ -200,7 +200,7 @@ fn last_part<T>(records: &mut Vec<T>) -> Vec<T> {
     records.split_off(records.len().saturating_sub(RECORDS_PER_PART))
 }
 
-/// A backup's records as the catalog has them.
+/// A backup's records as the catalog has them, but for its shapes, which this crate cannot read.
 pub fn records_of(history: api::History) -> Result<History, Error> {
     let draft_ids = drafts::ids_in(&history);
     let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
@@ -230,6 +230,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
     let (rules, drafts) = (rule_files(history.rules), drafts::changes_in(history.drafts)?);
     let api::History { other_places, withdrawn_and_purged, .. } = history;
     Ok(History {
+        shapes: Default::default(),
         rules,
         rule_sets,
         versions,

@@ -142,7 +142,7 @@ impl Catalog {
             let link = Some(self.next_link(id, source.saved_ms));
             Batch { content_hash, sequence, link, source: source.clone(), version, ..Batch::default() }
         });
-        let mut batch = Batch { chunks, ..record };
+        let mut batch = Batch { chunks, uploaded_by: Some(job), ..record };
         let replaces_chunks = self.restore.as_mut().is_some_and(|it| it.left_here.remove(id).is_some());
         if replaces_chunks {
             let triples_left = batch.chunks.iter().map(|chunk| chunk.triples).sum();

@@ -34,6 +34,9 @@ pub struct Batch {
     /// Release 0.4 did not record it.
     #[serde(default)]
     pub refilled: Option<Box<crate::Refilled>>,
+    /// The job that uploaded it, whose chunks a node may still have once it has others. Release 0.4 did not record it.
+    #[serde(default)]
+    pub uploaded_by: Option<crate::JobId>,
     /// Ties its place to the one before. It has none in a draft, or if release 0.4 gave it its place.
     #[serde(default)]
     pub link: Option<tessera_api::Link>,

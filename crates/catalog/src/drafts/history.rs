@@ -141,6 +141,18 @@ impl Catalog {
         !self.lacks(&record.event()) && !record.change.as_batch().is_some_and(is_cut_otherwise)
     }
 
+    /// Whether this catalog has had a change, or the backup that it is restored from.
+    pub(crate) fn has_heard_of_change(&self, record: &DraftRecord) -> bool {
+        let is_inherited = |link: Link| self.lost.drafts_inherited.iter().any(|ids| ids.knows(link.id));
+        match record
+            .link
+            .filter(|_| !self.lost.drafts_inherited.is_empty() && self.lost.closed_jobs.is_empty())
+        {
+            Some(link) => is_inherited(link),
+            None => !self.lacks(&record.event()),
+        }
+    }
+
     /// Whether this catalog has had the draft or the change with this id, or is taking it back.
     pub(crate) fn has_had_in_drafts(&self, id: u64) -> bool {
         let coming = self.restored().into_iter().flat_map(|it| &it.taken_back);

@@ -248,7 +248,14 @@ impl Catalog {
         let chunks =
             upload.chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
         let (content_hash, source) = (upload.content_hash, upload.source.clone());
-        let record = Arc::new(Batch { content_hash, chunks, sequence, source, ..Batch::default() });
+        let record = Arc::new(Batch {
+            content_hash,
+            chunks,
+            sequence,
+            source,
+            uploaded_by: Some(job),
+            ..Batch::default()
+        });
         let (outcome, update) =
             (record.saved(true), request.map(|it| DraftUpdate { base, request: Some(it.clone()) }));
         self.draft_mut(&to.name).push(DraftChange::Batch { id: id.to_owned(), record, update });

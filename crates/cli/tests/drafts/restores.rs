@@ -315,7 +315,8 @@ fn a_restore_keeps_copies_retention_and_empty_drafts() {
         ["segment_copies", "versions_kept", "changes_kept_seconds"].map(|name| site.status(0)[name].take())
     };
     let same = Site::start(3);
-    same.ok(TAKE_BACK, &old.path("backup"));
+    let restored = same.command(&["restore", &old.path("backup"), "--last-seen", "1"]).output().unwrap();
+    assert!(restored.status.success() && String::from_utf8_lossy(&restored.stderr).contains("revocations"));
     assert_eq!(settings(&same), [3, 9, 30 * 86_400]);
     assert_eq!(same.draft_names(), ["quiet"]);
 
@@ -323,4 +324,25 @@ fn a_restore_keeps_copies_retention_and_empty_drafts() {
     smaller.ok("admin keep-versions 3", "");
     smaller.ok(TAKE_BACK, &old.path("salvage"));
     assert_eq!(settings(&smaller), [1, 3, 30 * 86_400]);
+}
+
+#[test]
+fn a_chunk_that_a_lost_purge_had_erased_holds_up_no_later_purge() {
+    let chunk = std::cell::OnceCell::new();
+    let lost = |site: &Site| {
+        site.update("--id mistake --no-wait", "INSERT DATA { :donor :is 'a-mistake' }");
+        let path = crate::keeping::files_with(&site.data(2).join("files"), "a-mistake").remove(0);
+        chunk.set((path.file_name().unwrap().to_owned(), std::fs::read(path).unwrap())).unwrap();
+        site.ok("withdraw mistake", "");
+        site.ok("admin purge", "");
+        site.add_gene("", "recorded-after-it");
+    };
+    let since = |site: &Site| {
+        let (name, bytes) = chunk.get().unwrap();
+        std::fs::write(site.data(0).join("files").join(name), bytes).unwrap();
+    };
+    let (site, place) = Site::forked(|site| site.add_gene("", "first"), lost, since);
+    site.ok(TAKE_BACK, &place);
+    wait_until("no disk has the chunk", || site.on_disk("a-mistake").is_empty());
+    site.ok("admin purge", "");
 }

@@ -144,7 +144,7 @@ impl HistoryFile {
         self.is_in_doubt.then(|| self.earlier_jobs())
     }
 
-    /// The jobs whose chunks are named by the records that the catalog did not have.
+    /// The jobs whose chunks are, or once were, named by the records that the catalog did not have.
     pub fn earlier_jobs(&self) -> BTreeSet<JobId> {
         let labels = self.earlier.iter().flat_map(|record| match &record.item {
             Item::Batch(_, _, labels) => labels.as_slice(),
@@ -152,7 +152,12 @@ impl HistoryFile {
             _ => &[],
         });
         let volumes = volumes_of(&self.earlier).into_iter().flat_map(|(_, _, volume)| &volume.labels);
-        labels.chain(volumes).map(|label| label.id.job).collect()
+        let uploads = self.earlier.iter().filter_map(|record| match &record.item {
+            Item::Batch(_, batch, _) => batch.uploaded_by,
+            Item::Draft(record) => record.change.as_batch()?.1.uploaded_by,
+            _ => None,
+        });
+        labels.chain(volumes).map(|label| label.id.job).chain(uploads).collect()
     }
 
     /// The purges that it tells of. Release 0.2 recorded none, so if the last of `now` is one of those, its version stands for it.
@@ -231,8 +236,10 @@ impl HistoryFile {
             self.at = Some(replica.rank());
         }
         // A part of a restore adds to the records of versions, and a salvage would take two of one version for a fork.
-        let [before, now] = [&self.catalog, &replica.catalog]
-            .map(|it| (it.last_purge, it.restore.as_ref().and_then(|it| it.part)));
+        // And a restore may take changes out of a draft.
+        let [before, now] = [&self.catalog, &replica.catalog].map(|it| {
+            (it.last_purge, it.restore.as_ref().map(|it| (it.last_seen, it.part)), it.awaits_drafts())
+        });
         if before != now || self.is_in_doubt || is_sealed {
             self.file = None;
         }

@@ -9,7 +9,7 @@ use tessera_api::{PastChange, PastDraft, Purged};
 use tessera_catalog::{Batch, DraftIds, DraftRecord, Label};
 use tessera_consensus::recovery::{Epoch, Rank};
 
-use super::{Copied, Disks};
+use super::{Copied, Disks, Gap};
 use crate::drafts::backup::{describe, key_of};
 
 #[derive(Default)]
@@ -58,6 +58,29 @@ impl Disks {
         changes.retain(|found| !has_ended(found));
         changes.sort_by_key(|found| (latest(found).1.position, latest(found).0));
         changes
+    }
+
+    /// What is known to be left out of the drafts.
+    pub(super) fn gaps_in_drafts(&self) -> Vec<Gap> {
+        let FoundDrafts { changes, ids } = &self.drafts;
+        let mut open = BTreeSet::from_iter(ids.iter().flat_map(|it| &it.open));
+        open.retain(|id| !changes.contains_key(id) && !ids.iter().any(|it| it.has_ended(**id, None)));
+        let empty = |id| Gap {
+            text: format!("the draft with the id {id} has no changes, and is left out"),
+            may_lose: false,
+        };
+        let mut gaps = Vec::from_iter(open.into_iter().map(empty));
+        for found in changes.keys().flat_map(|id| self.changes_of(*id)) {
+            let (_, kept) = latest(found);
+            if found.values().any(|(_, other)| other.link.is_none() && other.event() != kept.event()) {
+                let text = format!(
+                    "each side of a fork has another {}; to get both, salvage each side apart",
+                    kept.event()
+                );
+                gaps.push(Gap { text, may_lose: true });
+            }
+        }
+        gaps
     }
 
     /// One side of a fork may have published a batch from which the other has purged triples in its draft. That purge counts too.

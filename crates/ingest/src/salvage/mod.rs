@@ -116,6 +116,7 @@ impl Disks {
         disks.gaps.extend(gaps::damaged_records(&extents));
         disks.forked_at = disks.versions.iter().find(|(_, record)| record.is_none()).map(|(at, _)| *at);
         disks.hold_against_versions();
+        disks.gaps.extend(disks.gaps_in_drafts());
         disks.note_purges_of_published_drafts();
         let records = disks.batches.values().flat_map(Found::values);
         named.extend(
