@@ -65,3 +65,7 @@ groups:
         for: 26h
         annotations:
           runbook: docs/operating/runbooks.md#tesseraversionold
+      - alert: TesseraDatasetFailed
+        expr: max(tessera_failed_datasets) > 0
+        annotations:
+          runbook: docs/operating/runbooks.md#tesseradatasetfailed

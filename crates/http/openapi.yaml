@@ -1312,7 +1312,8 @@ components:
         lost: { type: boolean, description: Present if no node has some chunk of it. }
     Version:
       type: object
-      required: [version, batches, withdrawn, rules, triples]
+      description: Only a dataset's record lacks `rules` and `triples`, once the version is no longer kept.
+      required: [version, batches, withdrawn]
       properties:
         version: { type: integer }
         batches: { $ref: "#/components/schemas/Names", description: "Those that it is the first to hold, in order. After a restore of lost history, also those that now follow them." }
@@ -1633,6 +1634,7 @@ components:
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }
+        failed_datasets: { $ref: "#/components/schemas/Names", description: "Why each dataset that cannot be read has failed, if any." }
         former_archives: { $ref: "#/components/schemas/Names", description: "The places that the archive has left, if any. No purge reaches them." }
         archive:
           description: Present if the nodes write an archive.

@@ -50,6 +50,9 @@ pub struct Status {
     /// The archive that the nodes write, if they write one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub archive: Option<ArchiveStatus>,
+    /// Why each dataset that cannot be read has failed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_datasets: Vec<String>,
     /// The places that the archive has left. No purge reaches them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_archives: Vec<String>,

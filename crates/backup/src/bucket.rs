@@ -12,13 +12,15 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
+use crate::versions::Versions;
+
 pub const SHORT_WRITE_BYTES_MAX: usize = 64 << 10;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// Enough for eight chunks of 20 MB that share 400 kbit/s.
 const TRANSFER_TIME_MAX: Duration = Duration::from_secs(3600);
 
 /// `BUCKET/PREFIX` for all but long writes, and for those. `AWS_TIMEOUT` and `AWS_READ_TIMEOUT` override the limits.
-pub fn open(name_and_prefix: &str) -> anyhow::Result<[Box<dyn ObjectStore>; 2]> {
+pub fn open(name_and_prefix: &str) -> anyhow::Result<([Box<dyn ObjectStore>; 2], Versions)> {
     let (name, prefix) = name_and_prefix.split_once('/').unwrap_or((name_and_prefix, ""));
     anyhow::ensure!(!name.is_empty(), "expected s3://BUCKET/PREFIX");
     // This fails only if the process has chosen a provider already.
@@ -36,7 +38,9 @@ pub fn open(name_and_prefix: &str) -> anyhow::Result<[Box<dyn ObjectStore>; 2]> 
                     builder.with_config(AmazonS3ConfigKey::Client(key), format_duration(limit).to_string());
             }
         }
-        anyhow::Ok(Box::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)) as Box<dyn ObjectStore>)
+        builder.build()
     };
-    Ok([connect(SILENCE_MAX)?, connect(TRANSFER_TIME_MAX)?])
+    let (bucket, prefix) = (connect(SILENCE_MAX)?, Path::parse(prefix)?);
+    let within = |bucket| Box::new(PrefixStore::new(bucket, prefix.clone())) as Box<dyn ObjectStore>;
+    Ok(([bucket.clone(), connect(TRANSFER_TIME_MAX)?].map(within), Versions { bucket, prefix }))
 }

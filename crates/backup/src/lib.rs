@@ -6,6 +6,7 @@ mod bucket;
 mod manifest;
 mod prune;
 mod store;
+mod versions;
 
 pub use archiver::Archiver;
 pub use manifest::{Chunks, Manifest, Place, StoredChunk};

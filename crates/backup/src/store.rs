@@ -35,6 +35,7 @@ use tokio::time::timeout;
 
 use crate::bucket;
 use crate::manifest::{Part, Place, StoredChunk};
+use crate::versions::Versions;
 
 /// The file that says which cluster writes here by itself.
 const MARK: &str = "archive.txt";
@@ -75,6 +76,7 @@ pub struct Archive {
     store: Box<dyn ObjectStore>,
     /// The same bucket, for writes that may take long.
     for_long_writes: Option<Box<dyn ObjectStore>>,
+    versions: Option<Versions>,
     /// Unless it is a bucket.
     pub(crate) folder: Option<PathBuf>,
 }
@@ -83,12 +85,19 @@ impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, or a directory, which is made if it is missing and `create` says so.
     pub fn open(location: &str, create: bool) -> anyhow::Result<Self> {
         let stores = match location.split_once("://") {
-            Some(("s3", rest)) => bucket::open(rest).map(|[store, patient]| (store, Some(patient))),
+            Some(("s3", rest)) => {
+                bucket::open(rest).map(|([store, patient], versions)| (store, Some(patient), Some(versions)))
+            }
             Some(_) => Err(anyhow::anyhow!("expected a directory or s3://BUCKET/PREFIX")),
-            None => directory(location.as_ref(), create).map(|store| (store, None)),
+            None => directory(location.as_ref(), create).map(|store| (store, None, None)),
         };
-        let (store, for_long_writes) = stores.with_context(|| format!("cannot use {location}"))?;
-        Ok(Self { store, for_long_writes, folder: (!location.contains("://")).then(|| location.into()) })
+        let (store, for_long_writes, versions) = stores.with_context(|| format!("cannot use {location}"))?;
+        Ok(Self {
+            store,
+            for_long_writes,
+            versions,
+            folder: (!location.contains("://")).then(|| location.into()),
+        })
     }
 
     /// Closes the folders of the backups to other users. Returns a warning for each with which that fails.
@@ -256,6 +265,12 @@ impl Archive {
         failure.map_or(Ok(()), Err).with_context(|| format!("cannot delete from the backup's {folder}"))
     }
 
+    /// Makes deletions final in a bucket that keeps versions. The `last` backup must be a recent one.
+    pub(crate) fn delete_old_versions(&self, last: &str) -> anyhow::Result<()> {
+        let (folders, new) = (["manifests", "pages", "chunks"], format!("manifests/{last}.json"));
+        self.versions.as_ref().map_or(Ok(()), |it| RUNTIME.block_on(it.delete_old(&folders, &new)))
+    }
+
     /// Makes the deletions and renamings in a folder durable. Those in a bucket are so at once.
     pub(crate) fn sync(&self, folder: &str) -> anyhow::Result<()> {
         let path = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists());
@@ -371,6 +386,7 @@ fn a_long_write_that_is_never_answered_is_repeated() {
     let bucket = Arc::new(ThrottledStore::new(InMemory::new(), silence));
     let archive = Archive {
         store: Box::new(bucket.clone()),
+        versions: None,
         for_long_writes: Some(Box::new(bucket.clone())),
         folder: None,
     };

@@ -81,6 +81,7 @@ impl Catalog {
         };
         for name in self.datasets.clone().keys() {
             self.dataset_mut(name).last_run.take_if(|(_, report)| has_ended(report));
+            ERASED.clone_into(&mut self.dataset_mut(name).error);
         }
         let reports = self.reports.iter();
         self.reports =

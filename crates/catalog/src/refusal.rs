@@ -150,6 +150,8 @@ pub enum Refusal {
     UnknownDataset(String),
     #[error("dataset {0} exists already, with other graphs or rules; drop it first")]
     OtherDataset(String),
+    #[error("dataset {name} cannot be read until it is mended, as its run has failed: {reason}")]
+    DatasetFailed { name: String, reason: String },
     #[error("there are {0} datasets already; drop one first")]
     TooManyDatasets(usize),
     #[error("there are {0} drafts already; publish or discard one first")]

@@ -114,6 +114,9 @@ impl Catalog {
             return run.id;
         }
         self.renew_rules();
+        if !self.has_news() {
+            self.retry_failed_datasets();
+        }
         if !rebuild && !self.has_news() && !self.needs_recomputing() {
             return self.add_idle_report(at_ms);
         }
@@ -199,7 +202,7 @@ impl Catalog {
     }
 
     pub(crate) fn fail_run(&mut self, run: u64, reason: &str, at_ms: u64) -> Result<(), Refusal> {
-        self.end_run(self.slot_of_run(run)?, reason, RunState::Failed(reason.to_owned()), at_ms);
+        self.end_failed_run(self.slot_of_run(run)?, reason, RunState::Failed(reason.to_owned()), at_ms);
         Ok(())
     }
 
@@ -227,7 +230,12 @@ impl Catalog {
 
     pub(crate) fn stop_runaway(&mut self, attempt: JobId, reason: &str, at_ms: u64) -> Result<(), Refusal> {
         let (slot, _) = self.open_attempt(attempt)?;
-        self.end_run(slot, "the disks were about to fill", RunState::Runaway(reason.to_owned()), at_ms);
+        self.end_failed_run(
+            slot,
+            "the disks were about to fill",
+            RunState::Runaway(reason.to_owned()),
+            at_ms,
+        );
         Ok(())
     }
 

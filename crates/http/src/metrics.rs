@@ -219,6 +219,11 @@ fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
             status.lost_batches.as_ref().map_or(0, |it| it.count),
         ),
         (
+            "failed_datasets",
+            "Datasets that cannot be read, since their runs have failed.",
+            status.failed_datasets.len() as u64,
+        ),
+        (
             "lost_history",
             "Batches, withdrawals and versions that only nodes know.",
             catalog.lost.events.len() as u64,

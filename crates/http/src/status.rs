@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
 use tessera_api::{Changes, NodeStatus, Status, Version};
-use tessera_catalog::{Catalog, Health, NodeId, Rules};
+use tessera_catalog::{Catalog, Health, NodeId, Refusal, Rules};
 use tessera_node::Node;
 use tessera_read::find_version;
 
@@ -100,6 +102,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
             },
             error: state.error.clone(),
         }),
+        failed_datasets: catalog.datasets.values().filter_map(|it| Some(it.failure()?.to_string())).collect(),
         former_archives: catalog.former_archives.iter().cloned().collect(),
         nodes: nodes.collect(),
     }
@@ -116,11 +119,18 @@ pub(crate) async fn version(
     State(node): State<Arc<Node>>,
     Path(name): Path<String>,
     reading: Reading,
-) -> Result<Json<Version>, Problem> {
+) -> Result<Response, Problem> {
     let number = reading.wanted(crate::tags::named(Some(&name), None)?).number(&node).await?;
     let catalog = node.catalog().await?;
     let number = number.unwrap_or(catalog.latest().version);
-    record_for(&reading, &*node.with_version(catalog, number).await?, Some(number))
+    let catalog = node.with_version(catalog, number).await?;
+    let published_at = record(&catalog, Some(number))?.0.published_at;
+    if let Err(Refusal::VersionDropped(_)) = catalog.closure_in(number, reading.dataset.as_deref()) {
+        // A dataset's size and rules go with its closure.
+        let rest = json!({"version": number, "batches": [], "withdrawn": [], "published_at": published_at});
+        return Ok(Json(rest).into_response());
+    }
+    Ok(record_for(&reading, &catalog, Some(number))?.into_response())
 }
 
 /// For a dataset, the record says nothing of batches, since those may be of any graph.

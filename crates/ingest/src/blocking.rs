@@ -141,13 +141,7 @@ impl Uploads {
             return Ok(rows);
         }
         for (_, batch) in contents.batches {
-            for chunk in batch.chunks.iter().filter(|_| batch.source.traces.blocked_digest != blocked.digest)
-            {
-                let blocked = blocked.clone();
-                let find =
-                    move |chunk| Vec::from_iter(blocked.rows_in(&chunk, |action, _| action == Action::Add));
-                rows.extend(self.with_chunk(chunk, find).await?);
-            }
+            rows.extend(self.blocked_rows_added_by(batch, &blocked).await?);
         }
         for id in contents.withdrawn {
             rows.extend(
@@ -172,6 +166,9 @@ impl Uploads {
             return Ok(rows);
         };
         let is_replacement = batch.source.kind == BatchKind::Replace;
+        if !is_replacement && catalog.is_batch_lost(batch) {
+            return self.blocked_rows_before(catalog, batch.sequence).await;
+        }
         let mut emptied = BTreeSet::from_iter(is_replacement.then(|| batch.source.graph.clone()));
         for chunk in batch.chunks.iter().filter(|_| !is_replacement) {
             let blocked = blocked.clone();
@@ -196,6 +193,37 @@ impl Uploads {
                 };
                 rows.extend(self.with_chunk(chunk, find).await?);
             }
+        }
+        Ok(rows)
+    }
+
+    /// Those that the batches before `sequence` add. A patch that is lost may have deleted any of them.
+    async fn blocked_rows_before(
+        &self,
+        catalog: &Arc<Catalog>,
+        sequence: u64,
+    ) -> Result<Vec<BlockedRow>, Error> {
+        let (blocked, mut rows) = (self.blocked.of(catalog), Vec::new());
+        let mut pages = self.node.pages(catalog.clone(), 0).only_from(|it| it.after.sequence < sequence);
+        while let Some(page) = pages.next().await? {
+            for (_, batch) in page.iter().filter(|(_, it)| it.sequence < sequence && it.withdrawn.is_none()) {
+                rows.extend(self.blocked_rows_added_by(batch, &blocked).await?);
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn blocked_rows_added_by(
+        &self,
+        batch: &Batch,
+        blocked: &Arc<Blocked>,
+    ) -> Result<Vec<BlockedRow>, Error> {
+        let mut rows = Vec::new();
+        for chunk in batch.chunks.iter().filter(|_| batch.source.traces.blocked_digest != blocked.digest) {
+            let blocked = blocked.clone();
+            let find =
+                move |chunk| Vec::from_iter(blocked.rows_in(&chunk, |action, _| action == Action::Add));
+            rows.extend(self.with_chunk(chunk, find).await?);
         }
         Ok(rows)
     }

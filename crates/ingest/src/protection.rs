@@ -41,6 +41,10 @@ pub async fn check_withdrawal(node: &Node, id: &str) -> Result<(), Error> {
     if was_checked && batch.source.traces.reach.as_ref().is_some_and(|it| !it.graphs.overlaps(&patterns)) {
         return Ok(());
     }
+    if catalog.is_batch_lost(batch) {
+        let reached = patterns.0.into_iter().find(|it| batch.may_reach(&GraphPatterns(vec![it.clone()])));
+        return Err(Error::Protected(reached.unwrap_or_default()));
+    }
     for &chunk in &batch.chunks {
         let (bytes, protection) = (node.read_chunk(chunk).await?, catalog.protection.clone());
         let check = move || {

@@ -47,6 +47,9 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
     for (name, dataset) in &catalog.datasets {
         match [since, version].map(|it| catalog.closure_in(it, Some(name))) {
             _ if (rows.is_none() && !is_before_purge) || dataset.since.is_none_or(|first| first > since) => {}
+            _ if dataset.has_failed_in(since) || dataset.has_failed_in(version) => {
+                datasets.push((dataset.id, PackedRows::gone()))
+            }
             [Ok(from), Ok(to)] if from == to => {}
             [Ok(from), Ok(to)] if let Some(its_rows) = small_rows(versions, catalog, from, to).await? => {
                 datasets.push((dataset.id, its_rows))

@@ -17,6 +17,9 @@ use super::writer::{Known, read_page};
 use crate::{Archive, StoredChunk};
 
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
+/// A write that has failed may still reach the place, with what a purge has erased. So that is erased again after this long, and then
+/// after twice as long each time.
+const ERASE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// An hour's, if the cluster never rests.
 const BACKUPS_KEPT: usize = 720;
 const SCRUBBED_BYTES_PER_SECOND: f64 = 8e6;
@@ -27,26 +30,29 @@ const PAUSE_OVER_SCRUB: u32 = 49;
 
 impl Leader {
     pub(super) async fn keep_tidying(&self) {
+        let mut pause = TIDY_EVERY;
         loop {
             sleep(LOOK_EVERY).await;
             let state = self.archiver.node.consensus.local().archive.clone().unwrap_or_default();
             let memory = self.memory.lock().await;
-            let is_due = state.erased < memory.known.index.purge.version
-                || memory.tidied_at.is_none_or(|at| at.elapsed() > TIDY_EVERY);
+            let is_unerased = state.erased < memory.known.index.purge.version;
+            let is_due = is_unerased || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);
             drop(memory);
             if is_due && self.is_writing() {
-                let outcome = self.tidy(state.late_writes).await;
+                let outcome = self.tidy(state.late_writes, pause < TIDY_EVERY).await;
                 *self.untidy.lock() = outcome.as_ref().err().map(without_keys);
                 if let Err(error) = outcome {
                     self.note_failure(&error).await;
                     sleep(PAUSE).await;
+                } else {
+                    pause = if is_unerased { ERASE_AGAIN_AFTER } else { TIDY_EVERY.min(2 * pause) };
                 }
             }
         }
     }
 
     /// Writes again what the last backup has lost. Then deletes the old backups, and all from before the last purge.
-    async fn tidy(&self, late_writes: u64) -> anyhow::Result<()> {
+    async fn tidy(&self, late_writes: u64, is_soon_after_purge: bool) -> anyhow::Result<()> {
         let archive = &self.archiver.open(&self.place).await?;
         let index = self.memory.lock().await.known.index.clone();
         let purge = index.purge;
@@ -71,6 +77,11 @@ impl Leader {
         });
         deleted.await?;
         memory.tidied_at = Some(Instant::now());
+        let last = memory.last.clone();
+        drop(memory);
+        if let Some(last) = last.filter(|_| must_erase || is_soon_after_purge) {
+            archive.with(move |it| it.delete_old_versions(&last)).await?;
+        }
         self.note(ArchiveNote::Erased { version: purge.version, late_writes }).await
     }
 

@@ -3,6 +3,7 @@
 //! A dataset's closure is kept and read as a draft's is: as a [`Preview`](crate::Preview), under a number that no version has. It has a layout of its
 //! own, so it shares no segment, term or id with any other closure. A version that changes none of its graphs has the same one as the version before.
 
+mod failures;
 mod runs;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, GraphPatterns, SettingKind};
 
+use self::failures::{NO_CLOSURE, Tried};
 pub(crate) use self::runs::DatasetRun;
 use crate::{Batch, Catalog, ClosureFiles, Refusal, Report, Rules};
 
@@ -45,12 +47,23 @@ pub struct Dataset {
     staged: Option<u64>,
     /// Its last run, with the report.
     pub(crate) last_run: Option<(u64, Arc<Report>)>,
+    /// Why the last run that failed did so.
+    #[serde(default)]
+    pub(crate) error: String,
+    /// `None` if it is to be tried again, should it have failed.
+    #[serde(default)]
+    tried: Option<Tried>,
 }
 
 impl Dataset {
+    /// The number of its closure in a version, as long as any kept version has that closure.
+    fn number_in(&self, version: u64) -> Option<u64> {
+        self.closures.range(..=version).next_back().map(|(_, number)| *number)
+    }
+
     /// The number of its closure in the latest version.
     pub fn latest(&self) -> Option<u64> {
-        self.closures.values().next_back().copied()
+        self.closures.values().next_back().copied().filter(|number| *number != NO_CLOSURE)
     }
 }
 
@@ -87,8 +100,7 @@ impl Catalog {
     /// The number of the closure that a `version` has of a `dataset`, or else of all graphs.
     pub fn closure_in(&self, version: u64, dataset: Option<&str>) -> Result<u64, Refusal> {
         let Some(name) = dataset else { return Ok(version) };
-        let dataset = self.dataset_since(name, version)?;
-        let number = dataset.closures.range(..=version).next_back().map(|(_, number)| *number);
+        let number = self.dataset_since(name, version)?.number_in(version);
         let is_kept =
             |number: &u64| self.main.closures.contains_key(&version) && self.previews.contains_key(number);
         number.filter(is_kept).ok_or(Refusal::VersionDropped(version))
@@ -97,6 +109,9 @@ impl Catalog {
     /// The dataset of this name, if `version` has it.
     pub fn dataset_since(&self, name: &str, version: u64) -> Result<&Dataset, Refusal> {
         let dataset = self.dataset(name)?;
+        if let Some(failure) = dataset.failure().filter(|_| dataset.has_failed_in(version)) {
+            return Err(failure);
+        }
         let first = match dataset.since {
             Some(since) if since <= version => return Ok(dataset),
             Some(since) => format!("version {since}"),
@@ -112,8 +127,7 @@ impl Catalog {
 
     /// The closures that a kept version has: that of all graphs, and those of the datasets.
     pub fn closures_of(&self, version: u64) -> impl Iterator<Item = &Arc<ClosureFiles>> {
-        let numbers =
-            self.datasets.values().filter_map(move |it| Some(*it.closures.range(..=version).next_back()?.1));
+        let numbers = self.datasets.values().filter_map(move |it| it.number_in(version));
         [version].into_iter().chain(numbers).filter_map(|number| self.kept_closure(number))
     }
 
@@ -143,7 +157,7 @@ impl Catalog {
     pub(crate) fn have_datasets_news(&self) -> bool {
         self.datasets.values().any(|dataset| match dataset.latest().and_then(|it| self.kept_closure(it)) {
             Some(closure) => dataset.rules.as_ref().is_some_and(|own| *own != closure.rules),
-            None => true,
+            None => !dataset.has_failed_in(u64::MAX) || dataset.tried.is_none(),
         })
     }
 
@@ -202,8 +216,9 @@ impl Catalog {
             if !self.datasets.contains_key(&definition.name) {
                 let (name, id, rules) =
                     (definition.name.clone(), self.new_job_id().0, definition.rules.clone());
-                let (since, closures, staged, last_run) = Default::default();
-                let dataset = Dataset { id, definition, since, rules, closures, staged, last_run };
+                let (since, closures, staged, last_run, error, tried) = Default::default();
+                let dataset =
+                    Dataset { id, definition, since, rules, closures, staged, last_run, error, tried };
                 self.datasets.insert(name, Arc::new(dataset));
             }
         }
@@ -222,7 +237,10 @@ fn dropping_a_dataset_makes_reads_wait_for_that() {
     let mut catalog = Catalog::default();
     let lab = DatasetDefinition { name: "lab".into(), graphs: GraphPatterns::default(), rules: None };
     catalog
-        .apply(&crate::Command::Create { nodes: vec![Default::default()], rules: Rules::default() })
+        .apply(&crate::Command::Create {
+            nodes: vec![crate::Profile { workers: 1, ..Default::default() }],
+            rules: Rules::default(),
+        })
         .unwrap();
     catalog.create_dataset(&lab, 0).unwrap();
     let before = catalog.access_changes;

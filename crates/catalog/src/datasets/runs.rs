@@ -3,7 +3,8 @@
 //! It lends its slot to one run for each dataset that lacks something, and then makes the closure of all graphs. If more changes have
 //! come by then, it keeps the log sealed, and the datasets that lack those have a second run. So no stream of changes can keep it from ending.
 //!
-//! Invariant: a version is published only if no dataset lacks a change to its graphs or rules, or a copy of a partition.
+//! Invariant: a version is published only if no dataset lacks a change to its graphs or rules, or a copy of a partition. One that has
+//! [failed](super::failures) has no closure in it.
 
 use std::sync::Arc;
 
@@ -37,11 +38,15 @@ impl Catalog {
         Some(self.rules_of_dataset(self.running_dataset()?))
     }
 
+    fn rebuilds_datasets(&self) -> bool {
+        self.main.run.as_ref().is_some_and(|run| run.rebuilds_datasets)
+            || self.running_purge().is_some()
+            || self.is_restoring()
+    }
+
     /// The closure from which a dataset goes on, unless it is to be built from the batches.
     fn last_closure(&self, dataset: &Dataset) -> Option<&Preview> {
-        let is_anew = self.main.run.as_ref().is_some_and(|run| run.rebuilds_datasets)
-            || self.running_purge().is_some()
-            || self.is_restoring();
+        let is_anew = self.rebuilds_datasets();
         self.previews.get(&dataset.staged.or(dataset.latest().filter(|_| !is_anew))?).map(Arc::as_ref)
     }
 
@@ -56,6 +61,9 @@ impl Catalog {
     }
 
     fn lacks_changes(&self, dataset: &Dataset) -> bool {
+        if dataset.is_failing() {
+            return dataset.staged.is_none() && (self.rebuilds_datasets() || self.may_be_mended(dataset));
+        }
         let (Some(last), graphs) = (self.last_closure(dataset), &dataset.definition.graphs) else {
             return true;
         };
@@ -81,6 +89,7 @@ impl Catalog {
 
     /// Gives the slot to the next dataset that has yet to have its first run, until the live run has a checkpoint of its own.
     pub(crate) fn advance_datasets(&mut self) {
+        self.note_mended_datasets();
         if self.main.next_draft.is_some() {
             let at_ms = self.report_mut(Live).started_ms;
             self.advance_publication(at_ms);
@@ -102,6 +111,7 @@ impl Catalog {
         let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
         let id = self.new_run_id();
         self.dataset_mut(&dataset).last_run = Some((id, Arc::new(report)));
+        self.dataset_mut(&dataset).tried = Some(self.to_be_tried(&self.datasets[&dataset]));
         self.main.dataset_run = Some(DatasetRun { run: Run::new(id), dataset });
         let start = self.start_of_running_dataset();
         // No change is to be refused for as long as a whole closure takes.

@@ -40,7 +40,7 @@ pub async fn operate(world: World) {
     }
 }
 
-/// A new version has every dataset, whole on two machines. Each kept closure holds exactly what follows from the batches of its graphs.
+/// A new version has every dataset whose run has not failed, whole on two machines. Each kept closure holds exactly what follows from the batches of its graphs.
 pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Result<(), Broken> {
     let now = &state.catalog;
     for (name, dataset) in &now.datasets {
@@ -51,7 +51,13 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
             _ => true,
         });
         ensure(is_true, "reported", || format!("the report of dataset {name} is untrue"))?;
-        if latest > before.latest().version {
+        if latest > before.latest().version && dataset.has_failed_in(latest) {
+            let last_run = before.datasets[name].last_run.as_ref().map(|(_, report)| &report.state);
+            let has_failed = matches!(last_run, Some(RunState::Failed(_) | RunState::Runaway(_)))
+                || before.datasets[name].failure().is_some();
+            let is_right = has_failed && now.closure_in(latest, Some(name)).is_err();
+            ensure(is_right, "copies", || format!("version {latest} takes dataset {name} for failed"))?;
+        } else if latest > before.latest().version {
             let closure = now.closure_in(latest, Some(name)).ok().and_then(|number| now.kept_closure(number));
             let is_safe =
                 closure.is_some_and(|it| it.partitions.iter().all(|it| machines_with(state, it) >= 2));

@@ -45,8 +45,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Create { name, graphs, rules, connection } => {
             let rules = if rules.is_empty() { Vec::new() } else { super::init::rule_sets(&rules)? };
             let new = NewDataset { graphs: graphs.into_iter().collect(), rules };
+            let client = connection.client()?;
             let created: Dataset =
-                connection.client()?.call(Method::PUT, &["admin", "datasets", &name], |it| it.json(&new))?;
+                client.call(Method::PUT, &["admin", "datasets", &name], |it| it.json(&new))?;
+            for left_out in client.status()?.rules.iter().filter(|it| created.rules.is_none() && is_upper(it))
+            {
+                eprintln!(
+                    "dataset {name} leaves out the cluster's {left_out}; to have that, name all its rules with --rules"
+                );
+            }
             print(match created.since {
                 Some(version) => format!("dataset {name} exists since version {version}"),
                 None => {
@@ -55,13 +62,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             })
         }
         Args::List { json, connection } => {
-            let datasets: Vec<Dataset> = connection.client()?.get(&["admin", "datasets"])?;
+            let client = connection.client()?;
+            let datasets: Vec<Dataset> = client.get(&["admin", "datasets"])?;
             if json {
                 return datasets.iter().try_for_each(|dataset| print(serde_json::to_string(dataset)?));
             }
+            let status = client.status()?;
+            status.failed_datasets.iter().for_each(|why| eprintln!("warning: {why}"));
+            let followed = Vec::from_iter(status.rules.into_iter().filter(|it| !is_upper(it))).join(" + ");
             print(table(
                 &["dataset", "graphs", "rules", "since version", "triples", "size"],
-                datasets.into_iter().map(row),
+                datasets.into_iter().map(|it| row(it, &followed)),
             ))
         }
         Args::Drop { name, connection } => {
@@ -74,11 +85,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn row(Dataset { dataset, graphs, rules, since, triples, bytes, .. }: Dataset) -> Vec<String> {
+fn is_upper(rules: &str) -> bool {
+    tessera_rules::RuleFile { name: rules.to_owned(), text: String::new() }.is_upper()
+}
+
+fn row(
+    Dataset { dataset, graphs, rules, since, triples, bytes, .. }: Dataset,
+    followed: &str,
+) -> Vec<String> {
     vec![
         dataset,
         graphs.0.join(" "),
-        rules.map_or("the cluster's".into(), |names| names.join(" + ")),
+        rules.map_or(format!("the cluster's {followed}"), |names| names.join(" + ")),
         since.map_or("the next".into(), |version| version.to_string()),
         triples.map_or("-".into(), count),
         size(bytes),

@@ -49,6 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress
             .line(format!("round {number:>3}: {derived:>14} derived, {change:>14} {kind}, {seconds:.2} s"));
     })?;
+    client.status()?.failed_datasets.iter().for_each(|why| progress.line(format!("warning: {why}")));
     let wait = if io::stdout().is_terminal() { super::report::WAIT } else { CHANGES_WAIT };
     super::report::show(&client, &client.await_changes(report.run, wait)?, args.json)
 }

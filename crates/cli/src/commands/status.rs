@@ -72,6 +72,7 @@ pub fn describe(status: &Status) -> String {
     lines.join("\n")
         + &status.archive.as_ref().map(archive).unwrap_or_default()
         + &former_archives(status)
+        + &String::from_iter(status.failed_datasets.iter().map(|why| format!("\n\nWARNING: {why}")))
         + &lost.unwrap_or_default()
         + &purge
         + &contradictions.unwrap_or_default()

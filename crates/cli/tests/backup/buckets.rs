@@ -12,7 +12,7 @@ use crate::{TESSERA, back_up, save, there_and_back};
 
 pub struct Bucket {
     server: Child,
-    ports: Cluster,
+    pub ports: Cluster,
 }
 
 impl Bucket {

@@ -3,6 +3,7 @@
 mod archive;
 mod archive_faults;
 mod buckets;
+mod erased;
 mod fourth_release;
 mod places;
 mod third_release;

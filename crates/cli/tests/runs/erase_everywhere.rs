@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tessera_testkit::cluster::{Cluster, wait_until};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::TESSERA;
 use super::erase::{assert_ends, save};
@@ -131,4 +131,27 @@ fn a_draft_loses_only_what_it_brings_itself() {
     assert_eq!(cluster.get(0, "/drafts/edit").json()["changes"].as_array().unwrap().len(), 1);
     cluster.tessera(&["draft", "publish", "night"]);
     assert!(!cluster.tessera(&["export"]).contains("ada"));
+}
+
+#[test]
+fn a_lost_patch_can_be_withdrawn_unless_it_may_have_deleted_a_blocked_term() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "donors", "<x:ada> <x:p> 1 .");
+    let patch = "D <x:ada> <x:p> 1 .\nA <x:s> <x:p> \"soon-lost\" .";
+    assert_eq!(
+        retried(|| cluster.send(0, "PUT", "/batches/patch", "application/rdf-patch", patch)).status,
+        201
+    );
+    cluster.tessera(&["admin", "block", "<x:ada>", "<x:ben>"]);
+    cluster.tessera(&["admin", "protect", "x:other"]);
+    cluster.kill(0);
+    files_with(&cluster.data(0).join("files"), "soon-lost")
+        .iter()
+        .for_each(|it| std::fs::remove_file(it).unwrap());
+    cluster.start_node(0, &[]);
+    wait_until("the patch is lost", || cluster.get(0, "/status").text.contains("ways_out"));
+    let withdraw = || retried(|| cluster.send(0, "DELETE", "/batches/patch", "", ""));
+    assert!(withdraw().text.contains("<x:ada>, which is blocked"));
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
+    assert_eq!(withdraw().status, 202);
 }

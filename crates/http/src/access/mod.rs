@@ -218,7 +218,14 @@ pub(crate) async fn guard(State(gate): State<Arc<Gate>>, request: Request, next:
             guarded(caller.guard(), caller.principal().sending(next.run(Request::from_parts(head, body))));
         let response = while_admitted(&caller, &gate.node, work).await?;
         if caller.datasets.is_some() && response.status().is_server_error() {
-            // The reason may name the batches or the terms of others.
+            let catalog = gate.node.consensus.local();
+            caller
+                .audit
+                .dataset
+                .get()
+                .and_then(|it| catalog.dataset(it).ok()?.failure())
+                .map_or(Ok(()), Err)?;
+            // Any other reason may name the batches or the terms of others.
             return Err(Problem::new(
                 response.status(),
                 "the cluster cannot answer now; its operators can see why",

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use tessera_api::{GraphPatterns, Mentions};
-use tessera_catalog::{Batch, Catalog, Chunk as Stored};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored, Refusal};
 use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
@@ -162,7 +162,13 @@ impl Batches {
         let closures = Vec::from_iter(datasets.map(|(name, _)| Some(name)).chain([None]));
         let (mut known, mut unchanged) = (BTreeSet::new(), 0);
         for dataset in closures.iter().cycle().cloned() {
-            let reader = self.versions.open(Wanted { version: None, draft: draft.clone(), dataset }).await?;
+            let reader =
+                match self.versions.open(Wanted { version: None, draft: draft.clone(), dataset }).await {
+                    Err(Error::Refused(why @ Refusal::DatasetFailed { .. })) => {
+                        return Err(Error::Conflict(format!("not all aliases can be found: {why}")));
+                    }
+                    opened => opened?,
+                };
             let (wanted, before) = (terms | &known, known.len());
             known.extend(reader.run(move |closure| aliases_in(closure, &wanted)).await?);
             unchanged = if known.len() == before { unchanged + 1 } else { 1 };

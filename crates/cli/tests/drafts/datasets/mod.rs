@@ -1,6 +1,7 @@
 //! Datasets on real node processes.
 
 pub mod changes;
+mod failing;
 mod histories;
 mod keeping;
 mod reading;

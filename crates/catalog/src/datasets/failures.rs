@@ -1,0 +1,126 @@
+//! A dataset whose run fails holds up no other closure. The versions from then on have no closure of it, and its readers are told why.
+//!
+//! It is built anew from the batches by the first run after a change to its graphs or rules, or by one that has nothing else to do.
+//! It fails at most once in a run, so no stream of changes can keep that run from publishing.
+
+use serde::{Deserialize, Serialize};
+
+use super::Dataset;
+use crate::Slot::Live;
+use crate::{Batch, Catalog, Refusal, RulesId, RunState, Slot};
+
+/// Stands for the closure of a dataset whose run has failed.
+pub(super) const NO_CLOSURE: u64 = u64::MAX;
+const SUSPECTS_NAMED_MAX: usize = 5;
+
+/// What the last run of a dataset began with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tried {
+    /// The version that it was for.
+    version: u64,
+    /// How many savings and withdrawals were waiting for that version.
+    changes: usize,
+    rules: RulesId,
+}
+
+impl Dataset {
+    /// Whether its run for `version` has failed, or an earlier one with no success since.
+    pub fn has_failed_in(&self, version: u64) -> bool {
+        self.number_in(version) == Some(NO_CLOSURE)
+    }
+
+    /// Why the latest version has no closure of it, if that is so.
+    pub fn failure(&self) -> Option<Refusal> {
+        let refusal =
+            || Refusal::DatasetFailed { name: self.definition.name.clone(), reason: self.error.clone() };
+        self.has_failed_in(u64::MAX).then(refusal)
+    }
+
+    pub(super) fn is_failing(&self) -> bool {
+        self.staged.map_or(self.has_failed_in(u64::MAX), |number| number == NO_CLOSURE)
+    }
+}
+
+impl Catalog {
+    /// The waiting batches that may change a dataset which is as it was in the version `since`.
+    fn waiting_for<'a>(
+        &'a self,
+        dataset: &'a Dataset,
+        since: u64,
+    ) -> impl Iterator<Item = (&'a String, &'a Batch)> {
+        let graphs = &dataset.definition.graphs;
+        let matters =
+            move |it: &Batch| it.may_reach(graphs) && (it.withdrawn.is_some() || !it.misses(graphs, since));
+        self.pending_batches().filter(move |(_, batch)| matters(batch))
+    }
+
+    fn count_changes(&self, dataset: &Dataset, since: u64) -> usize {
+        self.waiting_for(dataset, since).map(|(_, batch)| 1 + usize::from(batch.withdrawn.is_some())).sum()
+    }
+
+    /// For a run that begins now.
+    pub(super) fn to_be_tried(&self, dataset: &Dataset) -> Tried {
+        let (version, rules) = (self.next_version(), RulesId::of(&self.rules_of_dataset(dataset)));
+        Tried { version, changes: self.count_changes(dataset, version), rules }
+    }
+
+    /// Whether a dataset that has failed has changed since.
+    pub(super) fn may_be_mended(&self, dataset: &Dataset) -> bool {
+        dataset.tried.as_ref().is_none_or(|tried| {
+            let seen = if tried.version == self.next_version() { tried.changes } else { 0 };
+            self.count_changes(dataset, tried.version) > seen
+                || RulesId::of(&self.rules_of_dataset(dataset)) != tried.rules
+        })
+    }
+
+    /// Remembers that, since the change may be published by the very run in which the dataset has failed.
+    pub(super) fn note_mended_datasets(&mut self) {
+        for (name, dataset) in &self.datasets.clone() {
+            if dataset.is_failing() && dataset.tried.is_some() && self.may_be_mended(dataset) {
+                self.dataset_mut(name).tried = None;
+            }
+        }
+    }
+
+    /// Has the next run try them all.
+    pub(crate) fn retry_failed_datasets(&mut self) {
+        for (name, _) in self.datasets.clone().iter().filter(|(_, it)| it.is_failing()) {
+            self.dataset_mut(name).tried = None;
+        }
+    }
+
+    /// Ends the run in a slot in this `state`. A draft that would break a sound dataset is not published.
+    pub(crate) fn end_failed_run(&mut self, slot: Slot, reason: &str, mut state: RunState, at_ms: u64) {
+        let goes_on = |it: &&Dataset| slot == Live && (self.main.next_draft.is_none() || it.is_failing());
+        match (self.running_dataset().filter(goes_on).map(|it| it.definition.name.clone()), &mut state) {
+            (Some(name), RunState::Failed(why) | RunState::Runaway(why)) => {
+                let dataset = self.dataset_mut(&name);
+                (dataset.staged, dataset.error) = (Some(NO_CLOSURE), why.clone());
+                self.end_run_in(Live, reason, state, at_ms);
+                self.reopen_live_run();
+                return self.drop_old_previews();
+            }
+            (None, RunState::Runaway(why)) if slot == Live => *why += &self.suspects(),
+            _ => {}
+        }
+        self.end_run(slot, reason, state, at_ms);
+    }
+
+    /// A sentence that names the waiting batches of the datasets that have just failed, or else any.
+    fn suspects(&self) -> String {
+        let failed = self.datasets.values().filter(|it| it.staged == Some(NO_CLOSURE));
+        let mut batches =
+            std::collections::BTreeMap::from_iter(failed.flat_map(|it| self.waiting_for(it, u64::MAX)));
+        if batches.is_empty() {
+            batches.extend(self.pending_batches());
+        }
+        batches.retain(|_, batch| batch.withdrawn.is_none());
+        let named =
+            batches.iter().take(SUSPECTS_NAMED_MAX).map(|(id, it)| format!("{id} from {}", it.source.sender));
+        match (Vec::from_iter(named).join(", "), batches.len()) {
+            (_, 0) => String::new(),
+            (named, ..=SUSPECTS_NAMED_MAX) => format!(". The cause may be in batch {named}"),
+            (named, count) => format!(". The cause may be in one of {count} batches, such as {named}"),
+        }
+    }
+}

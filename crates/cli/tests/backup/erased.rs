@@ -1,0 +1,61 @@
+//! What a purge has erased stays out of the archive.
+
+use std::fs;
+
+use tessera_testkit::cluster::{Cluster, request, wait_until};
+
+use crate::buckets::Bucket;
+use crate::{TESSERA, save};
+
+fn archive_a_person(cluster: &Cluster, place: &str) {
+    save(cluster, "person", "<x:ada> <x:diagnosis> \"rare\" .\n");
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["admin", "archive", place]);
+    wait_until("the person is archived", || cluster.status(0)["archive"]["version"] == 1);
+    cluster.tessera(&["withdraw", "person"]);
+}
+
+#[test]
+fn a_purge_deletes_the_old_versions_of_the_archives_objects_and_of_no_others() {
+    let Some(bucket) = Bucket::start() else { return };
+    let ask = |method, target: &str, body: &str| {
+        let signed = "AWS4-HMAC-SHA256 Credential=id/20270101/us-east-1/s3/aws4_request, SignedHeaders=host, Signature=0";
+        let headers = [("authorization", signed), ("content-type", "application/xml")];
+        request(method, &bucket.ports.url(0, target), &headers, body.as_bytes()).text
+    };
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.environment.extend(bucket.environment());
+    cluster.start_all();
+    cluster.init();
+    archive_a_person(&cluster, "s3://bucket/archive");
+    ask(
+        "PUT",
+        "/bucket?versioning",
+        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>",
+    );
+    ["old", "new"].into_iter().for_each(|text| _ = ask("PUT", "/bucket/archive/notes", text));
+    cluster.tessera(&["admin", "purge"]);
+    let versions = ask("GET", "/bucket?versions", "");
+    let count = |key| {
+        versions
+            .split("<Version>")
+            .skip(1)
+            .filter(|it| it.split("</Key>").next().unwrap().contains(key))
+            .count()
+    };
+    assert_eq!(["chunks/", "notes"].map(count), [0, 2], "{versions}");
+    assert!(count("manifests/") > 0, "{versions}");
+}
+
+#[test]
+fn a_chunk_that_reaches_the_archive_after_the_purge_is_deleted_again() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let place = cluster.directory().join("archive");
+    archive_a_person(&cluster, place.to_str().unwrap());
+    let chunk = fs::read_dir(place.join("chunks")).unwrap().next().unwrap().unwrap().path();
+    let content = fs::read(&chunk).unwrap();
+    cluster.tessera(&["admin", "purge"]);
+    assert!(!chunk.exists());
+    fs::write(&chunk, content).unwrap();
+    wait_until("the late chunk is gone", || !chunk.exists());
+}

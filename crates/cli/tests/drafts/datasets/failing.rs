@@ -1,0 +1,65 @@
+//! A dataset whose run fails, and what is said of datasets.
+
+use crate::Site;
+
+const RULES: &str = "{ ?filter :pattern ?pattern . ?thing :name ?name . ?name <http://www.w3.org/2000/10/swap/string#matches> ?pattern }
+    => { ?filter :finds ?thing } .";
+const TOO_LARGE: &str = "DATA { GRAPH :study { :bad :pattern '(.{1000}){1000}' } }";
+
+#[test]
+fn a_dataset_whose_run_fails_holds_up_nothing_and_is_unreadable_until_it_is_mended() {
+    let site = Site::start(3);
+    site.ok("dataset create study --graphs x:study --rules", &site.file("filters.n3", RULES));
+    site.ok("dataset create ward --graphs x:ward", "");
+    site.update("", "INSERT DATA { GRAPH :study { :thing :name 'kinase' . :good :pattern 'kin' } }");
+    site.update("--draft breaking", &format!("INSERT {TOO_LARGE}"));
+    assert!(site.fails("draft publish breaking", "").contains("in dataset study"));
+
+    site.update("", &format!("INSERT {TOO_LARGE}"));
+    let steps: [&dyn Fn() -> String; 6] = [
+        &|| site.update("", "INSERT DATA { GRAPH :ward { :ada :is :admitted } }"),
+        &|| site.update("", "INSERT DATA { GRAPH :study { :second :name 'kin' } }"),
+        &|| {
+            site.update("--draft d", "INSERT DATA { GRAPH :study { :third :name 'kin' } }")
+                + &site.ok("draft publish d", "")
+        },
+        &|| site.ok("run --rebuild", ""),
+        &|| site.ok("admin purge", ""),
+        &|| site.ok("run", ""),
+    ];
+    for (number, step) in steps.into_iter().enumerate() {
+        let before = site.latest();
+        step();
+        assert!(site.latest() > before, "step {number}");
+        for path in ["sparql?query=ASK%7B%7D", "versions/latest/triples", "versions/latest/changes"] {
+            tessera_testkit::cluster::wait_until("the dataset says why it cannot be read", || {
+                let answer = site.get(0, &format!("/datasets/study/{path}"));
+                assert_eq!(answer.status, 503, "step {number}: {answer:?}");
+                answer.text.contains("until it is mended")
+            });
+        }
+        assert_eq!(site.select("--dataset ward", ":ada :is ?x"), "admitted");
+    }
+    assert!(site.ok("status", "").contains("too large to compile"));
+
+    site.update("", &format!("DELETE {TOO_LARGE}"));
+    assert_eq!(site.select("--dataset study", ":good :finds ?x"), "second thing third");
+    site.ok("verify --dataset study", "");
+    assert!(!site.ok("status", "").contains("mended"));
+}
+
+#[test]
+fn a_dataset_tells_its_rules_and_keeps_the_dates_of_its_versions() {
+    let site = Site::start(1);
+    let consent =
+        site.file("consent.srl", "RULE { ?s a :Unusable } WHERE { ?s a :Sample NOT { ?s :consent ?c } }");
+    site.ok("admin rules rdfs", &consent);
+    let created = site.command(&["dataset", "create", "lab", "--graphs", "x:lab"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&created.stderr).contains("consent.srl"));
+    assert!(site.ok("dataset list", "").contains("the cluster's rdfs "));
+    tessera_testkit::cluster::wait_until("the first version is dropped", || {
+        site.update("", "INSERT DATA { GRAPH :lab { [] a :Sample } }");
+        site.latest() > 4 && site.json("GET", "/datasets/lab/versions/1")["triples"].is_null()
+    });
+    assert!(site.json("GET", "/datasets/lab/versions/1")["published_at"].is_string());
+}

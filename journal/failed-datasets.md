@@ -1,0 +1,22 @@
+# When a closure cannot be made
+
+The review of 0.4 stopped all versions twice with a token that was confined to one dataset: by a pattern that the dataset's own rule could not compile, and by 40,000 links that imply 1.6 billion facts.
+
+## A dataset's own run fails
+| option | |
+|---|---|
+| Carry its last closure into the new version | A wrong answer: the version lists batches that the closure lacks. |
+| Give each dataset versions of its own | Tags, dates and followers all go by one number. |
+| **Publish without it, and answer 503** | Chosen. |
+
+Its next run builds from the batches, since the changes that it missed are no longer waiting. To try it in every run would make each curator's edit pay for a rebuild that fails, so only its own changes, or an idle `tessera run`, do that.
+It is tried once in a run: a build from the batches lifts the seal, so a writer who kept sending would otherwise keep the run from ending.
+
+## The closure of all graphs cannot fit
+This is still open. The flood is in the closure of all graphs too, which then fails as well. Each way out was worked through on paper, and none was built:
+
+- To leave the batch out breaks promise 2, since it was acknowledged. To withdraw it unasked loses data on a guess: the cause may be another's axiom, or a small disk.
+- A limit on a dataset's size, tried before the acknowledgement, stops this scene. It does not stop the same links with the two axioms in a hidden graph, and a refusal for those would tell of that graph.
+- To try every confined batch against all graphs first is a run for each write, and tells the same.
+
+The cluster stays writable, and the error now names the waiting batches of the datasets that failed in that run, with their senders.
