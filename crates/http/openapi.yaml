@@ -46,6 +46,9 @@ paths:
         - { name: since, in: query, schema: { type: integer }, description: "With `replace`, a sequence. It is a 412 if a later batch adds to the graph, or if the body is empty and a later replacement has imports." }
         - { name: part, in: query, schema: { enum: [own, import, dropped] }, description: "With `replace`, what the batch is to a release. For `import` and `dropped` it is a 409 if the graph holds triples that no import put there, and for `dropped` also if any graph or draft imports it." }
         - { name: release, in: query, schema: { type: string }, description: "With such a `part`, the id of the release's own batch. Withdrawing that withdraws its imports too." }
+        - { name: hold, in: query, schema: { type: integer }, description: "A random number. The import is not saved yet, but held for up to 12 hours, for a request that gives that number as `with`." }
+        - { name: with, in: query, schema: { type: integer }, description: "The imports of the same release that are held under this number are saved together with this batch." }
+        - { name: held, in: query, schema: { type: integer, default: 0 }, description: "How many those are. It is a 412 if they must be sent again." }
         - { name: tenth, in: query, schema: { type: boolean }, description: "With `replace` in a draft: publishing is a 409 if the batch would then leave under a tenth of its graph." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
@@ -54,6 +57,7 @@ paths:
           { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {}, application/rdf-patch: {} }
       responses:
         "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
+        "202": { $ref: "#/components/responses/Batch", description: "With `hold`: the batch is not saved yet, and its `sequence` is 0." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content. If that could no longer be read, this has refilled it." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
         "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind." }
@@ -76,9 +80,7 @@ paths:
       summary: Leave a batch out from the next version on
       description: The imports that came with it go too, unless another release needs them, and those that are needed again come back.
       security: [token: [write]]
-      parameters:
-        - $ref: "#/components/parameters/IfMatch"
-        - { name: unless-needed, in: query, schema: { type: boolean }, description: It is a 409 if the batch is an import that another release than its own needs. }
+      parameters: [$ref: "#/components/parameters/IfMatch"]
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }

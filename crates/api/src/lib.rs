@@ -56,6 +56,10 @@ pub const ERASURE_PREFIX: &str = "erase-";
 pub const IMPORT_PREFIX: &str = "owl-imports-";
 /// What it puts before such an id, for the batch that empties that graph.
 pub const DROPPED_PREFIX: &str = "dropped-";
+/// An id that `ingest` derives from a file ends in a hash of so many digits.
+pub const ID_DIGITS: usize = 36;
+/// The same for release 0.3.
+pub const ID_DIGITS_OF_0_3: usize = 32;
 
 /// Any error, sent as `application/problem+json`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,6 +38,8 @@ pub enum Purpose {
     Reservation,
     /// Publishing this draft. Live changes wait meanwhile, since each would make its closure out of date.
     Publication(String),
+    /// Keeping what an upload has written until its release is saved. A purge closes it.
+    Holding(Arc<crate::HeldBatch>),
 }
 
 impl Catalog {

@@ -66,7 +66,7 @@ use simulation::planted;
 use tessera_failpoints::planted;
 
 pub use archive::{ArchiveNote, ArchiveState};
-pub use batches::{Batch, Chunk, NewChunk, Part, Position, Upload, texts_bytes};
+pub use batches::{Batch, Chunk, HeldBatch, NewChunk, Part, Position, Upload, texts_bytes};
 pub use branch::Branch;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, RowsKind, StepRows};
 pub use changes::ChangeOfRules;

@@ -290,7 +290,8 @@ impl Catalog {
 
     pub(crate) fn drop_closures_before(&mut self, version: u64) {
         // A merge would write old terms into a new file.
-        let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
+        let is_of_a_version =
+            |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge | Purpose::Holding(_));
         self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
         self.drafts.clone().keys().for_each(|name| self.rebase(name));
         (self.tags, self.named_until) = Default::default();

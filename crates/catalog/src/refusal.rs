@@ -48,6 +48,8 @@ pub enum Refusal {
     Conflict(String),
     #[error("version {0} is not the latest with every saved batch and withdrawal")]
     Changed(u64),
+    #[error("nothing was saved, as an import is no longer held for this release. Send them again")]
+    NotHeld,
     #[error("there is no batch {0}")]
     UnknownBatch(String),
     #[error("version {0} is not kept")]
@@ -187,6 +189,7 @@ impl Refusal {
                 | Self::Purged(_)
                 | Self::PurgeNeeds(_)
                 | Self::Changed(_)
+                | Self::NotHeld
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)
                 | Self::UnknownDraft(_)

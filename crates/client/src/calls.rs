@@ -131,11 +131,6 @@ impl Client {
         })
     }
 
-    /// Withdraws the batch of an import. It is a 409 if a release needs that.
-    pub fn withdraw_unless_needed(&self, id: &str) -> Result<Withdrawal, Error> {
-        self.call(Method::DELETE, &["batches", id], |request| request.query(&[("unless-needed", true)]))
-    }
-
     /// Up to `limit` later batches that undo some of what the batch `id` did, the replacements first.
     pub fn undone_by(&self, id: &str, limit: usize) -> Result<Vec<ListedBatch>, Error> {
         self.call(Method::GET, &["batches", id, "undone-by"], |request| request.query(&[("limit", limit)]))

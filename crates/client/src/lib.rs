@@ -129,8 +129,11 @@ impl Client {
         #[allow(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let connections = |is_in_time: bool| {
-            let mut http =
-                reqwest::Client::builder().no_proxy().redirect(redirects()).connect_timeout(settings.silence);
+            let mut http = reqwest::Client::builder()
+                .user_agent(concat!("tessera/", env!("CARGO_PKG_VERSION")))
+                .no_proxy()
+                .redirect(redirects())
+                .connect_timeout(settings.silence);
             if let Some(pem) = &settings.authorities {
                 http = http.tls_certs_only(Certificate::from_pem_bundle(pem).map_err(unusable)?);
             } else if nodes.iter().all(|url| url.scheme() == "http") {

@@ -45,6 +45,10 @@ pub struct Target<'a> {
     pub again: Option<&'a str>,
     /// What the cluster is to judge a replacement by.
     pub delivery: Option<&'a tessera_api::Delivery>,
+    /// It is an import that is to wait for its release, under this random number.
+    pub hold: Option<u64>,
+    /// That number of the imports that are saved with it, and how many they are.
+    pub with: Option<(u64, usize)>,
     /// Whether it is worth asking the nodes which of them is free.
     pub is_large: bool,
 }
@@ -59,6 +63,8 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             imports: &[],
             again: None,
             delivery: None,
+            hold: None,
+            with: None,
             is_large: false,
         }
     }
@@ -173,7 +179,10 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, is_erasure, imports, again, delivery, is_large } = target;
+        let Target { id, graph, replace, is_erasure, imports, again, delivery, hold, with, is_large } =
+            target;
+        let [hold, with, held] =
+            [hold, with.map(|it| it.0), with.map(|it| it.1 as u64)].map(|it| it.map(|it| it.to_string()));
         let part = delivery.map(|it| serde_json::to_value(it.part)).transpose()?;
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
@@ -184,6 +193,9 @@ impl Client {
             ("again", again),
             ("part", part.as_ref().and_then(|it| it.as_str())),
             ("release", delivery.and_then(|it| it.release.as_deref())),
+            ("hold", hold.as_deref()),
+            ("held", held.as_deref()),
+            ("with", with.as_deref()),
             ("tenth", delivery.filter(|it| it.tenth).map(|_| "true")),
         ];
         self.put(self.node_for_upload(is_large), &["batches", id], &parameters, coding, content)
@@ -208,7 +220,7 @@ impl Client {
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
         let (status, body) = self.put_streamed(first, path, parameters, coding, content)?;
-        Ok(Saved { batch: serde_json::from_slice(&body)?, already: status != StatusCode::CREATED })
+        Ok(Saved { batch: serde_json::from_slice(&body)?, already: status == StatusCode::OK })
     }
 
     fn put_streamed(

@@ -38,6 +38,7 @@ impl Consensus {
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         let outcome = self.commit(&command).await?;
         match &command {
+            Command::SaveBatch { upload, .. } if upload.hold.is_some() => {}
             Command::SaveBatch { batch, .. } | Command::RefillBatch { batch, .. } => {
                 self.confirm_history(Some(batch)).await?
             }

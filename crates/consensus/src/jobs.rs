@@ -74,6 +74,9 @@ impl Consensus {
     fn unheld_jobs(&self) -> BTreeSet<JobId> {
         let (catalog, held) = (self.local(), self.0.held_jobs.lock());
         let own = catalog.jobs.iter().filter(|(_, job)| job.owner.incarnation == self.0.profile.incarnation);
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let own = own
+            .filter(|(_, job)| !matches!(&job.purpose, Purpose::Holding(batch) if batch.is_awaited(now_ms)));
         own.map(|(id, _)| *id).filter(|id| !held.contains(id)).collect()
     }
 }

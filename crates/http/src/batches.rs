@@ -75,6 +75,11 @@ struct SaveOptions {
     release: Option<String>,
     #[serde(default)]
     tenth: bool,
+    hold: Option<u64>,
+    /// The `hold` of the imports that go with it, and how many those are.
+    with: Option<u64>,
+    #[serde(default)]
+    held: usize,
 }
 
 async fn save(
@@ -82,9 +87,20 @@ async fn save(
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(id): Path<String>,
-    Query(SaveOptions { graph, replace, erasure, imports, again, since, part, release, tenth }): Query<
-        SaveOptions,
-    >,
+    Query(SaveOptions {
+        graph,
+        replace,
+        erasure,
+        imports,
+        again,
+        since,
+        part,
+        release,
+        tenth,
+        hold,
+        with,
+        held,
+    }): Query<SaveOptions>,
     (version, headers, draft): (Version, HeaderMap, InDraft),
     body: Body,
 ) -> Result<(StatusCode, Json<Batch>), Problem> {
@@ -97,14 +113,44 @@ async fn save(
     let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
     let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
     let imports = imports.split_whitespace().map(str::to_owned).collect();
+    let own = caller.id_to_save(&uploads.node, &id).await?;
+    crate::batch_ids::check_not_of_old_command(&uploads.node, &caller, &id, &headers).await?;
+    let release = match release {
+        Some(id) => Some(caller.id_to_save(&uploads.node, &id).await?),
+        None => None,
+    };
+    let with = match with {
+        Some(ticket) => Vec::from_iter(uploads.node.catalog().await?.held_under(ticket)),
+        None => Vec::new(),
+    };
+    // A retry finds them saved.
+    if with.len() != held
+        && uploads.node.catalog_with_batch(&own).await?.batch_seen_from(draft.name(), &own).is_none()
+    {
+        return Err(tessera_catalog::Refusal::NotHeld.into());
+    }
+    if (part == Part::Own && release.is_some())
+        || (hold.is_some() && (release.is_none() || part != Part::Import || !with.is_empty()))
+    {
+        return Err(Problem::bad_request(
+            "`release` needs a `part`, and `hold` is for an import with a `release`",
+        ));
+    }
+    let is_of_release = part != Part::Own || !with.is_empty();
     let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
-        (None, None, graph @ Some(_)) if part != Part::Own => Some(
-            Target { node: uploads.node.clone(), reads, caller: caller.clone(), draft: draft.clone(), graph }
-                .condition(part),
-        ),
-        _ if part != Part::Own || release.is_some() => {
+        (None, None, graph) if is_of_release && replace && (graph.is_some() || part == Part::Own) => {
+            let target = Target {
+                uploads: uploads.clone(),
+                reads,
+                caller: caller.clone(),
+                draft: draft.clone(),
+                graph,
+            };
+            Some(target.condition(part, release.as_ref().unwrap_or(&own).clone(), with.clone()))
+        }
+        _ if is_of_release => {
             return Err(Problem::bad_request(
-                "`part` and `release` are for replacing an import's graph, without If-Match or `since`",
+                "`part` and `with` are for replacing a graph, without If-Match or `since`",
             ));
         }
         (version, None, _) => version.map(Condition::Unchanged),
@@ -133,13 +179,11 @@ async fn save(
         Some(first) => Some(caller.stored_id(&uploads.node, &first).await?),
         None => None,
     };
-    let release = match release {
-        Some(id) => Some(caller.id_to_save(&uploads.node, &id).await?),
-        None => None,
-    };
     let new = NewBatch {
         delivery: Delivery { part, release, tenth, is_edit: false },
-        id: caller.id_to_save(&uploads.node, &id).await?,
+        id: own,
+        hold,
+        with,
         sent_as,
         kind,
         graph,
@@ -155,6 +199,9 @@ async fn save(
         update: None,
     };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
+    if hold.is_some() && created {
+        return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })));
+    }
     let batch = caller.acknowledgement(&uploads.node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
 }
@@ -338,28 +385,17 @@ async fn undone_by(
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct WithdrawOptions {
-    #[serde(default, rename = "unless-needed")]
-    unless_needed: bool,
-}
-
 async fn withdraw(
     StoredId(batch): StoredId,
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Query(WithdrawOptions { unless_needed }): Query<WithdrawOptions>,
     draft: InDraft,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
     let node = &uploads.node;
     caller.check_withdrawal(node, draft.name(), &batch).await?;
     let view = node.catalog_with_batch(&batch).await?.with_draft(draft.name());
-    if unless_needed && reads.batches.is_counted_on(&view, &batch).await? {
-        return Err(Problem::conflict("nothing was withdrawn, as a release needs that import"));
-    }
     let mut along = Vec::new();
     if view.batches.contains_key(&batch) {
         along = reads.batches.going_with(&view, &batch).boxed().await?;

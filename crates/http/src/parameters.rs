@@ -111,7 +111,6 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     let pairs = Vec::from_iter(pairs.filter(|it| !it.is_empty() && !FORMAT_PARAMETERS.contains(&&*name(it))));
     let takes_any = is_upload
         || ["/runs", "/validation", "/admin/shapes"].contains(&path)
-        || path.starts_with("/batches/")
         || path.starts_with("/drafts/")
         || ["/admin/purge", "/admin/mentions"].contains(&path)
         || (path == "/admin/protected" && head.method == Method::PATCH)

@@ -120,7 +120,9 @@ fn status_of(error: &Error) -> StatusCode {
             | Refusal::UnknownTag(_),
         ) => StatusCode::NOT_FOUND,
         Error::Refused(Refusal::VersionDropped(_) | Refusal::TagLost { .. }) => StatusCode::GONE,
-        Error::Refused(Refusal::Changed(_)) | Error::Unmet(_) => StatusCode::PRECONDITION_FAILED,
+        Error::Refused(Refusal::Changed(_) | Refusal::NotHeld) | Error::Unmet(_) => {
+            StatusCode::PRECONDITION_FAILED
+        }
         Error::BadInput { .. }
         | Error::Refused(Refusal::Invalid(_))
         | Error::Query(QueryError::BadQuery(_)) => StatusCode::BAD_REQUEST,

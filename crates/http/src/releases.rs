@@ -11,8 +11,8 @@ use axum::{Extension, Json};
 use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{BatchKind, Holdings, Part, Source, leaves_a_tenth};
-use tessera_catalog::{Batch, Catalog, Command, ToDraft};
-use tessera_ingest::Condition;
+use tessera_catalog::{Batch, Catalog, Command, Refusal, ToDraft};
+use tessera_ingest::{Condition, Uploads};
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Scope, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::{Prospect, Reads};
@@ -21,8 +21,9 @@ use crate::publication::Publication;
 use crate::{Caller, InDraft, Problem};
 
 /// A graph, after all the batches that a caller's next one would follow.
+#[derive(Clone)]
 pub(crate) struct Target {
-    pub node: Arc<tessera_node::Node>,
+    pub uploads: Arc<Uploads>,
     pub reads: Arc<Reads>,
     pub caller: Arc<Caller>,
     pub draft: InDraft,
@@ -49,32 +50,60 @@ impl Target {
         ))
     }
 
-    /// What must be so for an import to fill the graph, or to be dropped.
-    pub fn condition(self, part: Part) -> Condition {
-        let target = Arc::new(self);
+    /// What must be so for a `part` of a `release` to be saved, `with` some of its imports that are held.
+    pub fn condition(self, part: Part, release: String, with: Vec<String>) -> Condition {
+        let all = Arc::new((self, release, with));
         let test = move |tested, _| {
-            let target = target.clone();
-            async move { target.check(part, tested).await }.boxed()
+            let all = all.clone();
+            async move {
+                let (target, release, with) = &*all;
+                let catalog = target.uploads.node.catalog().await?;
+                if part != Part::Own {
+                    target.check(&catalog, part, tested).await?;
+                }
+                for id in with {
+                    target.check_held(&catalog, release, id, tested).await?;
+                }
+                Ok(catalog.last_sequence)
+            }
+            .boxed()
         };
         Condition::Since(0, Box::new(test))
     }
 
-    /// Gives the last sequence on record. The condition held at the sequence that was `tested`.
-    async fn check(&self, part: Part, tested: u64) -> Result<u64, Error> {
-        let (catalog, batches) = (self.node.catalog().await?, &self.reads.batches);
+    async fn check_held(
+        &self,
+        catalog: &Arc<Catalog>,
+        release: &str,
+        id: &str,
+        tested: u64,
+    ) -> Result<(), Error> {
+        let (_, held) = catalog.held(self.draft.name(), release, id)?;
+        let (source, tested) = (&held.upload.source, tested.max(held.upload.if_after.unwrap_or(0)));
+        let is_used = self.uploads.node.with_batch(catalog.clone(), id).await?.batches.contains_key(id);
+        if is_used || !self.caller.writable.has(source.graph.as_deref()) {
+            return Err(Refusal::NotHeld.into());
+        }
+        Self { graph: source.graph.clone(), ..self.clone() }.check(catalog, Part::Import, tested).await?;
+        self.uploads.check_labels(catalog, &held, tested).await
+    }
+
+    /// The condition held at the sequence that was `tested`.
+    async fn check(&self, catalog: &Arc<Catalog>, part: Part, tested: u64) -> Result<(), Error> {
+        let batches = &self.reads.batches;
         let graph = self.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-        if (tested == 0 || !batches.adding_to(&catalog, &[graph], tested).await?.is_empty())
-            && let Some(id) = self.by_hand(&catalog).await?
+        if (tested == 0 || !batches.adding_to(catalog, &[graph], tested).await?.is_empty())
+            && let Some(id) = self.by_hand(catalog).await?
         {
             return Err(Error::Conflict(holds_triples_of(graph, &id)));
         }
         if part == Part::Dropped
-            && (tested == 0 || batches.imports_after(&catalog, tested).await?)
-            && batches.needed_imports(&catalog, self.draft.name()).await?.contains(graph)
+            && (tested == 0 || batches.imports_after(catalog, tested).await?)
+            && batches.needed_imports(catalog, self.draft.name()).await?.contains(graph)
         {
             return Err(Error::Conflict(format!("another graph, or a draft, imports <{graph}>")));
         }
-        Ok(catalog.last_sequence)
+        Ok(())
     }
 }
 
@@ -92,15 +121,16 @@ pub(crate) struct HoldingsOptions {
 }
 
 pub(crate) async fn holdings(
-    axum::extract::State(node): axum::extract::State<Arc<tessera_node::Node>>,
+    Extension(uploads): Extension<Arc<Uploads>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Query(HoldingsOptions { graph, by_hand }): Query<HoldingsOptions>,
     draft: InDraft,
 ) -> Result<Json<Holdings>, Problem> {
     Scope::of_file(0).in_graph(Some(&graph))?;
-    let (catalog, graph) = (node.catalog().await?, Some(graph).filter(|iri| !means_unnamed_graph(iri)));
-    let target = Target { node, reads, caller, draft, graph };
+    let (catalog, graph) =
+        (uploads.node.catalog().await?, Some(graph).filter(|iri| !means_unnamed_graph(iri)));
+    let target = Target { uploads, reads, caller, draft, graph };
     let knows = |source: &Source| target.caller.knows(source);
     let triples = target.reads.batches.size(&target.prospect(&catalog, &knows), 0).await?;
     Ok(Json(Holdings { triples, by_hand: if by_hand { target.by_hand(&catalog).await? } else { None } }))

@@ -48,6 +48,8 @@ impl Caller {
             graph: None,
             sender: self.sender(),
             imports: Vec::new(),
+            hold: None,
+            with: Vec::new(),
             delivery: tessera_api::Delivery { is_edit: true, ..Default::default() },
             again: None,
             sent_as: None,

@@ -69,7 +69,7 @@ impl Labels {
 }
 
 /// Any other batch has only blank nodes of its own, or of the graph that it replaces.
-fn may_name_stored_nodes(batch: &Batch) -> bool {
+pub(crate) fn may_name_stored_nodes(batch: &Batch) -> bool {
     batch.source.kind == BatchKind::Patch || batch.source.traces.request.is_some()
 }
 

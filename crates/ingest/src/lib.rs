@@ -85,6 +85,10 @@ pub struct NewBatch {
     pub imports: Vec<String>,
     /// For the record of a replacement.
     pub delivery: tessera_api::Delivery,
+    /// It is only to be held for its release, under this number.
+    pub hold: Option<u64>,
+    /// The ids of the held batches that are saved with it.
+    pub with: Vec<String>,
     /// The id under which the same file was first sent, so that its blank nodes are the same ones.
     pub again: Option<String>,
     /// What its sender calls that id, or else its own, if the sender may have made chunks.

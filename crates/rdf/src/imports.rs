@@ -85,7 +85,7 @@ impl Imports {
                 return Err(Error::unusable(message).in_file(&importer.to_string_lossy()));
             }
             let header = Header::of(&file, true)?;
-            supplied.extend(header.names);
+            supplied.extend(header.names.into_iter().filter(|_| header.is_sure));
             wanted.extend(header.imports.into_iter().map(|iri| (iri, file.clone(), input.clone())));
             imports.found.push((iri, file));
         }
@@ -105,6 +105,8 @@ struct NamedFile {
 struct Header {
     /// The IRIs of the ontology and of its version.
     names: Vec<String>,
+    /// Whether it has more to show for those than their type, which a file also gives to an ontology that it borrows from.
+    is_sure: bool,
     imports: Vec<String>,
 }
 
@@ -125,12 +127,16 @@ impl Header {
         };
         // Each name is beside the ontology that has it. Those that another refers to are only mentioned here.
         let (mut imports, mut names, mut mentioned) = (Vec::new(), Vec::new(), HashSet::new());
+        let mut described = HashSet::new();
         // Those of Turtle are cut by a bound on their size, which can be several times too high.
         let start_bytes = START_BYTES * if matches!(format, Format::Turtle | Format::TriG) { 4 } else { 1 };
         for piece in pieces.with_piece_bytes(start_bytes).take(count) {
             let chunk = piece.and_then(|it| it.parse_with(|_| Ok(()))).map_err(explain)?;
             imports.extend(imports_in(&chunk));
             for [subject, predicate, object] in chunk.iter() {
+                if matches!(predicate.strip_prefix(OWL), Some(b"versionIRI>" | b"imports>")) {
+                    described.insert(subject.to_vec());
+                }
                 match (predicate.strip_prefix(OWL), object.strip_prefix(OWL)) {
                     (Some(b"versionIRI>"), _) => names.push((subject.to_vec(), iri(object))),
                     (
@@ -151,8 +157,11 @@ impl Header {
                 }
             }
         }
-        let own = names.into_iter().filter(|(ontology, _)| !mentioned.contains(ontology));
-        Ok(Self { names: own.filter_map(|(_, name)| name).collect(), imports })
+        names.retain(|(ontology, _)| !mentioned.contains(ontology));
+        let is_sure = names.iter().any(|(ontology, _)| described.contains(ontology));
+        described.extend(names.first().filter(|_| !is_sure).map(|(first, _)| first.clone()));
+        let own = names.into_iter().filter(|(ontology, _)| described.contains(ontology));
+        Ok(Self { names: own.filter_map(|(_, name)| name).collect(), is_sure, imports })
     }
 }
 

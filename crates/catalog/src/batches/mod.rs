@@ -6,12 +6,14 @@
 //!
 //! Batches take effect in the order in which they are recorded here, which their sequence numbers give.
 
+mod held;
 mod record;
 
 use std::sync::Arc;
 
 use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 
+pub use self::held::HeldBatch;
 pub use self::record::{Batch, Chunk, NewChunk, Part, Position, Upload, texts_bytes};
 use crate::refusal::require;
 use crate::{Catalog, Content, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, Slot, planted};
@@ -102,11 +104,15 @@ impl Catalog {
             return self.repeat_batch(job, id, &before, upload);
         }
         self.check_id_is_new(upload)?;
+        if upload.hold.is_some() {
+            return self.hold(None, (job, id), upload);
+        }
         if if_after.is_some_and(|sequence| self.last_sequence > sequence)
             || if_at.is_some_and(|it| it != self.position())
         {
             return Err(Refusal::Changed(self.latest().version));
         }
+        self.save_held(None, id, upload)?;
         let restored = self.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
             return Err(Refusal::Conflict(id.to_owned()));

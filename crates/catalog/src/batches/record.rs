@@ -61,6 +61,10 @@ pub struct Upload {
     pub new_through: u64,
     /// Its parts, if they are in the pack of a group.
     pub packed: Vec<Chunk>,
+    /// It is only to be [held](crate::HeldBatch), under this number.
+    pub hold: Option<u64>,
+    /// The ids of the held batches that are saved just before it, or else it is not.
+    pub with: Vec<String>,
 }
 
 /// A place in the order of changes. Two catalogs at one position have the same batches, labels, withdrawals and rules for their next version.

@@ -236,6 +236,10 @@ impl Catalog {
         }
         self.check_id_is_new(upload)?;
         self.check_unlike_drafts(id, upload)?;
+        if upload.hold.is_some() {
+            return self.hold(Some(&to.name), (job, id), upload);
+        }
+        self.save_held(Some(to), id, upload)?;
         if request.is_some_and(|request| request.len() + self.requests_bytes() > REQUESTS_BYTES_MAX) {
             return Err(Refusal::DraftsFull(format!(
                 "{} MiB of updates that read",

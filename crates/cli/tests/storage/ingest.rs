@@ -343,3 +343,59 @@ fn a_file_that_changes_under_the_command_is_not_saved() {
         assert_eq!((ingest.wait().unwrap().code(), &*published(&scene.0)), (Some(1), ""));
     }
 }
+
+#[test]
+fn no_version_has_the_imports_of_a_release_without_it() {
+    let scene = Scene::new();
+    let write = |edition: &str| {
+        scene.write("upper.nt", &here(&format!("upper-{edition}")));
+        scene.write("main.nt", &(imports("e:upper.nt") + &here(&format!("main-{edition}"))));
+    };
+    write("a");
+    assert_eq!(scene.release_around("main", "main.nt", || assert_eq!(published(&scene.0), "")), 0);
+    write("b");
+    // A purge drops the import that is held, which is then sent again.
+    let purge = || {
+        scene.0.tessera(&["admin", "purge"]);
+        assert_eq!(published(&scene.0), "main-a upper-a");
+    };
+    assert_eq!(
+        (scene.release_around("main", "main.nt", purge), &*published(&scene.0)),
+        (0, "main-b upper-b")
+    );
+    write("c");
+    let block = || drop(scene.0.tessera(&["admin", "protect", "e:upper.nt"]));
+    assert_ne!(scene.release_around("main", "main.nt", block), 0);
+    scene.0.tessera(&["admin", "protect", "--remove", "e:upper.nt"]);
+    let add = || scene.put("/batches/mine?graph=e:upper.nt", "text/turtle", &here("mine"));
+    assert_eq!(
+        (scene.release_around("main", "main.nt", add), &*published(&scene.0)),
+        (2, "main-b mine upper-b")
+    );
+}
+
+#[test]
+fn an_import_is_followed_although_another_calls_it_an_ontology() {
+    let scene = Scene::new();
+    let typed = |name| format!("<e:{name}> a <http://www.w3.org/2002/07/owl#Ontology> .\n");
+    scene.write("terms.ttl", &(typed("upper.nt") + &typed("terms.ttl")));
+    scene.write("upper.nt", &here("upper"));
+    assert_eq!(scene.release("main", &(imports("e:terms.ttl") + &imports("e:upper.nt")), ""), 0);
+    assert_eq!(published(&scene.0), "upper");
+}
+
+#[test]
+fn the_command_of_an_older_release_cannot_save_a_file_once_more() {
+    let scene = Scene::new();
+    scene.write("samples.ttl", "[] a <e:Sample> .");
+    assert_eq!(scene.ingest("samples.ttl"), (0, 1));
+    for (name, status) in [("samples.ttl", "409"), ("other.ttl", "201")] {
+        let host = scene.0.url(0, "").replace("http://", "");
+        let mut old = TcpStream::connect(&host).unwrap();
+        let headers = format!("host: {host}\r\ncontent-type: text/turtle\r\ncontent-length: 17");
+        write!(old, "PUT /batches/{name}-{:032x} HTTP/1.1\r\n{headers}\r\n\r\n", 7).unwrap();
+        _ = old.write_all(b"[] a <e:Sample> .");
+        let answer = BufReader::new(old).lines().next().unwrap().unwrap();
+        assert!(answer.contains(status), "{name}: {answer}");
+    }
+}

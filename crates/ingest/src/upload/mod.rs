@@ -3,6 +3,7 @@
 mod conditions;
 mod digest;
 mod guards;
+mod held;
 mod saving;
 
 use std::sync::Arc;
@@ -128,6 +129,7 @@ impl Uploads {
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
         let delivery = (new.kind == BatchKind::Replace).then(|| Box::new(new.delivery.clone()));
+        let upload = Upload { hold: new.hold, with: new.with.clone(), ..Upload::default() };
         let NewBatch {
             id, kind, graph, sender, imports, request, condition, is_patient, draft, update, ..
         } = new;
@@ -182,8 +184,7 @@ impl Uploads {
             },
             ..source
         };
-        let upload =
-            Upload { content_hash, chunks, source, new_through: state.new_through, ..Upload::default() };
+        let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
         self.write_closing(&mut batch, true).await?;
         self.save_if(&mut batch, condition.as_ref(), is_patient).await

@@ -40,11 +40,6 @@ impl Batches {
         Ok([going, emptying].concat())
     }
 
-    /// Whether some release needs the import `id` to stay.
-    pub async fn is_counted_on(&self, view: &Arc<Catalog>, id: &str) -> Result<bool, Error> {
-        Ok(is_counted_on(view, &self.releases(view, |_| true).await?, view.batch(id)?))
-    }
-
     /// The batches after `sequence` that keep an import empty, which is needed if only some batches `stay`.
     pub async fn emptying_needed(
         &self,

@@ -18,8 +18,8 @@ use crate::parallel::in_parallel;
 
 const PART_BYTES: u64 = 16 << 20;
 /// Their number tells which release gave an id.
-const DIGITS: usize = 36;
-const DIGITS_OF_0_3: usize = 32;
+const DIGITS: usize = tessera_api::ID_DIGITS;
+const DIGITS_OF_0_3: usize = tessera_api::ID_DIGITS_OF_0_3;
 const DIGITS_OF_0_2: usize = 16;
 
 pub struct Digests<'a> {

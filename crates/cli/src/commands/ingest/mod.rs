@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use tessera_api::{Batch, Delivery, Problem};
+use tessera_api::Problem;
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
@@ -109,9 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if !ingest.refill_lost()? {
         match ingest.args.replace {
             true => ingest.save_release()?,
-            false => in_parallel(&ingest.uploads, jobs, |upload| {
-                ingest.save(upload, &ingest.choose_id(upload)?).map(drop)
-            })?,
+            false => in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload))?,
         }
     }
     // The job's later steps name the draft, even if no file has changed.
@@ -138,8 +136,6 @@ struct Upload {
     /// The imports that have no file here, if it is what imports them.
     missing_imports: Vec<String>,
     derived_id: OnceLock<String>,
-    /// If it is a replacement.
-    delivery: OnceLock<Delivery>,
     /// What it must come up to, if it is a replacement that can be read only once.
     tally_of_pipe: OnceLock<Tally>,
 }
@@ -173,17 +169,18 @@ struct Ingest {
 }
 
 impl Ingest {
-    fn save(&self, upload: &Upload, choice: &Choice) -> anyhow::Result<Batch> {
-        let saved = match choice {
-            Choice::Send(id) => self.send(upload, id)?,
-            Choice::InForce(batch) => {
-                self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
-                // The command that sent it may have got a 503.
-                self.confirm(upload, &batch.batch)?
-            }
+    fn save(&self, upload: &Upload) -> anyhow::Result<()> {
+        let saved = match self.choose_id(upload)? {
+            Choice::Send(id) => self.send(upload, &id)?,
+            Choice::InForce(batch) => self.pass_over(upload, &batch.batch)?,
         };
-        self.report(upload, &saved)?;
-        Ok(saved.batch)
+        self.report(upload, &saved)
+    }
+
+    fn pass_over(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
+        self.done_bytes.fetch_add(file_bytes(&upload.path).unwrap_or(0), Relaxed);
+        // The command that sent it may have got a 503.
+        self.confirm(upload, id)
     }
 
     fn send(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
@@ -215,21 +212,9 @@ impl Ingest {
         Ok(went_the_other_way.then_some(!is_filtered))
     }
 
-    fn target<'a>(
-        &self,
-        Upload { path, graph, imports, delivery, .. }: &'a Upload,
-        id: &'a str,
-    ) -> Target<'a> {
+    fn target<'a>(&self, Upload { path, graph, imports, .. }: &'a Upload, id: &'a str) -> Target<'a> {
         let is_large = file_bytes(path).is_none_or(|bytes| bytes >= LARGE_BYTES);
-        Target {
-            id,
-            graph: graph.as_deref(),
-            replace: self.args.replace,
-            imports,
-            delivery: delivery.get(),
-            is_large,
-            ..id.into()
-        }
+        Target { id, graph: graph.as_deref(), replace: self.args.replace, imports, is_large, ..id.into() }
     }
 
     fn format_of(&self, upload: &Upload) -> anyhow::Result<(Format, Compression)> {

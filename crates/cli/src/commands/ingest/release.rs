@@ -1,9 +1,10 @@
 //! `ingest --replace`: a release of an ontology, with its imports.
 //!
-//! All that can be judged beforehand is. Then the imports are saved, and then the file itself. If that is refused, the imports are
-//! withdrawn. Last, the imports that the release no longer has are [emptied](super::dropped). The same command finishes any of these steps.
+//! The imports that have changed are sent first, and the cluster holds them until it saves them together with the file itself. Last, the
+//! imports that the release no longer has are [emptied](super::dropped). The same command finishes any of these steps.
 
 use tessera_api::{Batch, BatchKind, Delivery, Part};
+use tessera_client::{Saved, Target};
 
 use super::dropped::{dropped_imports, latest};
 use super::ids::Choice;
@@ -14,18 +15,35 @@ use crate::parallel::in_parallel;
 /// The imports that are to replace their graphs, or have.
 type Plan<'a> = Vec<(&'a Upload, Choice)>;
 
+/// How often a release is judged anew, because a fault or another command has come between its steps.
+const TRIES_MAX: usize = 20;
+
 impl Ingest {
     pub(super) fn save_release(&self) -> anyhow::Result<()> {
+        let mut is_new = false;
+        for _ in 0..TRIES_MAX {
+            match self.try_release(&mut is_new) {
+                Ok(true) => return Ok(()),
+                Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) != Some(412) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        anyhow::bail!("other commands keep changing the graphs of the imports. Run this one again")
+    }
+
+    /// Says whether it is done. The release `is_new` if any try has found it unsaved.
+    fn try_release(&self, is_new: &mut bool) -> anyhow::Result<bool> {
         let (file, imports) = self.uploads.split_last().expect("a replacement is of one file");
         let choice = self.choose_id(file)?;
         let release = choice.id();
         self.check_not_withdrawn(file, release)?;
-        file.delivery.get_or_init(|| self.delivery(Part::Own, None));
-        imports.iter().for_each(|it| _ = it.delivery.set(self.delivery(Part::Import, Some(release))));
-
         let (plan, is_saved) = (self.plan(file, imports)?, self.client.batch(release)?.is_some());
         let mut due = Vec::from_iter(plan.iter().filter(|it| matches!(it.1, Choice::Send(_))).map(|it| it.0));
+        *is_new |= !is_saved;
         match is_saved {
+            true if *is_new => {}
             true => due.iter().try_for_each(|import| self.check_no_mixing(file, release, import))?,
             false => due.push(file),
         }
@@ -40,13 +58,15 @@ impl Ingest {
             self.check_holds_no_missing_import(file)?;
         }
 
-        let saved = self.save_imports(&plan).and_then(|()| self.save(file, &choice));
-        let saved = saved.inspect_err(|error| self.take_back(&plan, release, is_saved, error))?;
-        // Until now no record has told other commands that these imports are needed.
-        if self.has_lost_import(file, &saved, &plan)? {
-            self.save_imports(&self.plan(file, imports)?)?;
+        let saved = self.save_together(&plan, (file, &choice))?;
+        // Until now no record has told other commands that the imports in force are needed.
+        if !is_saved && self.has_lost_import(file, &saved, &plan)? {
+            return Ok(false);
         }
-        if drops_imports { self.empty_dropped_imports(file, release) } else { Ok(()) }
+        if drops_imports {
+            self.empty_dropped_imports(file, release)?;
+        }
+        Ok(true)
     }
 
     pub(super) fn delivery(&self, part: Part, release: Option<&str>) -> Delivery {
@@ -82,8 +102,34 @@ impl Ingest {
         Ok(plan)
     }
 
-    fn save_imports(&self, plan: &Plan<'_>) -> anyhow::Result<()> {
-        in_parallel(plan, self.args.jobs, |(import, choice)| self.save(import, choice).map(drop))
+    /// Saves all the files that are due, or none, and gives the batch of the `release`.
+    fn save_together(&self, plan: &Plan<'_>, release: (&Upload, &Choice)) -> anyhow::Result<Batch> {
+        let all = Vec::from_iter(plan.iter().map(|(import, choice)| (*import, choice)).chain([release]));
+        let send = |(upload, choice): (&Upload, &Choice), hold, with| {
+            let delivery = match upload.is_import {
+                true => self.delivery(Part::Import, Some(release.1.id())),
+                false => self.delivery(Part::Own, None),
+            };
+            let target = Target { delivery: Some(&delivery), hold, with, ..self.target(upload, choice.id()) };
+            self.send_to(target, upload, self.args.skip_bad_lines && self.has_lines(upload)?)
+        };
+        let mut held = Vec::from_iter(all.iter().copied().filter(|it| matches!(it.1, Choice::Send(_))));
+        let (last, ticket) = (held.pop(), fastrand::u64(..));
+        in_parallel(&held, self.args.jobs, |import| send(*import, Some(ticket), None).map(drop))?;
+        let with = (!held.is_empty()).then_some((ticket, held.len()));
+        let (mut sent, mut batch) = (last.map(|last| send(last, None, with)).transpose()?, None);
+        for (upload, choice) in all {
+            let saved = match sent.take_if(|it| it.batch.batch == choice.id()) {
+                Some(saved) => saved,
+                None if matches!(choice, Choice::Send(_)) => {
+                    Saved { already: false, ..self.confirm(upload, choice.id())? }
+                }
+                None => self.pass_over(upload, choice.id())?,
+            };
+            self.report(upload, &saved)?;
+            batch = Some(saved.batch);
+        }
+        Ok(batch.expect("the release comes last"))
     }
 
     /// For an `import` that is due, though the `release` has been saved.
@@ -130,42 +176,6 @@ impl Ingest {
              Supply it, or pass --force to replace them all the same",
             file.path.display()
         )))
-    }
-
-    /// Withdraws the imports of a release that an `error` has kept from being saved whole.
-    fn take_back(&self, plan: &Plan<'_>, release: &str, was_saved: bool, error: &anyhow::Error) {
-        let withdraw = || {
-            let is_unsure = error.downcast_ref().is_some_and(|it| {
-                matches!(it, tessera_client::Error::Unavailable { .. } | tessera_client::Error::NodesDied(_))
-            });
-            anyhow::ensure!(!is_unsure, "the release may yet be saved");
-            if !was_saved && self.client.batch(release)?.is_some() {
-                return Ok(());
-            }
-            for listed in self.client.replacements()? {
-                let id = &listed.batch.batch;
-                let is_new =
-                    !was_saved || plan.iter().any(|it| matches!(&it.1, Choice::Send(sent) if sent == id));
-                if is_new && listed.withdrawn.is_none() && listed.source.release() == Some(release) {
-                    match self.client.withdraw_unless_needed(id) {
-                        Err(error) if error.status() == Some(409) => {
-                            self.progress.line(format!("batch {id} stays: {error}"))
-                        }
-                        outcome => {
-                            self.progress.line(outcome.map(|_| format!("batch {id} is withdrawn again"))?)
-                        }
-                    }
-                }
-            }
-            Ok(())
-        };
-        if !plan.is_empty()
-            && let Err(why) = withdraw()
-        {
-            self.progress.line(format!(
-                "imports may have been saved without their release ({why}). Repeat the command"
-            ));
-        }
     }
 
     /// Whether the release that was `saved` is in force, but the graph of an import has been emptied, or replaced before it.

@@ -22,7 +22,8 @@ impl Ingest {
             return Ok(upload.is_import);
         }
         let undoing = self.undoing(upload, &saved.batch)?;
-        if undoing.is_empty() || self.args.again {
+        // An empty file with `--force` is no delivery, but the way to empty a graph.
+        if undoing.is_empty() || self.args.again || (self.args.force && saved.triples == 0) {
             return Ok(!undoing.is_empty());
         }
         let name = upload.path.display();
