@@ -10,7 +10,8 @@ The graph cannot settle it: `:ada :lives [ :street "High" ]` and `:ada :treats [
 | Always ask | Every script then passes the switch, and is as blind as before. |
 | Ask if the node has a class or a property of the person's | A doctor and a patient need share none. |
 | Ask if its class is called Person, Patient or the like | The classes of OBO are numbers. |
-| **Ask if it has any class, a name, a label, or a link with another IRI** | Chosen. |
+| Ask if it has any class, a name, a label, or a link with another IRI | This was built first. An independent test lost a patient who had only a record number and a diagnosis. |
+| **Also ask if it has several values, unless its link ends in `address`, `about` or `note`** | Chosen. |
 
-So only a tree of bare literals goes without a question. Doubt spreads along links between blank nodes, in both directions: a cohort is unclear because its members are.
-A patient with no class, no name and no link still looks like an address, and is listed before the command asks for `yes`.
+The wrong guess was a list of words that make a node suspect: any word that it lacks costs data. A word that the second list lacks costs a question.
+A node with one value says nothing once its link is gone. Doubt spreads along links between blank nodes, in both directions: a cohort is unclear because its members are.

@@ -4,6 +4,6 @@
 
 **Cause.** The catalog forgot a place when it got the next.
 
-**Fix.** It keeps the places, also that of the cluster from which it was restored. `erase`, `admin purge` and `status` name them.
+**Fix.** It keeps the places, also that of the cluster from which it was restored. `erase` and `admin purge` name them.
 
 **Test.** `a_canary_in_every_place_that_a_purge_reaches_is_gone`.

@@ -1,6 +1,7 @@
 //! How far the cluster's archive has come. Its place is a standing setting under the cluster's number, so a cluster that is
 //! restored from it does not write there.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -113,7 +114,8 @@ impl Catalog {
         // A restored cluster also has the setting of the one that it comes from.
         let named = Vec::from_iter(self.settings_of(SettingKind::Archive).map(|(_, it)| it.to_owned()));
         let all = named.into_iter().chain(before.clone()).chain(self.former_archives.clone());
-        self.former_archives = all.filter(|it| Some(it) != place.as_ref()).collect();
+        self.former_archives =
+            all.filter(|it| Some(Path::new(it)) != place.as_deref().map(Path::new)).collect();
         if place != before {
             self.archive = place.map(|place| Arc::new(ArchiveState { place, ..ArchiveState::default() }));
         }

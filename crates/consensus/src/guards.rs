@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Refusal};
+use tessera_catalog::{Catalog, Command, Refusal};
+
+use crate::turns::{Line, Ordering};
 
 /// Fails if the guards of a catalog forbid a change.
 pub type GuardCheck = Arc<dyn Fn(&Catalog) -> Result<(), Refusal> + Send + Sync>;
@@ -22,4 +24,10 @@ pub fn guarded<F: Future>(check: GuardCheck, work: F) -> impl Future<Output = F:
 /// The checks of this task, so that another can propose in its place.
 pub fn these_guards() -> GuardCheck {
     CHECK.try_with(Arc::clone).unwrap_or_else(|_| Arc::new(|_| Ok(())))
+}
+
+/// Whether it is a client's change. A run only publishes what has been saved, and an update must not be refused after that.
+pub(crate) fn is_guarded(command: &Command) -> bool {
+    !matches!(command, Command::StartRun { rebuild: false, .. })
+        && Ordering::of(command).is_some_and(|it| it.line == Line::Clients)
 }

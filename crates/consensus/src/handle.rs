@@ -11,11 +11,10 @@ use crate::Consensus;
 use crate::Error;
 use crate::commit::PATIENCE;
 use crate::entry::Proposal;
-use crate::guards::these_guards;
+use crate::guards::{is_guarded, these_guards};
 use crate::heartbeat::Leader;
 use crate::read::{Committed, readable_version};
 use crate::replica::Replica;
-use crate::turns::{Line, Ordering};
 
 /// Whoever has waited this long for a seal or guard, without a checkpoint, gives up. To end the attempt instead would
 /// let a stream of batches keep a run with long rounds from ever ending.
@@ -63,11 +62,10 @@ impl Consensus {
     }
 
     async fn commit(&self, command: &Command) -> Result<Outcome, Error> {
-        let is_a_clients = Ordering::of(command).is_some_and(|it| it.line == Line::Clients);
         let check = |catalog: Arc<Catalog>| these_guards()(&catalog).map(|()| catalog.access_changes);
         loop {
             self.check_in_touch()?;
-            let access_changes = is_a_clients.then(|| check(self.local())).transpose()?;
+            let access_changes = is_guarded(command).then(|| check(self.local())).transpose()?;
             let proposal =
                 Proposal { access_changes, ..Proposal::new(self.position().index, command.clone()) };
             match self.submit(proposal).await {

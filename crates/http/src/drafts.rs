@@ -149,7 +149,7 @@ async fn publish(
         };
         own.check_records(&catalog)?;
         caller.check_draft(&node, &catalog, &name).await?;
-        let (changes, holder) = (catalog.draft(&name)?.changes.len(), caller.holder().map(str::to_owned));
+        let (changes, token) = (catalog.draft(&name)?.changes.len(), caller.token());
         drop(catalog);
         let (name, caller) = (name.clone(), caller.clone());
         let begin = move |is_waiting| {
@@ -162,7 +162,7 @@ async fn publish(
             }
             .boxed()
         };
-        publishers.join(Asked { draft: id, changes, if_match, force, holder }, begin).await
+        publishers.join(Asked { draft: id, changes, if_match, force, token }, begin).await
     };
     let version = match published.await {
         Ok(version) => version,

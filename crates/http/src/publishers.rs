@@ -27,7 +27,8 @@ pub(crate) struct Asked {
     pub changes: usize,
     pub if_match: Option<u64>,
     pub force: bool,
-    pub holder: Option<String>,
+    /// The name and the end of its token.
+    pub token: (Option<String>, u64),
 }
 
 /// The publications that this node is carrying out.

@@ -177,9 +177,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Purge { drop_tags, connection } => {
             let (client, progress) = (connection.client()?, Progress::start());
             let report = super::run::follow(&client, client.start_purge(drop_tags)?, &progress, |_| {})?;
-            progress
-                .line(format!("purged as of version {}; every node that is up has erased", report.version));
-            client.status()?
+            let status = client.status()?;
+            let former = super::status::former_archives(&status);
+            progress.line(format!(
+                "purged as of version {}; every node that is up has erased{former}",
+                report.version
+            ));
+            status
         }
         Args::Recover { mut connection, secret_file, .. } => {
             if let Some(path) = secret_file {

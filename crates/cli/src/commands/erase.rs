@@ -158,9 +158,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let progress = Progress::start();
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;
-    let look_again = || mentions(&client, &terms, Some(Unclear::Keep));
+    let look_again = |client| mentions(client, &terms, Some(Unclear::Keep));
     if args.no_purge {
-        let is_gone = look_again()?.quads.is_empty();
+        let mut is_gone = look_again(&client)?.quads.is_empty();
+        for (draft, _) in &in_drafts {
+            // Its base still has the triples.
+            super::run::publish(draft, false, &progress, |_| {})?;
+            is_gone &= look_again(draft)?.quads.is_empty();
+        }
         _ = fs::remove_file(note);
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
@@ -174,7 +179,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    let left = look_again()?;
+    let left = look_again(&client)?;
     _ = fs::remove_file(note);
     check_erased(&left)?;
     ensure!(

@@ -71,7 +71,6 @@ pub fn describe(status: &Status) -> String {
     let lost = status.lost_batches.as_ref().map(|lost| format!("\n\nNO NODE HAS {lost}."));
     lines.join("\n")
         + &status.archive.as_ref().map(archive).unwrap_or_default()
-        + &former_archives(status)
         + &String::from_iter(status.failed_datasets.iter().map(|why| format!("\n\nWARNING: {why}")))
         + &lost.unwrap_or_default()
         + &purge
@@ -83,7 +82,9 @@ pub fn describe(status: &Status) -> String {
 pub fn former_archives(status: &Status) -> String {
     match status.former_archives.join(", ") {
         places if places.is_empty() => places,
-        places => format!("\n\nNo purge reaches the former archive in {places}. Delete it, unless you have."),
+        places => {
+            format!("\n\nEarlier data was archived in {places}, which no purge of this cluster reaches.")
+        }
     }
 }
 

@@ -20,9 +20,14 @@ fn a_blank_node_that_may_be_somebody_else_is_the_operators_choice() {
     let cluster = Cluster::start(TESSERA, 1);
     // (text, the choice that it needs, the triples that are left)
     let cases = [
-        (":ada :lives [ :street 'High' ; :floors (1 2) ] . [] :about :ada ; :says 'well' .", None, 0),
+        (":ada :address [ :street 'High' ; :floors (1 2) ] . [] :about :ada ; :says 'well' .", None, 0),
         ("[] a :Person ; :allergy 'nuts' ; :treatedBy :ada .", Some("keep"), 2),
         (":ada :treats [ :familyName 'Miller' ] .", Some("keep"), 1),
+        (
+            ":ada :treats [ :number 7 ; :has 'gout' ] . [] :fn 'Pat' ; :has 'flu' ; :doctor :ada .",
+            Some("keep"),
+            4,
+        ),
         ("[] :member :ada, :cem .", Some("keep"), 1),
         ("[] :size 2 ; :member :ada, [ a :Donor ] .", Some("keep"), 3),
         (":ada :lives _:home, [ :flat 1 ] . :ben :lives _:home . _:home :street 'High' .", Some("keep"), 2),
@@ -129,6 +134,7 @@ fn a_draft_loses_only_what_it_brings_itself() {
     save(&cluster, "night?graph=x:g&replace=true&draft=night", "<x:ada> <x:p> 1 . <x:ben> <x:p> 3 .");
     assert_ends(&cluster, &["--no-purge", "<x:ada>"], 0, "deleted");
     assert_eq!(cluster.get(0, "/drafts/edit").json()["changes"].as_array().unwrap().len(), 1);
+    assert!(!cluster.tessera(&["export", "--draft", "edit"]).contains("ada"));
     cluster.tessera(&["draft", "publish", "night"]);
     assert!(!cluster.tessera(&["export"]).contains("ada"));
 }
@@ -154,4 +160,14 @@ fn a_lost_patch_can_be_withdrawn_unless_it_may_have_deleted_a_blocked_term() {
     assert!(withdraw().text.contains("<x:ada>, which is blocked"));
     cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     assert_eq!(withdraw().status, 202);
+}
+
+#[test]
+fn the_archive_in_use_is_no_former_one_however_it_was_spelt() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let place = cluster.directory().join("archive").display().to_string();
+    for argument in [&*format!("{place}/"), "--off", &place] {
+        assert!(!cluster.tessera(&["admin", "archive", argument]).contains("Delete"));
+    }
+    assert!(cluster.status(0)["former_archives"].is_null());
 }

@@ -249,3 +249,26 @@ fn a_revocation_on_two_disks_is_in_force_but_not_acknowledged() {
     });
     leaver.expect(&[("GET /status", "", "", 401)]);
 }
+
+#[test]
+fn a_revocation_refuses_neither_what_has_been_saved_nor_the_next_token() {
+    let mut cluster = guarded_cluster(1);
+    let pauses = "upload-after-save=sleep:1500@1,draft-before-publication=sleep:1500@1";
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", pauses)]);
+    cluster.tessera(&["init", "--nodes", "1"]);
+    let [first, second, third] = [1, 2, 3].map(|it| Holder::new(&cluster, &format!("write --name job~{it}")));
+    let revoke_at = |failpoint, name| {
+        wait_until(failpoint, || cluster.log(0).contains(failpoint));
+        cluster.tessera(&["admin", "revoke", name]);
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| revoke_at("failpoint upload-after-save", "job~1"));
+        first.expect(&[("POST /sparql", UPDATE, "INSERT DATA { <x:s> <x:p> 1 }", 200)]);
+    });
+    second.expect(&[("PUT /batches/night?draft=d", TURTLE, "<x:s> <x:p> 2 .", 201)]);
+    let publish =
+        format!("POST /drafts/d/publish?id={}", second.get("/drafts/d").json()["id"].as_str().unwrap());
+    let _open = begin(&second, &publish, "");
+    revoke_at("failpoint draft-before-publication", "job~2");
+    third.expect(&[(&publish, "", "", 200)]);
+}

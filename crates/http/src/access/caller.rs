@@ -41,6 +41,11 @@ impl Caller {
         self.identity.name.as_ref().map_or(address.to_string(), |name| format!("{name} at {address}"))
     }
 
+    /// The name and the end of its token. Two that agree in those are shut out together.
+    pub fn token(&self) -> (Option<String>, u64) {
+        (self.identity.name.clone(), self.identity.expiry)
+    }
+
     /// Whose its token is.
     pub fn holder(&self) -> Option<&str> {
         self.identity.name.as_deref().map(holder_of)

@@ -159,6 +159,13 @@ impl Uploads {
                 Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),
                 Err(ConsensusError::Unavailable(_)) => may_be_saved = true,
+                Err(ConsensusError::Refused(
+                    Refusal::Unauthorized(_) | Refusal::Forbidden(_) | Refusal::GuardsChanged,
+                )) if may_be_saved => {
+                    return Err(Error::unavailable(
+                        "the batch may have been saved before the guards changed; send it again under its id",
+                    ));
+                }
                 Err(ConsensusError::Refused(Refusal::ShortOfCopies(_) | Refusal::Superseded)) => {}
                 Err(ConsensusError::Refused(Refusal::Sealed | Refusal::Guarded | Refusal::Purging))
                     if is_patient => {}

@@ -4,7 +4,8 @@
 //! covers a note about a term, but not the rest of a list that contains the term.
 //!
 //! Such a node may as well be a patient or a cohort. So it goes with the terms only if it is *plain*: it has no class, name or label, links to
-//! no other IRI, and is linked, in either direction, only with the terms and with plain nodes. Any other is *unclear*, and a person must choose.
+//! no other IRI, and is linked, in either direction, only with the terms and with plain nodes. It must also have just one
+//! value, unless its link calls it an address or a note. Any other is *unclear*, and a person must choose.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,6 +27,7 @@ const PORTION_BYTES_MAX: usize = 16 << 20;
 
 /// A blank node with more triples, or more links to it, is unclear.
 const PLAIN_TRIPLES_MAX: usize = 1000;
+const REST: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#rest";
 const NIL: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#nil>";
 
 /// A triple and a graph that holds it.
@@ -91,15 +93,22 @@ impl Closure {
             let matches = self.triples(View::Asserted, &patterns, Some(PLAIN_TRIPLES_MAX + 1))?;
             let predicates =
                 self.names(View::Asserted, matches.iter().flatten().map(|it| it[1]).collect())?;
+            let ends_in = |predicate, words: &[&str]| {
+                let iri = predicates.iri(predicate).to_lowercase();
+                words.iter().any(|word| iri.ends_with(word))
+            };
             let is_telling = |&[_, predicate, object]: &[Id; 3]| {
-                let predicate = predicates.iri(predicate).to_lowercase();
-                ["name", "label"].iter().any(|word| predicate.ends_with(word))
+                ends_in(predicate, &["name", "label"])
                     || (object.is_resource() && !is_blank(&object) && Some(object) != nil)
             };
             for (&node, [own, links]) in some.iter().zip(matches.as_chunks().0) {
                 let is_large = own.len().max(links.len()) > PLAIN_TRIPLES_MAX;
+                let mut ties = own.iter().filter(|it| found.contains(*it)).chain(links);
+                let is_explained = ties.all(|it| ends_in(it[1], &["address", "about", "note"]));
                 let [own, links] = [own, links].map(|all| all.iter().filter(|it| !found.contains(*it)));
-                if is_large || own.clone().any(is_telling) {
+                let is_record =
+                    !is_explained && own.clone().filter(|it| !ends_in(it[1], &[REST])).count() > 1;
+                if is_large || is_record || own.clone().any(is_telling) {
                     unclear.insert(node);
                     continue;
                 }
