@@ -26,3 +26,4 @@ or belong to another fork. A wrong guess would lose a batch, where the wait cost
 
 **Fix.** No guess is needed: a batch's record keeps the job of its upload, and so still claims those chunks after a purge. That takes some 20 bytes.
 The chunks of a discarded draft, or those that one lost purge wrote and the next erased, still have no record and wait. The test is `a_chunk_that_a_lost_purge_had_erased_holds_up_no_later_purge`.
+An independent test of backups found the same wait after a lost seal, in `purge-waits-after-lost-seal`.

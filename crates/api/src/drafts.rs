@@ -72,6 +72,9 @@ pub struct PastDraft {
     /// One for each change. Release 0.4 gave none.
     #[serde(default)]
     pub links: Vec<Option<crate::Link>>,
+    /// If it has rules, the hash of the live ones that those are meant to replace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_rules: Option<[u8; 16]>,
 }
 
 /// One of the changes of a [`PastDraft`].

@@ -13,10 +13,12 @@ use tessera_catalog::{Bounds, LastPurge};
 use crate::Archive;
 use crate::store::{Damaged, checksum, checksum_in, if_sound, is_checksum};
 
-/// That of a whole [`Manifest`]. Format 1, which 0.1 wrote, lacks only what has defaults.
-const FORMAT: u32 = 2;
+/// That of a whole [`Manifest`]. Formats 1 and 2 lack only what has defaults. A release ignores fields that it does not know, so a new one needs new numbers.
+const FORMAT: u32 = 4;
 /// That of an [`Index`]. Only its pages name packs.
-const PAGED_FORMAT: u32 = 3;
+const PAGED_FORMAT: u32 = 5;
+/// The same in release 0.4.
+const OLD_PAGED_FORMAT: u32 = 3;
 
 /// The chunks of each batch, in order.
 pub type Chunks = BTreeMap<String, Vec<StoredChunk>>;
@@ -134,7 +136,7 @@ impl Archive {
     /// A backup, with all its pages if it has any.
     pub fn manifest(&self, name: &str) -> anyhow::Result<Manifest> {
         let (format, bytes) = self.manifest_text(name)?;
-        if format < PAGED_FORMAT {
+        if ![OLD_PAGED_FORMAT, PAGED_FORMAT].contains(&format) {
             return Ok(serde_json::from_slice(&bytes)?);
         }
         let Index { pages, .. } = serde_json::from_slice(&bytes)?;

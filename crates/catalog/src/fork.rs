@@ -70,6 +70,11 @@ impl Batch {
         self.purged.map_or_else(|| self.triples_hashed(), |purged| purged.triples_left)
     }
 
+    /// Whether it has taken away triples of which a lost batch may have more.
+    pub(crate) fn may_have_erased(&self) -> bool {
+        self.has_lost_deletions() || self.source.traces.is_erasure && self.withdrawn.is_none()
+    }
+
     /// Whether it is a patch that a purge has cut, here or in its draft.
     fn has_lost_deletions(&self) -> bool {
         self.source.kind == BatchKind::Patch
@@ -221,8 +226,8 @@ impl Catalog {
         Ok(())
     }
 
-    /// An erasure patches the live graphs and the drafts, wherever it finds its term. So a purged patch in either place
-    /// may have missed a lost batch in the other.
+    /// An erasure patches the live graphs and the drafts, wherever it finds its term. So one in either place, or a purged patch,
+    /// may have missed a lost batch in any. If it found nothing, it has left only its block.
     fn check_erasures<'a>(
         &self,
         fork: &mut Fork<'a>,
@@ -230,27 +235,35 @@ impl Catalog {
         forks: &HashMap<u64, u64>,
         accept_loss: bool,
     ) -> Result<(), Refusal> {
-        let give_up = |lost: &String, by: &String| match accept_loss {
-            true => Ok(()),
-            false => Err(Refusal::RemovedSince { lost: lost.clone(), by: by.clone() }),
+        let give_up = |lost: &String, by: Option<(&String, &Batch)>| match by {
+            _ if accept_loss => Ok(()),
+            Some((by, patch)) if patch.has_lost_deletions() => {
+                Err(Refusal::RemovedSince { lost: lost.clone(), by: by.clone() })
+            }
+            _ => Err(Refusal::ErasedSince(lost.clone())),
         };
-        let in_draft = self.purged_in_drafts_since(old).pop();
-        for (lost, by) in fork.lost.keys().filter_map(|lost| Some((*lost, in_draft?))) {
-            give_up(lost, by)?;
-            fork.given_up.insert(lost);
-        }
+        let (in_draft, has_blocked) = (self.erasures_in_drafts_since(old).pop(), self.has_blocked_since(old));
         let live =
-            self.all_batches().filter(|(_, it)| it.has_lost_deletions()).max_by_key(|(_, it)| it.sequence);
+            self.all_batches().filter(|(_, it)| it.may_have_erased()).max_by_key(|(_, it)| it.sequence);
+        let erasure_after = |sequence| live.filter(|(_, ours)| ours.sequence > sequence).or(in_draft);
+        // A lost erasure adds nothing.
+        for (lost, _) in fork.lost.iter().filter(|(_, it)| !it.source.traces.is_erasure) {
+            let by = erasure_after(fork.places[lost].after);
+            if by.is_some() || has_blocked {
+                give_up(lost, by)?;
+                fork.given_up.insert(lost);
+            }
+        }
         let withdrawn = BTreeSet::from_iter(old.drafts.iter().filter_map(|it| match &*it.record.change {
             DraftChange::Withdrawal(id) => Some((it.record.id, id)),
             _ => None,
         }));
         for theirs in old.drafts.iter().filter(|it| self.lacks(&it.record.event())) {
-            let Some((lost, _)) = theirs.record.change.as_batch() else { continue };
+            let Some((lost, batch)) = theirs.record.change.as_batch() else { continue };
             let after = theirs.record.link.and_then(|link| forks.get(&link.after));
-            let live = live.filter(|(_, ours)| after.is_none_or(|after| ours.sequence > *after));
-            let by = live.map(|(id, _)| id).or(in_draft);
-            if let Some(by) = by.filter(|_| !withdrawn.contains(&(theirs.record.id, lost))) {
+            let by = erasure_after(after.copied().unwrap_or(0)).filter(|_| !batch.source.traces.is_erasure);
+            // A blocked term keeps a draft from being published.
+            if by.is_some() && !withdrawn.contains(&(theirs.record.id, lost)) {
                 give_up(lost, by)?;
                 fork.given_up_in_drafts.insert(&theirs.key);
             }

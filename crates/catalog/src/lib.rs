@@ -30,6 +30,7 @@ mod jobs;
 mod ledger;
 mod loading;
 mod lost;
+mod lost_versions;
 mod nodes;
 mod options;
 mod partition_count;

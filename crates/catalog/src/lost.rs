@@ -284,6 +284,12 @@ impl Catalog {
         require(seen <= last_seen, &format!("the last version seen to be at least {seen}"))?;
 
         let next = last_seen + 1;
+        let lost_versions = Arc::new(self.lost_versions(old));
+        let named = |rules: &&crate::Rules| {
+            let id = RulesId::of(rules);
+            lost_versions.iter().any(|it| it.rules == id)
+        };
+        old.rule_sets.iter().filter(named).for_each(|rules| _ = self.add_rule_set(rules.clone()));
         let mut fork = self.find_fork(old, accept_loss, place)?;
         let mut rewritten = self.rewritten_there(old, forked_at);
         fork.keep_consistent(self, &mut rewritten, next);
@@ -301,7 +307,8 @@ impl Catalog {
         let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
         let awaited = awaited.map(|(id, batch)| (id.clone(), postponed(batch))).collect();
         let Restore { left_here, drafts, .. } = self.restore.clone().unwrap_or_default();
-        let mut restore = Restore { awaited, left_here, drafts, ..Restore::new(backup, last_seen) };
+        let mut restore =
+            Restore { awaited, left_here, drafts, lost_versions, ..Restore::new(backup, last_seen) };
         self.await_purged(&rewritten, &mut restore);
         let mut batches = Vec::from_iter(&old.batches);
         batches.sort_by_key(|(_, batch)| batch.sequence);

@@ -99,6 +99,7 @@ impl Catalog {
     /// Makes `closure` the next version, which lists all changes that were waiting.
     pub(crate) fn record_version(&mut self, closure: Arc<ClosureFiles>, triples: u64, at_ms: u64) -> u64 {
         let version = self.next_version();
+        self.record_lost_versions(version);
         let rules = self.add_rule_set(self.main.rules.clone());
         let listed = |is_listed: &dyn Fn(&Batch) -> bool| {
             self.in_sequence(self.pending_batches().filter(|(_, batch)| is_listed(batch)).map(|(id, _)| id))

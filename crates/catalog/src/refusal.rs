@@ -136,6 +136,10 @@ pub enum Refusal {
         "one side of the fork has withdrawn {0}, and the other has purged what that had removed; say --accept-data-loss to go without the lost one of those changes, or --keep-lost-batches to have neither the batch nor what it removed"
     )]
     WithdrawnAndPurged(String),
+    #[error(
+        "the lost batch {0} may name a term that has since been erased or blocked; say --accept-data-loss to restore such batches as withdrawn, or --keep-lost-batches to take them as they are, and then erase again"
+    )]
+    ErasedSince(String),
     #[error("a cluster that has lost history takes a backup only as a whole")]
     NeedsWholeHistory,
     #[error("there is no draft {0}")]
@@ -216,6 +220,7 @@ impl Refusal {
                 | Self::RemovedSince { .. }
                 | Self::TwoHistories(_)
                 | Self::TwoOrders(_)
+                | Self::ErasedSince(_)
                 | Self::WithdrawnAndPurged(_)
                 | Self::NeedsWholeHistory
                 | Self::HasBatches(_)

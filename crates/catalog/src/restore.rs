@@ -67,6 +67,9 @@ pub struct Restore {
     /// What the drafts are to be, until they are that.
     #[serde(default)]
     pub(crate) drafts: Option<RestoredDrafts>,
+    /// The records of lost versions that it is to bring back.
+    #[serde(default)]
+    pub(crate) lost_versions: Arc<Vec<Version>>,
     /// Whether it has been told of the backup's drafts. One that release 0.4 began has not.
     #[serde(default)]
     pub(crate) knows_drafts: bool,

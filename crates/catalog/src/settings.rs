@@ -97,6 +97,9 @@ impl Catalog {
         if may_forbid && !before.ptr_eq(&self.settings) {
             // A draft that waits for datasets must be checked again.
             self.give_up_publication(at_ms);
+            if kind == SettingKind::Blocked && changes.iter().any(|(_, value)| value.is_some()) {
+                self.last_block = Some(self.new_link_of_job());
+            }
         }
         self.take_effect(kind)
     }

@@ -149,7 +149,10 @@ pub struct Catalog {
     /// The id of the link of the last batch.
     #[serde(default)]
     pub(crate) last_link: u64,
-    /// The ids of all drafts and of their changes are below this. Release 0.4 did not record it.
+    /// That of the last blocking of a term. It is made like those in drafts.
+    #[serde(default)]
+    pub(crate) last_block: Option<tessera_api::Link>,
+    /// Its id, and those of all drafts and of their changes, are below this. Release 0.4 did not record it.
     #[serde(default)]
     pub(crate) drafts_below: Option<u64>,
     /// Of each draft that a restore by release 0.4 has brought back whole: the restore's last version seen, and the draft's name and date.

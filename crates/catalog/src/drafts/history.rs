@@ -23,6 +23,9 @@ pub struct DraftRecord {
     /// Tells it from a change at that position on another side of a fork. Release 0.4 gave none.
     #[serde(default)]
     pub link: Option<Link>,
+    /// The draft's [`replaced_rules`](Draft::replaced_rules).
+    #[serde(default)]
+    pub replaced_rules: Option<crate::RulesId>,
     /// The change.
     pub change: Arc<DraftChange>,
     /// Those of its chunks.
@@ -55,14 +58,15 @@ impl Catalog {
         self.drafts.iter().filter(|(_, draft)| draft.scratch.is_none())
     }
 
-    pub(super) fn new_link_in_draft(&mut self) -> Link {
+    /// Other histories can tell by its id whether they have had the change.
+    pub(crate) fn new_link_of_job(&mut self) -> Link {
         let id = self.new_job_id().0;
         self.drafts_below = Some(self.next_job);
         Link { id, after: self.last_link }
     }
 
     pub(super) fn link_next_change(&mut self, name: &str) {
-        let (link, draft) = (self.new_link_in_draft(), self.draft_mut(name));
+        let (link, draft) = (self.new_link_of_job(), self.draft_mut(name));
         draft.links.insert(draft.changes.len(), link);
     }
 
@@ -84,6 +88,7 @@ impl Catalog {
                     id: draft.id,
                     position,
                     link: draft.links.get(&position).copied(),
+                    replaced_rules: draft.replaced_rules,
                     change: change.clone(),
                     labels: chunks.filter_map(|chunk| self.label(chunk.file)).collect(),
                 });

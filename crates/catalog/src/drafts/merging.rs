@@ -36,8 +36,13 @@ impl History {
 }
 
 impl Catalog {
-    /// The patches in drafts that a purge has cut, and that some history in the backup never had.
-    pub(crate) fn purged_in_drafts_since(&self, old: &History) -> Vec<&String> {
+    /// Whether a term was blocked after some history in the backup had forked.
+    pub(crate) fn has_blocked_since(&self, old: &History) -> bool {
+        !is_common(old.sides_in(self).into_iter().flatten(), self.last_block)
+    }
+
+    /// The patches in drafts that may have erased a term, and that some history in the backup never had.
+    pub(crate) fn erasures_in_drafts_since(&self, old: &History) -> Vec<(&String, &Batch)> {
         let (sides, mut patches) = (old.sides_in(self).unwrap_or_default(), Vec::new());
         for (_, draft) in self.listed_drafts() {
             let contents = draft.contents();
@@ -45,8 +50,8 @@ impl Catalog {
             {
                 let is_new =
                     !is_common(sides.iter().copied(), draft.links.get(&draft.positions[id]).copied());
-                if is_new && batch.source.kind == BatchKind::Patch && batch.has_lost_triples() {
-                    patches.push(id);
+                if is_new && batch.may_have_erased() {
+                    patches.push((id, &**batch));
                 }
             }
         }
@@ -249,7 +254,7 @@ impl<'a> Merge<'a> {
             names.find(|name| self.drafts.iter().all(|it| it.draft.name != *name)).expect("an endless range");
         let (old, id) = (*id, if is_own && !has_ended { *id } else { self.catalog.new_job_id().0 });
         Arc::make_mut(&mut self.catalog.lost).ids_of_inherited.extend((!is_own).then_some((old, id)));
-        Planned { draft: ToDraft { name, ..draft.clone() }, id, changes: Vec::new() }
+        Planned { draft: ToDraft { name, ..draft.clone() }, id, replaced_rules: None, changes: Vec::new() }
     }
 
     /// Adds the `lost` changes of one draft.
@@ -294,7 +299,7 @@ impl<'a> Merge<'a> {
                     removes |= record.source.kind != BatchKind::Add;
                     if given_up.contains(&theirs.key) {
                         let (link, change) =
-                            (self.catalog.new_link_in_draft(), DraftChange::Withdrawal(new_id.clone()));
+                            (self.catalog.new_link_of_job(), DraftChange::Withdrawal(new_id.clone()));
                         planned.changes.push(PlannedChange {
                             link: Some(link),
                             change: change.into(),
@@ -309,10 +314,15 @@ impl<'a> Merge<'a> {
                     Some(Some(new_id)) => new.change = with_id(change, new_id),
                     None => {}
                 },
-                DraftChange::Rules(_) => {}
+                DraftChange::Rules(_) => {
+                    let later = &planned.changes[self.place_of(*link, &planned)..];
+                    if !later.iter().any(|it| matches!(*it.change, DraftChange::Rules(_))) {
+                        planned.replaced_rules = theirs.record.replaced_rules;
+                    }
+                }
             }
             if self.sides.is_none() {
-                new.link = Some(self.catalog.new_link_in_draft());
+                new.link = Some(self.catalog.new_link_of_job());
             }
             planned.changes.insert(self.place_of(*link, &planned), new);
         }

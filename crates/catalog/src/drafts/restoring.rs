@@ -52,6 +52,7 @@ pub(crate) struct RestoredDrafts {
 pub(super) struct Planned {
     pub draft: ToDraft,
     pub id: u64,
+    pub replaced_rules: Option<crate::RulesId>,
     pub changes: Vec<PlannedChange>,
 }
 
@@ -72,7 +73,7 @@ impl Planned {
         });
         let (name, sender) = (name.clone(), draft.owner.clone());
         let to = ToDraft { name, sender, at_ms: draft.created_ms, ..ToDraft::default() };
-        Self { draft: to, id: draft.id, changes: changes.collect() }
+        Self { draft: to, id: draft.id, replaced_rules: draft.replaced_rules, changes: changes.collect() }
     }
 }
 
@@ -191,6 +192,7 @@ impl Catalog {
         let before = self.drafts.get(&name).map(|it| Draft::clone(it)).unwrap_or_default();
         let mut draft =
             Draft { id: planned.id, owner, created_ms, changes, positions, links, is_partial, ..before };
+        draft.replaced_rules = planned.replaced_rules;
         let mut withdrawn = std::collections::BTreeSet::new();
         for PlannedChange { link, mut change, key } in planned.changes.iter().cloned() {
             match Arc::make_mut(&mut change) {

@@ -346,3 +346,52 @@ fn a_chunk_that_a_lost_purge_had_erased_holds_up_no_later_purge() {
     wait_until("no disk has the chunk", || site.on_disk("a-mistake").is_empty());
     site.ok("admin purge", "");
 }
+
+#[test]
+fn a_lost_batch_passes_an_unpurged_erasure_or_a_block_only_on_request() {
+    for command in ["erase --yes --no-purge <x:leaver>", "admin block <x:leaver>"] {
+        let (site, place) = Site::forked(
+            |site| site.add_gene("", "leaver"),
+            |site| drop(site.update("--id lost", "INSERT DATA { :leaver :is :ill }")),
+            |site| drop(site.ok(command, "")),
+        );
+        assert!(site.fails(TAKE_BACK, &place).contains("since been erased or blocked"), "{command}");
+        site.ok(&format!("{TAKE_BACK} --accept-data-loss"), &place);
+        assert_eq!(site.select("", "?x :is :ill"), "");
+    }
+}
+
+#[test]
+fn a_restored_draft_does_not_undo_later_rules() {
+    let old = Site::start(1);
+    old.ok("admin rules --draft edit rdfs", "");
+    old.ok("admin rules rdfs equality", "");
+    old.ok("backup", &old.path("backup"));
+    let new = Site::restored_from(&old.path("backup"));
+    assert!(new.fails("draft publish edit", "").contains("would undo a later change of the live rules"));
+}
+
+#[test]
+fn a_cluster_that_has_done_nothing_since_gets_the_records_of_lost_versions_back() {
+    let records = |site: &Site| {
+        ["versions/2", "versions/3", "batches/lost"].map(|it| site.json("GET", &format!("/{it}")))
+    };
+    let before = std::cell::OnceCell::new();
+    let common = |site: &Site| {
+        site.ok("admin block <x:stranger>", "");
+        site.add_gene("", "first");
+    };
+    let lost = |site: &Site| {
+        site.add_gene("", "lost");
+        site.ok("withdraw first", "");
+        site.add_gene("", "last");
+        before.set(records(site)).unwrap();
+        site.add_gene("--draft sync --no-wait", "recorded-after-it");
+    };
+    let (site, place) = Site::forked(common, lost, |_| {});
+    site.ok(TAKE_BACK, &place);
+    assert_eq!(Some(&records(&site)), before.get());
+    assert_eq!(site.genes(""), "last lost");
+    site.ok("verify", "");
+    assert!(site.ok("diff --since 1", "").contains("x:lost"));
+}

@@ -22,7 +22,7 @@ const SEPARATOR: char = '\u{1f}';
 /// The drafts that these `records` tell of. Each draft's must be in order.
 pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<PastDraft> {
     let mut drafts = BTreeMap::new();
-    for DraftRecord { draft, id, link, change, labels, .. } in records {
+    for DraftRecord { draft, id, link, replaced_rules, change, labels, .. } in records {
         let change = match &**change {
             DraftChange::Batch { id: batch, record, update } => {
                 let checksums =
@@ -37,10 +37,18 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
         };
         let ToDraft { name: draft, sender: owner, at_ms: created_ms, .. } = draft.clone();
         let (changes, links) = Default::default();
-        let past =
-            drafts.entry(*id).or_insert(PastDraft { draft, id: *id, owner, created_ms, changes, links });
+        let past = drafts.entry(*id).or_insert(PastDraft {
+            draft,
+            id: *id,
+            owner,
+            created_ms,
+            changes,
+            links,
+            replaced_rules: None,
+        });
         past.changes.push(change);
         past.links.push(*link);
+        past.replaced_rules = replaced_rules.map(|it| it.0).or(past.replaced_rules);
     }
     drafts.into_values().collect()
 }
@@ -50,7 +58,15 @@ pub(crate) fn describe_all(catalog: &Catalog) -> Vec<PastDraft> {
     let mut drafts = describe(&catalog.draft_records_since(&Catalog::default()));
     for (name, it) in catalog.listed_drafts().filter(|(_, it)| it.changes.is_empty()) {
         let (draft, owner, changes, links) = (name.clone(), it.owner.clone(), Vec::new(), Vec::new());
-        drafts.push(PastDraft { draft, id: it.id, owner, created_ms: it.created_ms, changes, links });
+        drafts.push(PastDraft {
+            draft,
+            id: it.id,
+            owner,
+            created_ms: it.created_ms,
+            changes,
+            links,
+            replaced_rules: None,
+        });
     }
     drafts
 }
@@ -127,7 +143,9 @@ pub(crate) fn changes_in(drafts: Vec<PastDraft>) -> Result<Vec<BackedUpChange>, 
                 }
             });
             let (draft, id, link) = (draft.clone(), past.id, past.link(position));
-            let record = DraftRecord { draft, id, position, link, change, labels: Vec::new() };
+            let replaced_rules = past.replaced_rules.map(tessera_catalog::RulesId);
+            let record =
+                DraftRecord { draft, id, position, link, replaced_rules, change, labels: Vec::new() };
             all.push(BackedUpChange { record, key, chunks });
         }
     }

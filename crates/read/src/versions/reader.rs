@@ -132,7 +132,7 @@ pub fn find_version(catalog: &Catalog, number: Option<u64>) -> Result<&tessera_c
     };
     catalog.version(number).filter(|_| !is_preview(number)).ok_or_else(|| match &catalog.restore {
         Some(restore) if number <= restore.last_seen => {
-            Error::Gone(format!("version {number} is not in the backup that this cluster was restored from"))
+            Error::Gone(format!("version {number} is not in the history that this cluster has restored"))
         }
         _ if number <= catalog.ledger.end().version => dropped(number),
         _ => Error::NotFound(format!("version {number} has not been published")),
