@@ -24,10 +24,17 @@ fn assert_publishes_the_draft(cluster: &Cluster, source: &Cluster) {
 #[test]
 fn drafts_datasets_tags_and_sealed_records_are_found_and_again_after_a_restart() {
     let mut cluster = unpacked_from("0.4", "curated", 3);
+    let mut expected = answers(&cluster);
+    // Backups now also have what `admin keep-changes` has set.
+    let history = &mut expected.get_mut("/admin/backup").unwrap().1;
+    let mut parsed: serde_json::Value = history.parse().unwrap();
+    let kept = serde_json::json!({"kind": "option", "name": "keep-changes", "value": "6311520000000"});
+    parsed["settings"].as_array_mut().unwrap().push(kept);
+    *history = parsed.to_string();
     for _ in 0..2 {
         cluster.running().into_iter().for_each(|node| cluster.kill(node));
         start(&mut cluster);
-        assert_answers(&cluster, answers(&cluster));
+        assert_answers(&cluster, expected.clone());
     }
     assert_publishes_the_draft(&cluster, &cluster);
     assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path.contains("cited")));
