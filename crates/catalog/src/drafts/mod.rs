@@ -409,6 +409,16 @@ impl Catalog {
                 self.end_attempt(crate::Slot::Side, "one of its batches was saved outside the draft too");
             }
             self.draft_mut(name).rename(id, &other);
+            for loading in
+                self.draft_runs_mut().filter(|it| it.draft == *name).flat_map(|it| &mut it.run.loading)
+            {
+                let crate::Changeset { batches, forgotten, .. } = &mut Arc::make_mut(loading).changeset;
+                batches
+                    .iter_mut()
+                    .chain(forgotten)
+                    .filter(|it| *it == id)
+                    .for_each(|it| it.clone_from(&other));
+            }
         }
     }
 

@@ -201,3 +201,40 @@ fn a_run_waits_for_the_holders_of_its_batch_and_lets_other_drafts_go_first() {
     paused.iter().for_each(|node| site.signal(*node, Signal::CONT));
     wait_until("the run ends", || ask("GET", &run, "").json()["state"] == "published");
 }
+
+#[test]
+fn a_dated_name_is_no_change_and_a_patch_follows_the_file_before_it() {
+    let site = Site::start(1);
+    let patch = site.directory().join("no-b.rdfp");
+    std::fs::write(&patch, "D <x:b> <x:is> <x:here> .\n").unwrap();
+    for (day, expected) in [(1, "a e1"), (2, "a e1 e2")] {
+        site.ok("ingest --replace --graph x:g", &site.file(&format!("lab-{day}.ttl"), ":a :is :here ."));
+        site.update("", &format!("INSERT DATA {{ GRAPH :g {{ :e{day} :is :here }} }}"));
+        let added = site.file("added.ttl", &format!(":b :is :here ; :day {day} ."));
+        site.ok(&format!("ingest --graph x:h {added}"), patch.to_str().unwrap());
+        site.ok("run", "");
+        assert_eq!(site.select("", "?x :is :here"), expected);
+    }
+}
+
+#[test]
+fn a_batch_that_goes_live_amid_the_loading_of_its_draft_hides_no_other() {
+    let mut site = Site(Cluster::stopped(TESSERA, 1));
+    site.environment.push(("TESSERA_PORTION_TRIPLES".into(), "1".into()));
+    site.environment.push(("TESSERA_FAILPOINTS".into(), "worker-after-round=sleep:150".into()));
+    site.start_all();
+    site.init();
+    let put = |id: &str, text: &str| {
+        assert_eq!(site.ask("PUT", &format!("/batches/{id}"), "text/turtle", text).status, 201)
+    };
+    (0..8).for_each(|number| put(&format!("own{number}?draft=night"), &format!("<x:own> <x:is> {number} .")));
+    put("empty?draft=night", "");
+    (0..9).for_each(|number| put(&format!("live{number}"), "<x:live> <x:is> 1 ."));
+    let run = format!("/runs/{}", site.json("POST", "/runs?draft=night")["run"]);
+    wait_until("a portion is loaded", || site.json("GET", &run)["rounds"][0].is_object());
+    // It gets the number that the draft's next batch has in its closure.
+    put("empty", "");
+    wait_until("the run ends", || site.json("GET", &run)["state"] == "published");
+    put("last?draft=night", "<x:last> <x:is> <x:here> .");
+    assert_eq!(site.select("--draft night", "?x :is :here"), "last");
+}

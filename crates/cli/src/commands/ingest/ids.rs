@@ -4,7 +4,7 @@
 //! saved is passed over. If it is to be [applied anew](super::repeat), it gets `-2`, `-3` and so on after that id, and keeps its blank nodes.
 
 use anyhow::Context;
-use tessera_api::{Batch, ListedBatch};
+use tessera_api::{Batch, ListedBatch, Part};
 use tessera_rdf::means_unnamed_graph;
 
 use super::digest::Digests;
@@ -90,7 +90,9 @@ impl Ingest {
         let mut ids = found.map(|(it, imports)| (it, digests.id(&content, imports)));
         let earlier = ids.find(|(it, id)| it.batch.batch.starts_with(id));
         let mut id = earlier.map_or_else(|| digests.id(&content, &upload.imports), |(_, id)| id);
-        if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
+        if let Some(same) = self.in_force_under_another_name(upload, &id[digests.prefix.len()..])? {
+            id = same;
+        } else if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
             let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
             if used.contains(&id_of_0_3) {
                 id = id_of_0_3;
@@ -99,6 +101,20 @@ impl Ingest {
             }
         }
         Ok(upload.derived_id.get_or_init(|| id))
+    }
+
+    /// A source may put the date into the name of a file that has not changed. This gives the first id that has its `hash`.
+    fn in_force_under_another_name(&self, upload: &Upload, hash: &str) -> anyhow::Result<Option<String>> {
+        let mut files =
+            if self.args.replace && !upload.is_import { self.client.replacements()? } else { Vec::new() };
+        files.retain(|it| {
+            it.source.graph.as_deref() == upload.named_graph()
+                && it.withdrawn.is_none()
+                && it.source.is_replacing_file(&it.batch.batch)
+        });
+        let last = files.into_iter().max_by_key(|it| it.batch.sequence);
+        let id = last.filter(|it| it.source.part(&it.batch.batch) == Part::Own).map(|it| it.batch.batch);
+        Ok(id.and_then(|id| Some(format!("{}{hash}", id.split_once(hash)?.0))))
     }
 
     /// Only the cluster can tell, by comparing the file with the batch.

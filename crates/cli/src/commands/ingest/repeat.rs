@@ -1,8 +1,8 @@
 //! Whether a file that has been saved is applied anew.
 //!
 //! An edit, a correction or an erasure is no reason: the same file would only take it back. A file is due again once another has replaced
-//! its graph, as when one goes back to an earlier release. It is also due if a file that was itself applied anew has undone it. So a job
-//! whose steps undo each other leaves the same graphs each time.
+//! its graph, as when one goes back to an earlier release. It is also due if an earlier file of the same command has undone it,
+//! or one that was itself applied anew. So a job whose steps undo each other leaves the same graphs each time.
 
 use std::collections::BTreeSet;
 
@@ -30,13 +30,14 @@ impl Ingest {
         let record =
             self.client.batches_beginning(&saved.batch)?.into_iter().find(|it| it.batch.batch == saved.batch);
         let record = record.context("its batch is no longer listed")?;
+        let may_be_erased = undoing.iter().any(|other| may_be_erasure(other, &record));
         let Some(cause) = self.superseding(upload, &record, undoing)? else {
             self.progress.line(format!(
                 "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
             ));
             return Ok(false);
         };
-        if self.may_be_erased(&record)? {
+        if may_be_erased {
             return Err(bad_input(format!(
                 "{name} was saved before an erasure, and might bring back what that erased. \
                  Take that out of the file, or pass --again if it has none of it"
@@ -74,7 +75,11 @@ impl Ingest {
                 self.client.replacements()?.into_iter().filter(|it| it.batch.sequence > own.batch.sequence);
             undoing.extend(later.filter(|it| it.withdrawn.is_none()));
         }
-        undoing.retain(|it| it.source.is_replacing_file(&it.batch.batch) || is_of_repeat(&it.batch.batch));
+        let earlier = self.uploads[..upload.position].iter().filter(|_| !self.args.replace);
+        let earlier = earlier.map(|file| self.derived_id(file)).collect::<anyhow::Result<Vec<_>>>()?;
+        undoing.retain(|ListedBatch { batch: Batch { batch: id, .. }, source, .. }| {
+            source.is_replacing_file(id) || is_of_repeat(id) || earlier.contains(&id.as_str())
+        });
         if undoing.is_empty() {
             return Ok(None);
         }
@@ -105,16 +110,10 @@ impl Ingest {
         }
         Ok(graphs)
     }
+}
 
-    /// Whether an erasure may have taken triples out of a batch. A purge leaves no trace of which those were.
-    fn may_be_erased(&self, own: &ListedBatch) -> anyhow::Result<bool> {
-        if !own.purged.is_some_and(|it| it.triples_left < it.triples_sent || it.version.is_none()) {
-            return Ok(false);
-        }
-        let is_later =
-            |it: &ListedBatch| it.source.kind == BatchKind::Patch && it.batch.sequence > own.batch.sequence;
-        // A token that is confined to datasets is shown no erasures.
-        Ok(self.client.own_datasets()?.is_some()
-            || self.client.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later))
-    }
+/// For a batch that may have undone the file's `own`. A token that is confined to datasets is not told which.
+fn may_be_erasure(ListedBatch { batch, source, .. }: &ListedBatch, own: &ListedBatch) -> bool {
+    (source.kind == BatchKind::Patch && batch.batch.starts_with(ERASURE_PREFIX))
+        || (batch.batch.is_empty() && own.purged.is_some())
 }
