@@ -61,6 +61,6 @@ that comes before it is saved has it evaluated again, and it needs no catching u
 In a dataset the third graph may be hidden, and to ask would tell of it.
 
 ## What is left
-- Only what other graphs hold *now* counts. Copy a graph, drop the copy, replace the graph, and withdraw the drop: the copy then shares the unchanged structures with the new release. To see that coming would take reading every patch ever saved.
+- What other graphs [once held](bugs/input-withdrawal-merges-blank-nodes.md) now counts too, and [a graph of a dataset](bugs/input-dataset-moves-hidden-fact-to-new-release.md) keeps no node.
 - A release that comes by `COPY`, or by a `MOVE` in a dataset, has the staging graph's nodes.
 - Both releases' triples with blank nodes must fit in memory, as one had to before.

@@ -50,6 +50,8 @@ pub const DATASET_HEADER: &str = "tessera-dataset";
 pub const BATCH_HEADER: &str = "tessera-batch";
 /// The header with which an operator's request says what `GET /admin/turn` answered before it was sent.
 pub const TURN_HEADER: &str = "tessera-turn";
+/// The header with a random number, which is the same in each try of a change to a draft.
+pub const REQUEST_HEADER: &str = "tessera-request";
 /// How the ids of the patches of `tessera erase` begin.
 pub const ERASURE_PREFIX: &str = "erase-";
 /// How the ids begin of the batches in which `tessera ingest --replace` fills the graph of an import.

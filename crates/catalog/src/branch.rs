@@ -43,6 +43,9 @@ pub struct Branch {
     /// The number of that draft's closure, as it was checked.
     #[serde(default)]
     pub(crate) next_preview: u64,
+    /// The job that has yet to pass the closures of its datasets.
+    #[serde(default)]
+    pub(crate) checker: Option<crate::JobId>,
     /// How long its version is to stay at least.
     #[serde(default)]
     pub(crate) draft_kept_ms: u64,

@@ -158,7 +158,16 @@ pub enum Command {
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
     /// If the draft changes datasets, it only starts the [`Outcome::Run`] that publishes the draft once they are ready.
     /// The version and the one before it stay for `kept_ms`, so that there is time to tag it and to see what it changed.
-    PublishDraft { job: Option<JobId>, draft: PublishedDraft, preview: u64, kept_ms: u64, at_ms: u64 },
+    PublishDraft {
+        job: Option<JobId>,
+        checker: Option<JobId>,
+        draft: PublishedDraft,
+        preview: u64,
+        kept_ms: u64,
+        at_ms: u64,
+    },
+    /// The `checker` of a publication has found nothing wrong in the [datasets](crate::Catalog::datasets_to_check).
+    PassDatasets { checker: JobId, at_ms: u64 },
     /// Forgets the draft of this name and id, unless it has had more than so many `changes`.
     DiscardDraft {
         draft: String,

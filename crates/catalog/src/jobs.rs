@@ -40,6 +40,8 @@ pub enum Purpose {
     Publication(String),
     /// Keeping what an upload has written until its release is saved. A purge closes it.
     Holding(Arc<crate::HeldBatch>),
+    /// Checking the closures that the publication of a draft makes for the datasets.
+    Check,
 }
 
 impl Catalog {

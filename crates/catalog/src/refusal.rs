@@ -162,6 +162,8 @@ pub enum Refusal {
     TooManyDatasets(usize),
     #[error("there are {0} drafts already; publish or discard one first")]
     TooManyDrafts(usize),
+    #[error("nothing was changed, as draft {0} has been discarded since this request first changed it")]
+    Discarded(String),
     #[error("all drafts together have at most {0}; publish or discard one first")]
     DraftsFull(String),
     #[error("there is another draft {0}")]
@@ -203,6 +205,7 @@ impl Refusal {
                 | Self::OtherDataset(_)
                 | Self::TooManyDatasets(_)
                 | Self::TooManyDrafts(_)
+                | Self::Discarded(_)
                 | Self::DraftsFull(_)
                 | Self::OtherDraft(_)
                 | Self::UnknownTag(_)

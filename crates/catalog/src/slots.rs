@@ -83,6 +83,7 @@ impl Catalog {
         let has_no_memory =
             self.attempt(Slot::Live).is_some_and(|live| !live.is_beside) || self.purge_to_rewrite().is_some();
         match slot {
+            Slot::Live if !self.datasets_to_check().is_empty() => Err(Refusal::Busy),
             Slot::Live => self.check_zones().and(self.check_remains()),
             Slot::Side if has_no_memory => Err(Refusal::Busy),
             Slot::Side => Ok(()),

@@ -144,6 +144,9 @@ pub struct Catalog {
     /// How many drafts have been published or discarded.
     #[serde(default)]
     pub(crate) drafts_ended: u64,
+    /// The last [requests](crate::ToDraft::request) whose changes were discarded with their drafts.
+    #[serde(default)]
+    pub(crate) discarded_requests: imbl::Vector<u64>,
     #[serde(default)]
     pub(crate) draft_purge: Option<Arc<DraftPurge>>,
     /// The id of the link of the last batch.
@@ -202,6 +205,7 @@ impl Catalog {
             | C::StartDraftRun { .. }
             | C::CatchUpDraft { .. }
             | C::PublishDraft { .. }
+            | C::PassDatasets { .. }
             | C::DiscardDraft { .. }
             | C::RestoreInDraft { .. }
             | C::Purge { .. }
@@ -216,6 +220,7 @@ impl Catalog {
             | C::Withdraw { .. }
             | C::SetRules { .. }
             | C::PublishDraft { .. }
+            | C::PassDatasets { .. }
                 if let Err(refusal) = self.check_zones() =>
             {
                 return Err(refusal);
@@ -301,8 +306,9 @@ impl Catalog {
                 return self.start_draft_run(draft, (*rebase, *changes), *at_ms).map(Outcome::Run);
             }
             C::CatchUpDraft { draft } => self.catch_up_draft(draft)?,
-            C::PublishDraft { job, draft, preview, kept_ms, at_ms } => {
-                self.main.draft_kept_ms = *kept_ms;
+            C::PassDatasets { checker, at_ms } => return self.pass_datasets(*checker, *at_ms),
+            C::PublishDraft { job, checker, draft, preview, kept_ms, at_ms } => {
+                (self.main.draft_kept_ms, self.main.checker) = (*kept_ms, *checker);
                 return self.publish_draft(*job, draft, *preview, *at_ms);
             }
             C::CreateDataset { definition, at_ms } => self.create_dataset(definition, *at_ms)?,

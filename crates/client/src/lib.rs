@@ -73,6 +73,8 @@ pub struct Client {
     /// The node whose turn it is to get an upload.
     next_upload: AtomicUsize,
     ever_answered: AtomicBool,
+    /// Keeps a try that a proxy delivers late out of the next draft, once its own has been discarded.
+    request_number: u64,
     http: reqwest::Client,
     /// For requests that are not safe to arrive late. The kernel stops sending one before the client turns to another node.
     http_in_time: reqwest::Client,
@@ -149,6 +151,7 @@ impl Client {
         };
         let (http, http_in_time) = (connections(false)?, connections(true)?);
         Ok(Self {
+            request_number: fastrand::u64(..),
             settings,
             nodes,
             preferred: AtomicUsize::new(preferred),
@@ -176,8 +179,11 @@ impl Client {
         if let Some(draft) = self.draft().filter(|_| takes_a_draft) {
             url.query_pairs_mut().append_pair("draft", draft);
         }
-        let request =
+        let mut request =
             if may_come_late(&method, path) { &self.http } else { &self.http_in_time }.request(method, url);
+        if self.draft().is_some() {
+            request = request.header(tessera_api::REQUEST_HEADER, self.request_number);
+        }
         match &self.settings.token {
             Some(token) => request.bearer_auth(token.trim()),
             None => request,

@@ -130,6 +130,7 @@ impl Ordering {
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::Close { .. }
             | C::OpenScratchDraft { .. }
+            | C::PassDatasets { .. }
             | C::NoteArchive { .. }
             | C::RestorePart { .. }
             | C::RestoreInDraft { .. }

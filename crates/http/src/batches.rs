@@ -190,13 +190,12 @@ async fn save(
         sender,
         imports,
         again,
-        request: None,
         condition,
         is_patient: false,
         is_erasure: erasure,
         writable: caller.writable.clone(),
         draft: draft.0,
-        update: None,
+        ..caller.new_batch(String::new(), BatchKind::Add)
     };
     let (created, batch) = save_body(&uploads, new, &headers, body).await?;
     if hold.is_some() && created {

@@ -4,13 +4,17 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, DraftChange, DraftUpdate, Refusal, RulesId};
+use tessera_catalog::{Batch, Catalog, Command, Draft, DraftChange, DraftUpdate, JobId, Refusal, RulesId};
+use tessera_failpoints::failpoint;
 use tessera_ingest::DescribeUpdate;
+use tessera_node::now_ms;
 use tessera_query::sparql::Outline;
 use tessera_read::{Digests, UpdateRequest};
+use tokio::time::timeout;
 
 use crate::publication::Publication;
 use crate::update_steps::{Circumstances, Evaluation};
+use crate::write::CHECK_EVERY;
 use crate::{Problem, Role};
 
 const SEND_AGAIN: &str = "Withdraw that batch from the draft, and send the update again";
@@ -46,7 +50,55 @@ impl KeptUpdate {
     }
 }
 
+pub(crate) fn has_update_that_reads(draft: &Draft) -> bool {
+    draft.changes.values().any(|change| match &**change {
+        DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => kept != "null",
+        _ => false,
+    })
+}
+
+/// So many changes of a draft are known to share no blank node with the live batches up to this version.
+#[derive(Default)]
+pub(crate) struct Checked(Option<(usize, u64)>);
+
 impl Publication<'_> {
+    /// Refuses a replacement that has kept a blank node which a live batch has since put into another graph.
+    pub async fn check_labels(&self, catalog: &Arc<Catalog>, checked: &mut Checked) -> Result<(), Problem> {
+        let draft = catalog.draft(self.name)?;
+        let since = checked.0.filter(|it| it.0 == draft.changes.len()).map_or(draft.first_base, |it| it.1);
+        if let Some(id) = self.uploads.replacement_with_shared_nodes(catalog, draft, since).await? {
+            return Err(self.refusal(&format!(
+                "its replacement {id} has kept blank nodes of the earlier release, which a live change has since put into another graph. \
+                 Withdraw that batch from the draft, and send the file again under a new --id"
+            )));
+        }
+        checked.0 = Some((draft.changes.len(), catalog.latest().version));
+        Ok(())
+    }
+
+    /// Waits until the `run` of the publication has made the closures of the datasets, and lets it go on unless they have a new contradiction.
+    pub async fn check_datasets(&self, run: u64, checker: JobId) -> Result<(), Problem> {
+        let is_over = |catalog: &Catalog| catalog.main.run.as_ref().is_none_or(|it| it.id != run);
+        let mut catalogs = self.node.consensus.watch();
+        let is_due = |catalog: &Arc<Catalog>| is_over(catalog) || !catalog.datasets_to_check().is_empty();
+        let catalog = loop {
+            if let Ok(Ok(due)) = timeout(CHECK_EVERY, catalogs.wait_for(is_due)).await {
+                break due.clone();
+            }
+            self.node.catalog().await?;
+        };
+        if is_over(&catalog) {
+            return Ok(());
+        }
+        failpoint("draft-before-checking-datasets");
+        let objections = self.reads.queries.objections_to_datasets(&catalog).await?;
+        if !objections.is_empty() {
+            self.node.propose(Command::Close { job: checker }).await?;
+            return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
+        }
+        Ok(self.node.propose(Command::PassDatasets { checker, at_ms: now_ms() }).await.map(drop)?)
+    }
+
     pub fn check_records(&self, catalog: &Catalog) -> Result<(), Problem> {
         let (draft, live_rules) = (catalog.draft(self.name)?, RulesId::of(&catalog.main.rules));
         let own_rules = draft.contents().rules;

@@ -36,7 +36,14 @@ impl InDraft {
         }
         let mut sender = Caller::of(head).sender();
         sender.truncate(sender.floor_char_boundary(OWNER_BYTES_MAX));
-        self.0 = Some(ToDraft { name: name.to_owned(), sender, at_ms: now_ms(), if_closure: None });
+        let number = |value: &axum::http::HeaderValue| value.to_str().ok()?.parse().ok();
+        let invalid = || Problem::bad_request("Tessera-Request must be a number of up to 64 bits");
+        let request = head
+            .headers
+            .get(tessera_api::REQUEST_HEADER)
+            .map(|it| number(it).ok_or_else(invalid))
+            .transpose()?;
+        self.0 = Some(ToDraft { name: name.to_owned(), sender, at_ms: now_ms(), if_closure: None, request });
         Ok(())
     }
 

@@ -9,13 +9,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessera_catalog::{Catalog, Command, DraftChange, Outcome, PublishedDraft, Purpose, Refusal, RunState};
+use tessera_catalog::{Catalog, Command, JobId, Outcome, PublishedDraft, Purpose, Refusal, RunState};
 use tessera_consensus::OpenJob;
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node, now_ms};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
+use crate::draft_checks::{Checked, has_update_that_reads};
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -38,6 +39,7 @@ struct Tries {
     /// Whether the draft takes in live changes, and is not run again on them.
     catches_up: bool,
     failing: Failing,
+    checked: Checked,
 }
 
 /// One request to publish a draft.
@@ -86,10 +88,8 @@ impl Publication<'_> {
             tries.catches_up |= draft.is_slow(QUICK);
             let was_run =
                 draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
-            let reads =
-                |change: &Arc<DraftChange>| matches!(**change, DraftChange::Batch { update: Some(_), .. });
             // To try an update again takes the closure of the changes before it, so no try would be any quicker.
-            let free_max = if !self.force && draft.changes.values().any(reads) { 1 } else { FREE_TRIES_MAX };
+            let free_max = if !self.force && has_update_that_reads(draft) { 1 } else { FREE_TRIES_MAX };
             drop(catalog);
             if let Some(version) = self.try_once(tries, may_publish).await? {
                 return Ok(version);
@@ -166,6 +166,7 @@ impl Publication<'_> {
             return Ok(None);
         }
         if !self.force {
+            self.check_labels(&catalog, &mut tries.checked).await?;
             self.check_updates(&catalog).await?;
         }
         let reader = self
@@ -193,14 +194,22 @@ impl Publication<'_> {
         failpoint("draft-before-publication");
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
         let job = tries.job.as_ref().map(OpenJob::id);
+        let checking = match self.force || now.datasets.is_empty() {
+            true => None,
+            false => Some(self.node.consensus.open(Purpose::Check).await?),
+        };
+        let checker = checking.as_ref().map(OpenJob::id);
         let kept_ms = self.node.config.keep_named.as_millis() as u64;
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
         let version = match self
-            .propose(&catalog, Command::PublishDraft { job, draft, preview, kept_ms, at_ms: now_ms() })
+            .propose(
+                &catalog,
+                Command::PublishDraft { job, checker, draft, preview, kept_ms, at_ms: now_ms() },
+            )
             .await
         {
             Ok(Outcome::Version(version)) => Some(version),
-            Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base).await?,
+            Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base, checker).await?,
             Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),
             Err(Error::Refused(Refusal::Outdated)) => None,
             Err(Error::Refused(Refusal::PartitionShortOfCopies(_))) => {
@@ -216,7 +225,15 @@ impl Publication<'_> {
     }
 
     /// Gives the version that `run` makes of the draft on its `base`, or `None` if the draft is to be tried again.
-    async fn wait_for_datasets(&self, run: u64, base: u64) -> Result<Option<u64>, Problem> {
+    async fn wait_for_datasets(
+        &self,
+        run: u64,
+        base: u64,
+        checker: Option<JobId>,
+    ) -> Result<Option<u64>, Problem> {
+        if let Some(checker) = checker {
+            self.check_datasets(run, checker).await?;
+        }
         let report = until_ended(self.node, run).await?.report(run).cloned();
         let report = report.ok_or_else(|| Problem::retry(format!("the report of run {run} is gone")))?;
         match &report.state {

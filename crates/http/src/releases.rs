@@ -194,6 +194,7 @@ impl Publication<'_> {
             sender: draft.owner.clone(),
             at_ms: now_ms(),
             if_closure: None,
+            request: None,
         };
         let command = Command::WithdrawInDraft {
             draft,

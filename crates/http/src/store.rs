@@ -11,7 +11,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind};
+use tessera_api::{Batch, BatchKind, GraphPatterns};
 use tessera_catalog::{Catalog, Position};
 use tessera_ingest::Condition;
 use tessera_node::{Error, Node};
@@ -90,6 +90,7 @@ pub(crate) async fn write(
     let write = WriteRequest::new(&head, InDraft::of(&head), target.wait.unwrap_or(true)).await?;
     let kind = if head.method == Method::POST { BatchKind::Add } else { BatchKind::Replace };
     let mut new = write.batch(kind, graph.clone());
+    new.has_one_graph = !is_dataset;
     let is_readable = write.caller.readable.has(graph.as_deref());
     match header(&head, IF_NONE_MATCH) {
         "" => {}
@@ -122,7 +123,7 @@ pub(crate) async fn write(
     write.respond(&reads, batch, if creates { StatusCode::CREATED } else { StatusCode::OK }).await
 }
 
-/// Whether `graph` held anything just before `batch`. Of the earlier batches of its own version, only those that name the graph count.
+/// Whether `graph` may have held anything just before `batch`.
 async fn existed_before(
     catalog: &Catalog,
     reads: &Reads,
@@ -130,17 +131,23 @@ async fn existed_before(
     batch: &Batch,
 ) -> Result<bool, Error> {
     let alongside = match catalog.version(batch.version) {
-        Some(record) => Vec::from_iter(record.batches.iter().flat_map(|id| catalog.batch(id))),
+        Some(record) => record
+            .batches
+            .iter()
+            .chain(&record.withdrawn)
+            .map(|id| catalog.batch(id))
+            .collect::<Result<_, _>>()?,
         None => Vec::from_iter(catalog.pending_batches().map(|(_, it)| it)),
     };
-    let decides = |it: &&tessera_catalog::Batch| match it.source.kind {
-        BatchKind::Replace => true,
-        BatchKind::Add => it.triples() > 0 && graph.is_some(),
-        BatchKind::Patch => false,
+    let own = GraphPatterns(vec![graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()]);
+    // A deletion from every graph fills none, and the status must not tell of one in a hidden graph.
+    let may_fill = |it: &tessera_catalog::Batch| match &it.source.traces.reach {
+        Some(reach) if it.withdrawn.is_none() => reach.graphs.overlaps(&own),
+        _ => it.may_reach(&own),
     };
-    let earlier = alongside.into_iter().filter(|it| it.sequence < batch.sequence && it.withdrawn.is_none());
-    match earlier.filter(|it| it.source.graph == graph).filter(decides).max_by_key(|it| it.sequence) {
-        Some(last) => Ok(last.triples() > 0),
+    let earlier = alongside.into_iter().filter(|it| it.sequence < batch.sequence && may_fill(it));
+    match earlier.filter(|it| it.withdrawn != Some(it.version)).max_by_key(|it| it.sequence) {
+        Some(last) => Ok(last.triples() > 0 || last.withdrawn.is_some()),
         None => reads.versions.open_in(catalog, Some(batch.version - 1))?.has_graph(graph).await,
     }
 }

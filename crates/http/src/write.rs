@@ -20,7 +20,7 @@ use crate::if_match::if_match;
 use crate::{Caller, InDraft, Problem, Reading, Role};
 
 /// A node that has been cut off would wait for ever, so it asks the leader this often.
-const CHECK_EVERY: Duration = Duration::from_secs(5);
+pub(crate) const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// How often other changes may overtake a write that depends on the data, before its client is asked to come back.
 pub(crate) const TRIES_MAX: usize = 20;
@@ -46,6 +46,7 @@ impl Caller {
             id,
             kind,
             graph: None,
+            has_one_graph: false,
             sender: self.sender(),
             imports: Vec::new(),
             hold: None,

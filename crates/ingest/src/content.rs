@@ -24,6 +24,8 @@ pub(crate) struct Content {
     pub kind: BatchKind,
     /// The graph that the request named, as a term.
     pub graph: Option<Vec<u8>>,
+    /// Whether all its triples must be in that graph.
+    pub has_one_graph: bool,
     held: Mutex<Vec<Chunk>>,
     is_overfull: AtomicBool,
     room: Reservation,
@@ -90,6 +92,7 @@ impl Content {
         Self {
             kind,
             graph: graph.map(<[u8]>::to_vec),
+            has_one_graph: kind == BatchKind::Replace,
             held: Mutex::default(),
             is_overfull: AtomicBool::new(false),
             room: Reservation { memory, taken: Arc::default() },
@@ -111,11 +114,10 @@ impl Content {
             if self.kind != BatchKind::Patch && action != Action::Add {
                 return Err(Error::bad_input("only a patch may delete"));
             }
-            if self.kind == BatchKind::Replace && chunk.graph(graph) != self.graph.as_deref() {
+            if self.has_one_graph && chunk.graph(graph) != self.graph.as_deref() {
                 let other = chunk.graph(graph).map_or("the unnamed graph".into(), String::from_utf8_lossy);
-                return Err(Error::bad_input(format!(
-                    "a replacement is of one graph, but has a quad in {other}"
-                )));
+                let what = if self.kind == BatchKind::Replace { "a replacement" } else { "the request" };
+                return Err(Error::bad_input(format!("{what} is of one graph, but has a quad in {other}")));
             }
         }
         if self.kind != BatchKind::Replace {

@@ -1,24 +1,25 @@
 //! Gives the structures that a replacement did not change the blank nodes that its graph already has.
 //!
 //! The graph's structures are read from the latest version and from the batches that wait, however they came there.
-//! A structure is kept only if no other graph has one of its nodes, since that graph speaks of the earlier release.
+//! A structure is kept only if no other graph has one of its nodes, or can get one back by a withdrawal, since that graph speaks of the earlier release.
 //! For that to hold at the replacement's place in the order, it is saved on condition that it knows of every batch before it.
 //!
 //! A graph of a dataset keeps no node, since a new label would then tell the dataset's readers that a hidden graph speaks of it.
 //! Nor does a graph whose structures do not fit in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Catalog};
+use tessera_catalog::{Batch, Catalog, Draft, DraftContents};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_query_error::Error as QueryError;
-use tessera_rdf::{Chunk, Relabelling, Scope, Structures, graph_iri};
+use tessera_rdf::{Chunk, Kind, Relabelling, Scope, Structures, graph_iri};
 use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Uploads;
 use crate::content::{Held, Reservation};
@@ -89,6 +90,14 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
         left.inspect(|left| triples_left = *left).is_some()
     });
     batches
+}
+
+/// The hash of each blank node that a chunk adds, with that of the graph.
+#[expect(clippy::needless_pass_by_value, reason = "`with_chunk` hands it over")]
+fn nodes_and_graphs(chunk: Chunk) -> BTreeSet<(u64, u64)> {
+    let terms = chunk.added_with_blank_nodes().flat_map(|(graph, triple)| triple.map(|term| (term, graph)));
+    let nodes = terms.filter(|(term, _)| Kind::of(term) == Kind::Blank);
+    nodes.map(|(node, graph)| (xxh3_64(node), xxh3_64(graph.unwrap_or_default()))).collect()
 }
 
 /// Whether it would not help to send the replacement again later.
@@ -182,6 +191,48 @@ impl Uploads {
             is_changed = true;
         }
         (catalog.last_sequence, is_changed)
+    }
+
+    /// A replacement in a `draft` that has a blank node which a live batch after version `since` has added to another graph.
+    pub async fn replacement_with_shared_nodes(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: &Draft,
+        since: u64,
+    ) -> Result<Option<String>, Error> {
+        let DraftContents { mut batches, withdrawn, .. } = draft.contents();
+        batches.retain(|(id, batch)| batch.source.kind == BatchKind::Replace && !withdrawn.contains(id));
+        let mut pages = self.node.pages(catalog.clone(), 0).only_from(|it| it.changed_in > since);
+        // For each node the graph that it went to, unless those are several.
+        let mut added = HashMap::<u64, Option<u64>>::new();
+        while !batches.is_empty()
+            && let Some(mut page) = pages.next().await?
+        {
+            page.retain(|(id, it)| {
+                it.version > since
+                    && it.withdrawn.is_none()
+                    && !withdrawn.contains(id)
+                    && may_name_stored_nodes(it)
+            });
+            for chunk in Vec::from_iter(page.iter().flat_map(|(_, batch)| &batch.chunks)) {
+                for (node, graph) in self.with_chunk(chunk, nodes_and_graphs).await? {
+                    added.entry(node).or_insert(Some(graph)).take_if(|other| *other != graph);
+                }
+            }
+        }
+        batches.retain(|_| !added.is_empty());
+        for (id, batch) in batches {
+            // The triples with blank nodes come last.
+            for chunk in batch.chunks.iter().rev() {
+                let own = self.with_chunk(chunk, nodes_and_graphs).await?;
+                if own.iter().any(|(node, graph)| added.get(node).is_some_and(|to| *to != Some(*graph))) {
+                    return Ok(Some(id.clone()));
+                } else if own.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(None)
     }
 
     async fn withhold(

@@ -79,6 +79,8 @@ pub struct NewBatch {
     pub kind: BatchKind,
     /// The IRI of the graph that is replaced, and that takes the triples that name none.
     pub graph: Option<String>,
+    /// Whether a quad of any other graph is refused, as it always is in a replacement.
+    pub has_one_graph: bool,
     /// Who sent it, for the record.
     pub sender: String,
     /// The graphs that were replaced along with it.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tessera_api::Contradictions;
+use tessera_catalog::Catalog;
 use tessera_node::Error;
 use tessera_query::{Closure, VersionPair};
 
@@ -16,8 +17,23 @@ impl Queries {
         draft: VersionReader,
         failing: Option<&mut crate::Failing>,
     ) -> Result<Vec<String>, Error> {
-        let (catalog, since, preview) =
-            (self.versions.node.consensus.local(), draft.name.version, draft.version);
+        let (since, preview, _until_done) = (draft.name.version, draft.version, draft.closure.clone());
+        let contradictions = self.new_contradictions(since, draft).await?;
+        Ok([contradictions, Vec::from_iter(self.new_violations(since, preview, failing).await?)].concat())
+    }
+
+    /// The same for the closures of datasets that [wait to be checked](Catalog::datasets_to_check). The shapes are about all graphs, and do not count.
+    pub async fn objections_to_datasets(&self, catalog: &Catalog) -> Result<Vec<String>, Error> {
+        let mut objections = Vec::new();
+        for (name, latest, next) in catalog.datasets_to_check() {
+            let found = self.new_contradictions(latest, self.versions.open_in(catalog, Some(next))?).await?;
+            objections.extend(found.iter().map(|it| format!("into dataset {name} {it}")));
+        }
+        Ok(objections)
+    }
+
+    async fn new_contradictions(&self, since: u64, draft: VersionReader) -> Result<Vec<String>, Error> {
+        let (catalog, preview) = (self.versions.node.consensus.local(), draft.version);
         let (base, same_ids) =
             (self.versions.open_in(&catalog, Some(since))?, catalog.have_same_ids(since, preview));
         let _stop = base.stop_on_drop();
@@ -33,9 +49,6 @@ impl Queries {
                 examples.join(", ")
             )
         };
-        let _until_done = draft.closure.clone();
-        let contradictions = draft.run(compare).await?.into_iter().filter(|it| it.new > 0).map(describe);
-        let contradictions = Vec::from_iter(contradictions);
-        Ok([contradictions, Vec::from_iter(self.new_violations(since, preview, failing).await?)].concat())
+        Ok(draft.run(compare).await?.into_iter().filter(|it| it.new > 0).map(describe).collect())
     }
 }

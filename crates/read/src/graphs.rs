@@ -65,7 +65,7 @@ impl Versions {
         reader.mark_heavy();
         let version = reader.version;
         let add = reader.run(move |closure| {
-            closure.add_structures(graph.as_deref(), &mut structures, take_room).map(|()| structures)
+            closure.add_structures([graph.as_deref(); 2], &mut structures, take_room).map(|()| structures)
         });
         Ok((version, add.await?))
     }

@@ -4,6 +4,7 @@
 //! own, so it shares no segment, term or id with any other closure. A version that changes none of its graphs has the same one as the version before.
 
 mod failures;
+mod gate;
 mod runs;
 
 use std::collections::BTreeMap;

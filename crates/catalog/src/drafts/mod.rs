@@ -60,6 +60,9 @@ pub struct Draft {
     /// The live rules when its own were last set, which those are meant to replace.
     #[serde(default)]
     pub replaced_rules: Option<RulesId>,
+    /// The [requests](ToDraft::request) that have changed it.
+    #[serde(default)]
+    requests: imbl::OrdSet<u64>,
     /// The reports of its last few runs, and of those that have not ended.
     pub reports: BTreeMap<u64, Arc<Report>>,
     /// No batch of its base has a higher sequence number. In its closure its own batches count on from there.
@@ -123,6 +126,9 @@ pub struct ToDraft {
     /// The change is refused unless this is still the [closure of the draft](Catalog::closure_of_draft). A new draft
     /// takes it as its base.
     pub if_closure: Option<u64>,
+    /// What its client sends with each try. Once a draft that has had this is discarded, a late try is refused.
+    #[serde(default)]
+    pub request: Option<u64>,
 }
 
 /// What the first so many changes of a draft come to.
@@ -337,6 +343,9 @@ impl Catalog {
             self.draft(&to.name)?;
             return Ok(self.draft_mut(&to.name));
         }
+        if to.request.is_some_and(|it| self.discarded_requests.contains(&it)) {
+            return Err(Refusal::Discarded(to.name.clone()));
+        }
         let listed = || self.drafts.values().filter(|draft| draft.scratch.is_none());
         let count = listed().count();
         if listed().map(|draft| draft.changes.len()).sum::<usize>() >= CHANGES_MAX {
@@ -364,11 +373,17 @@ impl Catalog {
             draft.first_base = draft.base;
         }
         self.link_next_change(&to.name);
-        Ok(self.draft_mut(&to.name))
+        let draft = self.draft_mut(&to.name);
+        draft.requests.extend(to.request.filter(|_| draft.requests.len() < CHANGES_MAX));
+        Ok(draft)
     }
 
     pub(crate) fn discard_draft(&mut self, name: &str, id: u64) -> Result<(), Refusal> {
-        for change in self.remove_draft(name, id)?.own_changes() {
+        let draft = self.remove_draft(name, id)?;
+        self.discarded_requests.extend(draft.requests.iter().copied());
+        self.discarded_requests =
+            self.discarded_requests.skip(self.discarded_requests.len().saturating_sub(CHANGES_MAX));
+        for change in draft.own_changes() {
             if let DraftChange::Batch { record, .. } = change {
                 record.chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
             }

@@ -175,7 +175,11 @@ impl Catalog {
                 }
                 return None;
             }
-            if self.check_copies_of_preview(preview).is_ok() {
+            let are_checked = self.datasets_to_check().is_empty();
+            if !are_checked && self.is_checker_at_work() {
+                return None;
+            }
+            if are_checked && self.check_copies_of_preview(preview).is_ok() {
                 return Some(self.record_draft(&published, preview, at_ms));
             }
         }

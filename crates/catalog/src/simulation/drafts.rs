@@ -68,6 +68,7 @@ impl Process {
                         PublishedDraft { name: name.to_owned(), id: draft.id, ..PublishedDraft::default() };
                     self.propose(Command::PublishDraft {
                         job: Some(job),
+                        checker: None,
                         draft,
                         preview,
                         kept_ms: 0,
@@ -91,7 +92,16 @@ pub async fn catch_up(world: World) {
         let preview = catalog.closure_of_draft(draft, None);
         if let Some(preview) = preview.filter(|_| catalog.has_caught_up(draft)) {
             let draft = PublishedDraft { name: name.clone(), id: draft.id, ..PublishedDraft::default() };
-            world.propose(Command::PublishDraft { job: None, draft, preview, kept_ms: 0, at_ms: 0 }).await;
+            world
+                .propose(Command::PublishDraft {
+                    job: None,
+                    checker: None,
+                    draft,
+                    preview,
+                    kept_ms: 0,
+                    at_ms: 0,
+                })
+                .await;
         }
         if draft.preview.is_some() || draft.room == 0 {
             world.propose(Command::CatchUpDraft { draft: name.clone() }).await;

@@ -1,6 +1,8 @@
 //! To keep the labels of a graph's blank nodes never joins the nodes of two files.
 
-use crate::Site;
+use tessera_testkit::cluster::{Cluster, retried};
+
+use crate::{Site, TESSERA};
 
 const NOTE: &str = "INSERT { GRAPH :consents { ?s :donor :ada } } WHERE { ?s a :Sample }";
 
@@ -25,4 +27,62 @@ fn a_graph_outside_a_dataset_speaks_only_of_the_release_that_it_was_about() {
     assert_eq!(site.donors_in_the_lab(), "ada");
     site.deliver("", 2);
     assert_eq!(site.donors_in_the_lab(), "");
+}
+
+#[test]
+fn a_withdrawal_brings_back_no_fact_about_a_later_release() {
+    for by_move in [false, true] {
+        let site = Site::start(1);
+        site.deliver("", 1);
+        site.update("", NOTE);
+        site.update("--id slip", "DROP GRAPH :consents");
+        match by_move {
+            true => drop(site.update("", "INSERT DATA { GRAPH :new { [] a :Sample } }; MOVE :new TO :lab")),
+            false => site.deliver("", 2),
+        }
+        site.ok("withdraw slip", "");
+        site.ok("run", "");
+        assert_eq!([site.select("", "[] :donor ?x"), site.donors_in_the_lab()], ["ada", ""]);
+    }
+}
+
+#[test]
+fn a_release_in_a_draft_is_not_published_with_nodes_that_another_graph_has_got_since() {
+    let site = Site::sealing(1);
+    site.deliver("", 1);
+    site.deliver("--draft night", 2);
+    site.update("", "INSERT { :other :has [] } WHERE {}");
+    site.ok("draft publish night", "");
+    site.deliver("--draft night --id third", 3);
+    site.update("", NOTE);
+    site.seal_first();
+    assert!(site.fails("draft publish night", "").contains("its replacement third"));
+    site.ok("withdraw --draft night third", "");
+    site.deliver("--draft night --id again", 3);
+    site.ok("draft publish night", "");
+    assert_eq!([site.select("", ":delivery :day ?x"), site.donors_in_the_lab()], ["3", ""]);
+}
+
+#[test]
+fn a_release_that_cannot_read_its_graph_for_now_is_not_saved_with_new_nodes() {
+    let mut site = Site(Cluster::stopped(TESSERA, 3));
+    site.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    site.start_all();
+    site.ok("init --nodes 3 --segment-copies 1 --batch-copies 2", "");
+    site.ok(
+        "ingest",
+        &site.file("all.ttl", &String::from_iter((0..1000).map(|n| format!(":n{n} :p {n} . ")))),
+    );
+    site.deliver("", 1);
+    let (leader, away) = (site.leader(), (site.leader() + 1) % 3);
+    site.wait_ready();
+    site.kill(away);
+    let release = |site: &Site| {
+        site.send(leader, "PUT", "/batches/next?graph=x:lab&replace=true", "text/turtle", "[] a <x:Sample> .")
+    };
+    assert_eq!(release(&site).status, 503);
+    site.start_node(away, &[]);
+    assert_eq!(retried(|| release(&site)).status, 201);
+    site.ok("run", "");
+    assert_eq!(site.lines("diff").len(), 1);
 }

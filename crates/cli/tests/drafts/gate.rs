@@ -1,9 +1,10 @@
 //! A draft is refused for every new violation and contradiction, and for no old one. `TESSERA_SEEDS=FROM..TO` chooses the seeds.
 
 use fastrand::Rng;
+use tessera_testkit::cluster::{Cluster, wait_until};
 
-use crate::Site;
 use crate::histories::seeds;
+use crate::{Site, TESSERA};
 
 impl Site {
     fn set_shapes(&self, options: &str, turtle: &str) {
@@ -128,4 +129,42 @@ fn a_new_contradiction_is_found_among_any_number_of_old_ones() {
             );
         }
     }
+}
+
+const LIVING: &str = "INSERT DATA { GRAPH :trial { :Living owl:disjointWith :Dead . :ann a :Living . :old a :Living, :Dead } }";
+
+#[test]
+fn a_new_contradiction_under_the_rules_of_a_dataset_stops_a_draft() {
+    let site = Site::start(1);
+    site.ok("dataset create trial --graphs x:trial --rules owl-rl", "");
+    site.update("", LIVING);
+    assert!(!site.refuses("INSERT DATA { GRAPH :trial { :bob a :Dead } }"));
+    site.update("--draft edit", "INSERT DATA { GRAPH :trial { :ann a :Dead } }");
+    assert!(
+        site.fails("draft publish edit", "")
+            .contains("into dataset trial 1 new contradiction of cax-dw: <x:ann>")
+    );
+    site.update("", "INSERT DATA { :live :p 1 }");
+    assert_eq!(site.select("--dataset trial", "?x a :Dead"), "bob old");
+    site.ok("draft publish edit --force", "");
+    assert_eq!(site.select("--dataset trial", "?x a :Dead"), "ann bob old");
+}
+
+#[test]
+fn datasets_that_nobody_is_left_to_check_are_not_published_and_hold_up_no_write() {
+    let mut site = Site(Cluster::stopped(TESSERA, 4));
+    (0..3).for_each(|node| site.start_node(node, &[]));
+    site.start_node(3, &[("TESSERA_FAILPOINTS", "draft-before-checking-datasets=crash")]);
+    site.init();
+    site.ok("dataset create trial --graphs x:trial --rules owl-rl", "");
+    site.update("", LIVING);
+    site.update("--draft edit", "INSERT DATA { GRAPH :trial { :ann a :Dead } }");
+    wait_until("the publisher has crashed", || {
+        site.send(3, "POST", "/drafts/edit/publish", "", "");
+        site.log(3).contains("failpoint draft-before-checking")
+    });
+    site.wait_for_exit(3);
+    site.update("", "INSERT DATA { :live :p 1 }");
+    assert_eq!(site.select("--dataset trial", "?x a :Dead"), "old");
+    assert!(site.refusal_of("edit").is_some());
 }

@@ -1,7 +1,7 @@
 //! An update is saved, and published, only where it does what it did when it was evaluated.
 
 use fastrand::Rng;
-use tessera_testkit::cluster::{Cluster, Signal, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use crate::histories::seeds;
 use crate::{PREFIXES, Site, TESSERA};
@@ -190,4 +190,37 @@ fn a_draft_takes_in_no_sealed_batch_from_after_its_base() {
     site.seal_first();
     site.update("--draft trial", "INSERT DATA { :edit :p 1 }");
     assert_eq!(site.select("--draft trial", "?x a :Row"), rows);
+}
+
+#[test]
+fn a_late_try_of_a_discarded_change_joins_no_later_draft() {
+    let site = Site::start(1);
+    let send = |number| {
+        let headers = [
+            ("content-type", "application/sparql-update"),
+            ("tessera-batch", "edit"),
+            ("tessera-request", number),
+        ];
+        retried(|| {
+            request("POST", &site.url(0, "/sparql?draft=trial"), &headers, b"INSERT DATA { <x:a> <x:p> 1 }")
+        })
+        .status
+    };
+    assert_eq!([send("1"), send("1")], [200; 2]);
+    site.ok("draft discard trial", "");
+    site.update("--draft trial", "INSERT DATA { :b :p 1 }");
+    assert_eq!((send("1"), &*site.select("--draft trial", "?x :p 1")), (409, "b"));
+    assert_eq!((send("2"), &*site.select("--draft trial", "?x :p 1")), (200, "a b"));
+}
+
+#[test]
+fn the_graph_store_writes_only_the_graph_that_is_named_and_creates_none_that_has_triples() {
+    let site = Site::start(1);
+    let quad =
+        |method, path| site.ask(method, path, "application/n-quads", "<x:s> <x:p> <x:o> <x:g> .\n").status;
+    assert_eq!([quad("POST", "/store?graph=x:lab"), quad("POST", "/store?default")], [400; 2]);
+    assert_eq!([quad("PUT", "/batches/waiting"), quad("PUT", "/store?graph=x:g")], [201, 200]);
+    site.update("--id slip", "DROP GRAPH :g");
+    site.ok("withdraw slip", "");
+    assert_eq!(quad("PUT", "/store?graph=x:g"), 200);
 }

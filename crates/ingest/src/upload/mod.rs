@@ -94,7 +94,8 @@ impl Uploads {
         opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
-        let content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        let mut content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        content.has_one_graph |= new.has_one_graph;
         let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
         let (id, graph, sender) = (new.id.clone(), new.graph.clone(), new.sender.clone());
         let outcome = match state.unreadable.as_deref() {

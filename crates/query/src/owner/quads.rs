@@ -26,7 +26,32 @@ impl GraphFilter {
 }
 
 impl QuadRequest {
+    /// Its one pattern matches everything.
+    fn deleted(&self, partition: &Partition) -> QuadPage {
+        let mut page = QuadPage { found: Vec::new(), done: 0, from: FIRST_QUAD, work: 0 };
+        let mut last = None::<Quad>;
+        for quad in partition.quads().history(Span { start: self.from.0, ..Span::ALL }) {
+            let before = last.replace(quad).filter(|it| it.triple == quad.triple);
+            if before.is_none() && (page.found.len() >= self.found_max || page.work >= COUNTED_QUADS_MAX) {
+                return QuadPage { from: (quad.triple, Id::MIN), ..page };
+            }
+            page.work += 1;
+            let triple = quad.triple.triple(Order::BySubject);
+            if before.is_some_and(|it| it.graph == quad.graph && it.stamp.change() == Change::Added)
+                && quad.stamp.change() != Change::Added
+                && self.graphs.contains(quad.graph)
+                && triple.iter().any(|term| term.kind() == Kind::Blank)
+            {
+                page.found.push((0, triple, quad.graph));
+            }
+        }
+        QuadPage { done: 1, ..page }
+    }
+
     pub(crate) fn answer(&self, partition: &Partition) -> QuadPage {
+        if let GraphFilter::DeletedWithBlankNodesOutside(_) = self.graphs {
+            return self.deleted(partition);
+        }
         let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
         let mut reader = self.graphs.reader(partition);
         let (mut last, may_part) = (None, !matches!(self.graphs, GraphFilter::Among(_)));

@@ -23,6 +23,8 @@ pub(crate) enum GraphFilter {
     Among(Vec<Id>),
     /// One graph, and there only the triples that have a blank node.
     WithBlankNodesIn(Id),
+    /// All but these, and there only the triples with a blank node that have been deleted, and that a withdrawal may bring back.
+    DeletedWithBlankNodesOutside([Option<Id>; 2]),
 }
 
 impl GraphFilter {
@@ -33,7 +35,7 @@ impl GraphFilter {
     /// The graphs in order, unless they are open-ended.
     pub fn listed(&self) -> Option<&[Id]> {
         match self {
-            Self::All | Self::Named => None,
+            Self::All | Self::Named | Self::DeletedWithBlankNodesOutside(_) => None,
             Self::Among(graphs) => Some(graphs),
             Self::WithBlankNodesIn(graph) => Some(std::slice::from_ref(graph)),
         }
@@ -45,6 +47,7 @@ impl GraphFilter {
             Self::Named => graph != Id::UNNAMED_GRAPH,
             Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
             Self::WithBlankNodesIn(only) => graph == *only,
+            Self::DeletedWithBlankNodesOutside(others) => !others.contains(&Some(graph)),
         }
     }
 }

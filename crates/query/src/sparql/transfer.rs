@@ -96,17 +96,17 @@ pub(super) fn nodes_to_keep(
     let triples_left = Cell::new(memory_bytes / Structures::TRIPLE_BYTES);
     let take_room =
         |triples| triples_left.get().checked_sub(triples).map(|left| triples_left.set(left)).is_some();
-    let structures_of = |graph: &GraphNamePattern| {
-        let term = match graph {
-            GraphNamePattern::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => Some(to_text(iri)),
-            _ => None,
-        };
+    let [target, source] = [&insert[0].graph_name, &delete[0].graph_name].map(|graph| match graph {
+        GraphNamePattern::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => Some(to_text(iri)),
+        _ => None,
+    });
+    let structures_of = |graphs: [&Option<Vec<u8>>; 2]| {
         let mut structures = Structures::default();
-        match closure.add_structures(term.as_deref(), &mut structures, take_room) {
+        match closure.add_structures(graphs.map(Option::as_deref), &mut structures, take_room) {
             Err(Error::OverLimit(_)) => Ok(None),
             read => read.map(|()| (!structures.nodes().is_empty()).then_some(structures)),
         }
     };
-    let Some(stored) = structures_of(&insert[0].graph_name)? else { return Ok(None) };
-    Ok(structures_of(&delete[0].graph_name)?.map(|moved| Relabelling::of_move(moved, stored)))
+    let Some(stored) = structures_of([&target, &source])? else { return Ok(None) };
+    Ok(structures_of([&source, &target])?.map(|moved| Relabelling::of_move(moved, stored)))
 }
