@@ -14,7 +14,7 @@ use tessera_api::{ID_DIGITS, ID_DIGITS_OF_0_3};
 use tessera_ingest::{ENDING_DIGITS, check_id, without_ending};
 use tessera_node::{Error, Node};
 
-use crate::{Caller, Problem};
+use crate::{Caller, Problem, Role};
 
 impl Caller {
     fn ending(&self) -> Option<String> {
@@ -53,7 +53,7 @@ impl Caller {
 
     /// What it calls the batch that the catalog calls `id`.
     pub fn shown_id<'a>(&self, id: &'a str) -> &'a str {
-        self.ending().and_then(|ending| id.strip_suffix(&ending)).unwrap_or(id)
+        self.ending().filter(|_| self.is_confined()).and_then(|ending| id.strip_suffix(&ending)).unwrap_or(id)
     }
 }
 
@@ -99,6 +99,22 @@ impl FromRequestParts<Arc<Node>> for StoredId {
 
     async fn from_request_parts(head: &mut Parts, node: &Arc<Node>) -> Result<Self, Problem> {
         let id = Path::<String>::from_request_parts(head, node).await.map_err(Problem::bad_request)?;
-        Ok(Self(Caller::of(head).stored_id(node, &id).await?))
+        let caller = Caller::of(head);
+        let stored = caller.stored_id(node, &id).await?;
+        // It is shown whole ids, so it may mean another's batch, or the one that it sent while it was confined.
+        if stored != *id
+            && !caller.is_confined()
+            && node.catalog_with_batch(&id).await?.batches.contains_key(&*id)
+        {
+            if caller.role == Role::Admin {
+                return Ok(Self(id.0));
+            } else if !head.method.is_safe() {
+                return Err(Problem::conflict(format!(
+                    "nothing was changed, as that may mean batch {stored} or batch {}. Name the first in full; an administrator can name the second",
+                    *id
+                )));
+            }
+        }
+        Ok(Self(stored))
     }
 }

@@ -89,7 +89,7 @@ impl Removals {
     }
 }
 
-/// Finds out which of some deletions would remove anything from the graphs that a list of chunks makes.
+/// Finds out which of some deletions are of a triple in the graphs that a list of chunks makes.
 #[derive(Debug)]
 pub struct Deletions {
     seed: u64,
@@ -131,13 +131,10 @@ impl Deletions {
         }
     }
 
-    /// A noted chunk without the deletions that find nothing to remove. `None` if that is the whole chunk.
+    /// A noted chunk without the deletions of triples that no graph has. `None` if that is the whole chunk.
     pub fn apply(&self, chunk: &Chunk) -> Option<Chunk> {
-        filtered(self.seed, chunk, |terms, (_, action, graph), triple| {
-            let holds = |(other, since): &(u128, u64)| {
-                (*other == graph || action == Action::DeleteEverywhere)
-                    && self.cleared.get(other) < Some(since)
-            };
+        filtered(self.seed, chunk, |terms, (_, action, _), triple| {
+            let holds = |(other, since): &(u128, u64)| self.cleared.get(other) < Some(since);
             action == Action::Add || self.added[&quad_hash(terms, EVERY_GRAPH, triple)].iter().any(holds)
         })
     }

@@ -28,6 +28,7 @@ fn a_blank_node_that_may_be_somebody_else_is_the_operators_choice() {
             Some("keep"),
             4,
         ),
+        (":study :enrolment [ :person :ada ; :has 'flu' ] ; :order (:ada :ben) .", Some("erase"), 5),
         ("[] :member :ada, :cem .", Some("keep"), 1),
         ("[] :size 2 ; :member :ada, [ a :Donor ] .", Some("keep"), 3),
         (":ada :lives _:home, [ :flat 1 ] . :ben :lives _:home . _:home :street 'High' .", Some("keep"), 2),
@@ -170,4 +171,24 @@ fn the_archive_in_use_is_no_former_one_however_it_was_spelt() {
         assert!(!cluster.tessera(&["admin", "archive", argument]).contains("Delete"));
     }
     assert!(cluster.status(0)["former_archives"].is_null());
+}
+
+#[test]
+fn a_literal_that_spells_the_iri_goes_too() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let literals = "'x:ada', 'x:alias'^^<http://www.w3.org/2001/XMLSchema#anyURI>, 'x:adam'";
+    save(&cluster, "donors", &format!("<x:ada> {SAME_AS} <x:alias> . <x:s> <x:p> {literals} ."));
+    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased");
+    assert_eq!(cluster.tessera(&["export"]).trim(), r#"<x:s> <x:p> "x:adam" ."#);
+}
+
+#[test]
+fn a_purge_keeps_a_drafts_deletion_of_a_triple_that_another_graph_has() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "first?graph=x:other", "<x:s> <x:p> 1 .");
+    cluster.tessera(&["update", "--draft", "d", "DELETE DATA { GRAPH <x:own> { <x:s> <x:p> 1 } }"]);
+    cluster.tessera(&["admin", "purge"]);
+    save(&cluster, "second?graph=x:own", "<x:s> <x:p> 1 .");
+    cluster.tessera(&["draft", "publish", "d"]);
+    assert!(!cluster.tessera(&["query", "SELECT ?g { GRAPH ?g { ?s ?p ?o } }"]).contains("x:own"));
 }

@@ -119,17 +119,16 @@ fn a_revoked_administrator_changes_no_setting_through_an_open_request() {
     assert!(!cluster.tessera(&["admin", "grant"]).contains("friends"));
 }
 
+fn save_more_than_sockets_hold(cluster: &Cluster) {
+    let text = "a".repeat(1000);
+    let triples = String::from_iter((0..60_000).map(|it| format!("<x:s{it}> <x:p> \"{text}\" .\n")));
+    Holder::new(cluster, "write").expect(&[("PUT /store?graph=x:g", "application/n-triples", &triples, 201)]);
+}
+
 #[test]
 fn an_export_is_logged_when_it_begins_and_ends_with_its_token() {
     let cluster = created_cluster(1);
-    let text = "a".repeat(1000);
-    let triples = String::from_iter((0..60_000).map(|it| format!("<x:s{it}> <x:p> \"{text}\" .\n")));
-    Holder::new(&cluster, "write").expect(&[(
-        "PUT /store?graph=x:g",
-        "application/n-triples",
-        &triples,
-        201,
-    )]);
+    save_more_than_sockets_hold(&cluster);
     let reader = Holder::new(&cluster, "read --name rita");
     let mut export = begin(&reader, "GET /versions/1/triples", "");
     assert_eq!(next_status(&mut export), "200");
@@ -140,7 +139,7 @@ fn an_export_is_logged_when_it_begins_and_ends_with_its_token() {
     cluster.tessera(&["admin", "revoke", "rita"]);
     let mut got = Vec::new();
     _ = export.read_to_end(&mut got);
-    assert!(got.len() < triples.len() && !got.ends_with(b"\r\n0\r\n\r\n"), "{} bytes", got.len());
+    assert!(!got.ends_with(b"\r\n0\r\n\r\n"), "{} bytes", got.len());
     assert_eq!(waits.map(|mut it| next_status(&mut it)), ["401", "401"]);
 }
 
@@ -232,6 +231,12 @@ fn a_holder_keeps_its_own_ids_beside_replacements_and_under_other_rights() {
     let (admin, own) = (Holder::new(&cluster, "admin"), "PUT /batches/night?graph=x:lab");
     admin.expect(&[("PUT /batches/night?graph=x:lab&replace=true", TURTLE, "<x:a> <x:p> 1 .", 201)]);
     Holder::new(&cluster, "write --dataset lab --name lims").expect(&[(own, TURTLE, "[] <x:p> 2 .", 201)]);
+    Holder::new(&cluster, "write --name lims").expect(&[("DELETE /batches/night", "", "", 409)]);
+    let promoted = Holder::new(&cluster, "admin --name lims");
+    assert!(
+        promoted.get("/batches").text.contains("night~")
+            && promoted.get("/batches/night").json()["sequence"] == 1
+    );
     Holder::new(&cluster, "write --graphs x:lab --name lims")
         .expect(&[(own, TURTLE, "[] <x:p> 2 .", 200), ("DELETE /batches/night", "", "", 202)]);
     assert_eq!(admin.get("/batches/night/withdrawal").status, 404);
@@ -271,4 +276,16 @@ fn a_revocation_refuses_neither_what_has_been_saved_nor_the_next_token() {
     let _open = begin(&second, &publish, "");
     revoke_at("failpoint draft-before-publication", "job~2");
     third.expect(&[(&publish, "", "", 200)]);
+}
+
+#[test]
+fn an_export_outlasts_a_gain_of_rights() {
+    let cluster = created_cluster(1);
+    cluster.tessera(&["dataset", "create", "a", "--graphs", "x:g"]);
+    save_more_than_sockets_hold(&cluster);
+    let reader = Holder::new(&cluster, "read --dataset a --dataset b");
+    let mut export = begin(&reader, "GET /datasets/a/versions/1/triples", "");
+    assert_eq!(next_status(&mut export), "200");
+    cluster.tessera(&["dataset", "create", "b", "--graphs", "x:other"]);
+    assert!(std::io::read_to_string(export).unwrap().ends_with("\r\n0\r\n\r\n"));
 }

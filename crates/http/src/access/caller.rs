@@ -79,10 +79,14 @@ impl Caller {
         if self.identity.reach(catalog)? == self.reach { Ok(()) } else { Err(Refusal::GuardsChanged) }
     }
 
-    /// Refuses its changes once it has other rights than it was admitted with.
+    fn check_no_right_lost(&self, catalog: &Catalog) -> Result<(), Refusal> {
+        if self.identity.reach(catalog)?.includes(&self.reach) { Ok(()) } else { Err(Refusal::GuardsChanged) }
+    }
+
+    /// Refuses its changes once it has lost a right that it was admitted with.
     pub fn guard(self: &Arc<Self>) -> GuardCheck {
         let caller = self.clone();
-        Arc::new(move |catalog| caller.check_unchanged(catalog))
+        Arc::new(move |catalog| caller.check_no_right_lost(catalog))
     }
 
     /// Waits until that is so.
@@ -93,7 +97,7 @@ impl Caller {
         let mut catalogs = node.consensus.watch();
         loop {
             let catalog = node.consensus.local();
-            if let Err(refusal) = self.check_unchanged(&catalog) {
+            if let Err(refusal) = self.check_no_right_lost(&catalog) {
                 return refusal;
             }
             let checked = catalog.access_changes;

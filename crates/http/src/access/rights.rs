@@ -172,6 +172,16 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
+    pub(super) fn includes(&self, other: &Self) -> bool {
+        self.role >= other.role
+            && self
+                .datasets
+                .as_ref()
+                .is_none_or(|own| other.datasets.as_ref().is_some_and(|it| it.is_subset(own)))
+            && self.readable.include(&other.readable)
+            && (other.role < Role::Write || self.writable.include(&other.writable))
+    }
+
     pub fn is_confined(&self) -> bool {
         self.datasets.is_some() || !self.writable.is_all()
     }

@@ -1,7 +1,6 @@
 //! Finds all that is asserted about some terms, so that it can be erased.
 //!
-//! A blank node *hangs from* a triple if it is the triple's object, or if it is its subject and the object of no triple. The second case
-//! covers a note about a term, but not the rest of a list that contains the term.
+//! A blank node *hangs from* a triple if it is the triple's subject or object, but for the cell of a list that contains the term.
 //!
 //! Such a node may as well be a patient or a cohort. So it goes with the terms only if it is *plain*: it has no class, name or label, links to
 //! no other IRI, and is linked, in either direction, only with the terms and with plain nodes. It must also have just one
@@ -27,6 +26,7 @@ const PORTION_BYTES_MAX: usize = 16 << 20;
 
 /// A blank node with more triples, or more links to it, is unclear.
 const PLAIN_TRIPLES_MAX: usize = 1000;
+const FIRST: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#first>";
 const REST: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#rest";
 const NIL: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#nil>";
 
@@ -69,13 +69,10 @@ impl Closure {
             check_size(new.len())?;
         }
 
-        let mut roots = BTreeSet::from_iter(new.iter().map(|(triple, _)| triple[0]).filter(is_blank));
-        let patterns = Vec::from_iter(roots.iter().map(|&node| at(2, node)));
-        for triple in self.triples(View::Asserted, &patterns, Some(1))?.into_iter().flatten() {
-            roots.remove(&triple[2]);
-        }
-        roots.extend(new.iter().map(|(triple, _)| triple[2]).filter(is_blank));
-        let hanging = &roots - &seen;
+        let first = self.keys(View::Asserted, &[FIRST.as_bytes()])?[0];
+        let subjects = new.iter().filter(|(triple, _)| Some(triple[1]) != first).map(|(triple, _)| triple[0]);
+        let nodes = subjects.chain(new.iter().map(|(triple, _)| triple[2]));
+        let hanging = BTreeSet::from_iter(nodes.filter(|it| is_blank(it) && !seen.contains(it)));
         let plain = self.plain_nodes(&hanging, &new.iter().map(|(triple, _)| *triple).collect())?;
         new.extend(self.held(plain.iter().map(|&node| at(0, node)).collect())?);
         check_size(new.len())?;

@@ -30,6 +30,7 @@ use crate::versions::{VersionReader, Versions, Wanted};
 const PORTION_BYTES_MAX: usize = 4 << 20;
 /// What it takes to look up a literal, beside its text.
 const BYTES_PER_LITERAL: usize = 128;
+const ANY_URI: &str = "<http://www.w3.org/2001/XMLSchema#anyURI>";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindTerms {
@@ -180,8 +181,15 @@ impl Batches {
     }
 }
 
+/// A literal whose whole text is one of the IRIs counts as an alias.
 fn aliases_in(closure: &Closure, terms: &BTreeSet<String>) -> Result<BTreeSet<String>, QueryError> {
-    closure.with_aliases(&Vec::from_iter(terms.iter().map(String::as_bytes))).map(BTreeSet::from_iter)
+    let find =
+        |terms: Vec<&String>| closure.with_aliases(&Vec::from_iter(terms.into_iter().map(String::as_bytes)));
+    let aliases = find(terms.iter().collect())?;
+    let iris = terms.iter().chain(&aliases).filter_map(|term| term.strip_prefix('<')?.strip_suffix('>'));
+    let spelt =
+        BTreeSet::from_iter(iris.flat_map(|iri| [format!("\"{iri}\""), format!("\"{iri}\"^^{ANY_URI}")]));
+    Ok(find(spelt.iter().collect())?.into_iter().chain(aliases).collect())
 }
 
 /// Writes what was `found` as a JSON list, and returns the batches that added any of it.
