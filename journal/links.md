@@ -51,3 +51,7 @@ So `PUT /admin/restore/drafts/{name}` has gone, and the batches of drafts are aw
 
 ## Checked by
 `drafts/forked_histories.rs` plays random changes, publications, discards and purges on both sides, interrupts the restore, and compares with a model. It then does so again through a backup or a salvage.
+Its first 80 histories with the archive and with sealing found three mistakes that the chosen cases had missed:
+- A routine purge in a lost draft took triples out of batches that the cluster had published from it. Only an erasure does that now, and otherwise the restore asks.
+- A patch that was purged in its draft before the fork, and published after it, made the restore ask for nothing.
+- Once the batches of a repeated purge were sealed, a salvage took a lost batch among them for one from before that purge, and refused it.

@@ -13,7 +13,7 @@ use tessera_api::{BatchKind, Link};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::EXACT_IN_JSON;
-use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
+use crate::{Batch, Catalog, Event, History, Refusal};
 
 /// The batches of a large draft skip more sequence numbers than this.
 const SKIPPED_MIN: u64 = 1 << 19;
@@ -31,13 +31,13 @@ pub(crate) enum Place {
 #[derive(Default)]
 pub(crate) struct Fork<'a> {
     /// The batches that only the backup has, and that are not withdrawn.
-    lost: BTreeMap<&'a String, &'a Batch>,
+    pub lost: BTreeMap<&'a String, &'a Batch>,
     /// Where those go, the withdrawn ones, and those of the cluster that were first sent before one of them.
-    places: BTreeMap<&'a String, LostPlace>,
+    pub places: BTreeMap<&'a String, LostPlace>,
     /// The live batches from before the fork that the backup lacks, by their sequence numbers.
     absent: BTreeMap<u64, String>,
     /// The lost batches that are to be recorded as withdrawn.
-    given_up: BTreeSet<&'a String>,
+    pub given_up: BTreeSet<&'a String>,
     /// The keys of such batches in drafts.
     pub given_up_in_drafts: BTreeSet<&'a String>,
     /// The batches whose lost withdrawals are given up.
@@ -47,13 +47,13 @@ pub(crate) struct Fork<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct LostPlace {
+pub(crate) struct LostPlace {
     /// The sequence number of the cluster's batch after which its side has forked.
-    after: u64,
+    pub after: u64,
     /// Its number on that side.
     sequence: u64,
     /// Its link there, if that leads back to the fork. Otherwise `after` is an estimate.
-    link: Option<Link>,
+    pub link: Option<Link>,
 }
 
 pub(crate) fn removes(batch: &Batch) -> bool {
@@ -69,23 +69,11 @@ impl Batch {
     pub(crate) fn triples_left(&self) -> u64 {
         self.purged.map_or_else(|| self.triples_hashed(), |purged| purged.triples_left)
     }
-
-    /// Whether it has taken away triples of which a lost batch may have more.
-    pub(crate) fn may_have_erased(&self) -> bool {
-        self.has_lost_deletions() || self.source.traces.is_erasure && self.withdrawn.is_none()
-    }
-
-    /// Whether it is a patch that a purge has cut, here or in its draft.
-    fn has_lost_deletions(&self) -> bool {
-        self.source.kind == BatchKind::Patch
-            && removes(self)
-            && (self.purged_in().is_some() || self.has_lost_triples())
-    }
 }
 
 impl Catalog {
     /// The saved batches, and those that a restore awaits.
-    fn all_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
+    pub(crate) fn all_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
         let awaited = self.restore.iter().flat_map(|restore| &restore.awaited);
         self.batches.iter().map(|(id, batch)| (id, &**batch)).chain(awaited)
     }
@@ -180,124 +168,8 @@ impl Catalog {
             }
         }
         let mut fork = Fork { lost, places, absent, ..Fork::default() };
-        self.check_removals(&mut fork, accept_loss, place)?;
-        if place == Place::Fork {
-            self.check_erasures(&mut fork, old, &forks, accept_loss)?;
-            self.check_lost_withdrawals(&mut fork, old, accept_loss)?;
-            if let Some(id) = self.withdrawn_and_purged_in_draft(old).filter(|_| !accept_loss) {
-                return Err(Refusal::WithdrawnAndPurged(id.clone()));
-            }
-        }
+        self.check_doubts(&mut fork, (old, &forks), accept_loss, place)?;
         Ok(fork)
-    }
-
-    /// Holds the lost batches against the patches and replacements that the cluster has saved since, and purged.
-    fn check_removals(&self, fork: &mut Fork, accept_loss: bool, place: Place) -> Result<(), Refusal> {
-        for (id, ours) in
-            self.all_batches().filter(|(_, it)| has_lost_removals(it) || it.has_lost_deletions())
-        {
-            for (lost, theirs) in &fork.lost {
-                let LostPlace { after, link, .. } = fork.places[lost];
-                // If the first lost batches are missing, an estimate puts the fork too late.
-                if ours.sequence <= after
-                    && (link.is_some() || ours.source.saved_ms <= theirs.source.saved_ms)
-                {
-                    continue;
-                }
-                let is_replace = |batch: &Batch| batch.source.kind == BatchKind::Replace;
-                let (is_same_graph, are_replacements) =
-                    (theirs.source.graph == ours.source.graph, is_replace(ours) && is_replace(theirs));
-                let is_replaced =
-                    is_replace(ours) && is_same_graph && (are_replacements || ours.source.graph.is_some());
-                // Only a replacement is known to keep to one graph.
-                if !is_replaced && (are_replacements || place == Place::ForkDespitePurges) {
-                    continue;
-                }
-                fork.given_up.insert(*lost);
-                if !accept_loss {
-                    let (lost, by) = (lost.to_string(), id.clone());
-                    return Err(match is_replaced {
-                        true => Refusal::ReplacedSince { lost, by },
-                        false => Refusal::RemovedSince { lost, by },
-                    });
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// An erasure patches the live graphs and the drafts, wherever it finds its term. So one in either place, or a purged patch,
-    /// may have missed a lost batch in any. If it found nothing, it has left only its block.
-    fn check_erasures<'a>(
-        &self,
-        fork: &mut Fork<'a>,
-        old: &'a History,
-        forks: &HashMap<u64, u64>,
-        accept_loss: bool,
-    ) -> Result<(), Refusal> {
-        let give_up = |lost: &String, by: Option<(&String, &Batch)>| match by {
-            _ if accept_loss => Ok(()),
-            Some((by, patch)) if patch.has_lost_deletions() => {
-                Err(Refusal::RemovedSince { lost: lost.clone(), by: by.clone() })
-            }
-            _ => Err(Refusal::ErasedSince(lost.clone())),
-        };
-        let (in_draft, has_blocked) = (self.erasures_in_drafts_since(old).pop(), self.has_blocked_since(old));
-        let live =
-            self.all_batches().filter(|(_, it)| it.may_have_erased()).max_by_key(|(_, it)| it.sequence);
-        let erasure_after = |sequence| live.filter(|(_, ours)| ours.sequence > sequence).or(in_draft);
-        // A lost erasure adds nothing.
-        for (lost, _) in fork.lost.iter().filter(|(_, it)| !it.source.traces.is_erasure) {
-            let by = erasure_after(fork.places[lost].after);
-            if by.is_some() || has_blocked {
-                give_up(lost, by)?;
-                fork.given_up.insert(lost);
-            }
-        }
-        let withdrawn = BTreeSet::from_iter(old.drafts.iter().filter_map(|it| match &*it.record.change {
-            DraftChange::Withdrawal(id) => Some((it.record.id, id)),
-            _ => None,
-        }));
-        for theirs in old.drafts.iter().filter(|it| self.lacks(&it.record.event())) {
-            let Some((lost, batch)) = theirs.record.change.as_batch() else { continue };
-            let after = theirs.record.link.and_then(|link| forks.get(&link.after));
-            let by = erasure_after(after.copied().unwrap_or(0)).filter(|_| !batch.source.traces.is_erasure);
-            // A blocked term keeps a draft from being published.
-            if by.is_some() && !withdrawn.contains(&(theirs.record.id, lost)) {
-                give_up(lost, by)?;
-                fork.given_up_in_drafts.insert(&theirs.key);
-            }
-        }
-        Ok(())
-    }
-
-    /// A withdrawal cannot bring back what a purge on the other side has erased.
-    fn check_lost_withdrawals<'a>(
-        &self,
-        fork: &mut Fork<'a>,
-        old: &'a History,
-        accept_loss: bool,
-    ) -> Result<(), Refusal> {
-        for (id, theirs) in &old.batches {
-            let Some(ours) = self.saved_or_awaited(id).filter(|it| it.content_hash == theirs.content_hash)
-            else {
-                continue;
-            };
-            let is_purged_there = has_lost_removals(theirs) || old.withdrawn_and_purged.contains(id);
-            let lost = match self.lost_purge() {
-                _ if theirs.withdrawn.is_some() && has_lost_removals(ours) => {
-                    fork.not_withdrawn.insert(id);
-                    None
-                }
-                Some(version) if ours.withdrawn.is_some() && is_purged_there => Some(version),
-                _ => continue,
-            };
-            if !accept_loss {
-                return Err(Refusal::WithdrawnAndPurged(id.clone()));
-            }
-            fork.missing.extend(lost.map(|version| Event::Rewritten { batch: id.clone(), version }));
-        }
-        Ok(())
     }
 
     /// Has the cluster's later batches follow the lost ones, which are awaited by now, unless the order makes no difference.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{DraftIds, Link, Purged, Setting};
+use tessera_api::{DraftIds, Link, Setting};
 
 use crate::fork::Place;
 use crate::refusal::require;
@@ -361,65 +361,6 @@ impl Catalog {
         lost.closed_jobs.append(&mut self.skipped_jobs);
         self.finish_drafts();
         Ok(())
-    }
-
-    /// The backup's records of batches that a lost purge has cut in their draft, and that the cluster has published since.
-    fn cut_in_lost_drafts<'a>(&self, old: &'a History) -> Vec<(&'a String, &'a Batch)> {
-        let live = old.batches.iter().map(|(id, batch)| (id, batch));
-        let batches =
-            BTreeMap::from_iter(old.drafts.iter().filter_map(|it| it.record.change.as_batch()).chain(live));
-        let is_cut = |(id, theirs): &(&String, &Batch)| {
-            let ours = self.batches.get(*id).filter(|ours| ours.content_hash == theirs.content_hash);
-            ours.is_some() && theirs.has_lost_triples() && theirs.purged_in().is_none()
-        };
-        batches.into_iter().filter(|it| self.lost_purge().is_some() && is_cut(it)).collect()
-    }
-
-    /// The backup's records of the cluster's batches that a lost purge has rewritten.
-    ///
-    /// The two sides number their versions alike, so from `forked_at` on a number does not say which purge is the later. But if no node
-    /// knows of a lost purge, and all those records are the same as the cluster's, the backup has only learnt of the cluster's own.
-    fn rewritten_there<'a>(
-        &self,
-        old: &'a History,
-        forked_at: Option<u64>,
-    ) -> BTreeMap<&'a String, &'a Batch> {
-        let is_rewritten = |(id, theirs): &(&String, &Batch)| {
-            self.saved_or_awaited(id).is_some_and(|ours| {
-                ours.content_hash == theirs.content_hash
-                    && (theirs.purged_in() > ours.purged_in()
-                        || forked_at.is_some() && theirs.purged_in() >= forked_at)
-            })
-        };
-        let found =
-            BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)).filter(is_rewritten));
-        let is_as_ours = |(id, theirs): (&&String, &&Batch)| {
-            self.batches.get(*id).is_some_and(|ours| ours.purged == theirs.purged)
-        };
-        if self.lost_purge().is_some() || self.restore.is_some() || !found.iter().all(is_as_ours) {
-            found
-        } else {
-            BTreeMap::new()
-        }
-    }
-
-    /// Such a batch is taken from the backup even if the cluster has it, since the backup's other
-    /// batches no longer delete what it added. Nor do the cluster's if it has purged too, so then only what both have left stays.
-    /// The restore's version counts as the batch's last purge.
-    fn await_purged(&mut self, rewritten: &BTreeMap<&String, &Batch>, restore: &mut Restore) {
-        let version = Some(restore.last_seen + 1);
-        for (&id, theirs) in rewritten {
-            let saved = self.batches.remove(id).map(Arc::unwrap_or_clone);
-            self.main.pending.remove(id);
-            let purged_here = saved.as_ref().filter(|it| it.purged_in().is_some() || it.has_lost_triples());
-            restore.left_here.extend(purged_here.map(|saved| (id.clone(), saved.chunks.clone())));
-            let ours = saved.or(restore.awaited.remove(id)).expect("it is saved or awaited");
-            // One that was purged only in its draft still has removals to carry out.
-            let version = theirs.purged_in().or(ours.purged_in()).map_or(Some(0), |_| version);
-            let purged = theirs.purged.map(|purged| Purged { version, ..purged });
-            let batch = Batch { chunks: Vec::new(), source: theirs.source.clone(), purged, ..ours };
-            restore.awaited.insert(id.clone(), batch);
-        }
     }
 
     pub(crate) fn saved_or_awaited(&self, id: &str) -> Option<&Batch> {

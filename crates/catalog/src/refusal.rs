@@ -140,6 +140,10 @@ pub enum Refusal {
         "the lost batch {0} may name a term that has since been erased or blocked; say --accept-data-loss to restore such batches as withdrawn, or --keep-lost-batches to take them as they are, and then erase again"
     )]
     ErasedSince(String),
+    #[error(
+        "the lost batch {0} has removed triples from a draft that has since ended, and a purge has erased which those were; say --keep-lost-batches to take it as it is, and then repeat it"
+    )]
+    PurgedInEndedDraft(String),
     #[error("a cluster that has lost history takes a backup only as a whole")]
     NeedsWholeHistory,
     #[error("there is no draft {0}")]
@@ -224,6 +228,7 @@ impl Refusal {
                 | Self::TwoHistories(_)
                 | Self::TwoOrders(_)
                 | Self::ErasedSince(_)
+                | Self::PurgedInEndedDraft(_)
                 | Self::WithdrawnAndPurged(_)
                 | Self::NeedsWholeHistory
                 | Self::HasBatches(_)

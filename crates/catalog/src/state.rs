@@ -155,7 +155,10 @@ pub struct Catalog {
     /// That of the last blocking of a term. It is made like those in drafts.
     #[serde(default)]
     pub(crate) last_block: Option<tessera_api::Link>,
-    /// Its id, and those of all drafts and of their changes, are below this. Release 0.4 did not record it.
+    /// The same for the last purge that has found any drafts.
+    #[serde(default)]
+    pub(crate) last_purge_of_drafts: Option<tessera_api::Link>,
+    /// Their ids, and those of all drafts and of their changes, are below this. Release 0.4 did not record it.
     #[serde(default)]
     pub(crate) drafts_below: Option<u64>,
     /// Of each draft that a restore by release 0.4 has brought back whole: the restore's last version seen, and the draft's name and date.

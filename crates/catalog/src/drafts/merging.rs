@@ -36,9 +36,9 @@ impl History {
 }
 
 impl Catalog {
-    /// Whether a term was blocked after some history in the backup had forked.
-    pub(crate) fn has_blocked_since(&self, old: &History) -> bool {
-        !is_common(old.sides_in(self).into_iter().flatten(), self.last_block)
+    /// Whether some history in the backup never had the change with this link.
+    pub(crate) fn is_since_fork(&self, link: Option<Link>, old: &History) -> bool {
+        !is_common(old.sides_in(self).into_iter().flatten(), link)
     }
 
     /// The patches in drafts that may have erased a term, and that some history in the backup never had.
@@ -59,7 +59,7 @@ impl Catalog {
     }
 
     /// A patch or a replacement that one side has withdrawn from a draft, and whose removals there the other has carried out in a purge.
-    pub(crate) fn withdrawn_and_purged_in_draft<'a>(&self, old: &'a History) -> Option<&'a String> {
+    pub(crate) fn withdrawn_and_purged_in_draft<'a>(&'a self, old: &'a History) -> Option<&'a String> {
         let (sides, mut ours) = (old.sides_in(self)?, HashMap::new());
         for (_, draft) in self.listed_drafts() {
             for (position, change) in &draft.changes {
@@ -75,17 +75,45 @@ impl Catalog {
                 }
             }
         }
-        let has_removed = |batch: &Batch| batch.source.kind != BatchKind::Add && batch.purged.is_some();
-        old.drafts.iter().find_map(|BackedUpChange { record, .. }| match &*record.change {
-            DraftChange::Batch { id, record: theirs, .. } => {
-                let is_withdrawn_since = ours.get(&(record.id, id))?.1?;
-                (is_withdrawn_since && has_removed(theirs) && self.lost_purge().is_some()).then_some(id)
+        let changes = || old.drafts.iter().map(|it| (it.record.id, &*it.record.change));
+        let withdrawn_there = BTreeSet::from_iter(changes().filter_map(|(draft, change)| match change {
+            DraftChange::Withdrawal(id) => Some((draft, id)),
+            _ => None,
+        }));
+        // Either side may have published the draft, before or after that.
+        let live_there =
+            HashMap::<_, _>::from_iter(old.batches.iter().map(|(id, it)| ((id, it.source.saved_ms), it)));
+        let in_open_drafts = ours.iter().filter(|&(&(draft, id), &(batch, withdrawal))| {
+            let live = live_there.get(&(id, batch.source.saved_ms));
+            match withdrawal {
+                Some(is_new) => is_new && live.is_some_and(|it| it.has_removed_for_good()),
+                None => {
+                    batch.has_removed_for_good()
+                        && (withdrawn_there.contains(&(draft, id))
+                            || live.is_some_and(|it| it.withdrawn.is_some()))
+                }
             }
-            DraftChange::Withdrawal(id) => {
-                let (batch, withdrawal) = ours.get(&(record.id, id))?;
-                (has_removed(batch) && withdrawal.is_none()).then_some(id)
-            }
-            DraftChange::Rules(_) => None,
+        });
+        let purged_there = changes().filter_map(|(draft, change)| {
+            let (id, theirs) = change.as_batch().filter(|(_, it)| it.has_removed_for_good())?;
+            let live = self.batches.get(id).filter(|it| it.source.saved_ms == theirs.source.saved_ms);
+            let is_withdrawn_here = match ours.get(&(draft, id)) {
+                Some((_, withdrawal)) => *withdrawal == Some(true),
+                None => live?.withdrawn.is_some() && !withdrawn_there.contains(&(draft, id)),
+            };
+            (is_withdrawn_here && self.lost_purge().is_some()).then_some(id)
+        });
+        in_open_drafts.map(|((_, id), _)| *id).chain(purged_there).min()
+    }
+
+    /// A lost batch that a purge has carried out in a draft, of which the cluster has since published or discarded the rest.
+    /// What it has removed there may now be live. If it is an erasure, that is erased again.
+    pub(crate) fn purged_in_ended_draft<'a>(&self, old: &'a History) -> Option<&'a String> {
+        let lost = old.drafts.iter().map(|it| &it.record).filter(|it| self.lacks(&it.event()));
+        let mut of_ended = lost.filter(|it| self.has_had_in_drafts(it.id) && !self.stays_a_draft(it.id));
+        of_ended.find_map(|record| {
+            let (id, batch) = record.change.as_batch()?;
+            (batch.has_removed_for_good() && !batch.source.traces.is_erasure).then_some(id)
         })
     }
 

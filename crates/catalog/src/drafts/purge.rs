@@ -115,6 +115,9 @@ impl Catalog {
 
     pub(crate) fn publish_purge_of_drafts(&mut self) {
         let Some(purge) = self.draft_purge.take() else { return };
+        if !purge.counts.is_empty() {
+            self.last_purge_of_drafts = Some(self.new_link_of_job());
+        }
         let rewritten = BTreeMap::from_iter(purge.rewritten.iter().flatten().cloned());
         for (name, draft) in &self.drafts.clone() {
             let count = purge.counts.get(&draft.id).copied().unwrap_or(0);

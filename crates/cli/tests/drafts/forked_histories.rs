@@ -4,8 +4,11 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
+use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::Site;
+
+pub type Steps<'a> = &'a dyn Fn(&Site);
 
 /// What the batch with some number does to the one graph. No two batches add the same triple.
 #[derive(Clone, Copy, Debug)]
@@ -158,6 +161,22 @@ impl Story {
     }
 }
 
+/// The one disk goes back to before the cluster had an archive, which so has all of the lost side and nothing of the other.
+fn forked_from_archive(mut site: Site, common: Steps, lost: Steps, since: Steps) -> (Site, String) {
+    let place = site.path("archive");
+    common(&site);
+    site.copy_disks(&[0]);
+    lost(&site);
+    site.ok("admin archive", &place);
+    wait_until("the archive has a backup", || site.status(0)["archive"]["backup"].is_string());
+    site.start_on_copied_disks(&[0]);
+    since(&site);
+    // The alarm may come before its answer.
+    site.command(&["admin", "archive", &place, "--patience", "60"]).output().unwrap();
+    wait_until("the alarm is raised", || site.get(0, "/status").text.contains("has lost"));
+    (site, place)
+}
+
 fn fork_and_restore(seed: u64) {
     let story = RefCell::new(Story { random: Rng::with_seed(seed), rows: BTreeMap::new(), step: 0 });
     let [common, lost, since]: [RefCell<Side>; 3] = Default::default();
@@ -165,14 +184,21 @@ fn fork_and_restore(seed: u64) {
         side.replace(common.borrow().clone());
         story.borrow_mut().play(site, &mut side.borrow_mut(), steps);
     };
-    let (mut site, place) = Site::forked(
-        |site| story.borrow_mut().play(site, &mut common.borrow_mut(), 9),
-        |site| {
+    let (nodes, fork) =
+        [(3, Site::fork as fn(_, Steps, Steps, Steps) -> _), (1, forked_from_archive)][seed as usize % 2];
+    let mut site = Site(Cluster::stopped(crate::TESSERA, nodes));
+    site.environment.extend(seed.is_multiple_of(3).then(|| ("TESSERA_VOLUME_RECORDS".into(), "3".into())));
+    site.start_all();
+    site.init();
+    let (mut site, place) = fork(
+        site,
+        &|site| story.borrow_mut().play(site, &mut common.borrow_mut(), 9),
+        &|site| {
             go_on(site, &lost, 8);
             // So there is an alarm whatever those steps were. It is acknowledged by every node.
             site.ok("admin rules rdfs", "");
         },
-        |site| go_on(site, &since, 6),
+        &|site| go_on(site, &since, 6),
     );
     let (story, lost, since) = (story.into_inner(), lost.into_inner(), since.into_inner());
     eprintln!("seed {}\n{:?}\n{lost:?}\n{since:?}", seed / 2, story.rows);
@@ -187,17 +213,26 @@ fn fork_and_restore(seed: u64) {
     site.ok("restore --last-seen 50", &place);
     story.assert_merged(&site, &lost, &since);
 
-    site.ok("admin copies --batch 3", "");
+    let nodes = site.running();
+    site.ok("admin copies --batch", &nodes.len().to_string());
     site.ok("admin rules rdfs", "");
     site.ok("backup", &site.path("backup"));
-    (0..3).for_each(|node| site.kill(node));
-    site.salvage(&site.path("again"));
+    nodes.iter().for_each(|node| site.kill(*node));
+    let mut salvage = site.command(&["salvage", "--to", &site.path("again")]);
+    let salvaged = salvage.args(nodes.iter().map(|node| site.data(*node))).output().unwrap();
+    assert!(salvaged.status.success(), "{salvaged:?}");
     let new = Site::start(1);
-    new.ok("restore --last-seen 60", &site.path(["backup", "again"][seed as usize % 2]));
+    new.ok("restore --last-seen 60", &site.path(["backup", "again"][seed as usize / 2 % 2]));
     story.assert_merged(&new, &lost, &since);
 }
 
 #[test]
 fn a_restore_gives_what_the_model_gives_or_is_refused() {
     crate::histories::seeds().flat_map(|seed| [2 * seed, 2 * seed + 1]).for_each(fork_and_restore);
+}
+
+/// Both sides publish a draft that was purged before; one purges a draft that the other publishes; and a repeated purge is sealed.
+#[test]
+fn so_it_is_with_purges_around_a_publication() {
+    [28, 50, 66].into_iter().for_each(fork_and_restore);
 }

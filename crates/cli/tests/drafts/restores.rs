@@ -4,13 +4,17 @@ use serde_json::json;
 use tessera_testkit::cluster::wait_until;
 
 use crate::Site;
+use crate::forked_histories::Steps;
 
 const TAKE_BACK: &str = "restore --last-seen 20";
 
 impl Site {
     /// Two disks of three lose some changes, and go on with others. The third then raises the alarm, and all are salvaged.
     pub fn forked(common: impl Fn(&Self), lost: impl Fn(&Self), since: impl Fn(&Self)) -> (Self, String) {
-        let mut site = Self::start(3);
+        Self::fork(Self::start(3), &common, &lost, &since)
+    }
+
+    pub fn fork(mut site: Self, common: Steps, lost: Steps, since: Steps) -> (Self, String) {
         common(&site);
         site.copy_disks(&[0, 1]);
         lost(&site);

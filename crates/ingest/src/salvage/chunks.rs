@@ -8,7 +8,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use tessera_catalog::{Batch, Label, Part};
+use tessera_catalog::{Batch, Event, Label, Part};
 use tessera_consensus::history::{Item, Record};
 use tessera_consensus::recovery::Rank;
 use tessera_node::files::{FOLDERS_WITH_COPIES, label_of};
@@ -107,7 +107,12 @@ impl Disks {
             Item::Ledger(ledger) => Some(ledger.purged_in).filter(|version| *version > 0),
             _ => None,
         });
-        if let Some(version) = purges.max() {
+        // The purge that a restore repeats is not in the ledger, and its batches may all be sealed.
+        let events = current().filter_map(|record| match record.item {
+            Item::Change(Event::Purged { version, .. }) => Some(version),
+            _ => None,
+        });
+        for version in purges.max().into_iter().chain(events.max()) {
             self.after_purge.extend(current().map(|record| (version, record.at)));
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessera_api::{PastChange, PastDraft, Purged};
+use tessera_api::{BatchKind, PastChange, PastDraft, Purged};
 use tessera_catalog::{Batch, DraftIds, DraftRecord, Label};
 use tessera_consensus::recovery::{Epoch, Rank};
 
@@ -17,6 +17,8 @@ pub(super) struct FoundDrafts {
     /// By the id of each draft, and the id of each change's link or else its position.
     changes: BTreeMap<u64, BTreeMap<Result<u64, usize>, Found>>,
     pub ids: Vec<DraftIds>,
+    /// The batches whose removals a purge has carried out in a draft, and that the other side of a fork has published and withdrawn.
+    pub withdrawn_and_purged: BTreeSet<String>,
 }
 
 /// The latest record of one change in each group of voters.
@@ -62,7 +64,7 @@ impl Disks {
 
     /// What is known to be left out of the drafts.
     pub(super) fn gaps_in_drafts(&self) -> Vec<Gap> {
-        let FoundDrafts { changes, ids } = &self.drafts;
+        let FoundDrafts { changes, ids, .. } = &self.drafts;
         let mut open = BTreeSet::from_iter(ids.iter().flat_map(|it| &it.open));
         open.retain(|id| !changes.contains_key(id) && !ids.iter().any(|it| it.has_ended(**id, None)));
         let empty = |id| Gap {
@@ -83,19 +85,29 @@ impl Disks {
         gaps
     }
 
-    /// One side of a fork may have published a batch from which the other has purged triples in its draft. That purge counts too.
+    /// One side of a fork may have published a batch from which the other has erased a term in its draft. That purge counts too.
     pub(super) fn note_purges_of_published_drafts(&mut self) {
         let open = self
             .drafts
             .changes
             .iter()
             .filter(|(id, _)| self.drafts.ids.iter().any(|ids| ids.open.contains(id)));
-        for (at, record) in open.flat_map(|(_, changes)| changes.values()).flat_map(Found::values) {
+        let is_erasure =
+            |found| latest(found).1.change.as_batch().is_some_and(|(_, it)| it.source.traces.is_erasure);
+        let erased = open.filter(|(_, changes)| changes.values().any(is_erasure));
+        for (at, record) in erased.flat_map(|(_, changes)| changes.values()).flat_map(Found::values) {
             let Some((id, Batch { purged: Some(purged), content_hash, chunks, .. })) =
                 record.change.as_batch()
             else {
                 continue;
             };
+            let live = self.batches.get(id).map(super::latest).filter(|it| it.content_hash == *content_hash);
+            // A purge leaves no chunks of a batch that was withdrawn before it.
+            if live.is_some_and(|it| it.withdrawn.is_some() && it.source.kind != BatchKind::Add)
+                && !chunks.is_empty()
+            {
+                self.drafts.withdrawn_and_purged.insert(id.clone());
+            }
             let has_more = |(live, _): &(Arc<Batch>, _)| {
                 let left = live.purged.map_or(purged.triples_sent, |it| it.triples_left);
                 live.content_hash == *content_hash && left > purged.triples_left

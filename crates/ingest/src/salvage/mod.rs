@@ -195,7 +195,7 @@ impl Disks {
             history.other_places.push(api::PastPlace { batch: id.clone(), sequence, link: Some(link) });
         }
         let torn = copied.keys().filter(|id| is_withdrawn_and_purged(&self.batches[*id]));
-        history.withdrawn_and_purged = torn.cloned().collect();
+        history.withdrawn_and_purged = torn.chain(&self.drafts.withdrawn_and_purged).cloned().collect();
         history.draft_ids.clone_from(&self.drafts.ids);
         Ok(history)
     }
@@ -248,6 +248,6 @@ fn is_withdrawn_and_purged(found: &Found) -> bool {
     let records =
         || found.values().map(|(batch, _)| batch).filter(|it| it.source.kind != api::BatchKind::Add);
     // After a purge, a batch can be withdrawn only if it is lost.
-    records().any(|it| it.withdrawn.is_none() && it.purged_in().is_some())
+    records().any(|it| it.has_removed_for_good())
         && records().any(|it| it.withdrawn.is_some() && it.replaces.is_none())
 }

@@ -1,0 +1,177 @@
+//! What a restore of lost history must ask an operator. A purge or an erasure has seen only its own side of the fork, and cannot be repeated
+//! on the other. Where that may matter, the restore is refused unless it is to accept a loss, or to keep the lost batches anyway.
+
+use std::collections::{BTreeSet, HashMap};
+
+use tessera_api::BatchKind;
+
+use crate::fork::{Fork, LostPlace, Place, has_lost_removals, removes};
+use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
+
+impl Batch {
+    /// Whether a purge has carried out its removals, if only within its draft. No withdrawal can then undo them.
+    pub fn has_removed_for_good(&self) -> bool {
+        removes(self) && self.purged.is_some_and(|purged| purged.version.is_some())
+    }
+
+    /// Whether it has taken away triples of which a lost batch may have more.
+    pub(crate) fn may_have_erased(&self) -> bool {
+        self.has_lost_deletions() || self.source.traces.is_erasure && self.withdrawn.is_none()
+    }
+
+    /// Whether it is a patch that a purge has cut, here or in its draft.
+    fn has_lost_deletions(&self) -> bool {
+        self.source.kind == BatchKind::Patch
+            && removes(self)
+            && (self.purged_in().is_some() || self.has_lost_triples())
+    }
+}
+
+impl Catalog {
+    /// `forks` has the sequence number to which each link leads back.
+    pub(crate) fn check_doubts<'a>(
+        &self,
+        fork: &mut Fork<'a>,
+        (old, forks): (&'a History, &HashMap<u64, u64>),
+        accept_loss: bool,
+        place: Place,
+    ) -> Result<(), Refusal> {
+        self.check_removals(fork, old, accept_loss, place)?;
+        if place == Place::Fork {
+            self.check_erasures(fork, old, forks, accept_loss)?;
+            self.check_lost_withdrawals(fork, old, accept_loss)?;
+            if let Some(id) = self.withdrawn_and_purged_in_draft(old).filter(|_| !accept_loss) {
+                return Err(Refusal::WithdrawnAndPurged(id.clone()));
+            }
+            if let Some(id) = self.purged_in_ended_draft(old).filter(|_| !accept_loss) {
+                return Err(Refusal::PurgedInEndedDraft(id.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The cluster's batches, less those that were purged only in their drafts, and before the fork.
+    fn batches_in_doubt(&self, old: &History) -> impl Iterator<Item = (&String, &Batch)> {
+        let has_purged = self.is_since_fork(self.last_purge_of_drafts, old);
+        self.all_batches()
+            .filter(move |(_, it)| has_purged || it.purged.is_none_or(|it| it.version != Some(0)))
+    }
+
+    /// Holds the lost batches against the patches and replacements that the cluster has saved since, and purged.
+    fn check_removals(
+        &self,
+        fork: &mut Fork,
+        old: &History,
+        accept_loss: bool,
+        place: Place,
+    ) -> Result<(), Refusal> {
+        for (id, ours) in
+            self.batches_in_doubt(old).filter(|(_, it)| has_lost_removals(it) || it.has_lost_deletions())
+        {
+            for (lost, theirs) in &fork.lost {
+                let LostPlace { after, link, .. } = fork.places[lost];
+                // If the first lost batches are missing, an estimate puts the fork too late.
+                if ours.sequence <= after
+                    && (link.is_some() || ours.source.saved_ms <= theirs.source.saved_ms)
+                {
+                    continue;
+                }
+                let is_replace = |batch: &Batch| batch.source.kind == BatchKind::Replace;
+                let (is_same_graph, are_replacements) =
+                    (theirs.source.graph == ours.source.graph, is_replace(ours) && is_replace(theirs));
+                let is_replaced =
+                    is_replace(ours) && is_same_graph && (are_replacements || ours.source.graph.is_some());
+                // Only a replacement is known to keep to one graph.
+                if !is_replaced && (are_replacements || place == Place::ForkDespitePurges) {
+                    continue;
+                }
+                fork.given_up.insert(*lost);
+                if !accept_loss {
+                    let (lost, by) = (lost.to_string(), id.clone());
+                    return Err(match is_replaced {
+                        true => Refusal::ReplacedSince { lost, by },
+                        false => Refusal::RemovedSince { lost, by },
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An erasure patches the live graphs and the drafts, wherever it finds its term. So one in either place, or a purged patch,
+    /// may have missed a lost batch in any. If it found nothing, it has left only its block.
+    fn check_erasures<'a>(
+        &self,
+        fork: &mut Fork<'a>,
+        old: &'a History,
+        forks: &HashMap<u64, u64>,
+        accept_loss: bool,
+    ) -> Result<(), Refusal> {
+        let give_up = |lost: &String, by: Option<(&String, &Batch)>| match by {
+            _ if accept_loss => Ok(()),
+            Some((by, patch)) if patch.has_lost_deletions() => {
+                Err(Refusal::RemovedSince { lost: lost.clone(), by: by.clone() })
+            }
+            _ => Err(Refusal::ErasedSince(lost.clone())),
+        };
+        let (in_draft, has_blocked) =
+            (self.erasures_in_drafts_since(old).pop(), self.is_since_fork(self.last_block, old));
+        let live = self
+            .batches_in_doubt(old)
+            .filter(|(_, it)| it.may_have_erased())
+            .max_by_key(|(_, it)| it.sequence);
+        let erasure_after = |sequence| live.filter(|(_, ours)| ours.sequence > sequence).or(in_draft);
+        // A lost erasure adds nothing.
+        for (lost, _) in fork.lost.iter().filter(|(_, it)| !it.source.traces.is_erasure) {
+            let by = erasure_after(fork.places[lost].after);
+            if by.is_some() || has_blocked {
+                give_up(lost, by)?;
+                fork.given_up.insert(lost);
+            }
+        }
+        let withdrawn = BTreeSet::from_iter(old.drafts.iter().filter_map(|it| match &*it.record.change {
+            DraftChange::Withdrawal(id) => Some((it.record.id, id)),
+            _ => None,
+        }));
+        for theirs in old.drafts.iter().filter(|it| self.lacks(&it.record.event())) {
+            let Some((lost, batch)) = theirs.record.change.as_batch() else { continue };
+            let after = theirs.record.link.and_then(|link| forks.get(&link.after));
+            let by = erasure_after(after.copied().unwrap_or(0)).filter(|_| !batch.source.traces.is_erasure);
+            // A blocked term keeps a draft from being published.
+            if by.is_some() && !withdrawn.contains(&(theirs.record.id, lost)) {
+                give_up(lost, by)?;
+                fork.given_up_in_drafts.insert(&theirs.key);
+            }
+        }
+        Ok(())
+    }
+
+    /// A withdrawal cannot bring back what a purge on the other side has erased.
+    fn check_lost_withdrawals<'a>(
+        &self,
+        fork: &mut Fork<'a>,
+        old: &'a History,
+        accept_loss: bool,
+    ) -> Result<(), Refusal> {
+        for (id, theirs) in &old.batches {
+            let Some(ours) = self.saved_or_awaited(id).filter(|it| it.content_hash == theirs.content_hash)
+            else {
+                continue;
+            };
+            let is_purged_there = theirs.has_removed_for_good() || old.withdrawn_and_purged.contains(id);
+            let lost = match self.lost_purge() {
+                _ if theirs.withdrawn.is_some() && ours.has_removed_for_good() => {
+                    fork.not_withdrawn.insert(id);
+                    None
+                }
+                Some(version) if ours.withdrawn.is_some() && is_purged_there => Some(version),
+                _ => continue,
+            };
+            if !accept_loss {
+                return Err(Refusal::WithdrawnAndPurged(id.clone()));
+            }
+            fork.missing.extend(lost.map(|version| Event::Rewritten { batch: id.clone(), version }));
+        }
+        Ok(())
+    }
+}
