@@ -31,6 +31,8 @@ pub(crate) fn read_with(options: &Options, files: &[PathBuf], data: &[PathBuf]) 
             |other: &PathBuf| other.canonicalize().is_ok_and(|it| Some(it) == file.canonicalize().ok());
         let source = Source::open(std::slice::from_ref(file), BadLines::Refuse)?.without_patches()?;
         let source = source.after_files(data.iter().position(is_same).unwrap_or(FIRST_SCOPE + position));
+        // In a cluster, such an IRI would match nothing.
+        let source = if data.is_empty() { source } else { source.at_own_addresses() };
         while let Some(chunk) = source.next_chunk()? {
             wanted.extend(imports_in(&chunk));
             for triple in chunk.iter() {

@@ -17,10 +17,9 @@ fn tessera(folder: &Path, arguments: &str) -> Command {
 fn bad_input_is_explained_and_leaves_no_output() {
     let folder = tempfile::tempdir().unwrap();
     let archive = zstd::encode_all(GOOD.repeat(100_000).as_bytes(), 1).unwrap();
-    let files: [(&str, &[u8]); 8] = [
+    let files: [(&str, &[u8]); 7] = [
         ("good.nt", GOOD.as_bytes()),
         ("syntax.nt", b"<e:s> <e:p> <e:o> .\n<e:s> <e:p> .\n"),
-        ("relative.ttl", b"\n\n<e:s> <e:p> <o> ."),
         ("latin.nt", b"<e:s> <e:p> \"caf\xe9\" .\n"),
         ("short.nt.zst", &archive[..archive.len() - 5]),
         ("table.csv", b""),
@@ -33,7 +32,6 @@ fn bad_input_is_explained_and_leaves_no_output() {
     // (arguments, where, what to do)
     let cases = [
         ("good.nt syntax.nt", "syntax.nt:2:13: ", "--skip-bad-lines"),
-        ("relative.ttl", "relative.ttl:3:13: ", "a base"),
         ("latin.nt", "latin.nt:1:17: ", "UTF-8"),
         ("short.nt.zst --skip-bad-lines", "short.nt.zst: ", "whole copy"),
         ("good.nt missing.nt", "missing.nt: ", "Check its name"),

@@ -117,7 +117,7 @@ impl Header {
         let file = File::open(path).map_err(|error| {
             explain(Error::unusable(format!("cannot open it: {error}. Check its name and permissions")))
         })?;
-        let pieces = Pieces::new(file, format, compression, Scope::of_file(0), &Budget::unlimited());
+        let pieces = Pieces::new(file, format, compression, Scope::of_file(0).at(path), &Budget::unlimited());
         let count = if format == Format::Patch {
             0
         } else if whole {

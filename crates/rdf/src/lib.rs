@@ -55,7 +55,7 @@ pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use prefetch::prefetch;
 pub use removals::{Deletions, Removals, Survivors};
-pub use scope::Scope;
+pub use scope::{Scope, file_iri};
 pub use source::{BadLines, Source};
 pub use structures::{Relabelling, Structures};
 pub use term::{Kind, Terms, term_hash};

@@ -1,9 +1,11 @@
 //! Keeps the blank nodes of different files apart, by their labels alone.
 
 use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
 
 use oxrdf::{GraphName, NamedNodeRef};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Terms};
@@ -22,6 +24,8 @@ pub struct Scope {
     anonymous_before: usize,
     /// What a client puts before the labels in its chunks, if that is not `prefix`. It is just as long.
     sent_prefix: Option<String>,
+    /// What a relative IRI is resolved against, until the file gives its own base.
+    base: Option<Arc<str>>,
 }
 
 /// The terms of a chunk that 0.1 saved, whose labels lack the [`STORED`] prefix.
@@ -36,16 +40,29 @@ pub(crate) fn with_current_labels(old: &Terms) -> Terms {
     terms
 }
 
+/// The `file:` IRI of a file, unless it is stdin.
+pub fn file_iri(file: &Path) -> Option<String> {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+    let path = std::path::absolute(file).ok().filter(|_| file != Path::new("-"))?;
+    Some(format!("file://{}", percent_encode(path.as_os_str().as_encoded_bytes(), ESCAPED)))
+}
+
 impl Scope {
     /// The scope of the file at `index` among the inputs of one command.
     pub fn of_file(index: usize) -> Self {
-        Self { prefix: format!("f{index}"), graph: None, anonymous_before: 0, sent_prefix: None }
+        Self { prefix: format!("f{index}"), graph: None, anonymous_before: 0, sent_prefix: None, base: None }
     }
 
     /// The scope of the batch `id`. Its 96 bits keep a billion batches apart.
     pub fn of_batch(id: &str) -> Self {
         let hash = xxhash_rust::xxh3::xxh3_128(id.as_bytes()) >> 32;
-        Self { prefix: format!("{STORED}b{hash:024x}"), graph: None, anonymous_before: 0, sent_prefix: None }
+        Self {
+            prefix: format!("{STORED}b{hash:024x}"),
+            graph: None,
+            anonymous_before: 0,
+            sent_prefix: None,
+            base: None,
+        }
     }
 
     /// For a batch that its sender may know by another `id`.
@@ -79,6 +96,15 @@ impl Scope {
             Err(error) => Err(Error::unusable(format!("the graph's name must be an absolute IRI: {error}"))),
         };
         Ok(Self { graph: iri.map(text).transpose()?, ..self })
+    }
+
+    /// Takes the file's own address as its base.
+    pub(crate) fn at(self, file: &Path) -> Self {
+        Self { base: file_iri(file).map(Arc::from), ..self }
+    }
+
+    pub(crate) fn base(&self) -> Option<oxiri::Iri<String>> {
+        oxiri::Iri::parse(self.base.as_deref()?.to_owned()).ok()
     }
 
     /// For the part of the file after so many blank nodes without a label.

@@ -131,6 +131,13 @@ impl Source {
         self
     }
 
+    /// Takes each file's own address as its base, for a reader that stores nothing. It must come after [`Source::after_files`].
+    #[must_use]
+    pub fn at_own_addresses(mut self) -> Self {
+        self.inputs.iter_mut().for_each(|input| input.scope = input.scope.clone().at(&input.path));
+        self
+    }
+
     /// Puts the triples that name no graph in this one.
     pub fn in_graph(mut self, iri: Option<&str>) -> Result<Self, Error> {
         for input in &mut self.inputs {

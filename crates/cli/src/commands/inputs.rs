@@ -58,6 +58,7 @@ impl Inputs {
         let imported = self.imports.follow(&self.paths)?.found.into_iter().map(|(_, file)| file);
         let files = Vec::from_iter(self.paths.iter().cloned().chain(imported));
         Ok(Source::open(&files, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
-            .without_patches()?)
+            .without_patches()?
+            .at_own_addresses())
     }
 }

@@ -1,15 +1,13 @@
 //! `tessera validate`
 
 use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::ensure;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use tessera_engine::StoredClosure;
 use tessera_query::{Closure, View};
-use tessera_rdf::{BadLines, Source};
+use tessera_rdf::{BadLines, Source, file_iri};
 use tessera_rules::{RuleFile, RuleSet};
 use tessera_shacl::{ReportWriter, Shapes, Summary, Threads};
 
@@ -19,8 +17,6 @@ use crate::exit::bad_input;
 use crate::output::{Content, Output, even_if_unread, tell};
 use crate::progress::Progress;
 use crate::{host, imports, shapes};
-
-const ESCAPED_IN_PATHS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,7 +92,10 @@ fn load(args: &Args, files: &[PathBuf], workers: usize) -> anyhow::Result<Closur
     let rules = if args.infer { RuleFile::resolve_all(&args.rules).map_err(bad_input)? } else { Vec::new() };
     let open = |(position, file): (usize, &PathBuf)| {
         let source = Source::open(std::slice::from_ref(file), BadLines::Refuse)?.without_patches()?;
-        Ok(args.machine.fit(source.after_files(position).in_graph(iri_of(file).as_deref())?, workers))
+        Ok(args.machine.fit(
+            source.after_files(position).at_own_addresses().in_graph(file_iri(file).as_deref())?,
+            workers,
+        ))
     };
     let sources = files.iter().enumerate().map(open).collect::<anyhow::Result<Vec<_>>>()?;
     let (finished, progress) = (AtomicUsize::new(0), Progress::start());
@@ -117,11 +116,6 @@ fn load(args: &Args, files: &[PathBuf], workers: usize) -> anyhow::Result<Closur
         empty.extend(&rules, workers, args.machine.tuning(), input, |_, _, _| {}).map_err(engine_error)?;
     sources.iter().flat_map(Source::notices).for_each(|notice| progress.line(notice));
     Ok(Closure::local(stored.header.layout, stored.partitions))
-}
-
-fn iri_of(file: &Path) -> Option<String> {
-    let path = std::path::absolute(file).ok().filter(|_| file != Path::new("-"))?;
-    Some(format!("file://{}", percent_encode(path.as_os_str().as_bytes(), ESCAPED_IN_PATHS)))
 }
 
 /// Passes a report on, and keeps its comments, which are its summary.

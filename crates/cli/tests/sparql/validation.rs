@@ -78,6 +78,33 @@ fn shapes_have_all_that_they_import_or_are_refused() {
 }
 
 #[test]
+fn a_local_file_is_its_own_base() {
+    let place = Cluster::start(BINARY, 1);
+    let rdf = "xmlns:r='http://www.w3.org/1999/02/22-rdf-syntax-ns#' xmlns:e='e:'";
+    for (name, text) in [
+        ("a.ttl", "<> <e:p> <#x> .".to_owned()),
+        ("deep.ttl", format!("<> <e:p> <#x> ; {} <e:q> 1 {} .", "<e:q> [".repeat(200), "]".repeat(200))),
+        (
+            "a.rdf",
+            format!("<r:RDF {rdf}><r:Description r:about=''><e:p r:resource='#x'/></r:Description></r:RDF>"),
+        ),
+        ("a.jsonld", r##"{"@id": "", "e:p": {"@id": "#x"}}"##.to_owned()),
+    ] {
+        let path = file(&place, name, &text);
+        assert_has(
+            &printed(place.command(&["reason", &path]), 0),
+            &[&format!("<file://{path}> <e:p> <file://{path}#x>")],
+        );
+        let shapes = format!(
+            "PREFIX sh: <http://www.w3.org/ns/shacl#> <#S> sh:targetNode <{name}> ; sh:path <e:p> ; sh:maxCount 0 ."
+        );
+        let validate = place.command(&["validate", &path, "--shapes", &file(&place, "shapes.ttl", &shapes)]);
+        assert_has(&printed(validate, 1), &["Results: 1."]);
+        printed(place.command(&["ingest", &path]), 2);
+    }
+}
+
+#[test]
 fn a_report_follows_the_changes_and_outlasts_a_leader_a_purge_and_a_restore() {
     let mut cluster = Cluster::start(BINARY, 3);
     let shapes = file(&cluster, "shapes.ttl", SHAPES);

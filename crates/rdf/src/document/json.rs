@@ -16,7 +16,7 @@ use crate::Error;
 /// Without any base, the parser would silently leave out every triple that has a relative IRI.
 const NO_BASE: &str = "no-base:/";
 
-pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
+pub fn quads<'a>(text: impl Read, base: Option<&str>) -> Result<Quads<'a>, Error> {
     let text = read_whole(text)?;
     let at_fault = |error: serde_json::Error| {
         let message = error.to_string();
@@ -30,7 +30,7 @@ pub fn quads<'a>(text: impl Read) -> Result<Quads<'a>, Error> {
     json_gaps::check_integers(&text)?;
     // Written anew, so that the parser sees just what was checked.
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
-    let parser = JsonLdParser::new().with_base_iri(NO_BASE).expect("an absolute IRI");
+    let parser = JsonLdParser::new().with_base_iri(base.unwrap_or(NO_BASE)).expect("an absolute IRI");
     let quads = parser.clone().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
     let fault = std::iter::once_with(move || check_left_out(&text, parser.lenient()))
         .filter_map(Result::err)

@@ -21,7 +21,8 @@ pub fn statements<'a>(
     Parse { format, charset, scope }: Parse,
 ) -> Statements<'a> {
     // Nothing is read before the first batch is asked for: the caller may not be on a thread that can block.
-    let opened = std::iter::once_with(move || open(text, format, charset.as_deref()));
+    let base = scope.base();
+    let opened = std::iter::once_with(move || open(text, format, charset.as_deref(), base));
     let quads = opened.flat_map(|quads| quads.unwrap_or_else(|error| Box::new([Err(error)].into_iter())));
     let mut writer = Writer { quads: Box::new(quads), scope, anonymous: HashMap::new() };
     Box::new(std::iter::from_fn(move || writer.next_batch().transpose()))
@@ -31,6 +32,7 @@ fn open<'a>(
     mut text: impl Read + Send + 'a,
     named: Format,
     mut charset: Option<&str>,
+    base: Option<oxiri::Iri<String>>,
 ) -> Result<Quads<'a>, Error> {
     let mut start = Vec::new();
     text.by_ref().take(detect::START_BYTES).read_to_end(&mut start)?;
@@ -44,12 +46,12 @@ fn open<'a>(
         _ => Box::new(Cursor::new(start).chain(text)),
     };
     match format {
-        Format::RdfXml => Ok(xml::quads(text)),
-        Format::JsonLd => json::quads(text),
+        Format::RdfXml => Ok(xml::quads(text, base)),
+        Format::JsonLd => json::quads(text, base.as_deref()),
         Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
             owl::quads(text, format)
         }
-        _ => Ok(turtle::quads(text, format)),
+        _ => Ok(turtle::quads(text, format, base.as_deref())),
     }
 }
 

@@ -12,14 +12,24 @@ use crate::{Error, Format, TERM_BYTES_MAX, rdf_12};
 /// Enough for a word of RDF 1.2 that lies across two reads.
 const OVERLAP_BYTES: usize = 16;
 
-pub fn quads<'a>(text: impl Read + Send + 'a, format: Format) -> Quads<'a> {
+pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, base: Option<&str>) -> Quads<'a> {
     let latest = Latest::default();
     let text = Noting { text, latest: latest.clone() };
     let explain = move |error| explain(error, &latest);
     if format == Format::TriG {
-        Box::new(TriGParser::new().for_reader(text).map(move |quad| quad.map_err(&explain)))
+        Box::new(
+            base.into_iter()
+                .try_fold(TriGParser::new(), TriGParser::with_base_iri)
+                .expect("an absolute IRI")
+                .for_reader(text)
+                .map(move |quad| quad.map_err(&explain)),
+        )
     } else {
-        let triples = TurtleParser::new().for_reader(text);
+        let triples = base
+            .into_iter()
+            .try_fold(TurtleParser::new(), TurtleParser::with_base_iri)
+            .expect("an absolute IRI")
+            .for_reader(text);
         Box::new(triples.map(move |triple| Ok(triple.map_err(&explain)?.in_graph(GraphName::DefaultGraph))))
     }
 }

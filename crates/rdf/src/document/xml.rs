@@ -21,10 +21,11 @@ use super::xml_rewrite::{NO_LANGUAGE, Rewriter};
 use crate::line_ends::LineFeeds;
 use crate::{Error, check_terms, to_text};
 
-pub fn quads<'a>(text: impl Read + Send + 'a) -> Quads<'a> {
+pub fn quads<'a>(text: impl Read + Send + 'a, base: Option<oxiri::Iri<String>>) -> Quads<'a> {
     let (mut scanner, shared) = Scanner::new(text);
-    scanner.rewriter = Some(Default::default());
-    Box::new(RdfXmlParser::new().for_reader(scanner).map(move |triple| {
+    let parser = base.as_deref().into_iter().try_fold(RdfXmlParser::new(), RdfXmlParser::with_base_iri);
+    scanner.rewriter = Some(Rewriter::under(base));
+    Box::new(parser.expect("an absolute IRI").for_reader(scanner).map(move |triple| {
         let mut triple = triple.map_err(|error| match error {
             RdfXmlParseError::Syntax(error) => shared.position().error(error),
             RdfXmlParseError::Io(error) => error.into(),

@@ -25,6 +25,10 @@ pub struct Rewriter {
 }
 
 impl Rewriter {
+    pub fn under(base: Option<Iri<String>>) -> Self {
+        Self { bases: Vec::from_iter(base.map(|base| (usize::MAX, base))), ..Self::default() }
+    }
+
     /// Checks the `event` that the `reader` has just read. `output` has its text, which may be replaced.
     pub fn take<R>(
         &mut self,

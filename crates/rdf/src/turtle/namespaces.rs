@@ -19,6 +19,11 @@ pub struct Namespaces {
 }
 
 impl Namespaces {
+    pub fn of(scope: &crate::Scope) -> Self {
+        let base = scope.base();
+        Self { longest_bytes: base.as_ref().map_or(0, |it| it.len()), base, ..Self::default() }
+    }
+
     /// Whether a statement that begins with `first` is a directive.
     #[inline(always)]
     pub fn are_declared_by(first: Token) -> bool {

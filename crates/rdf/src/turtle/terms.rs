@@ -37,8 +37,8 @@ pub struct Speller<'a> {
 
 impl<'a> Speller<'a> {
     pub fn new(scope: &'a Scope) -> Self {
-        let (namespaces, text, waiting, positions) = Default::default();
-        Self { namespaces, scope, text, waiting, positions }
+        let (text, waiting, positions) = Default::default();
+        Self { namespaces: Namespaces::of(scope), scope, text, waiting, positions }
     }
 
     /// See [`Namespaces::declare`].
