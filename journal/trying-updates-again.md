@@ -22,6 +22,6 @@ Nor is there one if a later operation reads the nodes that an earlier one made, 
 | A digest of what it held | Exact, but a `DROP` would read its whole graph, and run into the update's timeout. |
 | **Refuse if a live batch with rows for it has been saved or withdrawn since** | Built. It reads only records. It also refuses if two live batches have cancelled out. |
 
-A replacement by `ingest` or by the graph store is no update: it says what the graph is to hold, and is not checked.
+A replacement by `ingest` or by a `PUT` is no update: it says what the graph is to hold, and is not checked.
 
 **What is no bug.** An update stays valid when the draft later withdraws the batch that it copied from. The same steps have the same outcome live, and the draft's diff shows it.

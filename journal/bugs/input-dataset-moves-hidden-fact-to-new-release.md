@@ -18,4 +18,4 @@ None of those was built.
 
 **Test.** `a_graph_outside_a_dataset_speaks_only_of_the_release_that_it_was_about` in `cli/tests/drafts/blank_nodes.rs`. The twins' test of a replacement now expects new labels.
 
-**Cost.** Each release of such a graph deletes and adds all its triples with blank nodes. An old violation or contradiction of such a node is a new one to the gate.
+**Cost.** Each release of such a graph deletes and adds all its triples with blank nodes. The gate has to [pair those nodes](drafts-gate-refuses-old-violation-in-datasets-graph.md) itself.

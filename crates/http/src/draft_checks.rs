@@ -17,10 +17,11 @@ use crate::update_steps::{Circumstances, Evaluation};
 use crate::write::CHECK_EVERY;
 use crate::{Problem, Role};
 
+/// What the catalog keeps of a change that empties graphs, and does not read.
+pub(crate) const ONLY_EMPTIES: &str = "null";
 const SEND_AGAIN: &str = "Withdraw that batch from the draft, and send the update again";
 
-/// What it takes to evaluate an update again as it was evaluated in its draft. The catalog keeps it as JSON, or `null` if the update
-/// does not read, and only empties graphs.
+/// What it takes to evaluate an update again as it was evaluated in its draft. The catalog keeps it as JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeptUpdate {
     #[serde(flatten)]
@@ -52,7 +53,9 @@ impl KeptUpdate {
 
 pub(crate) fn has_update_that_reads(draft: &Draft) -> bool {
     draft.changes.values().any(|change| match &**change {
-        DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => kept != "null",
+        DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => {
+            kept != ONLY_EMPTIES
+        }
         _ => false,
     })
 }

@@ -19,6 +19,7 @@ use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::Reads;
 
 use crate::batches::{check_length, save_body};
+use crate::draft_checks::ONLY_EMPTIES;
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
 use crate::tags::named;
@@ -105,7 +106,10 @@ pub(crate) async fn write(
         _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
     }
     let (_, batch) = match head.method {
-        Method::DELETE => write.uploads.save_chunks(new, std::iter::empty()).await?,
+        Method::DELETE => {
+            new.update = Some(Box::new(|| ONLY_EMPTIES.to_owned()));
+            write.uploads.save_chunks(new, std::iter::empty()).await?
+        }
         _ => {
             check_length(head.version, &head.headers)?;
             save_body(&write.uploads, new, &head.headers, body).await?

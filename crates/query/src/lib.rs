@@ -9,6 +9,7 @@
 mod closure;
 mod cluster;
 mod diff;
+mod forerunners;
 mod influence;
 mod owner;
 mod report;
@@ -27,6 +28,7 @@ pub use closure::{
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;
 pub use error::Error;
+pub use forerunners::Forerunners;
 pub use influence::{Footprint, Influence};
 pub use owner::{AliasCounts, answer};
 pub use report::shortened;

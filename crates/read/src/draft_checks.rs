@@ -38,9 +38,14 @@ impl Queries {
             (self.versions.open_in(&catalog, Some(since))?, catalog.have_same_ids(since, preview));
         let _stop = base.stop_on_drop();
         [&base, &draft].into_iter().for_each(VersionReader::mark_heavy);
+        let memory_bytes = self.versions.admission.query_memory_bytes;
         let compare = move |later: &Closure| {
-            VersionPair { from: (since, &base.bounded()), to: (preview, later), same_ids }
-                .contradictions(Contradictions::EXAMPLES_MAX)
+            VersionPair {
+                from: (since, &base.closure.holding_at_most(memory_bytes)),
+                to: (preview, later),
+                same_ids,
+            }
+            .contradictions(Contradictions::EXAMPLES_MAX)
         };
         let describe = |Contradictions { rule, new, examples, .. }| {
             format!(

@@ -1,12 +1,12 @@
 //! Finds the violations that an earlier version lacks. Each of that version's results excuses one of the same [identity](Identity).
 //!
 //! Where equal terms count once, a result is old only if the earlier version had it for all that its terms were merged from. So neither
-//! a further name for a node, nor the parting of two that both were at fault, brings a new one.
+//! a further name for a node, nor the parting of two that both were at fault, brings a new one. Nor does a new label for a blank node.
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use tessera_query::Closure;
+use tessera_query::{Forerunners, View};
 
 use crate::data::{Result, distinct};
 use crate::job::Scope;
@@ -15,17 +15,18 @@ use crate::{Validation, ValidationResult};
 
 impl Validation<'_> {
     /// Hands `take` those [results](Self::results) that are violations, and that an `earlier` version lacks. The two need not have the
-    /// same ids. If they are validated in their canonical forms, that takes both `closures`, the earlier one first.
+    /// same ids. Without `forerunners` and the view that is validated, terms are compared as they are written.
     pub fn violations_beyond(
         self,
-        (earlier, closures): (Validation, Option<[&Closure; 2]>),
+        (earlier, mut forerunners): (Validation, Option<(Forerunners, View)>),
         watched: &[tessera_store::Id],
         take: &mut dyn FnMut(Vec<ValidationResult>) -> Result<()>,
     ) -> Result<()> {
         let earlier = Validation { now: self.now, ..earlier };
         self.results(watched, &mut |mut results| {
             results.retain(ValidationResult::is_violation);
-            let names = earlier_names(closures, distinct(results.iter().flat_map(|it| it.identity().1)))?;
+            let names =
+                earlier_names(forerunners.as_mut(), distinct(results.iter().flat_map(|it| it.identity().1)))?;
             let targets = distinct(results.iter().flat_map(|it| &names[&*it.target]).cloned());
             let scopes = Vec::from_iter((!targets.is_empty()).then_some(Scope::Terms(targets)));
             earlier.results_in(scopes, &mut |old| {
@@ -49,13 +50,13 @@ impl Validation<'_> {
 
 /// One or more for each of `texts`. A text that is no resource of both versions stands for itself.
 fn earlier_names<'a>(
-    closures: Option<[&Closure; 2]>,
+    forerunners: Option<&mut (Forerunners, View)>,
     mut texts: Vec<&'a str>,
 ) -> Result<BTreeMap<&'a str, Vec<String>>> {
     let mut names = BTreeMap::from_iter(texts.iter().map(|&text| (text, vec![text.to_owned()])));
-    if let Some([earlier, later]) = closures {
-        texts.retain(|text| text.starts_with(['<', '_']));
-        let found = later.earlier_names(earlier, &Vec::from_iter(texts.iter().map(|it| it.as_bytes())))?;
+    if let Some((forerunners, view)) = forerunners {
+        texts.retain(|text| text.starts_with("_:") || text.starts_with('<') && *view == View::Canonical);
+        let found = forerunners.names(*view, &Vec::from_iter(texts.iter().map(|it| it.as_bytes())))?;
         names.extend(texts.into_iter().zip(found).filter(|(_, found)| !found.is_empty()));
     }
     Ok(names)

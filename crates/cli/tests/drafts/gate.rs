@@ -168,3 +168,34 @@ fn datasets_that_nobody_is_left_to_check_are_not_published_and_hold_up_no_write(
     assert_eq!(site.select("--dataset trial", "?x a :Dead"), "old");
     assert!(site.refusal_of("edit").is_some());
 }
+
+#[test]
+fn the_fault_of_a_blank_node_stays_old_under_a_new_label() {
+    for shapes in [Some(""), Some("--infer"), None] {
+        let site = Site::start(1);
+        match shapes {
+            Some(options) => {
+                site.set_shapes(options, ":S sh:targetClass :Blood ; sh:not [ sh:class :Urine ] .")
+            }
+            None => drop(site.ok("admin rules owl-horst consistency", "")),
+        }
+        site.ok("dataset create public --graphs x:lab", "");
+        let faulty = |owner: &str| format!(":{owner} :gave [ a :Blood, :Urine ] . ");
+        let release = |options: &str, more: &str| {
+            let file = site.file("lab.ttl", &format!(":Blood owl:disjointWith :Urine . {more}"));
+            site.ok(&format!("ingest --replace --graph x:lab {options}"), &file);
+        };
+        release("", &faulty("ann"));
+        site.ok("run", "");
+        // (the rest of the next release, whether it brings a fault)
+        for (more, is_new) in
+            [(faulty("ann") + ":a :p 1 .", false), (faulty("bob"), true), (faulty("ann").repeat(2), true)]
+        {
+            release("--draft night", &more);
+            assert_eq!(site.refusal_of("night").is_some(), is_new, "{shapes:?}: {more}");
+        }
+        site.update("--draft night", "COPY :lab TO :archive");
+        release("--draft night", &(faulty("ann") + ":a :p 2 ."));
+        assert!(site.refusal_of("night").is_some(), "{shapes:?}: the old node is still at fault");
+    }
+}

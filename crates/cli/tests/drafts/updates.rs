@@ -224,3 +224,11 @@ fn the_graph_store_writes_only_the_graph_that_is_named_and_creates_none_that_has
     site.ok("withdraw slip", "");
     assert_eq!(quad("PUT", "/store?graph=x:g"), 200);
 }
+
+#[test]
+fn deleting_a_graph_of_the_store_takes_no_later_live_edit_with_it() {
+    let site = Site::start(1);
+    site.json("DELETE", "/store?graph=x:old&draft=tidy");
+    site.update("", "INSERT DATA { GRAPH :old { :curated :p 1 } }");
+    assert!(site.refusal_of("tidy").is_some_and(|it| it.contains("<x:old>")));
+}

@@ -27,25 +27,7 @@ impl Closure {
         };
         let own = id_of(graph)?;
         if let Some(own) = own {
-            self.quads(&[[None; 3]], &GraphFilter::WithBlankNodesIn(own), None, FETCH_ROWS, &mut |found| {
-                if !take_room(found.len()) {
-                    return Err(Error::OverLimit("the graph has too many blank nodes".to_owned()));
-                }
-                let keys =
-                    |range| Vec::from_iter(<[_]>::iter(&found[range]).flat_map(|it: &(_, [Id; 3], _)| it.1));
-                self.for_each_names(
-                    View::Asserted,
-                    found.len(),
-                    self.names_bytes_max,
-                    keys,
-                    |range, names| {
-                        found[range]
-                            .iter()
-                            .for_each(|(_, triple, _)| structures.add(triple.map(|key| names.one(key))));
-                        Ok(())
-                    },
-                )
-            })?;
+            self.add_structures_of(own, structures, take_room)?;
         }
         let nodes = structures.nodes().clone();
         let mut by_key = hashbrown::HashMap::new();
@@ -70,6 +52,28 @@ impl Closure {
             let nodes = found.iter().flat_map(|(_, triple, _)| triple).filter_map(|key| by_key.get(key));
             nodes.for_each(|node| _ = structures.withhold(node));
             Ok(())
+        })
+    }
+
+    /// Only adds the triples.
+    pub(crate) fn add_structures_of(
+        &self,
+        own: Id,
+        structures: &mut Structures,
+        take_room: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        self.quads(&[[None; 3]], &GraphFilter::WithBlankNodesIn(own), None, FETCH_ROWS, &mut |found| {
+            if !take_room(found.len()) {
+                return Err(Error::OverLimit("the graph has too many blank nodes".to_owned()));
+            }
+            let keys =
+                |range| Vec::from_iter(<[_]>::iter(&found[range]).flat_map(|it: &(_, [Id; 3], _)| it.1));
+            self.for_each_names(View::Asserted, found.len(), self.names_bytes_max, keys, |range, names| {
+                found[range]
+                    .iter()
+                    .for_each(|(_, triple, _)| structures.add(triple.map(|key| names.one(key))));
+                Ok(())
+            })
         })
     }
 }

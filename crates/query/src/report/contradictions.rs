@@ -14,7 +14,7 @@ use crate::closure::search::SearchBounds;
 use crate::error::Result;
 use crate::request::counts::OBJECTS_COUNTED_MAX;
 use crate::request::expect_reply;
-use crate::{Closure, Reply, Request, VersionPair, View};
+use crate::{Closure, Forerunners, Reply, Request, VersionPair, View};
 
 const VIOLATES: &str = "<urn:tessera:violates>";
 
@@ -39,11 +39,12 @@ impl Closure {
         examples_max: usize,
     ) -> Result<Vec<Contradictions>> {
         let Some((violates, counts)) = self.violations()? else { return Ok(Vec::new()) };
-        let earlier = earlier.zip(earlier.map(Self::violations).transpose()?.flatten().map(|it| it.0));
+        let violated = earlier.map(Self::violations).transpose()?.flatten().map(|it| it.0);
+        let mut earlier = earlier.map(|earlier| Forerunners::new(earlier, self)).zip(violated);
         // For each rule, how many are new, and the first of their violators.
         let mut news = BTreeMap::<Id, (u64, Vec<Id>)>::new();
         let mut note = |facts: &[[Id; 3]]| {
-            let lacking = earlier.map(|earlier| self.lacking_in(earlier, facts)).transpose()?;
+            let lacking = earlier.as_mut().map(|(it, violates)| it.lacking(*violates, facts)).transpose()?;
             for &[violator, _, rule] in lacking.as_deref().unwrap_or(facts) {
                 if news.len() < OBJECTS_COUNTED_MAX || news.contains_key(&rule) || counts.contains_key(&rule)
                 {
@@ -55,7 +56,7 @@ impl Closure {
             Ok(())
         };
         let span = Span::predicate(violates);
-        match number.filter(|_| earlier.is_some()) {
+        match violated.and(number) {
             Some(since) if !self.has_merged_into_contradiction(since, violates)? => {
                 self.all_partitions()
                     .into_iter()
@@ -123,49 +124,24 @@ impl Closure {
         }
         Ok(has_any)
     }
+}
 
-    /// Those of its `facts` that an `earlier` version lacks, which has its own key for `violates`.
-    fn lacking_in(&self, (earlier, violates): (&Self, Id), facts: &[[Id; 3]]) -> Result<Vec<[Id; 3]>> {
+impl Forerunners<'_> {
+    /// Those of the later version's `facts` that the earlier one lacks, which has its own key for `violates`.
+    fn lacking(&mut self, violates: Id, facts: &[[Id; 3]]) -> Result<Vec<[Id; 3]>> {
         let ends = BTreeSet::from_iter(facts.iter().flat_map(|&[violator, _, rule]| [violator, rule]));
         let ends = Vec::from_iter(ends);
-        let before = HashMap::<_, _>::from_iter(ends.iter().copied().zip(self.forerunners(earlier, &ends)?));
+        let before = HashMap::<_, _>::from_iter(ends.iter().copied().zip(self.of(&ends)?));
         let needed = |&[violator, _, rule]: &[Id; 3]| {
             let rules = &before[&rule];
             before[&violator]
                 .iter()
                 .flat_map(move |&it| rules.iter().map(move |&rule| Entry::new(violates, it, rule)))
         };
-        let lacking = HashSet::<Entry>::from_iter(earlier.lacking(facts.iter().flat_map(needed))?);
+        let lacking = HashSet::<Entry>::from_iter(self.earlier.lacking(facts.iter().flat_map(needed))?);
         let is_new = |fact: &&[Id; 3]| {
             needed(fact).next().is_none() || needed(fact).any(|it| lacking.contains(&it.bare()))
         };
         Ok(facts.iter().filter(is_new).copied().collect())
-    }
-
-    /// For each of some `representatives`, those that the members of its clique have in an `earlier` version.
-    pub(crate) fn forerunners(&self, earlier: &Self, representatives: &[Id]) -> Result<Vec<BTreeSet<Id>>> {
-        let mut all = vec![BTreeSet::new(); representatives.len()];
-        self.for_each_members(representatives, |members, texts| {
-            let keys = earlier.keys(View::Stored, texts)?;
-            members.iter().zip(keys).for_each(|(&(position, _), key)| all[position].extend(key));
-            Ok(())
-        })?;
-        // A term keeps its id when its last triple goes.
-        let merged = Vec::from_iter(all.iter().filter(|keys| keys.len() > 1).flatten().copied());
-        let patterns = merged.iter().flat_map(|&key| [[Some(key), None, None], [None, None, Some(key)]]);
-        let found = earlier.triples(View::Stored, &Vec::from_iter(patterns), Some(1))?;
-        let unused = merged.iter().zip(found.chunks(2)).filter(|(_, it)| it.iter().all(Vec::is_empty));
-        let unused = HashSet::<Id>::from_iter(unused.map(|(key, _)| *key));
-        all.iter_mut().for_each(|keys| keys.retain(|key| !unused.contains(key)));
-        Ok(all)
-    }
-
-    /// For each of some `terms`, the canonical names that an `earlier` version has for the members of its clique.
-    pub fn earlier_names(&self, earlier: &Self, terms: &[&[u8]]) -> Result<Vec<Vec<String>>> {
-        let keys = self.keys(View::Stored, terms)?;
-        let before = self.forerunners(earlier, &Vec::from_iter(keys.iter().flatten().copied()))?;
-        let names = earlier.names(View::Canonical, before.iter().flatten().copied().collect())?;
-        let mut before = before.iter().map(|keys| keys.iter().map(|&key| names.text(key)).collect());
-        Ok(keys.iter().map(|key| key.and_then(|_| before.next()).unwrap_or_default()).collect())
     }
 }

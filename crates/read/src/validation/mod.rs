@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use tessera_catalog::{Catalog, StandingShapes};
 use tessera_node::Error;
-use tessera_query::Error as QueryError;
+use tessera_query::{Error as QueryError, Forerunners, View};
 use tessera_shacl::{ReportWriter, Validation, ValidationResult};
 
 pub(crate) use self::watched::{KeptWatched, start};
@@ -75,7 +75,7 @@ impl Queries {
             Some(_) => self.watched_from_leader(base, shapes).await?.map(|keys| (base, keys)),
             None => Some((base, Vec::new())),
         };
-        let (number, infer) = (shapes.number, shapes.infer);
+        let (number, view) = (shapes.number, if shapes.infer { View::Canonical } else { View::Asserted });
         let now = failing.as_ref().and_then(|it| it.now).unwrap_or_else(SystemTime::now);
         let _permit = self.versions.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX).await?;
         let open =
@@ -84,7 +84,8 @@ impl Queries {
         let _stop = before.reader.stop_on_drop();
         [&before, &after].into_iter().for_each(|it| it.reader.mark_heavy());
         let with_batches = self.naming_batches(catalog.clone(), later);
-        let closures = infer.then(|| [&before, &after].map(|it| it.reader.bounded()));
+        let [old, new] = [&before, &after]
+            .map(|it| it.reader.closure.holding_at_most(self.versions.admission.query_memory_bytes));
         let compare = with_workers(after, move |validation| {
             let validation = Validation { now, ..validation };
             let changed = match start {
@@ -95,7 +96,7 @@ impl Queries {
             watched.sort_unstable();
             watched.dedup();
             let (mut count, mut lines) = (0, String::new());
-            let earlier = (before.validation(), closures.as_ref().map(<[_; 2]>::each_ref));
+            let earlier = (before.validation(), Some((Forerunners::new(&old, &new), view)));
             validation.violations_beyond(earlier, &watched, &mut |results| {
                 let wanted = VIOLATIONS_LISTED.saturating_sub(count);
                 count += results.len();
