@@ -49,4 +49,7 @@ pub struct Branch {
     /// How long its version is to stay at least.
     #[serde(default)]
     pub(crate) draft_kept_ms: u64,
+    /// The ids of the last few drafts that were published without changes, each with the version that stayed.
+    #[serde(default)]
+    pub empty_drafts: BTreeMap<u64, u64>,
 }

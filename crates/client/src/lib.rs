@@ -171,8 +171,8 @@ impl Client {
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(dataset).extend(path);
         let takes_a_draft = match path {
             ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,
-            ["explain" | "graphs" | "prefixes" | "runs" | "validation"] => true,
-            // `has_graph` and `graph_size` ask by GET, about the latest version.
+            ["explain" | "graphs" | "holdings" | "prefixes" | "runs" | "validation"] => true,
+            // `version_at` asks by GET, about the live versions.
             ["sparql"] => method == Method::POST,
             _ => false,
         };

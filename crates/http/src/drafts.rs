@@ -176,7 +176,8 @@ async fn publish(
                 catalog = until_ended(&node, run).await?;
             }
             let mut recent = catalog.main.versions.values().rev().take(VERSIONS_SEARCHED);
-            let version = recent.find(|it| it.draft.as_deref().is_some_and(is_ours)).ok_or(problem)?.version;
+            let made = recent.find(|it| it.draft.as_deref().is_some_and(is_ours)).map(|it| it.version);
+            let version = made.or_else(|| catalog.main.empty_drafts.get(&id?).copied()).ok_or(problem)?;
             node.consensus.confirm_history(None).await?;
             version
         }

@@ -119,11 +119,18 @@ impl Publication<'_> {
         Ok(())
     }
 
-    /// The latest version has all that such a draft would bring.
     async fn end_empty_draft(&self, catalog: &Catalog) -> Result<u64, Problem> {
-        let discard = Command::DiscardDraft { draft: self.name.to_owned(), id: self.id, changes: Some(0) };
-        self.node.propose(discard).await?;
-        Ok(catalog.latest().version)
+        match self.propose(catalog, self.command([None; 2], 0)).await? {
+            Outcome::Version(version) => Ok(version),
+            other => Err(Problem::internal(format!("publishing no changes yielded {other:?}"))),
+        }
+    }
+
+    fn command(&self, [job, checker]: [Option<tessera_catalog::JobId>; 2], preview: u64) -> Command {
+        let (name, published_by) = (self.name.to_owned(), self.caller.sender());
+        let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
+        let kept_ms = self.node.config.keep_named.as_millis() as u64;
+        Command::PublishDraft { job, checker, draft, preview, kept_ms, at_ms: now_ms() }
     }
 
     /// That is no try, and no live change waits for it.
@@ -192,22 +199,12 @@ impl Publication<'_> {
             return Err(Problem::retry("the draft has changed since its publication was asked for"));
         }
         failpoint("draft-before-publication");
-        let (name, published_by) = (self.name.to_owned(), self.caller.sender());
-        let job = tries.job.as_ref().map(OpenJob::id);
         let checking = match self.force || now.datasets.is_empty() {
             true => None,
             false => Some(self.node.consensus.open(Purpose::Check).await?),
         };
-        let checker = checking.as_ref().map(OpenJob::id);
-        let kept_ms = self.node.config.keep_named.as_millis() as u64;
-        let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
-        let version = match self
-            .propose(
-                &catalog,
-                Command::PublishDraft { job, checker, draft, preview, kept_ms, at_ms: now_ms() },
-            )
-            .await
-        {
+        let [job, checker] = [&tries.job, &checking].map(|it| it.as_ref().map(OpenJob::id));
+        let version = match self.propose(&catalog, self.command([job, checker], preview)).await {
             Ok(Outcome::Version(version)) => Some(version),
             Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base, checker).await?,
             Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),

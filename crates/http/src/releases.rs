@@ -186,6 +186,7 @@ impl Publication<'_> {
             going.extend(batches.emptying_needed(&view, first_removing, |_| true).await?);
         }
         if !self.force {
+            self.check_withdrawn_imports(catalog, &view).await?;
             self.check_tenths(catalog, &staying).await?;
         }
         let Some(batch) = going.pop_first() else { return Ok(false) };
@@ -222,7 +223,41 @@ impl Publication<'_> {
         let (draft, catalog) =
             (catalog.draft(self.name)?, self.node.with_batch(catalog.clone(), first_id).await?);
         let first = catalog.batches.get(first_id).filter(|first| batch.is_twin_of(id, (first_id, first)));
-        Ok(first.is_some_and(|first| first.withdrawn.is_some() || !draft.may_undo_before(id)))
+        let Some(first) = first else { return Ok(false) };
+        match first.withdrawn {
+            None => Ok(!draft.may_undo_before(id)),
+            // To take a batch out of one draft says nothing about another.
+            Some(version) if version == first.version => {
+                let catalog = self.node.with_version(catalog.clone(), version).await?;
+                Ok(catalog.version(version).is_none_or(|it| it.draft.is_none()))
+            }
+            Some(_) => Ok(true),
+        }
+    }
+
+    /// Refuses a draft that withdraws a live import together with its release, if another has come to count on that.
+    async fn check_withdrawn_imports(&self, catalog: &Catalog, view: &Arc<Catalog>) -> Result<(), Problem> {
+        let (contents, mut imports) = (catalog.draft(self.name)?.contents(), Vec::new());
+        for &id in &contents.withdrawn {
+            let Some(live) = catalog.batches.get(id).filter(|it| it.withdrawn.is_none()) else { continue };
+            let refills = |(other, it): &(&String, &Arc<Batch>)| {
+                it.source.graph == live.source.graph && !contents.withdrawn.contains(other)
+            };
+            if live.source.part(id) == Part::Import
+                && contents.withdrawn.iter().any(|other| live.source.release() == Some(other))
+                && !contents.batches.iter().any(refills)
+            {
+                imports.push((id.as_str(), &**live));
+            }
+        }
+        if !imports.is_empty()
+            && let Some(id) = self.reads.batches.counted_on(view, &imports, |_| true).await?.first()
+        {
+            return Err(self.refusal(&format!(
+                "it withdraws the import {id}, which another release has come to need. Discard the draft, and withdraw that import's release again"
+            )));
+        }
+        Ok(())
     }
 
     /// Judges each replacement against its own graph, and a release together with its imports and those that it drops.

@@ -119,6 +119,9 @@ impl Catalog {
         preview: u64,
         at_ms: u64,
     ) -> Result<Outcome, Refusal> {
+        if self.draft(&published.name)?.changes.is_empty() {
+            return self.end_empty_draft(published, at_ms).map(Outcome::Version);
+        }
         self.check_publishable(published, preview)?;
         if self.main.run.is_some() {
             return Err(Refusal::Outdated);
@@ -134,6 +137,24 @@ impl Catalog {
         let Some(version) = self.advance_publication(at_ms) else { return Ok(Outcome::Run(run)) };
         job.into_iter().for_each(|job| self.close(job));
         Ok(Outcome::Version(version))
+    }
+
+    /// The latest version has all that such a draft would bring.
+    fn end_empty_draft(&mut self, published: &PublishedDraft, at_ms: u64) -> Result<u64, Refusal> {
+        self.discard_draft(&published.name, published.id)?;
+        let version = self.latest().version;
+        self.keep_published(version, at_ms);
+        if self.main.empty_drafts.len() >= super::DRAFTS_MAX {
+            self.main.empty_drafts.pop_first();
+        }
+        self.main.empty_drafts.insert(published.id, version);
+        Ok(version)
+    }
+
+    fn keep_published(&mut self, version: u64, at_ms: u64) {
+        if version > 0 && self.main.draft_kept_ms > 0 {
+            _ = self.keep_named(version, at_ms + self.main.draft_kept_ms);
+        }
     }
 
     fn check_publishable(&self, published: &PublishedDraft, preview: u64) -> Result<(), Refusal> {
@@ -231,10 +252,8 @@ impl Catalog {
             ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.reports[&run.id]))
         };
         self.reports.insert(run.id, Arc::new(report));
-        let kept_ms = self.main.draft_kept_ms;
-        for kept in [draft.base, version].into_iter().filter(|kept| *kept > 0 && kept_ms > 0) {
-            _ = self.keep_named(kept, at_ms + kept_ms);
-        }
+        self.keep_published(draft.base, at_ms);
+        self.keep_published(version, at_ms);
         self.drop_old_versions();
         version
     }

@@ -98,10 +98,6 @@ fn publish(client: &Client, draft: &Draft, if_match: Option<u64>, force: bool) -
     loop {
         match client.publish_draft(draft, if_match, force) {
             Err(Error::Unavailable { cause, .. }) if is_under_way(&cause) => {}
-            // No version tells of a try whose answer was lost.
-            Err(error) if error.status() == Some(404) && draft.changes.is_empty() => {
-                return client.version(None);
-            }
             outcome => return outcome,
         }
     }

@@ -82,18 +82,18 @@ fn an_unchanged_file_takes_back_no_edit_or_erasure() {
 }
 
 #[test]
-fn steps_that_undo_each_other_leave_the_same_each_time() {
+fn a_standing_patch_follows_each_release_and_a_quiet_night_changes_nothing() {
     let site = Site::start(1);
     let patch = site.directory().join("no-b.rdfp");
     std::fs::write(&patch, "D <x:b> <x:is> <x:here> .\n").unwrap();
-    for _ in 0..3 {
-        site.ok("ingest --graph x:g", &site.file("a.ttl", ":a :is :here ."));
-        site.ok("ingest --graph x:g --replace", &site.file("b.ttl", ":b :is :here . :c :is :here ."));
+    for (release, expected) in [(1, "d"), (2, "d"), (2, "d edit"), (2, "d edit")] {
+        site.update("", "INSERT DATA { GRAPH :g { :edit :is :here } }");
+        site.ok("ingest --graph x:g --replace", &site.file("b.ttl", &format!(":b :is :here, {release} .")));
         site.ok("ingest --graph x:g", patch.to_str().unwrap());
         site.ok("ingest --graph x:h", &site.file("d.ttl", ":b :is :here . :d :is :here ."));
         site.ok("ingest --graph x:h --id correction", patch.to_str().unwrap());
         site.ok("run", "");
-        assert_eq!(site.select("", "?x :is :here"), "c d");
+        assert_eq!(site.select("", "?x :is :here"), expected);
     }
 }
 
@@ -111,6 +111,13 @@ fn a_night_can_be_tagged_and_its_report_arrives_after_many_edits() {
     let report = || site.json("GET", &format!("/runs/{run}"));
     wait_until("the report arrives", || report()["changes"].is_object());
     assert_eq!(report()["changes"]["since"], version - 1);
+
+    let publish =
+        format!("/drafts/quiet/publish?id={}", site.json("PUT", "/drafts/quiet")["id"].as_str().unwrap());
+    let record = site.json("POST", &publish);
+    (5..10).for_each(|number| drop(site.update("", &format!("INSERT DATA {{ :note :is {number} }}"))));
+    assert_eq!(site.json("POST", &publish), record);
+    site.ok("tag quiet --version", &record["version"].to_string());
 }
 
 #[test]

@@ -242,3 +242,60 @@ fn each_import_that_is_asserted_has_its_triples_and_no_edit_goes() {
         }
     }
 }
+
+#[test]
+fn a_withdrawal_leaves_the_imports_that_others_count_on_until_those_go_too() {
+    let site = Site::with_imports();
+    let first = site.ontology("a", "a1", "upper", "");
+    site.update("", "COPY :a TO :copy");
+    site.ok("withdraw", &first);
+    assert_eq!(site.here(), "a1 deep upper");
+
+    site.ontology("a", "a2", "upper units", "");
+    site.upper("bad");
+    let bad = ["a3", "a4"].map(|name| site.ontology("a", name, "upper", ""));
+    site.ok(&format!("withdraw {}", bad.join(" ")), "");
+    assert_eq!(site.here(), "a1 a2 deep units upper");
+
+    site.upper("new");
+    let bad = site.ontology("a", "a5", "upper", "");
+    site.ontology("a", "a6", "upper", "--draft=mend");
+    site.ok("withdraw", &bad);
+    site.ok("draft publish mend", "");
+    assert!(site.here().contains("a6 deep new"));
+
+    site.file("module.ttl", ":module :is :here .");
+    site.ok("withdraw --draft night", &site.ontology("b", "b1", "module", ""));
+    site.ontology("c", "c1", "module", "");
+    assert!(site.fails("draft publish night", "").contains("has come to need"));
+}
+
+#[test]
+fn a_draft_is_judged_by_its_own_changes_and_not_by_those_of_another() {
+    let site = Site::with_imports();
+    let [id, _] = ["--draft=one", "--draft=two"].map(|draft| site.ontology("a", "a1", "units", draft));
+    site.ok("withdraw --draft one", &id);
+    ["one", "two"].iter().for_each(|draft| drop(site.ok("draft publish", draft)));
+    assert_eq!(site.here(), "a1 units");
+
+    site.update("", "INSERT DATA { GRAPH :deep { :mine :is :here } }");
+    site.update("--draft one", "MOVE :deep TO :mine");
+    site.ontology("b", "b1", "deep", "--draft=one");
+}
+
+#[test]
+fn no_import_is_sent_again_over_an_erasure_or_another_edition() {
+    let site = Site::with_imports();
+    for _ in 0..2 {
+        for graph in ["a", "b"] {
+            site.upper(&format!("of-{graph}"));
+            site.ontology(graph, graph, "upper", "");
+        }
+    }
+    assert_eq!(site.ok("batches --json", "").matches("owl-imports-upper").count(), 2);
+    site.file("units.ttl", ":ann :is :here .");
+    site.ok("withdraw", &site.ontology("c", "c1", "units", ""));
+    site.ok("run", "");
+    site.ok("erase --yes <x:ann>", "");
+    assert!(site.fails(&site.releasing("c", "c2", "units"), "").contains("erasure"));
+}

@@ -110,15 +110,16 @@ fn a_file_is_sent_again_only_if_something_has_undone_it() {
         ("b.nt --graph=e:h --replace", 0, "a b c"),
         ("b.nt --graph=e:g --replace", 1, "b"),
         ("c.nq", 1, "b c"),
-        ("b.nt --graph=e:g --replace", 1, "b"),
+        ("b.nt --graph=e:g --replace", 0, "b c"),
+        ("b.nt --graph=e:g --replace --again", 1, "b"),
         ("a.nt no-a.rdfp --graph=e:g", 2, "b"),
         ("a.nt no-a.rdfp --graph=e:g", 0, "b"),
         ("a.nt --graph=e:g", 0, "b"),
         ("a.nt --graph=e:g --again", 1, "a b"),
-        ("no-a.rdfp --graph=e:g", 1, "b"),
+        ("no-a.rdfp --graph=e:g --again", 1, "b"),
         ("purge", 0, "b"),
         ("a.nt --graph=e:g --again", 1, "a b"),
-        ("b.nt --graph=e:g --replace", 1, "b"),
+        ("b.nt --graph=e:g --replace --again", 1, "b"),
     ];
     for (step, (arguments, sent, expected)) in steps.into_iter().enumerate() {
         let mut command = cluster.command(&[if arguments == "purge" { "admin" } else { "ingest" }]);

@@ -94,6 +94,17 @@ impl Headers {
     }
 }
 
+/// The batches of each draft that a `view` does not have among its own, less those that are withdrawn there.
+pub(super) fn outside(view: &Catalog) -> impl Iterator<Item = Vec<(&String, &Arc<Batch>)>> {
+    view.drafts.iter().filter(|(name, _)| !is_scratch_draft(name)).map(|(_, draft)| {
+        let mut contents = draft.contents();
+        contents
+            .batches
+            .retain(|(id, _)| !contents.withdrawn.contains(id) && !view.batches.contains_key(*id));
+        contents.batches
+    })
+}
+
 impl Batches {
     /// The graphs that are imported once the changes of a `draft` have taken effect, or that another draft counts on.
     pub async fn needed_imports(
@@ -101,28 +112,26 @@ impl Batches {
         catalog: &Arc<Catalog>,
         draft: Option<&str>,
     ) -> Result<BTreeSet<String>, Error> {
+        self.needed_by(&catalog.clone().with_draft(draft), |_, _| true).await
+    }
+
+    /// The same, if only some batches `stay`.
+    pub(super) async fn needed_by(
+        &self,
+        view: &Arc<Catalog>,
+        stay: impl Fn(&str, &Batch) -> bool,
+    ) -> Result<BTreeSet<String>, Error> {
         let mut others = Vec::new();
-        for (_, other) in
-            catalog.drafts.iter().filter(|it| Some(it.0.as_str()) != draft && !is_scratch_draft(it.0))
-        {
-            let (contents, mut headers) = (other.contents(), Headers::default());
-            for &(id, batch) in &contents.batches {
-                if !contents.withdrawn.contains(id) {
+        for draft in Vec::from_iter(outside(view)) {
+            let mut headers = Headers::default();
+            for (id, batch) in draft {
+                if stay(id, batch) {
                     headers = self.read_header(headers, id, batch).await?;
                 }
             }
             others.extend(headers.roots().cloned());
         }
-        Ok(self.headers(catalog.clone().with_draft(draft), 0, |_, _| true).await?.needed(others.iter()))
-    }
-
-    /// The graphs that are imported if only some batches `stay`.
-    pub(super) async fn needed_by(
-        &self,
-        view: Arc<Catalog>,
-        stay: impl Fn(&str, &Batch) -> bool,
-    ) -> Result<BTreeSet<String>, Error> {
-        Ok(self.headers(view, 0, stay).await?.needed([].into_iter()))
+        Ok(self.headers(view.clone(), 0, stay).await?.needed(others.iter()))
     }
 
     /// Whether a batch after `sequence` imports anything.

@@ -10,6 +10,7 @@ use tessera_api::{BatchKind, Part};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 
+use super::importers::outside;
 use super::origins::Batches;
 
 /// The replacements of the graphs that have or are imports, in order, less those that are withdrawn.
@@ -29,15 +30,86 @@ impl Batches {
         if batch.source.kind == BatchKind::Add || batch.withdrawn.is_some() {
             return Ok(going);
         }
-        let releases =
-            self.releases(view, |other| other != id && !going.iter().any(|it| it == other)).await?;
-        let own = releases.values().flatten().filter(|(other, it)| {
-            it.source.part(other) == Part::Import && it.source.release() == Some(id) && it.purged.is_none()
-        });
-        going.extend(own.filter(|(_, it)| !is_counted_on(view, &releases, it)).map(|it| it.0.clone()));
         let stays = |other: &str| other != id && !going.iter().any(|it| it == other);
-        let emptying = self.emptying_needed(view, batch.sequence, stays).await?;
+        let releases = self.releases(view, stays).await?;
+        // An earlier withdrawal may have left an import only for the sake of this batch.
+        let is_own = |import: &Batch| {
+            import.source.release().is_some_and(|release| {
+                release == id
+                    || (import
+                        .source
+                        .graph
+                        .as_ref()
+                        .is_some_and(|graph| batch.source.imports.contains(graph))
+                        && releases.values().flatten().all(|(other, _)| other != release))
+            })
+        };
+        let own = releases
+            .values()
+            .flatten()
+            .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it));
+        let own = Vec::from_iter(own.map(|(id, it)| (id.as_str(), &**it)));
+        let kept = self.counted_on(view, &own, stays).await?;
+        let imports = Vec::from_iter(own.iter().filter(|it| !kept.contains(&it.0)).map(|it| it.0.to_owned()));
+        going.extend(imports);
+
+        let earlier = releases.get(&batch.source.graph).into_iter().flatten().map(|it| it.1.sequence);
+        let since = match batch.source.kind {
+            BatchKind::Replace => earlier.filter(|it| *it < batch.sequence).max().unwrap_or(batch.sequence),
+            _ => batch.sequence,
+        };
+        let stays = |other: &str| other != id && !going.iter().any(|it| it == other);
+        let emptying = self.emptying_needed(view, since, stays).await?;
         Ok([going, emptying].concat())
+    }
+
+    /// Those of some `imports` that the batches which `stay` cannot do without. A release that came after an import has found it in force,
+    /// with all that it imports. Any other importer needs only that the graph is not left empty.
+    pub async fn counted_on<'a>(
+        &self,
+        view: &Arc<Catalog>,
+        imports: &[(&'a str, &Batch)],
+        stay: impl Fn(&str) -> bool,
+    ) -> Result<Vec<&'a str>, Error> {
+        let is_one = |id: &str| imports.iter().any(|it| it.0 == id);
+        let others = self.releases(view, |id| stay(id) && !is_one(id)).await?;
+        let drafted = Vec::from_iter(outside(view).flatten());
+        let (mut kept, mut needed) = (Vec::new(), None);
+        for &(id, import) in imports {
+            let Some(graph) = &import.source.graph else { continue };
+            let later = others.values().flatten().map(|it| &it.1).filter(|it| it.sequence > import.sequence);
+            // A draft's twin of the same release goes with that.
+            let is_of_another = |(other, it): &&(&String, &Arc<Batch>)| {
+                ![Batch::first_id(other), it.source.release()].contains(&import.source.release())
+            };
+            let drafted = Vec::from_iter(drafted.iter().filter(is_of_another));
+            let drafted_later =
+                drafted.iter().map(|it| it.1).filter(|it| it.source.saved_ms >= import.source.saved_ms);
+            let mut is_kept = later.chain(drafted_later).any(|it| it.source.imports.contains(graph))
+                || drafted.iter().any(|(other, it)| it.is_twin_of(other, (id, import)));
+            if !is_kept
+                && kept.iter().all(|(_, it): &(_, &Batch)| it.source.graph != import.source.graph)
+                && others
+                    .get(&import.source.graph)
+                    .and_then(|it| it.last())
+                    .is_none_or(|it| it.1.triples() == 0)
+            {
+                if needed.is_none() {
+                    needed = Some(self.needed_by(view, |id, it| stay(id) && !view.is_batch_lost(it)).await?);
+                }
+                is_kept = needed.as_ref().is_some_and(|it| it.contains(graph));
+            }
+            kept.extend(is_kept.then_some((id, import)));
+        }
+        while let Some(next) = imports.iter().find(|(id, it)| {
+            kept.iter().all(|(other, _)| other != id)
+                && kept.iter().any(|(_, other)| {
+                    it.source.graph.as_ref().is_some_and(|graph| other.source.imports.contains(graph))
+                })
+        }) {
+            kept.push(*next);
+        }
+        Ok(kept.into_iter().map(|it| it.0).collect())
     }
 
     /// The batches after `sequence` that keep an import empty, which is needed if only some batches `stay`.
@@ -55,7 +127,7 @@ impl Batches {
         }
         if !emptying.is_empty() {
             // A withdrawal is the last way out for a lost batch, so it must not wait for one.
-            let needed = self.needed_by(view.clone(), |id, it| stay(id) && !view.is_batch_lost(it)).await?;
+            let needed = self.needed_by(view, |id, it| stay(id) && !view.is_batch_lost(it)).await?;
             emptying.retain(|(_, it)| it.source.graph.as_ref().is_some_and(|graph| needed.contains(graph)));
         }
         Ok(emptying.into_iter().map(|(id, _)| id).collect())
@@ -79,22 +151,4 @@ impl Batches {
         }
         Ok(releases)
     }
-}
-
-/// A release that came after an `import` has found it in force. Any other needs only that its graph is not left empty.
-fn is_counted_on(view: &Catalog, releases: &Releases, import: &Batch) -> bool {
-    let Some(graph) = &import.source.graph else { return false };
-    let imports_it = |id: &str, it: &Batch| {
-        let is_of_its_release = [Some(id), it.source.release()].contains(&import.source.release());
-        it.source.imports.contains(graph) && !is_of_its_release
-    };
-    let before = releases
-        .get(&import.source.graph)
-        .into_iter()
-        .flatten()
-        .rfind(|(_, it)| it.sequence < import.sequence);
-    let in_force = releases.values().filter_map(|it| it.last()).map(|(id, it)| (id, it));
-    releases.values().flatten().any(|(id, it)| it.sequence > import.sequence && imports_it(id, it))
-        || (before.is_none_or(|(_, it)| it.triples() == 0)
-            && in_force.chain(view.draft_batches()).any(|(id, it)| imports_it(id, it)))
 }

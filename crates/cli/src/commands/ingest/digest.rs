@@ -99,17 +99,6 @@ impl<'a> Digests<'a> {
     }
 }
 
-/// Whether `id` is that of a file which was applied anew.
-pub fn is_of_repeat(id: &str) -> bool {
-    let mut parts = id.rsplit('-');
-    id.contains('.')
-        && parts.next().is_some_and(|count| count.parse::<u32>().is_ok())
-        && parts.next().is_some_and(|digits| {
-            [DIGITS, DIGITS_OF_0_3, DIGITS_OF_0_2].contains(&digits.len())
-                && digits.bytes().all(|it| it.is_ascii_hexdigit())
-        })
-}
-
 fn read(file: &File, offsets: Range<u64>, mut take: impl FnMut(&[u8])) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     for start in offsets.clone().step_by(BUFFER_BYTES) {

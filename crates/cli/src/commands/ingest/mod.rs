@@ -103,6 +103,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         total_bytes: uploads.iter().map(|upload| file_bytes(&upload.path)).sum(),
         done_bytes: AtomicU64::new(0),
         has_drafted: AtomicBool::new(false),
+        unchanged_release: OnceLock::new(),
         args,
         uploads,
     };
@@ -166,6 +167,8 @@ struct Ingest {
     done_bytes: AtomicU64,
     /// Whether any of the files is in the draft.
     has_drafted: AtomicBool,
+    /// The id of the file that replaces its graph, if that was in force already.
+    unchanged_release: OnceLock<String>,
 }
 
 impl Ingest {

@@ -39,6 +39,9 @@ impl Ingest {
         let choice = self.choose_id(file)?;
         let release = choice.id();
         self.check_not_withdrawn(file, release)?;
+        if matches!(choice, Choice::InForce(_)) && !*is_new {
+            self.unchanged_release.get_or_init(|| release.to_owned());
+        }
         let (plan, is_saved) = (self.plan(file, imports)?, self.client.batch(release)?.is_some());
         let mut due = Vec::from_iter(plan.iter().filter(|it| matches!(it.1, Choice::Send(_))).map(|it| it.0));
         *is_new |= !is_saved;

@@ -1,49 +1,58 @@
 //! Whether a file that has been saved is applied anew.
 //!
 //! An edit, a correction or an erasure is no reason: the same file would only take it back. A file is due again once another has replaced
-//! its graph, as when one goes back to an earlier release. It is also due if an earlier file of the same command has undone it,
-//! or one that was itself applied anew. So a job whose steps undo each other leaves the same graphs each time.
+//! its graph, as when one goes back to an earlier release, or once an earlier file of the same command has undone it.
 
 use std::collections::BTreeSet;
 
 use anyhow::Context;
-use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch};
+use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part};
 use tessera_rdf::{BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
 
-use super::digest::is_of_repeat;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 impl Ingest {
     /// For a file whose last batch is `saved`.
     pub(super) fn is_due_again(&self, upload: &Upload, saved: &Batch) -> anyhow::Result<bool> {
-        if self.client.withdrawal(&saved.batch)?.is_some() {
-            // Any other file is refused, with the advice to give it an `--id`.
-            return Ok(upload.is_import);
-        }
-        let undoing = self.undoing(upload, &saved.batch)?;
-        // An empty file with `--force` is no delivery, but the way to empty a graph.
-        if undoing.is_empty() || self.args.again || (self.args.force && saved.triples == 0) {
-            return Ok(!undoing.is_empty());
-        }
-        let name = upload.path.display();
         let record =
             self.client.batches_beginning(&saved.batch)?.into_iter().find(|it| it.batch.batch == saved.batch);
-        let record = record.context("its batch is no longer listed")?;
-        let may_be_erased = undoing.iter().any(|other| may_be_erasure(other, &record));
-        let Some(cause) = self.superseding(upload, &record, undoing)? else {
-            self.progress.line(format!(
-                "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
-            ));
+        let (record, name) = (record.context("its batch is no longer listed")?, upload.path.display());
+        let is_withdrawn = record.withdrawn.is_some();
+        // It is refused, with the advice to give it an `--id`.
+        if is_withdrawn && !upload.is_import {
             return Ok(false);
+        }
+        let undoing = self.undoing(upload, &saved.batch)?;
+        if undoing.is_empty() && !is_withdrawn {
+            return Ok(false);
+        }
+        let may_be_erased = (is_withdrawn && record.purged.is_some())
+            || undoing.iter().any(|other| may_be_erasure(other, &record));
+        let risk = format!("{name} was saved before an erasure, and might bring back what that erased");
+        // An empty file with `--force` is no delivery, but the way to empty a graph.
+        if self.args.again || (self.args.force && saved.triples == 0) {
+            if may_be_erased {
+                self.progress.line(risk);
+            }
+            return Ok(true);
+        }
+        let cause = match self.superseding(upload, &record, undoing)? {
+            Some(cause) => format!("batch {cause} has taken its place"),
+            None if is_withdrawn => "its batch has been withdrawn".to_owned(),
+            None => {
+                self.progress.line(format!(
+                    "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
+                ));
+                return Ok(false);
+            }
         };
         if may_be_erased {
             return Err(bad_input(format!(
-                "{name} was saved before an erasure, and might bring back what that erased. \
-                 Take that out of the file, or pass --again if it has none of it"
+                "{risk}. Take that out of the file. If no file of this command has any of it, pass --again"
             )));
         }
-        self.progress.line(format!("{name} is applied anew, since batch {cause} has taken its place"));
+        self.progress.line(format!("{name} is due again, since {cause}"));
         Ok(true)
     }
 
@@ -78,8 +87,18 @@ impl Ingest {
         let earlier = self.uploads[..upload.position].iter().filter(|_| !self.args.replace);
         let earlier = earlier.map(|file| self.derived_id(file)).collect::<anyhow::Result<Vec<_>>>()?;
         undoing.retain(|ListedBatch { batch: Batch { batch: id, .. }, source, .. }| {
-            source.is_replacing_file(id) || is_of_repeat(id) || earlier.contains(&id.as_str())
+            source.is_replacing_file(id) || earlier.iter().any(|first| id.starts_with(first))
         });
+        // Two ontologies may each have their own edition of an import, and must not take turns while neither changes.
+        if let Some(release) = self.unchanged_release.get().filter(|_| upload.is_import) {
+            let is_of_another = |it: &ListedBatch| {
+                it.source.part(&it.batch.batch) == Part::Import
+                    && it.source.release().is_some_and(|other| other != release)
+            };
+            if undoing.iter().max_by_key(|it| it.batch.sequence).is_some_and(is_of_another) {
+                undoing.clear();
+            }
+        }
         if undoing.is_empty() {
             return Ok(None);
         }
