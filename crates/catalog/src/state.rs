@@ -79,7 +79,7 @@ pub struct Catalog {
     pub(crate) missing_copies: OrdSet<(FileId, NodeId)>,
     /// The [edition](crate::EDITION) under which the voters last started. Releases up to 0.4 did not say.
     #[serde(default)]
-    pub(crate) edition: u8,
+    pub edition: u8,
     /// The last version that is [outdated](Self::is_outdated).
     #[serde(default)]
     pub(crate) outdated_through: u64,

@@ -4,6 +4,8 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use tessera_catalog::EDITION;
+
 use super::disk;
 use crate::record_file;
 use crate::recovery::Epoch;
@@ -14,6 +16,8 @@ use crate::system::random;
 pub struct InstanceLogs {
     /// The best log of an earlier instance, with all its entries applied.
     pub earlier: Option<Replica>,
+    /// Why there is none, if another release could read one.
+    pub unfolded: Option<String>,
     /// False if that log's last entries never reached the disk, which is then not damaged for lacking them.
     pub is_stored: bool,
     /// The one group that the node may help to found. A restart or a new instance takes the offer back.
@@ -27,8 +31,10 @@ pub struct InstanceLogs {
 impl InstanceLogs {
     pub fn load(dir: &Path) -> io::Result<Self> {
         files_ending(dir, record_file::DRAFT)?.into_iter().try_for_each(fs::remove_file)?;
+        let earlier = best_log(dir)?;
         Ok(Self {
-            earlier: best_log(dir)?,
+            unfolded: earlier.is_none().then(|| check_logs(dir).err()).flatten().map(|why| why.to_string()),
+            earlier,
             is_stored: true,
             fenced_for: None,
             is_tidy: false,
@@ -51,15 +57,19 @@ fn files_ending(dir: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Deletes the logs that are no better. A damaged log counts as the one stale disk that recovery allows for.
+/// So does one that another release has not folded, and then that release's other logs do not count either.
 pub fn best_log(dir: &Path) -> io::Result<Option<Replica>> {
-    let mut logs = Vec::new();
+    let (mut logs, mut is_any_unfolded) = (Vec::new(), false);
     for path in instance_files(dir)? {
         match disk::load(&path) {
             Ok(replica) => logs.push((replica, path)),
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => is_any_unfolded = true,
             Err(error) => tracing::error!(%error, path = %path.display(), "cannot read a log of the catalog"),
         }
     }
+    logs.retain(|(replica, _)| {
+        !is_any_unfolded || replica.as_ref().is_some_and(|it| it.catalog.edition == EDITION)
+    });
     logs.sort_by_key(|(replica, _)| replica.as_ref().map(|replica| (replica.epoch, replica.applied)));
     let best = logs.pop().and_then(|(replica, _)| replica);
     logs.into_iter().try_for_each(|(_, path)| fs::remove_file(path))?;
