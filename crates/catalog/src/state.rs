@@ -107,7 +107,7 @@ pub struct Catalog {
     /// The version that each tag keeps. The settings also have the [lost tags](Self::lost_tags).
     #[serde(default)]
     pub tags: BTreeMap<String, u64>,
-    /// The tagged versions that have lost a segment. They cannot be read, but keep their other files, in case that one is found again.
+    /// The closures of tagged versions that have lost a segment. They cannot be read, but keep their other files, in case that one is found again.
     #[serde(default)]
     pub(crate) broken_versions: OrdSet<u64>,
     /// The versions that requests have named, and until when they are kept for that.

@@ -177,12 +177,12 @@ impl Leader {
 
     /// Raises the alarm if the last backup is another leader's, and has something that the catalog lacks.
     pub async fn compare(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
-        let names = archive.with(Archive::backups).await?;
+        let names = archive.look(Archive::backups).await?;
         let last = names.last().cloned();
         if last == memory.last {
             return Ok(());
         }
-        let (sound, index) = archive.with(move |it| it.last_sound_index(&names)).await?.unzip();
+        let (sound, index) = archive.look(move |it| it.last_sound_index(&names)).await?.unzip();
         // In this order, so that the backup is never newer than the catalog.
         let (index, catalog, node) = (index.unwrap_or_default(), self.catalog().await?, &self.archiver.node);
         // The comparison may need them. If it does not, a failure is reported later.

@@ -16,9 +16,10 @@ mod writer;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,7 @@ use crate::Archive;
 
 const PLACE_BYTES_MAX: usize = 1024;
 const ERROR_CHARACTERS_MAX: usize = 1000;
+const READ_TIME_MIN: Duration = Duration::from_secs(10);
 const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
 /// A node writes one chunk at a time for each such part of its memory, within these bounds.
 const MEMORY_PER_WRITE_BYTES: u64 = 1 << 30;
@@ -157,7 +159,7 @@ impl Archiver {
     async fn open(&self, place: &str) -> anyhow::Result<Arc<Archive>> {
         let (last, cluster) = (self.opened.lock().clone(), self.node.consensus.local().cluster);
         let name = place.to_owned();
-        let archive = blocking(move || {
+        let archive = in_time(!place.contains("://"), move || {
             let archive = match last.filter(|(opened, _)| *opened == name) {
                 Some((_, archive)) => archive,
                 None => Arc::new(Archive::open(&name, false)?),
@@ -197,12 +199,41 @@ impl Archive {
         let archive = self.clone();
         blocking(move || work(&archive)).await
     }
+
+    /// The same for those that only read, and little.
+    async fn look<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let archive = self.clone();
+        in_time(self.folder.is_some(), move || read(&archive)).await
+    }
 }
 
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
     spawn_blocking(work).await?
+}
+
+/// Gives up a `read` of a folder, which may hang for good even if the folder is mounted anew. A bucket has its own limits.
+///
+/// Each time a thread of its own stays behind, and the limit grows. So few threads pile up, and a slow folder is read in the end.
+async fn in_time<T: Send + 'static>(
+    is_folder: bool,
+    read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    static GIVEN_UP: AtomicU32 = AtomicU32::new(0);
+    if !is_folder {
+        return blocking(read).await;
+    }
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("archive".into()).spawn(move || drop(done.send(read())))?;
+    let outcome = timeout(READ_TIME_MIN * (1 + GIVEN_UP.load(Relaxed)), outcome).await;
+    outcome
+        .inspect_err(|_| _ = GIVEN_UP.fetch_add(1, Relaxed))
+        .ok()
+        .context("the folder does not answer")??
 }
 
 /// An error as any client may see it. A bucket's refusal may quote the key that it was shown.

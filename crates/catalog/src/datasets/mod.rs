@@ -58,7 +58,7 @@ pub struct Dataset {
 
 impl Dataset {
     /// The number of its closure in a version, as long as any kept version has that closure.
-    fn number_in(&self, version: u64) -> Option<u64> {
+    pub(crate) fn number_in(&self, version: u64) -> Option<u64> {
         self.closures.range(..=version).next_back().map(|(_, number)| *number)
     }
 
@@ -102,8 +102,7 @@ impl Catalog {
     pub fn closure_in(&self, version: u64, dataset: Option<&str>) -> Result<u64, Refusal> {
         let Some(name) = dataset else { return Ok(version) };
         let number = self.dataset_since(name, version)?.number_in(version);
-        let is_kept =
-            |number: &u64| self.main.closures.contains_key(&version) && self.previews.contains_key(number);
+        let is_kept = |number: &u64| self.kept_closure(version).and(self.kept_closure(*number)).is_some();
         number.filter(is_kept).ok_or(Refusal::VersionDropped(version))
     }
 

@@ -146,9 +146,14 @@ impl Catalog {
             }
             if let Some(dataset) = &preview.dataset
                 && self.is_closure_wanted(&dataset.name, number)
-                && !(self.is_superseded(number) && self.is_beyond_repair(&preview.files))
             {
-                continue;
+                if !(self.is_superseded(number) && self.is_beyond_repair(&preview.files)) {
+                    continue;
+                }
+                if self.tags.values().any(|it| self.datasets[&dataset.name].number_in(*it) == Some(number)) {
+                    self.broken_versions.insert(number);
+                    continue;
+                }
             }
             let is_recent = |draft: &Draft| [draft.preview, draft.earlier_preview].contains(&Some(number));
             let is_wanted = self.draft(&preview.draft).is_ok_and(is_recent);

@@ -96,6 +96,19 @@ fn a_restart_waits_for_an_archive_that_it_cannot_read_until_an_operator_decides(
     }
 }
 
+#[test]
+fn a_read_that_hangs_for_good_is_reported_and_repeated() {
+    let (mut cluster, place) = archiving(1);
+    let [mark, away] = ["txt", "away"].map(|ending| format!("{place}/archive.{ending}"));
+    cluster.kill(0);
+    fs::rename(&mark, &away).unwrap();
+    assert!(Command::new("mkfifo").arg(&mark).status().unwrap().success());
+    cluster.start_all();
+    wait_for_refusal(&cluster, "does not answer");
+    fs::rename(away, mark).unwrap();
+    cluster.wait_ready();
+}
+
 /// While this has its lease, to open the file waits, as it does on NFS when the server is away. It then lets more time pass than a node
 /// gives its own disk.
 const HOLDER: &str = "import fcntl, os, signal, sys, time

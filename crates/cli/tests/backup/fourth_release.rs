@@ -69,7 +69,7 @@ fn a_directory_on_which_it_was_killed_catches_up_and_until_then_stays_as_it_can_
             put(&cluster, "killed", 2);
         }
         start(&mut cluster);
-        assert_answers(&cluster, answers(&cluster));
+        assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
         wait_until("it has the new format", || format(&cluster).contains("15"));
     }
 

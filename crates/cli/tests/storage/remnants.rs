@@ -116,6 +116,7 @@ fn an_upload_that_is_damaged_while_it_waits_for_its_turn_is_not_saved() {
 #[test]
 fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
     let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["dataset", "create", "all", "--graphs", "urn:tessera:unnamed"]);
     save_batches(&cluster, "b", 1);
     cluster.tessera(&["run"]);
     cluster.tessera(&["tag", "cited"]);
@@ -123,7 +124,7 @@ fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
     let (chunks, mut segments) = (files(&cluster, Chunk::MAGIC), cluster.files(0));
     let away = |path: &std::path::PathBuf| cluster.directory().join(path.file_name().unwrap());
     segments.retain(|path| !chunks.contains(path) && fs::rename(path, away(path)).is_ok());
-    let read = || cluster.get(0, "/versions/cited/triples");
+    let read = || cluster.get(0, "/versions/cited/triples?dataset=all");
     wait_until("the tag is lost", || read().status == 410);
     cluster.tessera(&["tag", "another"]);
     segments.iter().for_each(|path| fs::rename(away(path), path).unwrap());
