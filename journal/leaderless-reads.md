@@ -34,7 +34,9 @@ This change by itself. Six nodes and the load shared three cores of a crowded ma
 | leader killed; paused | 0.04; 0.05 | 0.22; 0.23 |
 | leader loses 2% of its packets | 0.04 | 0.11 |
 
-## A killed leader at full load: not mended
+## A killed leader at full load: a failed try
+This has [since been mended](bugs/crowd-collapsed-reads.md).
+
 One run with six nodes of one core each, 1,500 reads a second and a night, so that the nodes were near 100% CPU:
 
 | fault | the longest read | failed reads |

@@ -1,4 +1,4 @@
-//! Bounds how long a request's body may keep a node waiting, and how much of the bodies of queries it holds.
+//! Bounds how long a request's body may keep a node waiting, and how long that of a query may be.
 
 use std::io;
 use std::io::Read;
@@ -8,17 +8,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
 use axum::http::Extensions;
-use axum::middleware::Next;
-use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, SizeHint};
 use tessera_ingest::{Turn, Uploads};
 use tessera_node::Node;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -37,9 +33,7 @@ const TIME_PER_BYTE: Duration = Duration::from_millis(1);
 /// The longest query, as a form that escapes every byte.
 pub(crate) const QUERY_BYTES_MAX: u64 = 3 * tessera_query::sparql::QUERY_BYTES_MAX as u64 + 1024;
 /// The longest body of an update. Clients such as RDF4J send a whole transaction as one.
-const UPDATE_BYTES_MAX: u64 = 4 * QUERY_BYTES_MAX;
-/// These never wait for room, so long ones cannot hold them up.
-const SHORT_QUERY_BYTES: u64 = 16 << 10;
+pub(crate) const UPDATE_BYTES_MAX: u64 = 4 * QUERY_BYTES_MAX;
 
 /// A body that fails if it is too slow. Time in which the node does not ask for more is not counted.
 pub(crate) struct Paced {
@@ -95,36 +89,11 @@ impl Drop for Paced {
     }
 }
 
-/// Room for the bodies of queries, in KiB. Uploads have their own, and only administrators send other bodies.
-pub(crate) fn room_for_queries(bytes: u64) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new((bytes.max(UPDATE_BYTES_MAX) >> 10) as usize))
-}
-
 /// How long a body at `/sparql`, or one with shapes, may be. Only a writer who says its length may have so much room that others have to wait.
 pub(crate) fn bytes_max(extensions: &Extensions, body: &Body) -> u64 {
     let may_write = extensions.get::<Arc<Caller>>().is_some_and(|caller| caller.role >= Role::Write);
     let length = body.size_hint().exact().filter(|length| may_write && *length <= UPDATE_BYTES_MAX);
     length.unwrap_or(0).max(QUERY_BYTES_MAX)
-}
-
-/// Leaves a long query unread until there is room for it.
-pub(crate) async fn make_room(
-    State(room): State<Arc<Semaphore>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Problem> {
-    let bytes = request
-        .body()
-        .size_hint()
-        .upper()
-        .unwrap_or(u64::MAX)
-        .min(bytes_max(request.extensions(), request.body()));
-    if !["/sparql", "/validation"].contains(&request.uri().path()) || bytes <= SHORT_QUERY_BYTES {
-        return Ok(next.run(request).await);
-    }
-    let taken = timeout(IDLE_TIME_MAX, room.acquire_many((bytes >> 10) as u32)).await;
-    let _taken = taken.map_err(|_| Problem::retry("this node is busy with other long queries"))?;
-    Ok(next.run(request).await)
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ mod batch_ids;
 mod batches;
 mod blocking;
 mod body;
+mod body_room;
 mod confinement;
 mod connection;
 mod console;
@@ -129,8 +130,8 @@ pub fn routes(
             Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())),
         ))
         .layer(middleware::from_fn_with_state(
-            body::room_for_queries(node.config.memory().query_bodies()),
-            body::make_room,
+            body_room::BodyRoom::new(node.config.memory().query_bodies()),
+            body_room::make_room,
         ))
         .layer(middleware::from_fn_with_state(
             unread::UnreadAnswers::new(node.config.memory().answers()),

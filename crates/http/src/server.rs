@@ -16,7 +16,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::TcpKeepalive;
 use tessera_node::TlsFiles;
-use tessera_peer::Unauthenticated;
+use tessera_peer::{UNAUTHENTICATED_MAX, Unauthenticated};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -32,6 +32,8 @@ use crate::unread::Outlet;
 
 /// Of clients that have shown a token. Unauthenticated ones are counted apart.
 const CONNECTIONS_MAX: usize = 4096;
+/// In one lap of the runtime, which on a busy node is long. A client needs a few laps to be heard.
+const ACCEPTED_AT_ONCE: usize = UNAUTHENTICATED_MAX / 16;
 /// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
 const BUFFER_BYTES_MAX: usize = 96 << 10;
 const PROBE_EVERY: Duration = Duration::from_secs(15);
@@ -49,7 +51,7 @@ pub fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
 /// Serves until `stop`, and returns once the requests under way have been answered.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router, stop: CancellationToken) {
     let (connections, unauthenticated) = (TaskTracker::new(), Unauthenticated::default());
-    let slots = ConnectionSlots::new(CONNECTIONS_MAX);
+    let (slots, mut accepted_count) = (ConnectionSlots::new(CONNECTIONS_MAX), 0_usize);
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {
@@ -68,7 +70,10 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Rout
                     }
                 }));
                 // So that a burst of clients is heard before it reaches the limit on unauthenticated connections.
-                tokio::task::yield_now().await;
+                accepted_count += 1;
+                if accepted_count.is_multiple_of(ACCEPTED_AT_ONCE) {
+                    tokio::task::yield_now().await;
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -147,4 +152,22 @@ async fn answer_requests(
     }
     std::pin::Pin::new(&mut connection).graceful_shutdown();
     Ok(connection.await?)
+}
+
+#[tokio::test]
+async fn a_burst_of_clients_is_heard_within_a_few_laps_of_the_runtime() {
+    use std::io::Write;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let connect = |_| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let clients = Vec::from_iter((0..100).map(connect));
+    clients.iter().for_each(|mut it| it.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap());
+    let (hear, heard) = tokio::sync::mpsc::unbounded_channel();
+    let routes = Router::new().fallback(async move || hear.send(()).unwrap());
+    tokio::spawn(serve(listener, None, routes, CancellationToken::new()));
+    let mut laps = 0;
+    while heard.len() < clients.len() {
+        tokio::task::yield_now().await;
+        laps += 1;
+    }
+    assert!(laps < clients.len() / 2, "{laps} laps");
 }

@@ -25,6 +25,7 @@ use tessera_read::{ClosureName, Digests, Reads, UpdateRequest, VersionReader, Wa
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::body_room::TakenRoom;
 use crate::draft_checks::KeptUpdate;
 use crate::guards::same_protection;
 use crate::parameters::{Parameters, check_conditions};
@@ -108,11 +109,14 @@ pub(crate) async fn update(
     let update = Update { node, reads, updates, write: &write, request, outline, protection };
     let batch = if let Some(read) = &update.outline.reads {
         drop(reader);
+        TakenRoom::make_lasting(head).await?;
         guarded(guard, update.save_once(read)).await?
     } else {
         wait_for_earlier(node, None).await;
         guarded(guard, update.save(reader, update.batch())).await?
     };
+    drop(update);
+    TakenRoom::give_back(head);
     write.respond(reads, batch, StatusCode::OK).await
 }
 

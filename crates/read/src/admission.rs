@@ -23,6 +23,9 @@ const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 /// A heavy query may pass for a look-up, and have its first moments at their priority. A stream of such queries would take every core.
 /// So a sender has no more look-ups at once than would cost this much for each worker, going by its latest ones.
 const LOOK_UP_BUDGET: Duration = Duration::from_millis(125);
+/// Each blocks a background thread while other background threads answer its look-ups, so most of those 512 must stay free.
+const OWN_READS_MAX: usize = 64;
+const OWN_READ_QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const EXPORTS_MAX: usize = 8;
 pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 /// After this, a task goes back to its query, which may have another place for it.
@@ -49,6 +52,7 @@ pub(crate) struct Admission {
     heavy_queries: Gate,
     tasks: Gate,
     exports: Gate,
+    own_reads: Arc<Semaphore>,
     export_threads: Arc<Semaphore>,
     /// For a sender's first export, if others have all the threads.
     spare_export_thread: Arc<Semaphore>,
@@ -81,6 +85,7 @@ impl Admission {
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
             tasks: Gate::new((share_bytes / TASK_BYTES).min(task_permits(config.workers)), usize::MAX),
             exports: Gate::new(EXPORTS_MAX, usize::MAX),
+            own_reads: semaphore(OWN_READS_MAX),
             spare_export_thread: semaphore(1),
             export_threads: semaphore(config.memory().export_threads() as usize),
             large_proofs: semaphore(large_proofs_max),
@@ -110,6 +115,11 @@ impl Admission {
 
     pub async fn heavy_query(&self, sender: SenderId, patience: Duration) -> Result<Place, Error> {
         self.heavy_queries.enter(sender, patience).await.ok_or_else(|| too_many("heavy queries"))
+    }
+
+    /// For a read that the node does in its own process, such as counting what an update did.
+    pub async fn own_read(&self) -> Result<Permit, Error> {
+        timeout(OWN_READ_QUEUE_TIME_MAX, acquire(&self.own_reads)).await.map_err(|_| too_many("reads"))
     }
 
     pub async fn export(&self) -> Result<Place, Error> {

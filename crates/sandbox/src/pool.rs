@@ -16,8 +16,6 @@ use crate::{Ended, Message, Sandbox, Task, Usage};
 
 /// A start costs as much as several small queries, so a burst of those had better wait for each other.
 const START_EVERY: Duration = Duration::from_millis(10);
-/// Checked whenever a task ends.
-const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 /// What the allocator keeps to itself saves page faults, but counts against the task. So it keeps freed memory for a millisecond
 /// for so much of the task's room.
 const ROOM_BYTES_PER_MS: usize = 6 << 20;
@@ -78,6 +76,16 @@ impl Pool {
             sandbox: Mutex::new(Some(sandbox)),
             is_spoilt: false.into(),
         })
+    }
+
+    /// Ends the sandboxes that have had no task for this long, but for one.
+    pub fn end_unused(&self, time: Duration) {
+        let mut members = self.members.lock();
+        let count = members.idle.partition_point(|(_, since)| since.elapsed() >= time);
+        let count = count.min(members.idle.len().saturating_sub(1));
+        let unused = Vec::from_iter(members.idle.drain(..count));
+        unused.iter().for_each(|(sandbox, _)| members.forget(sandbox.id()));
+        drop(members);
     }
 
     /// Waits for one, or for the turn to start one.
@@ -151,8 +159,6 @@ impl Lease<'_> {
             let mut members = pool.members.lock();
             members.set(*id, State::Idle);
             members.idle.extend(leased.take().map(|sandbox| (sandbox, Instant::now())));
-            let unused = members.idle.pop_front_if(|(_, since)| since.elapsed() > IDLE_TIME_MAX);
-            unused.iter().for_each(|(sandbox, _)| members.forget(sandbox.id()));
             drop(members);
             pool.has_idle.notify_one();
         }

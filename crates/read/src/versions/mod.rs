@@ -30,6 +30,7 @@ pub(crate) use self::{
 };
 
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const SANDBOX_IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) fn start(node: &Arc<Node>) -> Arc<Versions> {
     let versions = Arc::new(Versions::new(node));
@@ -40,7 +41,17 @@ pub(crate) fn start(node: &Arc<Node>) -> Arc<Versions> {
     room::start(node);
     node.spawn("noting effects", versions.clone().keep_noting_effects());
     node.spawn("warming versions", keep_warm(versions.clone()));
+    node.spawn("ending sandboxes", keep_ending_sandboxes(versions.clone()));
     versions
+}
+
+async fn keep_ending_sandboxes(versions: Arc<Versions>) {
+    loop {
+        tokio::time::sleep(SANDBOX_IDLE_TIME_MAX / 6).await;
+        let versions = versions.clone();
+        let end = move || versions.admission.sandboxes.end_unused(SANDBOX_IDLE_TIME_MAX);
+        drop(tokio::task::spawn_blocking(end).await);
+    }
 }
 
 /// Learns of each new version what would cost its first queries a request to every partition. That also

@@ -178,6 +178,11 @@ impl VersionReader {
     ) -> Result<T, Error> {
         let _stop = self.stop_on_drop();
         self.replicas.weigh(Weight::Wide);
-        Ok(spawn_in_background(move || work(&self.bounded())).await.map_err(Error::internal)??)
+        let permit = self.replicas.versions.admission.own_read().await?;
+        let done = spawn_in_background(move || {
+            let _permit = permit;
+            work(&self.bounded())
+        });
+        Ok(done.await.map_err(Error::internal)??)
     }
 }
