@@ -10,3 +10,7 @@
 Runs that are cancelled within 6 s begin no such try. We take that for a client that does not want its run.
 
 **Test.** The fault scenario `wrong-mtu-cancelled`.
+
+## Runs that are cancelled sooner
+The review of 0.4 cancelled each run after 3 s (`run-cancelled-early-never-avoids-wrong-mtu`). The try now begins once a round has taken a second, and an attempt tries a suspected link as it starts.
+That costs 16 calls of 10 kB every 2 s in rounds of 1 to 4 s. Runs that are cancelled within 2 s still hide the link.

@@ -13,6 +13,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod lanes;
+mod names;
 mod network;
 mod pool;
 mod progress;

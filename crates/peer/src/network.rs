@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::addressee::Declined;
 use crate::lanes::{Lane, Runtimes};
+use crate::names::Names;
 use crate::pool::Pool;
 use crate::progress::{Progress, Watched};
 use crate::quota::Quota;
@@ -75,7 +77,8 @@ pub struct Network {
     pub throttle: Arc<Throttle>,
     pub(crate) runtimes: Runtimes,
     /// One for each lane.
-    pools: [Pool; 2],
+    pub(crate) pools: [Pool; 2],
+    names: Arc<Names>,
     pub(crate) handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
     pub(crate) quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
     is_own_name: Arc<RwLock<Option<NameCheck>>>,
@@ -85,8 +88,8 @@ impl Network {
     /// Without a secret, connections are neither authenticated nor encrypted.
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
-        let (throttle, runtimes, pools, handlers, quotas, is_own_name) = Default::default();
-        Self { tls, throttle, runtimes, pools, handlers, quotas, is_own_name }
+        let (throttle, runtimes, pools, names, handlers, quotas, is_own_name) = Default::default();
+        Self { tls, throttle, runtimes, pools, names, handlers, quotas, is_own_name }
     }
 
     /// Starts threads for the [urgent](Call::IS_URGENT) calls, which last as long as the process. The current runtime keeps the others.
@@ -102,6 +105,14 @@ impl Network {
     /// Does `work` on that runtime, where its timers and sockets are never kept waiting. Dropping the future stops it.
     pub async fn urgently<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
         self.runtimes.run(Lane::Urgent, work).await
+    }
+
+    /// Where the node at `HOST:PORT` has the port with this [offset](offset_port). Only the first use of a name waits for a slow name server.
+    pub async fn resolve(&self, address: &str, offset: u16) -> io::Result<Vec<SocketAddr>> {
+        offset_port(address, offset)?;
+        let mut found = self.names.resolve(address, &self.urgent_runtime()).await?;
+        found.iter_mut().for_each(|it| it.set_port(it.port() + offset));
+        Ok(found)
     }
 
     /// Says which name is this process's. Until then it answers only calls that are for anyone.
@@ -285,7 +296,7 @@ impl Network {
 
     async fn dial(&self, address: &str, lane: Lane) -> Result<Connection, PeerError> {
         let connect = async {
-            let socket = async { TcpStream::connect(offset_port(address, 1)?).await };
+            let socket = async { TcpStream::connect(&*self.resolve(address, 1).await?).await };
             let mut socket = socket.await.map_err(PeerError::Unreachable)?;
             wire::greet(&mut socket, self.tls.is_some(), lane).await?;
             wire::secure(socket, self.tls.as_deref(), Side::Dialling).await

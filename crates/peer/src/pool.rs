@@ -3,13 +3,13 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::wire::Connection;
 
@@ -79,9 +79,16 @@ impl Pool {
     pub fn give_back(&self, address: &str, connection: Connection) {
         let mut peers = self.0.lock();
         let idle = peers.entry(address.to_owned()).or_default();
-        idle.retain(|(since, _)| since.elapsed() < IDLE_TIME_MAX);
         if idle.len() < IDLE_PER_PEER_MAX {
             idle.push((Instant::now(), connection));
+        }
+    }
+
+    /// Closes the spare connections that have long been unused. The latest to each peer stays.
+    pub fn close_unused(&self) {
+        for idle in self.0.lock().values_mut() {
+            let unused = idle.partition_point(|(since, _)| since.elapsed() >= IDLE_TIME_MAX);
+            idle.drain(..unused.min(idle.len().saturating_sub(1)));
         }
     }
 

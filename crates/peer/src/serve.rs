@@ -16,12 +16,14 @@ use tokio::time::{sleep, timeout};
 use crate::addressee::Declined;
 use crate::lanes::Lane;
 use crate::network::{HANDSHAKE_TIME_MAX, Handler};
+use crate::pool::Pool;
 use crate::quota::FREE_BYTES;
 use crate::wire::{self, Connection, Side};
 use crate::{Channel, Network, PeerError, PendingConnection, ProcessName, Unauthenticated};
 
 /// Anybody can be refused, which must not fill the log.
 const WARNING_GAP_MIN: Duration = Duration::from_secs(1);
+const CLOSE_UNUSED_EVERY: Duration = Duration::from_secs(10);
 
 impl Network {
     /// Answers peers on `listener`. Dropping the future closes it and all its connections.
@@ -29,9 +31,17 @@ impl Network {
         let network = self.clone();
         self.urgently(async move {
             let listener = listener.into_std().and_then(TcpListener::from_std);
-            network.accept(listener.expect("one runtime takes a listener as well as another")).await;
+            let listener = listener.expect("one runtime takes a listener as well as another");
+            tokio::join!(network.clone().accept(listener), network.keep_closing_unused());
         })
         .await;
+    }
+
+    async fn keep_closing_unused(&self) {
+        loop {
+            sleep(CLOSE_UNUSED_EVERY).await;
+            self.pools.iter().for_each(Pool::close_unused);
+        }
     }
 
     async fn accept(self, listener: TcpListener) {

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::io::{Read, Write};
+use std::net::SocketAddr;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -27,6 +28,8 @@ pub struct AttemptSpec {
     pub attempt: JobId,
     /// Each member and its advertised address, in the order of their processes.
     pub members: Vec<(NodeId, String)>,
+    /// Only for a process that has no links yet.
+    pub endpoints: Endpoints,
     /// The position of this process in `members`.
     pub process: usize,
     pub rules: Rules,
@@ -49,6 +52,15 @@ pub struct AttemptSpec {
     pub owners: Vec<usize>,
     /// The segments that each partition starts with; none are listed for those of other processes.
     pub segments: Vec<Vec<Label>>,
+}
+
+/// The addresses of a process's links.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Endpoints {
+    /// Where it listens.
+    pub own: Vec<SocketAddr>,
+    /// Where each process before it does.
+    pub dialled: Vec<Vec<SocketAddr>>,
 }
 
 impl AttemptSpec {

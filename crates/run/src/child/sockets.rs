@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use std::{io, thread};
 use socket2::{SockRef, TcpKeepalive};
 use tessera_catalog::{NodeId, Slot};
 use tessera_engine::{Grid, Hop, Neighbour, Peers};
-use tessera_peer::{BlockingStream, Network, Unauthenticated, offset_port};
+use tessera_peer::{BlockingStream, Network, Unauthenticated};
 
 use super::parent::Parent;
 use crate::calls::Fault;
@@ -48,21 +48,22 @@ fn grid(spec: &AttemptSpec) -> Grid {
 
 /// A link to every neighbour. Each process dials those before it.
 pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
-    let (process, grid, offset) = (spec.process, grid(spec), port_offset(spec.slot));
+    let (process, grid) = (spec.process, grid(spec));
     let (me, deadline) = ((spec.cluster, spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
     if process + 1 < spec.members.len() {
-        let listener = retry(deadline, |_| listen(&offset_port(&spec.config.listen, offset)?))
+        let listener = retry(deadline, |_| listen(&spec.endpoints.own))
             .map_err(|error| Fault::Crashed(format!("cannot listen for the dataflow: {error}")))?;
         let (network, found) = (network.clone(), found.clone());
         thread::spawn(move || accept(&listener, &network, me, &found));
     }
     let neighbours = Vec::from_iter(grid.neighbours(process));
     for &neighbour in neighbours.iter().filter(|(_, other)| *other < process) {
-        let (network, found, address) = (network.clone(), found.clone(), spec.members[neighbour.1].1.clone());
+        let (network, found, addresses) =
+            (network.clone(), found.clone(), spec.endpoints.dialled[neighbour.1].clone());
         thread::spawn(move || {
             let link = retry(deadline, |waited| {
-                dial(&offset_port(&address, offset)?, &network, me, neighbour, DIAL_TIME_MIN.max(waited))
+                dial(&addresses, &network, me, neighbour, DIAL_TIME_MIN.max(waited))
             });
             link.map(|link| found.send((neighbour, link)).is_ok())
         });
@@ -79,8 +80,8 @@ pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result
     Ok(Peers { process, grid, sockets })
 }
 
-fn listen(address: &str) -> io::Result<TcpListener> {
-    let listener = TcpListener::bind(address)?;
+fn listen(addresses: &[SocketAddr]) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(addresses)?;
     // All the others dial at once, and would take a full queue for a cut.
     SockRef::from(&listener).listen(4096)?;
     Ok(listener)
@@ -101,14 +102,13 @@ fn accept(listener: &TcpListener, network: &Network, me: Name, found: &Sender<(N
 }
 
 fn dial(
-    address: &str,
+    addresses: &[SocketAddr],
     network: &Network,
     me: Name,
     (hop, process): Neighbour,
     limit: Duration,
 ) -> io::Result<BlockingStream> {
-    let mut addresses = address.to_socket_addrs()?;
-    let socket = addresses.find_map(|it| TcpStream::connect_timeout(&it, limit).ok());
+    let socket = addresses.iter().find_map(|it| TcpStream::connect_timeout(it, limit).ok());
     let stream = network.dialled_stream(socket.ok_or(io::ErrorKind::ConnectionRefused)?);
     let ((_, answered), link) = greet(stream.map_err(io::Error::other)?, me, hop)?;
     if answered == process { Ok(link) } else { Err(io::Error::other("another process answered")) }

@@ -97,7 +97,14 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
         loop {
             let was_resting = process.is_some();
             let work = async {
-                let Err(fault) = async { member.work(&mut process, &spec.clone()?, orders).await }.await;
+                let Err(fault) = async {
+                    let mut spec = spec.clone()?;
+                    if !was_resting {
+                        spec.endpoints = member.endpoints(&spec.members).await;
+                    }
+                    member.work(&mut process, &spec, orders).await
+                }
+                .await;
                 let is_of_links =
                     matches!(fault, Fault::Stopped(_) | Fault::Crashed(_) | Fault::Unreachable(_));
                 if !(was_resting && is_of_links && member.pace.lock().round.is_none()) {

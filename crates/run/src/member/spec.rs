@@ -11,7 +11,7 @@ use tessera_failpoints::planted;
 use tessera_node::Node;
 
 use crate::calls::Fault;
-use crate::pipe::AttemptSpec;
+use crate::pipe::{AttemptSpec, Endpoints};
 
 pub fn prepare(
     node: &Node,
@@ -55,6 +55,7 @@ pub fn prepare(
             .iter()
             .map(|it| (*it, catalog.nodes[it].profile.address.clone()))
             .collect(),
+        endpoints: Endpoints::default(),
         process: process_of(member),
         rules: closure.rules.clone(),
         graphs: catalog.dataset_in(slot).map(|dataset| dataset.graphs.clone()),
