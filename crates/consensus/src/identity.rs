@@ -9,7 +9,7 @@ use tessera_disk as disk;
 
 use crate::recovery::Epoch;
 use crate::system::random;
-use crate::{checked, record_file};
+use crate::{checked, is_passing, record_file};
 
 /// Kept twice, so that one flipped bit does not turn a full disk into an unknown one.
 const FILES: [&str; 2] = ["identity", "identity.copy"];
@@ -53,10 +53,13 @@ impl Identity {
         }
     }
 
-    /// Whether both files hold this very identity.
-    pub fn is_saved_in(&self, dir: &Path) -> bool {
+    /// Whether either file is found not to hold this very identity.
+    pub fn is_damaged_in(&self, dir: &Path) -> bool {
         let expected = checked::encode(self);
-        FILES.iter().all(|name| record_file::read_uncached(&dir.join(name)).is_ok_and(|it| it == expected))
+        FILES.iter().any(|name| {
+            record_file::read_uncached(&dir.join(name))
+                .map_or_else(|error| !is_passing(&error), |it| it != expected)
+        })
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {

@@ -105,10 +105,10 @@ impl Consensus {
         if let Some(earlier) = kept.earlier.clone() {
             let (dir, live) =
                 (self.0.config.dir.clone(), self.instance().map(|instance| instance.log.path.clone()));
-            let repair = blocking(move || scrub_earlier_log(&dir, live, earlier)).await.ok().flatten();
-            match kept.is_stored {
-                true => repairs.extend(repair),
-                false => kept.is_stored = repair.is_none_or(|written| written.is_ok()),
+            match blocking(move || scrub_earlier_log(&dir, live, earlier)).await.flatten() {
+                Ok(repair) if kept.is_stored => repairs.extend(repair),
+                Ok(repair) => kept.is_stored = repair.is_none_or(|written| written.is_ok()),
+                Err(error) => tracing::debug!(%error, "cannot check the earlier log now"),
             }
         }
         repairs.into_iter().map(|repair| Damage::new("the catalog's log", repair)).collect()

@@ -58,7 +58,7 @@ mod turns;
 
 pub use calls::addressee;
 pub use config::Config;
-pub use damage::{Damage, ScrubReport};
+pub use damage::{Damage, ScrubReport, is_passing};
 pub use error::Error;
 pub use guards::{GuardCheck, guarded, these_guards};
 pub use handle::Status;

@@ -78,7 +78,7 @@ impl RecordFile {
                 (named.ino(), named.len()) == (open.ino(), self.bytes) && hash.digest() == self.hash.digest(),
             )
         };
-        check().unwrap_or(false)
+        check().unwrap_or_else(|error| crate::is_passing(&error))
     }
 }
 

@@ -65,7 +65,7 @@ impl Consensus {
     async fn scrub_identity(&self) -> Option<Damage> {
         let _saving = self.0.saving_identity.lock().await;
         let (identity, dir) = (self.identity(), self.0.config.dir.clone());
-        let repair = blocking(move || (!identity.is_saved_in(&dir)).then(|| identity.save(&dir)));
+        let repair = blocking(move || identity.is_damaged_in(&dir).then(|| identity.save(&dir)));
         Some(Damage::new("the node's identity", repair.await.ok()??))
     }
 }

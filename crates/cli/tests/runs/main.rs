@@ -21,6 +21,7 @@ mod portions;
 mod purge;
 mod random_rules;
 mod resident;
+mod shortages;
 mod stopping;
 mod stray_sectors;
 mod succession;

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use tessera_catalog::EDITION;
 
 use super::disk;
-use crate::record_file;
 use crate::recovery::Epoch;
 use crate::replica::Replica;
 use crate::system::random;
+use crate::{is_passing, record_file};
 
 /// What a node knows of its logs. Whoever starts or stops an instance holds its lock throughout.
 pub struct InstanceLogs {
@@ -89,17 +89,23 @@ pub fn fold_logs(dir: &Path) -> io::Result<()> {
 }
 
 /// If no file but the `live` one holds the log of an earlier instance any more, puts a good one in their place.
-pub fn scrub_earlier_log(dir: &Path, live: Option<PathBuf>, earlier: Replica) -> Option<io::Result<()>> {
-    let mut files = instance_files(dir).ok()?;
+/// The outer error is for files that could not be checked.
+pub fn scrub_earlier_log(
+    dir: &Path,
+    live: Option<PathBuf>,
+    earlier: Replica,
+) -> io::Result<Option<io::Result<()>>> {
+    let mut files = instance_files(dir)?;
     files.retain(|path| Some(path) != live.as_ref());
-    let is_as_good = |log: Replica| (log.epoch, log.applied) >= (earlier.epoch, earlier.applied);
-    if files.iter().any(|path| disk::load(path).ok().flatten().is_some_and(is_as_good)) {
-        return None;
+    for path in &files {
+        match disk::load(path) {
+            Ok(Some(log)) if (log.epoch, log.applied) >= (earlier.epoch, earlier.applied) => return Ok(None),
+            Err(error) if is_passing(&error) => return Err(error),
+            _ => {}
+        }
     }
-    Some(
-        disk::save(&new_instance_file(dir), earlier)
-            .and_then(|()| files.iter().try_for_each(fs::remove_file)),
-    )
+    let saved = disk::save(&new_instance_file(dir), earlier);
+    Ok(Some(saved.and_then(|()| files.iter().try_for_each(fs::remove_file))))
 }
 
 /// Leaves no file but the `live` one with anything that the purge of `version` erased. The log of an earlier instance stays as good

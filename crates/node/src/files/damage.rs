@@ -8,21 +8,17 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::io::Errno;
 use tessera_catalog::{Catalog, FileId, Label};
+use tessera_consensus::is_passing;
 use tessera_disk as disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_trailer};
 use super::{FileError, FileStore};
 
-/// The errors that say nothing about the disk or its files.
-const PASSING: [Errno; 7] =
-    [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS, Errno::INTR, Errno::AGAIN, Errno::TIMEDOUT];
-
 /// A file that cannot be read, is cut short or is none, is as bad as a wrong checksum. File systems have many ways of saying so.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
-    Errno::from_io_error(error).is_some_and(|errno| !PASSING.contains(&errno))
+    error.raw_os_error().is_some() && !is_passing(error)
         || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 

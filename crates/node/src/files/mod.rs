@@ -11,6 +11,7 @@ mod damage;
 mod erase;
 mod error;
 mod foreign;
+mod headroom;
 mod health;
 mod in_use;
 mod packs;

@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use super::FileError;
 use super::crowding::Crowding;
 use super::foreign::FOREIGN;
+use super::headroom::Headroom;
 use super::in_use::mark_open;
 use super::stored::{Labelling, Part, has_content, has_content_on_disk, label_of, read_label, write_trailer};
 
@@ -60,6 +61,7 @@ pub struct FileStore {
     /// Bad files that could not be set aside.
     pub(super) stuck: Arc<Mutex<HashSet<FileId>>>,
     pub(super) crowding: Arc<Crowding>,
+    pub(super) headroom: Arc<Mutex<Option<Headroom>>>,
 }
 
 impl FileStore {
@@ -73,8 +75,8 @@ impl FileStore {
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        let (catalog, writes, in_use, stuck, crowding) = Default::default();
-        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use, stuck, crowding })
+        let (catalog, writes, in_use, stuck, crowding, headroom) = Default::default();
+        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use, stuck, crowding, headroom })
     }
 
     /// From now on writes or opens no file that `catalog` shows to have been purged.
@@ -82,10 +84,14 @@ impl FileStore {
         self.catalog.get_or_init(|| catalog);
     }
 
+    /// The node's copy of the catalog, once that is of a cluster.
+    pub(super) fn catalog(&self) -> Option<Arc<Catalog>> {
+        Some(self.catalog.get()?.borrow().clone()).filter(|catalog| catalog.is_created())
+    }
+
     /// The cluster that the files are written for, once the node has its catalog.
     pub(super) fn cluster(&self) -> Option<u32> {
-        let catalog = self.catalog.get()?.borrow();
-        catalog.is_created().then_some(catalog.cluster)
+        self.catalog().map(|catalog| catalog.cluster)
     }
 
     /// Has `write` make a file of about `bytes`, for [`FileStore::adopt`]. The label is of what `write` wrote, whatever

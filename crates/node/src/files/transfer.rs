@@ -28,7 +28,20 @@ const SMALL_WRITE_BYTES: u64 = 1 << 20;
 const SMALL_READ_BYTES: u64 = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Write(Vec<Part>);
+pub(super) struct Write {
+    parts: Vec<Part>,
+    /// The size of the files of clients' batches that these parts begin. Only the sender is sure to know of their jobs.
+    upload_bytes: u64,
+}
+
+impl Write {
+    fn carry_out(self, store: &FileStore) -> Result<(), FileError> {
+        if self.upload_bytes > 0 {
+            store.admit_upload(self.upload_bytes)?;
+        }
+        store.write(&self.parts)
+    }
+}
 
 impl Call for Write {
     const NAME: &'static str = "files.write";
@@ -60,11 +73,11 @@ impl Files {
     pub(super) fn serve(&self, copies_bytes: u64) {
         self.network.set_quota::<Write>(copies_bytes, self.store.root.clone());
         let files = self.clone();
-        self.network.handle(move |Write(parts)| {
+        self.network.handle(move |write: Write| {
             files.on_disk(move |store| {
                 // Without the catalog a node cannot name the cluster in a file. Nor would its copy count.
                 store.cluster().ok_or_else(|| FileError::Peer("the node is starting".into()))?;
-                store.write(&parts)
+                write.carry_out(store)
             })
         });
         let files = self.clone();
@@ -187,12 +200,14 @@ impl Files {
     }
 
     async fn write(&self, node: &Addressee, parts: Vec<Part>) -> Result<(), FileError> {
-        if self.network.is_own_name(node.name) {
-            return self.on_disk(move |store| store.write(&parts)).await;
-        }
         let installed_bytes: u64 = parts.iter().filter(|it| it.is_last()).map(|it| it.label.bytes).sum();
+        let begun = parts.iter().filter(|it| it.offset == 0 && self.store.is_of_upload(it.label.id));
+        let write = Write { upload_bytes: begun.map(|it| it.label.bytes).sum(), parts };
+        if self.network.is_own_name(node.name) {
+            return self.on_disk(move |store| write.carry_out(store)).await;
+        }
         let limit = CALL_TIME_MAX + Duration::from_secs(installed_bytes / INSTALLED_BYTES_PER_SECOND_MIN);
-        self.network.call(node, &Write(parts), limit).await?
+        self.network.call(node, &write, limit).await?
     }
 }
 

@@ -1,0 +1,130 @@
+//! Nodes that are short of disk, descriptors, threads or room for bodies.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
+use tessera_testkit::cluster::SmallDisk;
+
+use super::*;
+
+impl Site {
+    /// One node, on which no run ends.
+    fn with_endless_runs() -> Self {
+        let mut site = Self::start(1);
+        site.restart(|_| vec![("TESSERA_FAILPOINTS", "worker-after-round=sleep:600000")]);
+        site
+    }
+
+    fn begin_update(&self, text: &str) -> TcpStream {
+        let mut socket = TcpStream::connect(self.address(0)).unwrap();
+        let head = "POST /sparql HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/sparql-update";
+        socket
+            .write_all(format!("{head}\r\ncontent-length: {}\r\n\r\n{text}", text.len()).as_bytes())
+            .unwrap();
+        socket
+    }
+
+    fn assert_long_query_is_answered(&self) {
+        let answer = self.send(0, "POST", "/sparql", "application/sparql-query", padded("ASK {}"));
+        assert_eq!(answer.status, 200, "{answer:?}");
+    }
+}
+
+/// Twenty of these are more than the node has room for.
+fn padded(text: &str) -> String {
+    format!("{text} #{}", "-".repeat(1_000_000))
+}
+
+#[test]
+fn saved_updates_hold_no_room_while_they_wait_for_their_run() {
+    let (site, mut waiting) = (Site::with_endless_runs(), Vec::new());
+    for n in 1..=20 {
+        waiting.push(site.begin_update(&padded(&format!("INSERT DATA {{ <x:s> <x:p> {n} }}"))));
+        wait_until("the update is saved", || site.status(0)["batches"] == n);
+    }
+    site.assert_long_query_is_answered();
+}
+
+#[test]
+fn updates_that_wait_to_be_evaluated_leave_room_for_queries() {
+    let site = Site::with_endless_runs();
+    site.save("unpublished", b"<x:s> <x:p> <x:o> .\n");
+    let (answered, answers) = std::sync::mpsc::channel();
+    for _ in 0..20 {
+        let (mut socket, answered) =
+            (site.begin_update(&padded("DELETE WHERE { <x:s> ?p ?o }")), answered.clone());
+        std::thread::spawn(move || {
+            let mut answer = String::new();
+            _ = socket.read_to_string(&mut answer);
+            _ = answered.send(answer);
+        });
+    }
+    let refusal = answers.recv_timeout(std::time::Duration::from_secs(120)).expect("some are refused");
+    assert!(refusal.contains("busy with other long updates"), "{refusal}");
+    site.assert_long_query_is_answered();
+}
+
+#[test]
+fn a_load_that_has_filled_the_disk_can_be_withdrawn_and_purged() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let Some(_disk) = SmallDisk::mount(&cluster.data(0), "64m") else { return };
+    cluster.start_all();
+    cluster.init();
+    let site = Site::of(cluster);
+    let rows = |count| {
+        let noise = || String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(400));
+        String::from_iter((0..count).map(|n| format!("<x:{n}> <x:p> \"{}\" .\n", noise())))
+    };
+    site.save("first", rows(2000).as_bytes());
+    site.run(false);
+
+    let mut saved = 0;
+    for count in [10_000, 1000, 100] {
+        while site.put_batch(0, &format!("load-{saved}"), rows(count)).status == 201 {
+            saved += 1;
+        }
+    }
+    assert!(site.put_batch(0, "refused", rows(10_000)).text.contains("the disk is full"));
+    (0..saved).for_each(|n| drop(site.ask("DELETE", &format!("/batches/load-{n}"), &[])));
+    site.await_publication(site.ask("POST", "/admin/purge", &[])["run"].as_u64().unwrap());
+    site.save("after", rows(10_000).as_bytes());
+    site.run(false);
+}
+
+#[test]
+fn a_lack_of_descriptors_is_not_taken_for_damage() {
+    let site = Site::start(1);
+    let node = Pid::from_raw(site.family(0)[0].id as i32);
+    let none = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(node, Resource::Nofile, none).unwrap();
+    // The node says so ten times a second, and checks the catalog's files every few seconds.
+    let _unheard = TcpStream::connect(site.address(0)).unwrap();
+    wait_until("the shortage has lasted", || site.log(0).matches("cannot accept a client").count() > 100);
+    prlimit(node, Resource::Nofile, usual).unwrap();
+    site.wait_ready();
+    assert!(!site.log(0).contains("written again"));
+}
+
+#[test]
+fn more_updates_than_there_are_threads_get_their_counts_from_one_version() {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "worker-after-round=stop@1,owner-before-answer=sleep:5")]);
+    let mut waiting = Vec::new();
+    for n in 1..=700 {
+        waiting.push(site.begin_update(&format!("INSERT DATA {{ <x:{n}> <x:p> 1 }}")));
+        if n % 10 == 0 {
+            wait_until("the updates are saved", || site.status(0)["batches"] == n);
+        }
+    }
+    wait_until("they are published", || {
+        for process in site.family(0).iter().filter(|it| it.is_stopped) {
+            _ = kill_process(Pid::from_raw(process.id as i32).unwrap(), Signal::CONT);
+        }
+        site.status(0)["pending_batches"] == 0
+    });
+    for socket in waiting {
+        let answer = std::io::read_to_string(socket).unwrap();
+        assert!(answer.contains(r#""added":1"#), "{answer}");
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeps clients' batches from taking the room that it needs to be rid of them again.
+//!
+//! Only a purge deletes chunks, and it first builds the closure anew beside the old one. So uploads leave room for that. A disk that is
+//! already short of it must still take the next night. There they get a quarter of the room between two versions, down to a tenth of the disk.
+
+use tessera_catalog::{Catalog, FileId, Purpose};
+
+use super::{FileError, FileStore};
+
+/// A rebuild has scratch files, and segments that are not merged yet.
+const REBUILD_OVER_CLOSURE: u64 = 2;
+/// For the rest of a purge, such as its packs. A small disk keeps a sixteenth.
+const SLACK_BYTES: u64 = 256 << 20;
+/// Such a batch may take half of what is kept, so that edits and erasures go on after a load has been refused.
+const SMALL_BYTES: u64 = 16 << 10;
+
+/// What uploads have taken of a disk since this node learned of a version.
+pub(super) struct Headroom {
+    version: u64,
+    closure_bytes: u64,
+    disk_bytes: u64,
+    first_room_bytes: u64,
+    taken_bytes: u64,
+}
+
+impl Headroom {
+    fn take(&mut self, bytes: u64, room_bytes: u64) -> bool {
+        // The chunks of failed uploads and discarded drafts give their room back.
+        self.first_room_bytes = self.first_room_bytes.max(room_bytes);
+        let taken = self.taken_bytes.min(self.first_room_bytes - room_bytes) + bytes;
+        let for_a_purge = REBUILD_OVER_CLOSURE * self.closure_bytes + SLACK_BYTES.min(self.disk_bytes / 16);
+        let kept = for_a_purge.min((3 * taken).max(self.disk_bytes / 10));
+        let fits = bytes + if bytes <= SMALL_BYTES { kept / 2 } else { kept } <= room_bytes;
+        if fits {
+            self.taken_bytes = taken;
+        }
+        fits
+    }
+}
+
+impl FileStore {
+    /// Whether a file that this node has made is part of a client's batch.
+    pub(super) fn is_of_upload(&self, id: FileId) -> bool {
+        self.catalog()
+            .is_some_and(|it| it.jobs.get(&id.job).is_some_and(|job| job.purpose == Purpose::Upload))
+    }
+
+    /// Refuses such a file if it would leave too little room.
+    pub(super) fn admit_upload(&self, bytes: u64) -> Result<(), FileError> {
+        let Some(catalog) = self.catalog() else { return Ok(()) };
+        let (room_bytes, disk_bytes) = (self.room_bytes()?, fs4::total_space(&self.root)?);
+        let (version, mut headroom) = (catalog.latest().version, self.headroom.lock());
+        headroom.take_if(|it| it.version < version);
+        let headroom = headroom.get_or_insert_with(|| Headroom {
+            version,
+            closure_bytes: closure_bytes_per_node(&catalog),
+            disk_bytes,
+            first_room_bytes: room_bytes,
+            taken_bytes: 0,
+        });
+        if headroom.take(bytes, room_bytes) { Ok(()) } else { Err(FileError::Full) }
+    }
+}
+
+/// A rebuild deals out the partitions anew, so what this node has now does not matter.
+fn closure_bytes_per_node(catalog: &Catalog) -> u64 {
+    let segments = catalog.latest_closures().flat_map(|it| it.partitions.iter().flatten());
+    let bytes =
+        segments.filter_map(|id| catalog.files.get(id)).map(|file| file.bytes * file.holders.len() as u64);
+    bytes.sum::<u64>() / catalog.nodes.len().max(1) as u64
+}
+
+#[test]
+fn uploads_leave_room_for_a_purge_or_else_most_of_what_there_is() {
+    // (the closure, the room, and what uploads leave of that), in MiB of a disk of 1,600
+    for (closure, room, expected) in
+        [(0, 1500, 100), (200, 1200, 500), (800, 400, 300), (800, 180, 160), (800, 90, 90)]
+    {
+        let (mut room_bytes, closure_bytes) = (room << 20, closure << 20);
+        let mut headroom = Headroom {
+            version: 1,
+            closure_bytes,
+            disk_bytes: 1600 << 20,
+            first_room_bytes: room_bytes,
+            taken_bytes: 0,
+        };
+        while headroom.take(1 << 20, room_bytes) {
+            room_bytes -= 1 << 20;
+        }
+        assert_eq!(room_bytes >> 20, expected, "{closure} and {room}");
+        assert!(headroom.take(SMALL_BYTES, room_bytes), "an edit fits");
+        assert_eq!(headroom.take(1 << 20, room << 20), room > expected, "after the load has been collected");
+    }
+}
