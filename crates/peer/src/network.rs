@@ -302,7 +302,7 @@ impl Network {
             wire::secure(socket, self.tls.as_deref(), Side::Dialling).await
         };
         let late = |_| PeerError::Unreachable(io::ErrorKind::TimedOut.into());
-        timeout(HANDSHAKE_TIME_MAX, connect).await.map_err(late)?
+        timeout(HANDSHAKE_TIME_MAX, connect.boxed()).await.map_err(late)?
     }
 }
 

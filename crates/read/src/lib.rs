@@ -4,8 +4,6 @@
 //! A version's contents never change, so any node that holds a partition of it may answer, and one that cannot
 //! says so. A missing reply is never taken for an empty one.
 
-#![recursion_limit = "256"]
-
 mod admission;
 mod audit;
 mod batches;
