@@ -91,17 +91,13 @@ impl<T: Clone + Send + Sync + 'static> SharedRead<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering};
-
     use super::*;
 
     #[tokio::test]
     async fn those_who_find_every_slot_busy_share_the_next_read() {
         for (slots, expected) in [(1, [1, 2, 2, 2]), (2, [1, 2, 3, 3])] {
-            let (shared, reads, runtime) =
-                (SharedRead::new(slots), Arc::new(AtomicU64::new(1)), Handle::current());
-            let read = |reads: Arc<AtomicU64>| async move { Ok(reads.fetch_add(1, Ordering::SeqCst)) };
-            let joined = (0..4).map(|_| shared.join(&runtime, read(reads.clone())));
+            let (shared, runtime) = (SharedRead::new(slots), Handle::current());
+            let joined = (1..=4).map(|caller| shared.join(&runtime, async move { Ok(caller) }));
             assert_eq!(futures::future::try_join_all(joined).await.unwrap(), expected);
         }
     }
