@@ -63,6 +63,9 @@ pub struct ClosureFiles {
     /// the versions that had those changes.
     #[serde(default)]
     pub lineage: u64,
+    /// Whether a clique of blank nodes is named after the least. Up to 0.4 it was named after its representative.
+    #[serde(default)]
+    pub orders_blank_nodes: bool,
 }
 
 /// Where the partitions of a layout belong.
@@ -74,7 +77,13 @@ pub struct Placement {
 
 impl ClosureFiles {
     pub(crate) fn empty(layout: LayoutId, partitions: usize, rules: Rules) -> Self {
-        Self { layout, partitions: vec![Vec::new(); partitions], rules, ..Self::default() }
+        Self {
+            layout,
+            partitions: vec![Vec::new(); partitions],
+            rules,
+            orders_blank_nodes: true,
+            ..Self::default()
+        }
     }
 
     /// Puts a `merged` segment in the place of its `parts`, if `closure` has them all.

@@ -129,3 +129,25 @@ fn before_that_a_draft_is_reasoned_anew_and_the_checks_of_the_old_version_name_t
     let class = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
     refused(&cluster, &["explain", "<http://example.org/consent>", class, LAPSED], 2, "an earlier release");
 }
+
+#[test]
+fn its_cliques_of_blank_nodes_keep_their_names_until_a_patch_renames_them() {
+    let mut cluster = unpacked_from("0.4", "cliques", 1);
+    start(&mut cluster);
+    assert_answers(&cluster, answers(&cluster));
+    let export = || {
+        std::collections::BTreeSet::from_iter(
+            cluster.tessera(&["export", "--canonical"]).lines().map(str::to_owned),
+        )
+    };
+    let mut copy = export();
+    for command in [&["run"][..], &["admin", "purge"]] {
+        cluster.tessera(command);
+        let patch = cluster.tessera(&["diff", "--canonical"]);
+        assert_eq!(patch.is_empty(), command != ["run"]);
+        for row in patch.lines() {
+            assert!(if row.starts_with('A') { copy.insert(row[2..].into()) } else { copy.remove(&row[2..]) });
+        }
+        assert_eq!(copy, export());
+    }
+}

@@ -18,6 +18,7 @@ third: Any = import_module("make")
 FOURTH_RELEASE, THIRD_RELEASE = third.BINARY, os.path.abspath(sys.argv[3])
 GENES = "http://example.org/genes"
 FILES = {
+    "people.ttl": "".join(f"_:a{n} owl:sameAs _:b{n}, _:c{n} ; :number {n} ." for n in range(20)),
     "chain.ttl": """:r owl:propertyChainAxiom (:t :u) ; rdfs:range :Item .
         :A a owl:Class ;
            rdfs:subClassOf [ owl:onProperty :t ; owl:someValuesFrom [ owl:onProperty :u ; owl:someValuesFrom :Box ] ] .
@@ -89,13 +90,26 @@ def stale(cluster: Any) -> None:
     cluster.run("diff", "--draft", "night")
 
 
+def cliques(cluster: Any) -> None:
+    """Cliques of blank nodes, which 0.4 named after their representatives."""
+    cluster.run("init", "--nodes", "1")
+    cluster.ingest("people.ttl")
+    cluster.run("run")
+    path = "/versions/1/triples?form=canonical"
+    (cluster.folder / "answers.json").write_text(json.dumps({path: cluster.get(path)}))
+
+
 def main() -> None:
     os.environ["TESSERA_VOLUME_RECORDS"] = "3"
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
         for name, text in (third.FILES | FILES).items():
             Path(name).write_text(third.PREFIXES + text)
-        for story, size, binary in [(curated, 3, FOURTH_RELEASE), (stale, 1, THIRD_RELEASE)]:
+        for story, size, binary in [
+            (curated, 3, FOURTH_RELEASE),
+            (cliques, 1, FOURTH_RELEASE),
+            (stale, 1, THIRD_RELEASE),
+        ]:
             third.BINARY = binary
             with third.Cluster(Path(scratch, story.__name__), size) as cluster:
                 story(cluster)

@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
-use tessera_rdf::{Kind, Terms};
+use tessera_rdf::Terms;
 use tessera_store::{Id, Layout};
 
 use crate::request::counts::{Aliases, CliqueRanges};
@@ -155,21 +155,16 @@ pub(super) struct Clique {
     /// The representative first.
     pub ids: Vec<Id>,
     pub texts: Terms,
-    /// The position of the least IRI, or else of the least blank node.
+    /// The position of the canonical member.
     pub canonical: usize,
 }
 
-/// The canonical member is the first in this order. It drops the closing bracket, which would put `<a>` after `<a1>`.
-/// Only the texts count, so every way to a closure gives it the same canonical form.
-pub(crate) fn precedence(text: &[u8]) -> (bool, &[u8]) {
-    if Kind::of(text) == Kind::Iri { (false, &text[..text.len() - 1]) } else { (true, text) }
-}
-
 impl Clique {
-    pub fn new<'a>(members: impl IntoIterator<Item = (Id, &'a [u8])>) -> Self {
+    pub fn new<'a>(closure: &super::Closure, members: impl IntoIterator<Item = (Id, &'a [u8])>) -> Self {
         let mut texts = Terms::default();
         let ids = members.into_iter().inspect(|(_, text)| texts.push(text)).map(|(id, _)| id).collect();
-        let canonical = (0..texts.len()).min_by_key(|&at| precedence(texts.get(at))).expect("a member");
+        let canonical =
+            (0..texts.len()).min_by_key(|&at| closure.precedence(texts.get(at))).expect("a member");
         Self { ids, texts, canonical }
     }
 

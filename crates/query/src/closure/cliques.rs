@@ -7,9 +7,10 @@ use std::mem;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
+use tessera_rdf::Kind;
 use tessera_store::Id;
 
-use super::cache::{Clique, FEW_TERMS_MAX, precedence};
+use super::cache::{Clique, FEW_TERMS_MAX};
 use super::search::SearchBounds;
 use crate::error::Result;
 use crate::{Closure, Error, View};
@@ -27,6 +28,15 @@ impl Closure {
     /// The members of the clique of each of `representatives`, that one first.
     pub fn members(&self, representatives: &[Id]) -> Result<Vec<Vec<Id>>> {
         self.members_within(representatives, self.clique_bytes_max)
+    }
+
+    /// The canonical member is the first in this order. It drops the closing bracket, which would put `<a>` after `<a1>`.
+    /// Only the texts count, so every way to a closure gives it the same canonical form.
+    pub(crate) fn precedence<'a>(&self, text: &'a [u8]) -> (bool, &'a [u8]) {
+        match Kind::of(text) {
+            Kind::Iri => (false, &text[..text.len() - 1]),
+            _ => (true, if self.orders_blank_nodes { text } else { &[] }),
+        }
     }
 
     /// The canonical member of the clique of `representative`.
@@ -70,7 +80,7 @@ impl Closure {
     fn whole_cliques(&self, representatives: &[Id], bytes_max: usize) -> Result<Vec<(Clique, usize)>> {
         let members = self.members_within(representatives, bytes_max)?;
         let names = self.names_within(View::Stored, members.concat(), bytes_max)?.ok_or_else(too_large)?;
-        let clique = |ids: Vec<Id>| (Clique::new(ids.iter().map(|&id| (id, names.one(id)))), ids.len());
+        let clique = |ids: Vec<Id>| (Clique::new(self, ids.iter().map(|&id| (id, names.one(id)))), ids.len());
         Ok(members.into_iter().map(clique).collect())
     }
 
@@ -81,12 +91,12 @@ impl Closure {
             for (&(position, id), &text) in members.iter().zip(texts) {
                 let Some((clique, members)) = cliques.get_mut(position) else {
                     bytes += text.len();
-                    cliques.push((Clique::new([(id, text)]), 1));
+                    cliques.push((Clique::new(self, [(id, text)]), 1));
                     continue;
                 };
                 *members += 1;
-                if precedence(text) < precedence(clique.texts.get(clique.canonical)) {
-                    let better = Clique::new([(clique.ids[0], clique.texts.get(0)), (id, text)]);
+                if self.precedence(text) < self.precedence(clique.texts.get(clique.canonical)) {
+                    let better = Clique::new(self, [(clique.ids[0], clique.texts.get(0)), (id, text)]);
                     bytes = bytes + better.texts.text_bytes() - clique.texts.text_bytes();
                     *clique = better;
                 }

@@ -93,7 +93,7 @@ impl Closure {
         let request =
             LabelsRequest { view, words: words.to_vec(), order, properties, from: 0, closest, found_max: 0 };
         if let [word] = words
-            && let Some(id) = as_id(word)
+            && let Some(id) = as_id(word).filter(|id| !id.ends_with(['/', '#']))
         {
             let (mut things, order) = (Vec::new(), Order::BySubject);
             self.page_through_labels(

@@ -46,6 +46,7 @@ pub struct Closure {
     /// The most bytes of names that one thread of an export may hold.
     pub(crate) names_bytes_max: usize,
     reads_named_nodes: bool,
+    orders_blank_nodes: bool,
 }
 
 impl Closure {
@@ -64,6 +65,7 @@ impl Closure {
             held_bytes_max: usize::MAX,
             names_bytes_max: NAMES_BYTES_MAX,
             reads_named_nodes: false,
+            orders_blank_nodes: true,
         }
     }
 
@@ -91,11 +93,23 @@ impl Closure {
         self.reads_named_nodes
     }
 
+    /// The same reader, told whether a clique of blank nodes is named after the least, or else after its representative.
+    /// A version keeps the names that it was published with.
+    #[must_use]
+    pub fn ordering_blank_nodes(self, orders_blank_nodes: bool) -> Self {
+        Self { orders_blank_nodes, ..self }
+    }
+
+    /// What it [was told](Self::ordering_blank_nodes).
+    pub fn orders_blank_nodes(&self) -> bool {
+        self.orders_blank_nodes
+    }
+
     /// What the version would be without its upper layer of rules. That has no lower layer in turn.
     #[must_use]
     pub fn lower_layer(&self) -> Self {
         let lower = Self::new(self.layout().clone(), Arc::new(LowerShards(self.shards.clone())));
-        Self { held_bytes_max: self.held_bytes_max, ..lower }
+        Self { held_bytes_max: self.held_bytes_max, orders_blank_nodes: self.orders_blank_nodes, ..lower }
     }
 
     /// The same reader, for a query that may use `memory_bytes`. A clique is held twice while it is fetched.

@@ -10,7 +10,6 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tessera_store::{Id, Span};
 
-use crate::closure::cache::precedence;
 use crate::closure::export::in_parallel;
 use crate::error::Result;
 use crate::request::expect_reply;
@@ -131,7 +130,9 @@ impl<'a> Moves<'a> {
         // A clique with an IRI has one as its representative, so the canonical member is of the representative's kind.
         let rivals =
             |it: Id| cliques[&it].moved.iter().copied().filter(move |member| member.kind() == it.kind());
-        let is_open = |&it: &Id| rivals(it).any(|member| self.parts[&member] != own_part(it));
+        let is_open = |&it: &Id| {
+            !closure.is_named_after(it) && rivals(it).any(|member| self.parts[&member] != own_part(it))
+        };
         let open = Vec::from_iter(representatives.iter().copied().filter(is_open));
         let mut contests = Vec::from_iter(open.into_iter().map(|it| (it, Vec::from_iter(rivals(it)))));
         for aliases_max in ALIASES_READ {
@@ -162,6 +163,11 @@ impl<'a> Moves<'a> {
 }
 
 impl Closure {
+    /// Whether a clique is named after its `representative`, whatever its other members.
+    pub(super) fn is_named_after(&self, representative: Id) -> bool {
+        !self.orders_blank_nodes() && representative.kind() != tessera_rdf::Kind::Iri
+    }
+
     /// The size of the clique of each of `representatives`. This goes through no other cliques.
     fn counted_sizes(&self, representatives: &[Id]) -> Result<HashMap<Id, u64>> {
         let mut sizes = HashMap::new();
@@ -187,7 +193,7 @@ impl Closure {
         self.for_each_texts(View::Stored, &ids, |range, texts| {
             for (at, &text) in range.zip(texts) {
                 let members = &mut contests[positions[at]].1;
-                if members.is_empty() || precedence(text) < precedence(&first) {
+                if members.is_empty() || self.precedence(text) < self.precedence(&first) {
                     *members = vec![ids[at]];
                     text.clone_into(&mut first);
                 }

@@ -116,7 +116,8 @@ impl<'a> Fates<'a> {
             return Ok(fates);
         }
         for (&representative, &part) in &before {
-            let is_still_canonical = after[&part[TO]] == part;
+            let is_renamed = earlier.is_named_after(representative) && part[TO] != representative;
+            let is_still_canonical = !is_renamed && after[&part[TO]] == part;
             fates.of_cliques.insert(representative, Fate { representative: part[TO], is_still_canonical });
             let clique = &moves.cliques[FROM][&representative];
             let together = match part[TO] == representative {

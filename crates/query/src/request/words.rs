@@ -66,10 +66,10 @@ fn last_part(term: &str) -> Option<&str> {
     term.strip_prefix('<')?.strip_suffix('>')?.rsplit(['/', '#']).next()
 }
 
-/// Whether the folded `id` is the last part of an IRI, or what follows a `:` or `=` there.
+/// Whether the folded `id` is all of an IRI, or what follows a `/`, `#`, `:` or `=` in it.
 pub(crate) fn ends_in_id(term: &[u8], id: &str) -> bool {
-    let part = str::from_utf8(term).ok().and_then(last_part);
-    let ends = std::iter::successors(part, |end| Some(end.split_once([':', '='])?.1));
+    let iri = str::from_utf8(&term[1..term.len() - 1]).ok();
+    let ends = std::iter::successors(iri, |end| Some(end.split_once(['/', '#', ':', '='])?.1));
     ends.filter(|end| end.len() <= GROWTH_MAX * id.len()).any(|end| as_id(end).is_some_and(|end| end == id))
 }
 

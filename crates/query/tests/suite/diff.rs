@@ -106,7 +106,11 @@ fn a_patch_is_the_difference_of_the_exports() {
         // Without room for names, no clique that changed can be remembered either.
         let names_bytes = if seed % 5 == 0 { 16 } else { 1 << 20 };
         let versions = versions(&nights, hub_entries_min, random.bool(), &Arc::default());
-        let versions = Vec::from_iter(versions.iter().map(|closure| closure.naming_within(names_bytes)));
+        let versions = Vec::from_iter(
+            versions
+                .iter()
+                .map(|closure| closure.naming_within(names_bytes).ordering_blank_nodes(seed % 2 == 0)),
+        );
         let version = |number: usize| (number as u64, &versions[number]);
         for (from, to) in [(0, 1), (1, 2), (2, 0)] {
             let case = format!("seed {seed}, {from} to {to}");

@@ -100,12 +100,14 @@ fn a_thing_is_found_by_its_id_whatever_its_size_graph_or_kind_of_iri() {
         ("GO:1", "urn:miriam:GO:1"),
         ("GO:2", "GO:2"),
         ("CHEBI:3", "http://e/search?id=CHEBI:3"),
+        ("10.1000/xy182", "https://doi.org/10.1000/xy182"),
         ("44", "urn:isbn:44"),
         ("HUB:5", "http://e/HUB_5"),
         ("HUB:6", "http://e/HUB_6"),
         ("HUB:7", "http://e/HUB_7"),
     ];
-    let mut text = format!("<urn:ALGO:1> {LABEL} 'other' . :sample_44 {LABEL} 'other' . ");
+    let mut text =
+        format!("<urn:ALGO:1> {LABEL} 'other' . :xy182 {LABEL} 'other' . :sample_44 {LABEL} 'other' . ");
     for (n, (_, iri)) in things.iter().enumerate() {
         let name = "name".repeat(n + 1);
         text += &format!("<{iri}> {LABEL} '{name}' . ");

@@ -40,8 +40,8 @@ pub(crate) enum SandboxCall<P = ()> {
 #[derive(Serialize)]
 #[serde(untagged)]
 pub(crate) enum SandboxReply<'a> {
-    /// With whether the version [reads named nodes](Closure::reads_named_nodes).
-    Layout((&'a Layout, bool)),
+    /// With whether the version [reads named nodes](Closure::reads_named_nodes), and [orders blank nodes](Closure::orders_blank_nodes).
+    Layout((&'a Layout, bool, bool)),
     HubSizes(&'a BTreeMap<Id, u64>),
     NamedGraphs(&'a [Id]),
     Estimates(Vec<Estimate>),
@@ -64,7 +64,11 @@ impl<P> SandboxCall<P> {
         take: impl FnOnce(P) -> Result<(), Error>,
     ) -> Result<SandboxReply<'a>, Error> {
         Ok(match self {
-            Self::Layout => SandboxReply::Layout((closure.layout(), closure.reads_named_nodes())),
+            Self::Layout => SandboxReply::Layout((
+                closure.layout(),
+                closure.reads_named_nodes(),
+                closure.orders_blank_nodes(),
+            )),
             Self::HubSizes => SandboxReply::HubSizes(closure.hub_sizes()?),
             Self::NamedGraphs => SandboxReply::NamedGraphs(closure.named_graphs()?),
             Self::Estimates(view, patterns) => {
@@ -114,9 +118,10 @@ impl ReadGrant {
                 return closure.clone();
             }
             let caches = CACHES.get_or_init(|| Caches::new(self.memory_bytes as u64 / 4));
-            let (layout, reads_named_nodes) = parent.call(&<SandboxCall>::Layout);
+            let (layout, reads_named_nodes, orders_blank_nodes) = parent.call(&<SandboxCall>::Layout);
             let closure = Closure::sharing(layout, Arc::new(ParentNode(parent)), caches)
-                .reading_named_nodes(reads_named_nodes);
+                .reading_named_nodes(reads_named_nodes)
+                .ordering_blank_nodes(orders_blank_nodes);
             kept.truncate(VERSIONS_KEPT - 1);
             kept.push_front((self.version, closure.clone()));
             closure

@@ -128,7 +128,8 @@ impl CachedVersion {
                 Arc::new(LocalShards { layout, partitions: empty }),
                 caches,
             )
-            .reading_named_nodes(reads_named_nodes),
+            .reading_named_nodes(reads_named_nodes)
+            .ordering_blank_nodes(files.orders_blank_nodes),
             routes: Mutex::default(),
             job: Default::default(),
             hub_aliases,

@@ -36,9 +36,12 @@ impl LabelsRequest {
         for segment in &partition.segments {
             pieces.extend(Index::of(segment, self.order, &properties).pieces(partition, segment)?);
         }
-        let (words, mut rows) = (WordMatcher::new(&self.words), Vec::new());
+        // Only the last part of an IRI is indexed.
+        let last_part = Vec::from_iter(self.words[0].rsplit(['/', '#']).take(1).map(str::to_owned));
+        let sought = if self.order == Order::BySubject { &last_part } else { &self.words };
+        let (words, mut rows) = (WordMatcher::new(sought), Vec::new());
         pieces.extend(piece_of_hubs(layout, self.order, partition, &words).map(Arc::new));
-        self.words.iter().for_each(|word| rows_of_part(word, |row| rows.push(row)));
+        sought.iter().for_each(|word| rows_of_part(word, |row| rows.push(row)));
         // This mixes those of all words.
         rows.sort_unstable();
         rows.dedup();
@@ -165,7 +168,7 @@ impl LabelFinder<'_> {
         let (view, owner) = (self.request.view, self.partition.index);
         if self.request.order == Order::BySubject {
             let (id, mut has_id) = (Id::new(Kind::Iri, owner, sequence), false);
-            self.partition.texts(&[id], |_, term| has_id = ends_in_id(term, &self.words.words[0]));
+            self.partition.texts(&[id], |_, term| has_id = ends_in_id(term, &self.request.words[0]));
             let id = view.likely_key((id, self.partition.representatives(&[id])[0]));
             return has_id.then_some(FoundLabel { distance, id, properties: 0, thing: None });
         }
