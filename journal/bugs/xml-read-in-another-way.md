@@ -12,3 +12,6 @@ RFC 7303 lets any `charset` overrule the declaration, but some HTTP libraries ad
 Tests: `a_byte_order_mark_overrules_the_declared_encoding`, `xml_whose_charset_contradicts_its_declaration_is_never_garbled`.
 
 **`input-jsonld-nest-loses-context-of-type`.** The parser drops a type's context under `@nest`. That joins the list of what is refused. Test: `json_ld_that_the_parser_would_misread_is_refused`.
+
+**Bugs that these fixes caused or left,** from an independent test of them. `input-owlxml-bad-iri-is-glued-to-base`: I took whatever failed to parse for a relative reference. Now only one without a scheme is.
+`input-xml-charset-still-garbles-text`: ISO-2022-JP does pass for UTF-8, Windows-1252 was taken for the ISO-8859-1 that the file declared, and a space before `;` hid the `charset`. The same two tests have rows for these, but for Windows-1252.

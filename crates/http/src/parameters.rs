@@ -328,6 +328,7 @@ impl Parameters {
 
 /// The one that the `Content-Type` names.
 pub(crate) fn charset(headers: &axum::http::HeaderMap) -> Option<String> {
-    let media_type: mime::Mime = headers.get(CONTENT_TYPE)?.to_str().ok()?.parse().ok()?;
+    let media_type: mime::Mime =
+        headers.get(CONTENT_TYPE)?.to_str().ok()?.replace([' ', '\t'], "").parse().ok()?;
     Some(media_type.get_param(mime::CHARSET)?.to_string())
 }

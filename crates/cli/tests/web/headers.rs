@@ -21,7 +21,9 @@ fn no_answer_may_be_served_from_a_cache_unasked() {
 fn xml_whose_charset_contradicts_its_declaration_is_never_garbled() {
     let cluster = Cluster::start(env!("CARGO_BIN_EXE_tessera"), 1);
     // (charset, declared encoding, how the text spells é, whether it is taken)
-    let cases: [(_, _, &[u8], _); 5] = [
+    let cases: [(_, _, &[u8], _); 7] = [
+        ("utf-8 ; profile=a", "ISO-8859-1", b"\xc3\xa9", true),
+        ("utf-8", "ISO-2022-JP", b"e", false),
         ("utf-8", "ISO-8859-1", b"\xc3\xa9", true),
         ("\"UTF-8\"", "ISO-8859-1", b"\xe9", false),
         ("latin1", "ISO-8859-1", b"\xe9", true),

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 
-use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8, WINDOWS_1252};
+use encoding_rs::{Decoder, DecoderResult, Encoding, ISO_2022_JP, UTF_8, WINDOWS_1252};
 use quick_xml::events::Event;
 
 use crate::Error;
@@ -25,7 +25,8 @@ pub fn in_utf_8<'a>(
     let Some(label) = label else { return Ok(Box::new(text)) };
     let named = charset.map(|it| Encoding::for_label_no_replacement(it.as_bytes()));
     let decoder = match Encoding::for_label_no_replacement(&label) {
-        _ if named == Some(Some(UTF_8)) => return Ok(Box::new(text)),
+        // ISO-2022-JP has only ASCII bytes, and so would pass for UTF-8.
+        declared if named == Some(Some(UTF_8)) && declared != Some(ISO_2022_JP) => return Ok(Box::new(text)),
         // UTF-16 that has been read as ASCII so far is no UTF-16, but UTF-8 with an old declaration.
         Some(encoding) if encoding.output_encoding() == UTF_8 || label.ends_with(b"ascii") => {
             return Ok(Box::new(text));
@@ -37,7 +38,13 @@ pub fn in_utf_8<'a>(
             )));
         }
         // The library follows browsers, to which ISO-8859-1 is a name for Windows-1252.
-        Some(encoding) if encoding == WINDOWS_1252 && !label.ends_with(b"1252") => None,
+        Some(encoding)
+            if encoding == WINDOWS_1252
+                && !label.ends_with(b"1252")
+                && !charset.is_some_and(|it| it.ends_with("1252")) =>
+        {
+            None
+        }
         Some(encoding) => Some(encoding.new_decoder_without_bom_handling()),
         None => {
             let message =

@@ -173,7 +173,8 @@ impl<R: Read> OwlXml<R> {
     /// The OWL API writes what follows the base, and not a reference that RFC 3986 would resolve to the IRI. So where the two
     /// readings differ, the writer decides. The prefix `xml:`, which only the OWL API declares, spares the look at the end.
     fn resolve(&self, reference: &str) -> Result<NamedNode, Fault> {
-        let Some(base) = self.base.as_ref().filter(|_| Iri::parse(reference).is_err()) else {
+        let has_scheme = reference.find(':').is_some_and(|end| Iri::parse(&reference[..=end]).is_ok());
+        let Some(base) = self.base.as_ref().filter(|_| !has_scheme) else {
             return iri(reference.to_owned());
         };
         if base.ends_with('#') {
