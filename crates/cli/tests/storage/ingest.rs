@@ -399,3 +399,16 @@ fn the_command_of_an_older_release_cannot_save_a_file_once_more() {
         assert!(answer.contains(status), "{name}: {answer}");
     }
 }
+
+#[test]
+fn an_import_that_waits_for_its_release_shares_no_blank_node_with_a_copy() {
+    let scene = Scene::new();
+    scene.write("upper.nt", "_:b <e:of> <e:upper> .\n");
+    assert_eq!(scene.release("main", &imports("e:upper.nt"), ""), 0);
+    scene.0.tessera(&["run"]);
+    scene.write("upper.nt", &format!("_:b <e:of> <e:upper> .\n{}", here("new")));
+    scene.write("main.nt", &(imports("e:upper.nt") + &here("main")));
+    let copy = || drop(scene.0.tessera(&["update", "COPY <e:upper.nt> TO <e:copy>"]));
+    assert_eq!((scene.release_around("main", "main.nt", copy), &*published(&scene.0)), (0, "main new"));
+    assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 2);
+}
