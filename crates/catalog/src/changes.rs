@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::SettingKind;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fork::Place;
@@ -111,7 +112,12 @@ impl Catalog {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
         self.restore_shapes(&old.shapes);
+        let before = self.clone();
         let kinds = self.restore_settings(changes)?;
+        // What an operator has set for a new cluster stays, whenever that was.
+        for (name, value) in before.settings_of(SettingKind::Option).filter(|_| !before.has_lost_history()) {
+            self.note_setting(SettingKind::Option, name, Some(value.to_owned()), at_ms);
+        }
         self.begin_restore(backup, last_seen, (old, part), accept_loss, place)?;
         kinds.into_iter().try_for_each(|kind| self.take_effect(kind))?;
         // The batches that have come may have been saved under any patterns.

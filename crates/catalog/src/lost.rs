@@ -290,11 +290,12 @@ impl Catalog {
             lost_versions.iter().any(|it| it.rules == id)
         };
         old.rule_sets.iter().filter(named).for_each(|rules| _ = self.add_rule_set(rules.clone()));
+        let before = self.clone();
         let mut fork = self.find_fork(old, accept_loss, place)?;
         let mut rewritten = self.rewritten_there(old, forked_at);
         fork.keep_consistent(self, &mut rewritten, next);
         rewritten.retain(|id, _| !fork.not_withdrawn.contains(id));
-        rewritten.extend(self.cut_in_lost_drafts(old));
+        rewritten.extend(before.cut_in_lost_drafts(old));
         let postponed = |batch: &Batch| {
             let postpone = |version| if version == pending { next } else { version };
             Batch {

@@ -10,19 +10,22 @@ use crate::{Batch, Catalog, History, Restore};
 impl Catalog {
     /// The backup's records of batches that a lost purge has cut in their draft, and that the cluster has published since.
     /// While the batch that has cut them stays in a draft, they stay whole, unless that is an erasure.
-    pub(crate) fn cut_in_lost_drafts<'a>(&self, old: &'a History) -> Vec<(&'a String, &'a Batch)> {
-        let live = old.batches.iter().map(|(id, batch)| (id, batch));
+    pub(crate) fn cut_in_lost_drafts<'a>(&'a self, old: &'a History) -> Vec<(&'a String, &'a Batch)> {
         let drafted =
             || old.drafts.iter().filter_map(|it| Some((it.record.id, it.record.change.as_batch()?)));
         let erased =
             BTreeSet::from_iter(drafted().filter(|(_, (_, it))| it.source.traces.is_erasure).map(|it| it.0));
         let drafted = drafted().filter(|(draft, _)| erased.contains(draft)).map(|(_, batch)| batch);
-        let batches = BTreeMap::from_iter(drafted.chain(live));
-        let is_cut = |(id, theirs): &(&String, &Batch)| {
-            let ours = self.batches.get(*id).filter(|ours| ours.content_hash == theirs.content_hash);
-            ours.is_some() && theirs.has_lost_triples() && theirs.purged_in().is_none()
-        };
-        batches.into_iter().filter(|it| self.lost_purge().is_some() && is_cut(it)).collect()
+        // A batch may have got another id, as a twin.
+        let upload = |id: &'a String, it: &Batch| (Batch::first_id(id).unwrap_or(id), it.source.saved_ms);
+        let drafted = BTreeMap::from_iter(drafted.map(|(id, it)| (upload(id, it), it)));
+        let live = BTreeMap::from_iter(old.batches.iter().map(|(id, it)| (id, it)));
+        let cut = self.batches.iter().filter(|_| self.lost_purge().is_some()).filter_map(|(id, ours)| {
+            let theirs = *live.get(id).or(drafted.get(&upload(id, ours)))?;
+            let is_cut = theirs.has_lost_triples() && theirs.purged_in().is_none();
+            (is_cut && theirs.content_hash == ours.content_hash).then_some((id, theirs))
+        });
+        cut.collect()
     }
 
     /// The backup's records of the cluster's batches that a lost purge has rewritten.

@@ -293,3 +293,33 @@ fn the_ids_that_follow_those_of_lost_chunks_are_not_used_either() {
     catalog.apply(&PassOver { jobs: vec![JobId(1 << 40)], known: Vec::new() }).unwrap();
     assert!(open(&mut catalog) > JobId((1 << 40) + 1_000_000));
 }
+
+#[test]
+fn a_batch_of_release_0_4_is_missed_although_its_draft_has_ended() {
+    use tessera_catalog::{DraftChange, DraftRecord, FileId, Label, ToDraft};
+    let (mut catalog, draft) = (created(), ToDraft { name: "night".into(), ..ToDraft::default() });
+    catalog.apply(&SetRulesInDraft { draft: draft.clone(), rules: rules("a") }).unwrap();
+    let id = catalog.drafts["night"].id;
+    catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
+    catalog.drafts.clear();
+    let is_missed = [id, 500].map(|job| {
+        let labels = vec![Label {
+            id: FileId { job: JobId(job), number: 0 },
+            bytes: 1,
+            checksums: Default::default(),
+        }];
+        let change = DraftChange::Batch { id: "b".into(), record: Default::default(), update: None }.into();
+        let mut record = DraftRecord {
+            draft: draft.clone(),
+            id,
+            position: 1,
+            link: None,
+            replaced_rules: None,
+            change,
+            labels,
+        };
+        catalog.link_older(&mut record);
+        catalog.lacks(&record.event())
+    });
+    assert_eq!(is_missed, [false, true]);
+}

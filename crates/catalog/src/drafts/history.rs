@@ -108,7 +108,9 @@ impl Catalog {
             let common = pairs.map(|(ours, theirs)| ours.start.max(theirs.start)..ours.end.min(theirs.end));
             unknown = common.filter(|ids| !ids.is_empty()).collect();
         }
-        let open = self.listed_drafts().map(|(_, draft)| draft.id).collect();
+        // One that a restore has yet to bring has its id already, and has not ended.
+        let coming = self.restored().into_iter().flat_map(|it| it.drafts.iter().map(|planned| planned.id));
+        let open = self.listed_drafts().map(|(_, draft)| draft.id).chain(coming).collect();
         DraftIds { cluster: Some(self.cluster), open, unknown }
     }
 
@@ -135,6 +137,20 @@ impl Catalog {
         let ended = self.listed_drafts().filter(|(_, it)| ids.has_ended(it.id, None));
         let ended = ended.filter(|_| ids.may_be_of(Some(self.cluster)));
         ended.map(|(name, it)| Event::DraftEnded { draft: name.clone(), id: it.id }).collect()
+    }
+
+    /// Gives a link to a batch that release 0.4 has saved in a lost history, if its draft has ended here. Then only its upload shows that it is lost.
+    pub fn link_older(&self, record: &mut DraftRecord) {
+        let is_as_uploaded =
+            record.change.as_batch().is_some_and(|(_, it)| it.purged.is_none() && it.replaces.is_none());
+        if record.link.is_none()
+            && is_as_uploaded
+            && self.has_had_in_drafts(record.id)
+            && !self.stays_a_draft(record.id)
+        {
+            let job = record.labels.first().map(|label| label.id.job.0);
+            record.link = job.filter(|id| !self.has_had_in_drafts(*id)).map(|id| Link { id, after: 0 });
+        }
     }
 
     /// Whether a record says nothing new. One of a batch does if a purge has cut it otherwise than this catalog has it.

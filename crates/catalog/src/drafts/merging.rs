@@ -19,6 +19,7 @@ struct Merge<'a> {
     drafts: Vec<Planned>,
     /// What the histories in the backup have had. `None` if they are another cluster's, whose ids mean nothing here.
     sides: Option<Vec<&'a DraftIds>>,
+    first_lost_version: Option<u64>,
 }
 
 /// Whether all these histories have had a change. One without a link is older than any that has one.
@@ -165,11 +166,12 @@ impl<'a> Merge<'a> {
             ..RestoredDrafts::default()
         });
         let drafts = Arc::unwrap_or_clone(std::mem::take(&mut restored.drafts));
-        Self { catalog, restored, drafts, sides }
+        let first_lost_version = catalog.lost.events.iter().filter_map(Event::version).min();
+        Self { catalog, restored, drafts, sides, first_lost_version }
     }
 
     fn finish(self) {
-        let Self { catalog, mut restored, drafts, sides } = self;
+        let Self { catalog, mut restored, drafts, sides, .. } = self;
         let keys = BTreeSet::from_iter(drafts.iter().flat_map(|it| &it.changes).flat_map(|it| &it.key));
         restored.awaited = restored.awaited.into_iter().filter(|(key, _)| keys.contains(key)).collect();
         restored.taken_back.extend(sides.into_iter().flatten().cloned());
@@ -324,6 +326,7 @@ impl<'a> Merge<'a> {
                         if is_taken { renamed(id, planned.id, *position as u64) } else { id.clone() };
                     (new.change, new.key) =
                         (with_id(change, &new_id), self.restored.await_chunks(theirs, None));
+                    self.date_update(Arc::make_mut(&mut new.change));
                     removes |= record.source.kind != BatchKind::Add;
                     if given_up.contains(&theirs.key) {
                         let (link, change) =
@@ -356,6 +359,16 @@ impl<'a> Merge<'a> {
         }
         if !planned.changes.is_empty() || self.drafts.len() < count {
             self.drafts.push(planned);
+        }
+    }
+
+    /// The cluster may have used the number of a lost version too. So an update that has read one has read only the last common version here.
+    fn date_update(&self, change: &mut DraftChange) {
+        let are_gone = self.catalog.restore.as_ref().is_some_and(|it| it.lost_versions.is_empty());
+        if let DraftChange::Batch { update: Some(update), .. } = change
+            && let Some(first) = self.first_lost_version.filter(|_| are_gone)
+        {
+            update.base = update.base.min(first.saturating_sub(1));
         }
     }
 

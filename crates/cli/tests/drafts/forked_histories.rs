@@ -231,8 +231,9 @@ fn a_restore_gives_what_the_model_gives_or_is_refused() {
     crate::histories::seeds().flat_map(|seed| [2 * seed, 2 * seed + 1]).for_each(fork_and_restore);
 }
 
-/// Both sides publish a draft that was purged before; one purges a draft that the other publishes; and a repeated purge is sealed.
+/// Both sides publish a draft that was purged before; one purges a draft that the other publishes; a repeated purge is sealed; and
+/// of the common changes of a published draft, only those that were purged are still on record.
 #[test]
 fn so_it_is_with_purges_around_a_publication() {
-    [28, 50, 66].into_iter().for_each(fork_and_restore);
+    [28, 50, 66, 156].into_iter().for_each(fork_and_restore);
 }

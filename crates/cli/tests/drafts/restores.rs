@@ -6,7 +6,7 @@ use tessera_testkit::cluster::wait_until;
 use crate::Site;
 use crate::forked_histories::Steps;
 
-const TAKE_BACK: &str = "restore --last-seen 20";
+pub const TAKE_BACK: &str = "restore --last-seen 20";
 
 impl Site {
     /// Two disks of three lose some changes, and go on with others. The third then raises the alarm, and all are salvaged.
@@ -29,7 +29,7 @@ impl Site {
         (site, place)
     }
 
-    fn add_gene(&self, options: &str, name: &str) {
+    pub fn add_gene(&self, options: &str, name: &str) {
         self.update(
             &format!("{options} --id {name}"),
             &format!("INSERT DATA {{ GRAPH :g {{ :{name} a :Gene }} }}"),
@@ -43,7 +43,7 @@ impl Site {
     }
 
     /// Deletes the chunks with this word from the one node's disk.
-    fn lose_batch(&mut self, id: &str, word: &str) {
+    pub fn lose_batch(&mut self, id: &str, word: &str) {
         self.kill(0);
         let chunks = crate::keeping::files_with(&self.data(0).join("files"), word)
             .into_iter()
@@ -57,7 +57,7 @@ impl Site {
         self.select(options, "?x a :Gene")
     }
 
-    fn draft_names(&self) -> Vec<String> {
+    pub fn draft_names(&self) -> Vec<String> {
         let drafts = self.json("GET", "/drafts");
         drafts.as_array().unwrap().iter().map(|it| it["draft"].as_str().unwrap().to_owned()).collect()
     }

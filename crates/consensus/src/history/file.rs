@@ -206,6 +206,11 @@ impl HistoryFile {
         let is_foreign = |it: &Record| it.at.0.cluster != replica.epoch.cluster;
         self.is_in_doubt |= earlier.iter().any(is_foreign);
         self.foreign.extend(earlier.extract_if(.., |it| is_foreign(it)));
+        for record in &mut earlier {
+            if let Item::Draft(record) = &mut record.item {
+                replica.catalog.link_older(record);
+            }
+        }
         let draft_ids = last_draft_ids(&earlier);
         let is_outdated = |it: &Record| matches!(it.item, Item::Drafts(_)) && it.at < draft_ids[&it.at.0].0;
         earlier.retain(|it| !is_outdated(it) && !it.item.is_in(&replica.catalog));

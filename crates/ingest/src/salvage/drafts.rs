@@ -96,8 +96,25 @@ impl Disks {
             |found| latest(found).1.change.as_batch().is_some_and(|(_, it)| it.source.traces.is_erasure);
         let erased = open.filter(|(_, changes)| changes.values().any(is_erasure));
         for (at, record) in erased.flat_map(|(_, changes)| changes.values()).flat_map(Found::values) {
-            let Some((id, Batch { purged: Some(purged), content_hash, chunks, .. })) =
+            let Some((id, Batch { purged: Some(purged), content_hash, chunks, source, .. })) =
                 record.change.as_batch()
+            else {
+                continue;
+            };
+            // It may have got another id, as a twin.
+            let first = Batch::first_id(id).unwrap_or(id);
+            let first = &first[..first.floor_char_boundary(200)];
+            let is_it = |(other, found): &(&String, &super::Found)| {
+                let live = super::latest(found);
+                (*other == id || *other == first || Batch::first_id(other) == Some(first))
+                    && (live.content_hash, live.source.saved_ms) == (*content_hash, source.saved_ms)
+            };
+            let Some(id) = &self
+                .batches
+                .range(first.to_owned()..)
+                .take_while(|it| it.0.starts_with(first))
+                .find(is_it)
+                .map(|(id, _)| id.clone())
             else {
                 continue;
             };
@@ -129,12 +146,12 @@ impl Disks {
         id: u64,
         keep: impl Fn(Bytes) -> anyhow::Result<T>,
     ) -> anyhow::Result<Option<CopiedDraft<T>>> {
-        let records = self.drafts.changes[&id].values().flat_map(Found::values);
+        let changes = self.changes_of(id);
+        let records = changes.iter().flat_map(|found| found.values());
         let positions = BTreeSet::from_iter(records.map(|(_, record)| record.position));
         // The first changes have gone with the draft, if it has ended on one side.
         let has_ended = self.drafts.ids.iter().any(|ids| ids.has_ended(id, None));
         let first = positions.first().copied().filter(|_| has_ended).unwrap_or(0);
-        let changes = self.changes_of(id);
         let Some(mut draft) = describe(changes.iter().map(|found| &latest(found).1)).pop() else {
             return Ok(None);
         };

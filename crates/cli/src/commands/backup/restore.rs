@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use anyhow::{Context, ensure};
 use tessera_api::{LostBatches, PastBatch, PastDraft, Restore, RestorePart};
 use tessera_backup::{Archive, Chunks, Manifest};
-use tessera_catalog::Refusal;
+use tessera_catalog::{Batch, Refusal};
 use tessera_client::Client;
 use tessera_ingest::drafts::backup::id_in;
 
@@ -65,9 +65,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             _ => error,
         }
     })?;
-    let lost = client.refillable_batches()?;
-    if !lost.is_empty() {
-        return refill(&client, &archive, &manifest, &lost, &backup);
+    let mut lost = client.refillable_batches()?;
+    while !lost.is_empty() {
+        refill(&client, &archive, &manifest, &lost, &backup)?;
+        // Several drafts may have lost a batch with one id, and only the first of those is listed.
+        if std::mem::replace(&mut lost, client.refillable_batches()?) == lost || lost.is_empty() {
+            return Ok(());
+        }
     }
     let last_seen = args.last_seen.ok_or_else(|| {
         bad_input(format!(
@@ -186,7 +190,9 @@ fn send(
 ) -> anyhow::Result<()> {
     let done = AtomicUsize::new(0);
     in_parallel(batches, TRANSFERS_AT_ONCE, |batch| {
-        let stored = chunks.get(batch).with_context(|| format!("the backup lacks the batch {batch}"))?;
+        // The cluster may have published it as a twin.
+        let stored = chunks.get(batch).or_else(|| chunks.get(Batch::first_id(batch)?));
+        let stored = stored.with_context(|| format!("the backup lacks the batch {batch}"))?;
         let read = |chunk| archive.chunk(chunk).map_err(|error| io::Error::other(format!("{error:#}")));
         client.restore_batch(batch, || stored.iter().map(read)).with_context(|| format!("batch {batch}"))?;
         tessera_failpoints::failpoint("restore-after-batch");
