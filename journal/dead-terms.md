@@ -1,0 +1,15 @@
+# Terms that no triple has take disk in every rebuilt version
+
+The review of 0.4 saw old versions of a closure of 4,000 triples take 960 MB, and suspected long literals that one patch adds and deletes.
+
+That is so. On one node of 0.4, with 4,000 triples and one patch that adds and deletes 50 literals of 200 kB, the files took:
+
+| after | MiB |
+|---|--:|
+| the patch | 10 |
+| one rebuild | 14 |
+| two, and three | 19 |
+| a purge | under 1 |
+
+A term gets its id when its chunk is loaded, before anything knows whether its triple stays, and a rebuilt version shares no segment with the one before. So the cost is those terms once for each kept version that was a rebuild.
+No answer is wrong, and a purge frees it. It was left as it is, since the mend is to collect terms from the dictionary.
