@@ -15,6 +15,7 @@ from .kinds import (
     integrity,
     moments,
     operations,
+    overload,
     partitions,
     processes,
     purges,
@@ -94,6 +95,7 @@ SUITE = {
         5, [hindrances.slow_link(incoming, coordinator) for incoming in (False, True) for coordinator in (False, True)]
     ),
     "saturated-links": Scenario(5, [hindrances.saturated_links], load=False),
+    "full-load": Scenario(4, [overload.kill_at_full_load(coordinator) for coordinator in (False, True)], load=False),
     "dataflow-cut": Scenario(5, [hindrances.dataflow_cut], load=False),
     "wrong-mtu": Scenario(4, [hindrances.wrong_mtu], load=False),
     "wrong-mtu-cancelled": Scenario(4, [hindrances.wrong_mtu_amid_cancellations], load=False),
