@@ -97,3 +97,15 @@ impl Pool {
         self.0.lock().remove(address);
     }
 }
+
+#[test]
+fn unused_connections_are_closed_but_for_one_to_each_peer() {
+    let (pool, now) = (Pool::default(), Instant::now());
+    for (unused, used, expected) in [(9, 0, 1), (9, 3, 3), (0, 0, 0)] {
+        let times = std::iter::repeat_n(now - IDLE_TIME_MAX, unused).chain(std::iter::repeat_n(now, used));
+        let idle = times.map(|since| (since, Box::new(tokio::io::duplex(1).0) as Connection));
+        pool.0.lock().insert("peer".into(), idle.collect());
+        pool.close_unused();
+        assert_eq!(pool.0.lock()["peer"].len(), expected);
+    }
+}

@@ -31,7 +31,7 @@ impl Site {
     }
 }
 
-/// Twenty of these are more than the node has room for.
+/// Thirty of these are more than the node has room for.
 fn padded(text: &str) -> String {
     format!("{text} #{}", "-".repeat(1_000_000))
 }
@@ -39,7 +39,7 @@ fn padded(text: &str) -> String {
 #[test]
 fn saved_updates_hold_no_room_while_they_wait_for_their_run() {
     let (site, mut waiting) = (Site::with_endless_runs(), Vec::new());
-    for n in 1..=20 {
+    for n in 1..=30 {
         waiting.push(site.begin_update(&padded(&format!("INSERT DATA {{ <x:s> <x:p> {n} }}"))));
         wait_until("the update is saved", || site.status(0)["batches"] == n);
     }
@@ -51,7 +51,7 @@ fn updates_that_wait_to_be_evaluated_leave_room_for_queries() {
     let site = Site::with_endless_runs();
     site.save("unpublished", b"<x:s> <x:p> <x:o> .\n");
     let (answered, answers) = std::sync::mpsc::channel();
-    for _ in 0..20 {
+    for _ in 0..30 {
         let (mut socket, answered) =
             (site.begin_update(&padded("DELETE WHERE { <x:s> ?p ?o }")), answered.clone());
         std::thread::spawn(move || {
@@ -127,4 +127,24 @@ fn more_updates_than_there_are_threads_get_their_counts_from_one_version() {
         let answer = std::io::read_to_string(socket).unwrap();
         assert!(answer.contains(r#""added":1"#), "{answer}");
     }
+}
+
+#[test]
+fn long_queries_take_turns_and_do_not_have_each_other_killed() {
+    let mut site = Site::start(1);
+    site.save("first", b"<x:s> <x:p> <x:o> .\n");
+    site.run(false);
+    site.restart(|_| vec![("TESSERA_FAILPOINTS", "owner-before-answer=sleep:100")]);
+    let values = String::from_iter((0..32_000).map(|n| format!("<http://example.org/s{n}> ")));
+    let query = format!("SELECT (COUNT(*) AS ?n) {{ VALUES ?s {{ {values} }} ?s <x:p> ?o }}");
+    let ask = || site.send(0, "POST", "/sparql", "application/sparql-query", &query);
+    std::thread::scope(|scope| {
+        for asking in Vec::from_iter((0..24).map(|_| scope.spawn(ask))) {
+            let answer = asking.join().unwrap();
+            assert!(
+                answer.status == 200 || (answer.status == 503 && !answer.text.contains("killed")),
+                "{answer:?}"
+            );
+        }
+    });
 }

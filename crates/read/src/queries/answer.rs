@@ -56,12 +56,15 @@ impl Queries {
         sender: Principal,
     ) -> Result<QueryOutput, tessera_node::Error> {
         self.versions.node.network.throttle.note_query();
+        let place =
+            self.versions.admission.long_query(sender.id(), &request.text, request.time_limit / 2).await?;
         let permit = self.versions.admission.look_up(sender.id()).await?;
         let (listed, media_type) =
             (self.running.add(sender, &reader, &request.text), Arc::new(OnceLock::new()));
         let rows = Arc::<AtomicU64>::default();
         let (queries, chosen, counted) = (self.clone(), media_type.clone(), rows.clone());
         let output = stream::output(reader.replicas.cancelled.clone(), move |out| {
+            let _place = place;
             let supervisor = Supervisor::new(&queries, &reader, permit, request.time_limit)?;
             let mut out = supervisor.watch(out);
             let mut write = |AnswerPart { media_type, bytes, rows }| {
