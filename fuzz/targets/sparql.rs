@@ -2,9 +2,9 @@
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use tessera_query::sparql::{Dataset, Limits, Query, ResultKind, Update};
+use tessera_query::sparql::{Dataset, Limits, Query, ResultKind, Step, Update};
 use tessera_query::{Closure, Error, View};
 use tessera_rdf::Scope;
 use tessera_store::{Layout, Partition};
@@ -23,6 +23,11 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let (view, dataset) = (View::Expanded, &Dataset::default());
     let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());
     let update = Update { text, base_iri: None, view, dataset, deletes_only_unnamed: false };
-    let _ =
-        update.changes(text.len() % 2, (&CLOSURE, true), limits, &Scope::of_batch("fuzz"), &mut |_| Ok(()));
+    let step = Step {
+        number: text.len() % 2,
+        scope: Scope::of_batch("fuzz"),
+        has_all_graphs: true,
+        now: UNIX_EPOCH,
+    };
+    let _ = update.changes(&step, &CLOSURE, limits, &mut |_| Ok(()));
 });
