@@ -15,13 +15,11 @@ That is the sum of a hash of each solution, over the template's variables. A var
 It takes no memory, so it has no threshold. It lies in the JSON of the request, which backups carry and a purge erases.
 
 There is no digest if chance decides which solutions there are, as in `ORDER BY RAND() LIMIT 10`. The publication then says that it cannot tell, and asks for `--if-match`.
-Nor is there one if a later operation reads the nodes that an earlier one made, or for an update that 0.4 saved. Those pass only with the same rows.
+Later operations [needed more](bugs/drafts-sound-update-with-uuid-is-refused.md). An update that 0.4 saved has no digest, and passes only with the same rows.
 
 | option for a graph that the update empties | |
 |---|---|
 | A digest of what it held | Exact, but a `DROP` would read its whole graph, and run into the update's timeout. |
-| **Refuse if a live batch with rows for it has been saved or withdrawn since** | Built. It reads only records. It also refuses if two live batches have cancelled out. |
+| **Refuse if a live batch with rows for it has been saved or withdrawn since** | Built. It reads mostly records. It also refuses if two live batches have cancelled out. |
 
 A replacement by `ingest` or by a `PUT` is no update: it says what the graph is to hold, and is not checked.
-
-**What is no bug.** An update stays valid when the draft later withdraws the batch that it copied from. The same steps have the same outcome live, and the draft's diff shows it.

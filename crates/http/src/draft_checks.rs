@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, Catalog, Command, Draft, DraftChange, DraftUpdate, JobId, Refusal, RulesId};
+use tessera_catalog::{
+    Batch, Catalog, Command, Draft, DraftChange, DraftUpdate, JobId, Purpose, Refusal, RulesId, ToDraft,
+    scratch_draft,
+};
 use tessera_failpoints::failpoint;
 use tessera_ingest::DescribeUpdate;
 use tessera_node::now_ms;
 use tessera_query::sparql::Outline;
-use tessera_read::{Digests, UpdateRequest};
+use tessera_read::{Digests, UpdateRequest, VersionReader};
 use tokio::time::timeout;
 
 use crate::publication::Publication;
@@ -33,6 +36,10 @@ pub(crate) struct KeptUpdate {
 }
 
 impl KeptUpdate {
+    fn of(update: &DraftUpdate) -> Result<Option<Self>, Problem> {
+        serde_json::from_str(update.request.as_deref().unwrap_or(ONLY_EMPTIES)).map_err(Problem::internal)
+    }
+
     /// `None` if its effect does not depend on the data.
     pub fn describe(
         request: &Arc<UpdateRequest>,
@@ -43,8 +50,7 @@ impl KeptUpdate {
         let kept = Self { request: request.clone(), circumstances: circumstances.clone(), digests: None };
         let (reads, digests) = (outline.reads.is_some(), digests.clone());
         let describe = move || {
-            let kept =
-                reads.then(|| Self { digests: digests.lock().iter().copied().collect(), ..kept.clone() });
+            let kept = reads.then(|| Self { digests: digests.all(), ..kept.clone() });
             serde_json::to_string(&kept).expect("plain data")
         };
         (reads || outline.clears).then(|| Box::new(describe) as _)
@@ -138,8 +144,24 @@ impl Publication<'_> {
                 catalog.version(update.base).is_some_and(|it| it.rules == catalog.latest().rules);
             let is_current =
                 has_same_rules && !catalog.is_outdated(update.base) && catalog.has_all_changes(update.base);
-            if !is_current && !withdrawn.contains(id) {
+            if withdrawn.contains(id) {
+                continue;
+            }
+            if !is_current {
                 self.check_update(catalog, position, (id, record), update).await?;
+            }
+            let is_earlier = |other: &str| draft.batch(other).is_none_or(|it| it.sequence < record.sequence);
+            let gone =
+                Vec::from_iter(draft.changes.range(position..).filter_map(|(_, later)| match &**later {
+                    DraftChange::Withdrawal(other) if is_earlier(other) => Some(other.clone()),
+                    _ => None,
+                }));
+            // It may be meant to save a part of them.
+            if !gone.is_empty()
+                && self.if_match.is_none()
+                && let Some(kept) = KeptUpdate::of(update)?
+            {
+                self.check_without(&gone, position, (id, record), &kept).await?;
             }
         }
         Ok(())
@@ -150,9 +172,9 @@ impl Publication<'_> {
         catalog: &Arc<Catalog>,
         position: usize,
         (id, record): (&str, &Batch),
-        DraftUpdate { base, request: kept }: &DraftUpdate,
+        update @ DraftUpdate { base, .. }: &DraftUpdate,
     ) -> Result<(), Problem> {
-        let (Self { uploads, reads, caller, name, .. }, latest) = (self, catalog.latest().version);
+        let (Self { reads, name, .. }, latest) = (self, catalog.latest().version);
         // Whoever names the version has seen what the draft does to it.
         let cannot_tell = |why: &str| match self.if_match {
             Some(_) => Ok(()),
@@ -163,7 +185,9 @@ impl Publication<'_> {
         };
         let other_effect =
             format!("its update {id} read version {base}, and would have another effect on version {latest}");
-        let Some(kept) = kept else { return cannot_tell("a purge has erased the text") };
+        if update.request.is_none() {
+            return cannot_tell("a purge has erased the text");
+        }
         if let Some((graph, live)) =
             reads.queries.edit_of_cleared_graph(catalog, (name, record), *base).await?
         {
@@ -171,26 +195,85 @@ impl Publication<'_> {
                 "{other_effect}: it empties <{graph}>, for which batch {live} has since been saved or withdrawn. {SEND_AGAIN}"
             )));
         }
-        let kept: Option<KeptUpdate> = serde_json::from_str(kept).map_err(Problem::internal)?;
-        let Some(KeptUpdate { request, circumstances, digests: before }) = &kept else { return Ok(()) };
-        let (reader, digests) = (Arc::new(reads.versions.open_in(catalog, None)?), &Digests::default());
-        let outline = &reads.queries.outline(reader, request.clone(), &caller.principal()).await?;
+        let Some(kept) = KeptUpdate::of(update)? else { return Ok(()) };
+        match self
+            .try_on(reads.queries.closure_after(name, Some(position)).await?, (id, record), &kept)
+            .await?
+        {
+            Effect::Same => Ok(()),
+            Effect::LeftToChance => cannot_tell("chance decides the solutions"),
+            Effect::Other => Err(self.refusal(&format!("{other_effect}. {SEND_AGAIN}"))),
+        }
+    }
+
+    /// Tries an update, in a scratch draft, without the batches that have `gone` from before it.
+    async fn check_without(
+        &self,
+        gone: &[String],
+        position: usize,
+        (id, record): (&str, &Batch),
+        kept: &KeptUpdate,
+    ) -> Result<(), Problem> {
+        let before = self.reads.queries.closure_after(self.name, Some(position)).await?;
+        let job = self.node.consensus.open(Purpose::Read(before.version)).await?;
+        self.node.propose(Command::OpenScratchDraft { job: job.id() }).await?;
+        let name = scratch_draft(job.id());
+        let (draft, batch) = (ToDraft { name: name.clone(), ..ToDraft::default() }, gone[0].clone());
+        self.node
+            .propose_for_batches(Command::WithdrawInDraft {
+                draft,
+                batch,
+                along: gone[1..].to_vec(),
+                if_id: None,
+            })
+            .await?;
+        match self.try_on(self.reads.queries.closure_after(&name, None).await?, (id, record), kept).await? {
+            Effect::Same => Ok(()),
+            _ => Err(self.refusal(&format!(
+                "its update {id} may have another effect without the batches that the draft has since withdrawn, such as {}. {SEND_AGAIN}. \
+                 Or, if that is meant, publish with --if-match {}",
+                gone[0], before.name.version
+            ))),
+        }
+    }
+
+    async fn try_on(
+        &self,
+        reader: Arc<VersionReader>,
+        (id, record): (&str, &Batch),
+        KeptUpdate { request, circumstances, digests: before }: &KeptUpdate,
+    ) -> Result<Effect, Problem> {
+        let (Self { uploads, reads, caller, .. }, digests) = (self, &Digests::default());
+        let outline = &reads.queries.outline(reader.clone(), request.clone(), &caller.principal()).await?;
         let evaluation = &Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests };
         let changes = |reader| evaluation.chunks(reader).boxed();
         let [removes_the_same, adds_the_same] =
-            match reads.queries.has_same_rows((name, position), record, changes).await {
-                Err(tessera_node::Error::Query(tessera_query::Error::BadQuery(why))) => {
-                    return Err(self.refusal(&format!("{other_effect}: {why}. {SEND_AGAIN}")));
+            match reads.queries.has_same_rows(reader, record, changes).await {
+                // As when the source of a `COPY` has become empty.
+                Err(tessera_node::Error::Query(tessera_query::Error::BadQuery(_))) => {
+                    return Ok(Effect::Other);
                 }
                 compared => compared?,
             };
-        let adds_alike = before.is_some() && *before == digests.lock().iter().copied().collect();
-        if removes_the_same && (adds_the_same || adds_alike) {
-            Ok(())
-        } else if before.is_none() && outline.has_chance {
-            cannot_tell("chance decides the solutions")
+        let now = digests.all();
+        // A later step may have computed with what an earlier one drew, or deleted it.
+        let may_be_by_chance = before
+            .as_ref()
+            .zip(now.as_ref())
+            .is_none_or(|(before, now)| outline.steps > 1 && before[0] == now[0]);
+        Ok(if removes_the_same && (adds_the_same || before.is_some() && *before == now) {
+            Effect::Same
+        } else if outline.has_chance && may_be_by_chance {
+            Effect::LeftToChance
         } else {
-            Err(self.refusal(&format!("{other_effect}. {SEND_AGAIN}")))
-        }
+            Effect::Other
+        })
     }
+}
+
+/// What an update does on another closure than the one that it has read.
+enum Effect {
+    Same,
+    Other,
+    LeftToChance,
 }

@@ -101,7 +101,8 @@ impl Evaluation<'_> {
         let Circumstances { now_ms, names_graphs, idle_graph } = self.circumstances.clone();
         let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
         let now = UNIX_EPOCH + Duration::from_millis(now_ms);
-        let step = Step { number, scope, has_all_graphs: reader.name.dataset.is_none(), now };
+        let (made, is_last) = (self.digests.made(), number + 1 == self.outline.steps);
+        let step = Step { number, scope, has_all_graphs: reader.name.dataset.is_none(), now, made, is_last };
         let (request, digests) = (self.request.clone(), self.digests.clone());
         let chunks = self.reads.queries.changes(reader.clone(), (request, step), sender, digests).await?;
         Ok(if names_graphs {

@@ -61,11 +61,21 @@ impl Rows {
 }
 
 impl Queries {
-    /// Whether the update that made the `batch` at `position` of a draft would now have the very same rows that remove, and that add.
-    /// `changes` evaluates it on a closure.
+    /// The closure of so many of a draft's first `changes`, or of all.
+    pub async fn closure_after(
+        &self,
+        draft: &str,
+        changes: Option<usize>,
+    ) -> Result<Arc<VersionReader>, Error> {
+        let (catalog, number) = closure_of_draft(&self.versions.node, draft, changes).await?;
+        Ok(Arc::new(self.versions.open_in(&catalog, Some(number))?))
+    }
+
+    /// Whether the update that made `batch` would have the very same rows that remove, and that add.
+    /// `changes` evaluates it on the closure of `reader`.
     pub async fn has_same_rows<'a>(
         &self,
-        (draft, position): (&str, usize),
+        reader: Arc<VersionReader>,
         batch: &Batch,
         changes: impl FnOnce(Arc<VersionReader>) -> BoxFuture<'a, Result<Chunks, Error>>,
     ) -> Result<[bool; 2], Error> {
@@ -76,8 +86,6 @@ impl Queries {
         for chunk in &batch.chunks {
             saved = with_chunk(node, *chunk, move |chunk| saved.with(&chunk)).await?;
         }
-        let (catalog, before) = closure_of_draft(node, draft, Some(position)).await?;
-        let reader = Arc::new(self.versions.open_in(&catalog, Some(before))?);
         let _stop = reader.stop_on_drop();
         let mut chunks = changes(reader.clone()).await?;
         let now = spawn_blocking(move || chunks.try_fold(none, |rows, chunk| chunk.map(|it| rows.with(&it))));
@@ -106,10 +114,37 @@ impl Queries {
                     None => live.may_reach(&GraphPatterns(vec![String::clone(iri)])),
                 };
                 if (is_new || live.is_held_by(since) && live.withdrawn.is_some())
-                    && let Some(graph) = cleared.iter().find(reaches)
+                    && cleared.iter().any(|it| reaches(&it))
+                    && let Some(graph) = self.graph_with_rows(&live, &cleared, !is_new).await?
                 {
-                    return Ok(Some((graph.clone(), id)));
+                    return Ok(Some((graph, id)));
                 }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The record of a batch of many graphs covers others too, so its chunks decide. One that cannot be read is taken to have such rows.
+    async fn graph_with_rows(
+        &self,
+        batch: &Batch,
+        graphs: &BTreeSet<String>,
+        or_everywhere: bool,
+    ) -> Result<Option<String>, Error> {
+        let is_lost = self.versions.node.consensus.local().is_batch_lost(batch);
+        let named =
+            batch.source.traces.reach.iter().flat_map(|it| &it.graphs.0).find(|it| graphs.contains(*it));
+        if let Some(graph) = named.or(graphs.first().filter(|_| is_lost)) {
+            return Ok(Some(graph.clone()));
+        }
+        for chunk in &batch.chunks {
+            let chunk = with_chunk(&self.versions.node, *chunk, |chunk| chunk).await?;
+            let found = chunk.changes().find_map(|(action, graph, _)| match action {
+                Action::DeleteEverywhere => graphs.first().filter(|_| or_everywhere),
+                _ => graphs.get(&*chunk.graph_iri(graph)),
+            });
+            if found.is_some() {
+                return Ok(found.cloned());
             }
         }
         Ok(None)

@@ -160,8 +160,11 @@ fn describe_one(
         result.value = value.map(Term::to_string);
         result.path =
             bound(solution, "path").filter(|it| it.is_named_node()).map(Term::to_string).or(result.path);
-        result.details =
-            solution.iter().flat_map(|(variable, term)| [variable.to_string(), term.to_string()]).collect();
+        result.details = solution
+            .iter()
+            .filter(|(variable, _)| !sparql.query.draws(variable))
+            .flat_map(|(variable, term)| [variable.to_string(), term.to_string()])
+            .collect();
         result.severity = sparql.severity.clone().unwrap_or(result.severity);
         result.source_constraint = sparql.source.clone();
         // The more particular message wins: that of a `sh:sparql` over the shape's, and the shape's over that of a component.

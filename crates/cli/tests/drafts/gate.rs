@@ -66,7 +66,7 @@ fn to_mend_one_violation_excuses_no_other_of_its_constraint() {
     let site = Site::start(1);
     site.set_shapes(
         "",
-        ":S sh:targetNode :s ; sh:sparql [ sh:select 'SELECT $this ?who (NOW() AS ?at) { $this <x:enrols> ?who }' ] ;
+        ":S sh:targetNode :s ; sh:sparql [ sh:select 'SELECT $this ?who (NOW() AS ?at) (UUID() AS ?id) { $this <x:enrols> ?who }' ] ;
             sh:property [ sh:path :title ; sh:uniqueLang true ], [ sh:path :start ; sh:lessThan :visit ] .",
     );
     site.update("", "INSERT DATA { :s :start 9 ; :visit 1 ; :enrols :ann ; :title 'a'@en, 'b'@en, 'a'@de }");

@@ -63,6 +63,8 @@ fn a_draft_is_refused_exactly_if_a_live_change_reaches_what_its_update_wrote() {
         "INSERT { ?id :of ?s } WHERE { SELECT ?s (UUID() AS ?id) { ?s :consent true } }",
         "INSERT { :log :line ?l } WHERE { ?s :consent true BIND(CONCAT(STR(?s), STRUUID()) AS ?l) }",
         "INSERT { ?s :lot ?r } WHERE { ?s :consent [] OPTIONAL { ?s :consent true BIND(RAND() AS ?r) } }",
+        "INSERT { ?s :id ?id } WHERE { { ?s :consent true BIND(UUID() AS ?id) } UNION { ?s a :Other BIND(UUID() AS ?id) } }",
+        "INSERT { ?s :part ?id, [] } WHERE { ?s :consent [] BIND(UUID() AS ?id) }; INSERT { ?p a :Free } WHERE { ?s :consent true ; :part ?p }",
         "INSERT { ?s :tag [] } WHERE { ?s :consent [] }; INSERT { ?s :at ?t } WHERE { ?s :consent true BIND(NOW() AS ?t) }",
     ];
     let site = Site::sealing(1);
@@ -229,6 +231,32 @@ fn the_graph_store_writes_only_the_graph_that_is_named_and_creates_none_that_has
 fn deleting_a_graph_of_the_store_takes_no_later_live_edit_with_it() {
     let site = Site::start(1);
     site.json("DELETE", "/store?graph=x:old&draft=tidy");
+    site.ok(
+        "ingest",
+        &site.file(
+            "many.trig",
+            &String::from_iter(('\u{100}'..'\u{200}').map(|it| format!(":o{it} {{ :a :p 1 }} "))),
+        ),
+    );
+    assert_eq!(site.refusal_of("tidy"), None, "a record that covers the graph");
+    site.json("DELETE", "/store?graph=x:old&draft=tidy");
     site.update("", "INSERT DATA { GRAPH :old { :curated :p 1 } }");
     assert!(site.refusal_of("tidy").is_some_and(|it| it.contains("<x:old>")));
+}
+
+#[test]
+fn an_update_is_not_published_unasked_without_a_batch_that_it_has_read() {
+    let site = Site::start(1);
+    for (id, place) in [("own", "--draft edit"), ("live", "")] {
+        site.update(&format!("--id {id} {place}"), &format!("INSERT DATA {{ :{id} :consent true }}"));
+        site.update(
+            "--draft edit",
+            "INSERT DATA { :a :p 1 }; INSERT { ?s a :Released } WHERE { ?s :consent true }",
+        );
+        site.ok("withdraw --draft edit", id);
+        let reviewed = format!("--if-match {}", site.latest());
+        assert!(site.fails("draft publish edit", "").contains(&reviewed));
+        site.ok(&format!("draft publish edit {reviewed}"), "");
+    }
+    assert_eq!(site.select("", "?x a :Released"), "live own");
 }

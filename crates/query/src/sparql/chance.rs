@@ -1,9 +1,10 @@
 //! What makes two evaluations of one pattern on the same data differ: the clock, and chance.
 
+use std::collections::HashMap;
 use std::mem::take;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use oxrdf::{Literal, Variable};
 use oxsdatatypes::{DateTime, DayTimeDuration};
 use spargebra::algebra::{Expression, Function, GraphPattern};
@@ -37,7 +38,7 @@ fn date_time(time: SystemTime) -> Literal {
 /// The variables of a pattern that get their values by chance, from `RAND`, `UUID`, `STRUUID` or `BNODE`.
 #[derive(Default)]
 struct Chance {
-    drawn: IndexSet<Variable>,
+    drawn: IndexMap<Variable, Expression>,
     /// Those, and all others that go into them.
     involved: IndexSet<Variable>,
 }
@@ -51,7 +52,12 @@ impl Chance {
     }
 
     fn reaches(&self, part: Subtree) -> bool {
-        part.is_volatile() || part.mentioned().into_iter().any(|it| self.drawn.contains(it))
+        part.is_volatile() || part.mentioned().into_iter().any(|it| self.drawn.contains_key(it))
+    }
+
+    /// False if the variable is drawn in another way too, since a solution does not show in which.
+    fn draws(&mut self, variable: &Variable, how: &Expression) -> bool {
+        self.drawn.entry(variable.clone()).or_insert_with(|| how.clone()) == how
     }
 
     /// Takes out each `BIND` of such a variable.
@@ -59,17 +65,17 @@ impl Chance {
         let mut chance = Self::default();
         for part in parts_mut(pattern).0 {
             let Self { drawn, involved } = Self::take_from(part)?;
-            drawn.into_iter().all(|it| chance.drawn.insert(it)).then_some(())?;
+            drawn.iter().all(|(variable, how)| chance.draws(variable, how)).then_some(())?;
             chance.involved.extend(involved);
         }
         match pattern {
             GraphPattern::Extend { inner, variable, expression }
                 if chance.reaches(Subtree::Expression(expression)) =>
             {
-                let expression = Subtree::Expression(expression);
-                let reads = expression.descendants().any(|it| matches!(it.0, Subtree::Pattern(_)));
-                (!reads && chance.drawn.insert(variable.clone())).then_some(())?;
-                chance.involved.extend(expression.mentioned().into_iter().chain([&*variable]).cloned());
+                let part = Subtree::Expression(expression);
+                let reads = part.descendants().any(|it| matches!(it.0, Subtree::Pattern(_)));
+                (!reads && chance.draws(variable, expression)).then_some(())?;
+                chance.involved.extend(part.mentioned().into_iter().chain([&*variable]).cloned());
                 *pattern = take(inner);
             }
             GraphPattern::Project { variables, .. } | GraphPattern::Group { variables, .. } => {
@@ -100,15 +106,37 @@ impl Deciding {
                 involved.insert(variable.clone());
             }
         }
-        Some(Self(involved.into_iter().map(|it| (it.clone(), drawn.contains(&it))).collect()))
+        Some(Self(involved.into_iter().map(|it| (it.clone(), drawn.contains_key(&it))).collect()))
     }
 
-    /// `None` if it has a node that an earlier step has made in `scope`, whose label may be another node's next time.
-    pub fn hash(&self, solution: Solution, scope: &Scope) -> Option<u64> {
+    /// `None` if it has a node of `scope` that is not known to be `made`, whose label may be another node's next time.
+    pub fn hash(&self, solution: Solution, scope: &Scope, made: &Made) -> Option<u64> {
         self.0.iter().try_fold(1, |hash, (variable, is_drawn)| {
             let value =
                 solution(variable).map(|it| if *is_drawn { b"?".into() } else { it }).unwrap_or_default();
-            (!scope.has(&value)).then(|| xxh3_64_with_seed(&value, hash))
+            match made.0.get(&xxh3_64_with_seed(&value, 0)) {
+                Some(origin) => Some(xxh3_64_with_seed(&origin.to_le_bytes(), hash)),
+                None => (!scope.has(&value)).then(|| xxh3_64_with_seed(&value, hash)),
+            }
         })
+    }
+
+    /// The values that chance has given to a solution.
+    pub fn drawn<'a>(&'a self, solution: Solution<'a>) -> impl Iterator<Item = Vec<u8>> {
+        self.0.iter().filter(|(_, is_drawn)| *is_drawn).filter_map(move |(variable, _)| solution(variable))
+    }
+}
+
+/// The new blank nodes and the values of chance of an update's earlier steps. A later step's digest has, in the place of each, the solution
+/// that it was made for. All are hashes.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Made(HashMap<u64, u64>);
+
+impl Made {
+    const TERMS_MAX: usize = 100_000;
+
+    pub(super) fn note(&mut self, solution: u64, terms: impl Iterator<Item = Vec<u8>>) {
+        let terms = terms.take(Self::TERMS_MAX - self.0.len()).zip(0..);
+        self.0.extend(terms.map(|(term, nth)| (xxh3_64_with_seed(&term, 0), solution.wrapping_add(nth))));
     }
 }

@@ -23,6 +23,7 @@ pub(crate) mod service;
 mod shuffle;
 mod transfer;
 mod update;
+mod update_rows;
 
 use std::io::Write;
 
@@ -30,6 +31,7 @@ use self::compile::Purpose;
 use crate::error::Result;
 use crate::{Closure, Error, View};
 pub use budget::Limits;
+pub use chance::Made;
 pub use dataset::Dataset;
 pub use evaluate::run_task;
 pub use parse::QUERY_BYTES_MAX;

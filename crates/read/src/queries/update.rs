@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tessera_failpoints::failpoint;
 use tessera_node::Error as NodeError;
-use tessera_query::sparql::{Dataset, Outline, Step, Update};
+use tessera_query::sparql::{Dataset, Made, Outline, Step, Update};
 use tessera_query::{Error, View};
 use tessera_rdf::Chunk;
 use tessera_sandbox::{Parent, Task};
@@ -28,7 +28,26 @@ const CHUNKS_QUEUED_MAX: usize = 2;
 pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, NodeError>> + Send>;
 
 /// The [digests](Update::changes) of the steps whose chunks have all been taken.
-pub type Digests = Arc<Mutex<Vec<Option<u64>>>>;
+#[derive(Clone, Default)]
+pub struct Digests(Arc<Mutex<(Vec<Option<u64>>, Made)>>);
+
+impl Digests {
+    /// `None` unless each step has one.
+    pub fn all(&self) -> Option<Vec<u64>> {
+        self.0.lock().0.iter().copied().collect()
+    }
+
+    /// What those steps have made.
+    pub fn made(&self) -> Made {
+        self.0.lock().1.clone()
+    }
+
+    fn push(&self, (digest, made): (Option<u64>, Made)) {
+        let mut so_far = self.0.lock();
+        so_far.0.push(digest);
+        so_far.1 = made;
+    }
+}
 
 /// An update, and how it is to be evaluated.
 #[derive(Serialize, Deserialize)]
@@ -81,7 +100,7 @@ pub(super) struct UpdateEvaluation {
 impl Task for UpdateEvaluation {
     const NAME: &'static str = "update";
     type Call = SandboxCall<Chunk>;
-    type Outcome = Result<Option<u64>, Error>;
+    type Outcome = Result<(Option<u64>, Made), Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
         let Self { request, step, grant } = self;
@@ -127,7 +146,7 @@ impl Queries {
                     let grant = supervisor.grant();
                     supervisor
                         .run(&UpdateEvaluation { request, step, grant }, send)
-                        .map(|it| digests.lock().push(it))
+                        .map(|it| digests.push(it))
                 });
             failpoint("update-evaluated");
             drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));

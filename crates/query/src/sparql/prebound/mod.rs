@@ -99,6 +99,16 @@ impl PreboundQuery {
         Subtree::Pattern(&self.pattern).mentioned().iter().any(|it| it.as_str() == name)
     }
 
+    /// Whether it gives this variable a value by chance.
+    pub fn draws(&self, name: &Variable) -> bool {
+        self.parts().any(|part| match part {
+            Subtree::Pattern(GraphPattern::Extend { variable, expression, .. }) => {
+                variable == name && Subtree::Expression(expression).is_volatile()
+            }
+            _ => false,
+        })
+    }
+
     /// Whether it calls `NOW`.
     pub fn reads_clock(&self) -> bool {
         self.parts().any(|it| matches!(it, Subtree::Expression(Expression::FunctionCall(Function::Now, _))))
