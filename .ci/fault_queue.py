@@ -1,6 +1,7 @@
 """Runs the fault scenarios, the planted bugs and the known issues from one queue, the longest first.
 
-Its argument is the folder with the binaries `tessera` and `tessera-planted`. The order comes from `fault-seconds.json`
+Its argument is the folder with the binaries `tessera` and `tessera-planted`, and the package's `python`.
+The order comes from `fault-seconds.json`
 beside this file; what is not listed there goes first. A newer such file is left in that folder.
 """
 
@@ -25,10 +26,11 @@ def commands(binaries: Path) -> dict[str, list[str]]:
         return [sys.executable, "-m", "faults", verb, name, "--binary", str(binaries / binary)]
 
     issues = [script.stem for script in (ROOT / "known_issues").glob("*-*.py")]
+    settings = [f"TESSERA={binaries / 'tessera'}", f"TESSERA_PYTHON={binaries / 'python/bin/python'}"]
     return (
         {f"scenario {name}": faults("suite", name, "tessera") for name in SUITE}
         | {f"planted {name}": faults("planted", name, "tessera-planted") for name in PLANTED}
-        | {f"known {name}": ["env", f"TESSERA={binaries / 'tessera'}", "known_issues/run", name] for name in issues}
+        | {f"known {name}": ["env", *settings, "known_issues/run", name] for name in issues}
     )
 
 

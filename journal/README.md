@@ -173,6 +173,23 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [SHACL: look-ups and queries over a version, and no stored report](shapes.md)
 - [tessera from Python](python.md)
 
+## Mending 0.4
+- [Terms that no triple has take disk in every rebuilt version](dead-terms.md)
+- [Nothing is built on another release's closure](editions.md)
+- [When a closure cannot be made](failed-datasets.md)
+- [Guards hold when a change lands](guards-at-landing.md)
+- [Limits of erasing and confinement that stay](limits-of-erasing-and-confinement.md)
+- [Telling the sides of a fork apart](links.md)
+- [A pack is lost, and its batches are not](lost-packs.md)
+- [A release and its imports](releases-and-imports.md)
+- [When a file that has been saved is applied anew](repeating-a-file.md)
+- [A publication that is asked for again](resuming-a-publication.md)
+- [Trying a draft's update again](trying-updates-again.md)
+- [Four known issues that stay](what-drafts-still-cost.md)
+- [What the gate takes for new](what-is-new.md)
+- [Losses that no node can notice](what-no-disk-knows.md)
+- [Whose blank node is it?](whose-blank-node.md)
+
 ## The code
 - [The manual: tasks, messages, and tests that keep it true](manual.md)
 - [Layers and words outside the engine](layers-and-words.md)

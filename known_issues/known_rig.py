@@ -1,0 +1,25 @@
+"""What several reproductions share."""
+
+import os
+
+from rig import Cluster, file, scene, tessera
+
+CONTROL = bool(os.environ.get("CONTROL"))
+
+
+def ok(cluster, *args, **named):
+    """Runs a command that the scene needs."""
+    done = cluster.command(*args, **named)
+    scene(done.returncode == 0, f"{' '.join(map(str, args))[:80]}: {done.stderr[-400:]}")
+    return done
+
+
+def secured(nodes=1, **named):
+    """A cluster with a secret, and a function that makes its tokens."""
+    secret = file("secret", "0123456789abcdef" * 2)
+
+    def token(name, role, *options):
+        return tessera("token", "--secret-file", secret, "--name", name, "--role", role, *options).stdout.strip()
+
+    flags = ["--secret-file", secret, *named.pop("flags", ())]
+    return Cluster(nodes, flags=flags, token=token("operator", "admin"), **named), token
