@@ -44,7 +44,9 @@ pub(crate) fn with_current_labels(old: &Terms) -> Terms {
 pub fn file_iri(file: &Path) -> Option<String> {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
     let path = std::path::absolute(file).ok().filter(|_| file != Path::new("-"))?;
-    Some(format!("file://{}", percent_encode(path.as_os_str().as_encoded_bytes(), ESCAPED)))
+    let path = percent_encode(path.as_os_str().as_encoded_bytes(), ESCAPED).to_string();
+    // This takes out each `..`, as a reference to the file from another would.
+    Some(oxiri::Iri::parse("file:///").ok()?.resolve(&path).ok()?.into_inner())
 }
 
 impl Scope {

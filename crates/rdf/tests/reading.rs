@@ -399,3 +399,8 @@ fn a_table_of_mappings_is_read_as_a_spreadsheet_saves_it() {
         assert_eq!(read(&plain.replace(written, saved)), read(plain), "{saved}");
     }
 }
+
+#[test]
+fn a_file_has_one_address_however_it_is_named() {
+    assert_eq!(tessera_rdf::file_iri("/a/checks/../lab 1.ttl".as_ref()).unwrap(), "file:///a/lab%201.ttl");
+}

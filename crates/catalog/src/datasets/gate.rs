@@ -2,7 +2,7 @@
 //!
 //! Live changes wait meanwhile, so the publication is given up as soon as that job ends, or its node is down.
 
-use crate::{Catalog, JobId, Outcome, Refusal};
+use crate::{Catalog, Dataset, JobId, Outcome, Refusal};
 
 impl Catalog {
     /// The name of each dataset that is yet to be checked, and the numbers of its latest closure and its next. There are none until all are ready.
@@ -13,7 +13,9 @@ impl Catalog {
             self.kept_closure(next)
                 .is_some_and(|it| it.rules.iter().any(|file| file.text.contains("violates")))
         };
-        let staged = self.datasets.iter().filter_map(|(name, it)| Some((name, it.latest()?, it.staged?)));
+        // One that has failed is compared with the empty version, since nothing shows that a contradiction is old.
+        let latest = |it: &Dataset| it.latest().or(it.failure().map(|_| 0));
+        let staged = self.datasets.iter().filter_map(|(name, it)| Some((name, latest(it)?, it.staged?)));
         staged.filter(|&(.., next)| is_due && finds_any(next)).collect()
     }
 

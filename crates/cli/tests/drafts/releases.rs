@@ -299,3 +299,30 @@ fn no_import_is_sent_again_over_an_erasure_or_another_edition() {
     site.ok("erase --yes <x:ann>", "");
     assert!(site.fails(&site.releasing("c", "c2", "units"), "").contains("erasure"));
 }
+
+#[test]
+fn an_import_goes_back_although_its_bad_edition_came_with_an_earlier_release() {
+    let site = Site::with_imports();
+    for (release, upper) in [("a1", "good"), ("a1", "bad"), ("a2", "bad"), ("a2", "good")] {
+        site.upper(upper);
+        site.ontology("a", release, "upper", "");
+    }
+    assert_eq!(site.here(), "a2 deep good");
+}
+
+#[test]
+fn an_erasure_stops_no_patch_that_only_deletes() {
+    let site = Site::with_imports();
+    let patch = site.directory().join("fix.rdfp");
+    fs::write(&patch, "D <x:wrong> <x:is> <x:here> .\n").unwrap();
+    for name in ["a1", "a2"] {
+        site.ok(
+            "ingest --replace --graph x:a",
+            &site.file("a.ttl", &format!(":{name} :is :here . :wrong :is :here .")),
+        );
+        site.ok("ingest --graph x:a", patch.to_str().unwrap());
+        site.update("", "INSERT DATA { GRAPH :ward { :ben :bed 3 } }");
+        site.ok("erase --yes <x:ben>", "");
+        assert_eq!(site.here(), name);
+    }
+}

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context;
 use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part};
-use tessera_rdf::{BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
+use tessera_rdf::{Action, BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
 
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
@@ -15,8 +15,7 @@ use crate::exit::bad_input;
 impl Ingest {
     /// For a file whose last batch is `saved`.
     pub(super) fn is_due_again(&self, upload: &Upload, saved: &Batch) -> anyhow::Result<bool> {
-        let record =
-            self.client.batches_beginning(&saved.batch)?.into_iter().find(|it| it.batch.batch == saved.batch);
+        let record = self.record_of(&saved.batch)?;
         let (record, name) = (record.context("its batch is no longer listed")?, upload.path.display());
         let is_withdrawn = record.withdrawn.is_some();
         // It is refused, with the advice to give it an `--id`.
@@ -27,8 +26,9 @@ impl Ingest {
         if undoing.is_empty() && !is_withdrawn {
             return Ok(false);
         }
-        let may_be_erased = (is_withdrawn && record.purged.is_some())
-            || undoing.iter().any(|other| may_be_erasure(other, &record));
+        let may_be_erased = ((is_withdrawn && record.purged.is_some())
+            || undoing.iter().any(|other| may_be_erasure(other, &record)))
+            && self.adds_any(upload)?;
         let risk = format!("{name} was saved before an erasure, and might bring back what that erased");
         // An empty file with `--force` is no delivery, but the way to empty a graph.
         if self.args.again || (self.args.force && saved.triples == 0) {
@@ -54,6 +54,24 @@ impl Ingest {
         }
         self.progress.line(format!("{name} is due again, since {cause}"));
         Ok(true)
+    }
+
+    fn record_of(&self, id: &str) -> anyhow::Result<Option<ListedBatch>> {
+        Ok(self.client.batches_beginning(id)?.into_iter().find(|it| it.batch.batch == id))
+    }
+
+    /// A patch that only deletes can bring nothing back.
+    fn adds_any(&self, upload: &Upload) -> anyhow::Result<bool> {
+        if self.format_of(upload)?.0 != Format::Patch {
+            return Ok(true);
+        }
+        let source = Source::open(std::slice::from_ref(&upload.path), BadLines::Skip)?;
+        while let Some(chunk) = source.next_chunk()? {
+            if chunk.changes().any(|(action, ..)| action == Action::Add) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The batches that have undone some of the batch `id`, or may have.
@@ -91,11 +109,12 @@ impl Ingest {
         });
         // Two ontologies may each have their own edition of an import, and must not take turns while neither changes.
         if let Some(release) = self.unchanged_release.get().filter(|_| upload.is_import) {
-            let is_of_another = |it: &ListedBatch| {
-                it.source.part(&it.batch.batch) == Part::Import
-                    && it.source.release().is_some_and(|other| other != release)
-            };
-            if undoing.iter().max_by_key(|it| it.batch.sequence).is_some_and(is_of_another) {
+            let last = undoing.iter().max_by_key(|it| it.batch.sequence);
+            let import = last.filter(|it| it.source.part(&it.batch.batch) == Part::Import);
+            let graph_of = |id| anyhow::Ok(self.record_of(id)?.map(|it| it.source.graph));
+            if let Some(other) = import.and_then(|it| it.source.release())
+                && graph_of(other)? != graph_of(release)?
+            {
                 undoing.clear();
             }
         }

@@ -63,3 +63,21 @@ fn a_dataset_tells_its_rules_and_keeps_the_dates_of_its_versions() {
     });
     assert!(site.json("GET", "/datasets/lab/versions/1")["published_at"].is_string());
 }
+
+#[test]
+fn a_draft_that_mends_a_dataset_brings_no_contradiction_into_it() {
+    let site = Site::start(1);
+    let create = "dataset create study --graphs x:study --rules owl-rl --rules consistency --rules";
+    site.ok(create, &site.file("filters.n3", RULES));
+    site.update(
+        "",
+        &format!("INSERT DATA {{ GRAPH :study {{ :thing :name 'kinase' }} }}; INSERT {TOO_LARGE}"),
+    );
+    site.update(
+        "--draft d",
+        &format!("DELETE {TOO_LARGE}; INSERT DATA {{ GRAPH :study {{ :a a owl:Nothing }} }}"),
+    );
+    assert!(site.fails("draft publish d", "").contains("into dataset study"));
+    site.update("--draft sound", &format!("DELETE {TOO_LARGE}"));
+    site.ok("draft publish sound", "");
+}
