@@ -23,3 +23,7 @@ def secured(nodes=1, **named):
 
     flags = ["--secret-file", secret, *named.pop("flags", ())]
     return Cluster(nodes, flags=flags, token=token("operator", "admin"), **named), token
+
+
+def bearer(token, **more):
+    return {"Authorization": f"Bearer {token}", **more}

@@ -49,6 +49,8 @@ fn what_did_not_change_is_kept_however_it_came_into_the_graph() {
     send(&cluster, "PUT", "/store?graph=e:staging", RELEASE);
     apply(&cluster, &format!("INSERT DATA {{ GRAPH <e:inserted> {{ {RELEASE} }} }}"));
     apply(&cluster, "MOVE <e:staging> TO <e:moved>");
+    // Withdrawing the MOVE would put its blank nodes back into the staging graph, so the next release may not have them.
+    assert_eq!(replace(&cluster, "graph=e:moved"), [10, 10]);
     for graph in ["graph=e:plain", "default", "graph=e:inserted", "graph=e:moved"] {
         assert_eq!(replace(&cluster, graph), [0, 0], "{graph}");
         assert_eq!(cluster.tessera(&["diff"]), "", "{graph}");
