@@ -1312,6 +1312,7 @@ components:
         withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
         purged: { $ref: "#/components/schemas/Purged" }
         lost: { type: boolean, description: Present if no node has some chunk of it. }
+        empties: { type: boolean, description: "Only in `undone-by`. Present if the sender of the undone batch has emptied its graph by this one, as by a `MOVE`." }
     Version:
       type: object
       description: Only a dataset's record lacks `rules` and `triples`, once the version is no longer kept.

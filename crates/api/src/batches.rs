@@ -81,6 +81,9 @@ pub struct ListedBatch {
     /// Whether it is among the [`LostBatches`](crate::LostBatches).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
+    /// Only among the batches that undo another: whether that one's sender has emptied its graph by this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub empties: bool,
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

@@ -26,6 +26,13 @@ pub struct Source {
     pub traces: Traces,
 }
 
+impl Source {
+    /// The name of its sender's token.
+    pub fn token_name(&self) -> Option<&str> {
+        Some(self.sender.rsplit_once(" at ")?.0)
+    }
+}
+
 /// What later requests need to know of a batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -40,6 +47,24 @@ pub struct Traces {
     pub is_erasure: bool,
     /// Stands for the blocked terms that it was found not to add, or is 0.
     pub blocked_digest: u32,
+    /// If it is an update that copies or empties a graph. Release 0.4 did not record that.
+    pub transfer: Option<Box<Transfer>>,
+}
+
+/// What an update does to whole graphs, which tells a step of a job from an edit. Each graph is the hash of its IRI, so a purge need not erase it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Those that it reads in order to add to another graph.
+    pub copied: Vec<u64>,
+    /// Those that it leaves empty.
+    pub emptied: Vec<u64>,
+    /// Whether it empties all graphs, or all named ones.
+    pub empties_all: bool,
+}
+
+impl Transfer {
+    /// The most graphs in each of its lists.
+    pub const GRAPHS_MAX: usize = 256;
 }
 
 /// The graphs that a batch changes. Many graphs are recorded by the starts of their IRIs, so this may cover others too.

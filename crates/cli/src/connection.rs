@@ -74,6 +74,11 @@ pub struct DraftConnection {
 }
 
 impl DraftConnection {
+    /// A client that works on the live data all the same.
+    pub fn live_client(&self) -> anyhow::Result<Client> {
+        self.connection.client()
+    }
+
     /// A client that works in the draft, if one is named.
     pub fn client(&self) -> anyhow::Result<Client> {
         let live = self.connection.client()?;

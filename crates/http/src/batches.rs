@@ -379,7 +379,9 @@ async fn undone_by(
     let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
     let list = reads
         .batches
-        .undoing(catalog, &id, limit, is_known, move |it| caller.view_of(it, &sequences))
+        .undoing(catalog, (&id, caller.token().0.as_deref()), limit, is_known, move |it| {
+            caller.view_of(it, &sequences)
+        })
         .await?;
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
 }

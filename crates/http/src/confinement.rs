@@ -15,7 +15,15 @@ use crate::{Caller, Role};
 /// Stands in a list for a batch that the caller does not know.
 pub(crate) fn unknown_batch() -> ListedBatch {
     let batch = tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0 };
-    ListedBatch { batch, source: Source::default(), bytes: 0, withdrawn: None, purged: None, lost: false }
+    ListedBatch {
+        batch,
+        source: Source::default(),
+        bytes: 0,
+        withdrawn: None,
+        purged: None,
+        lost: false,
+        empties: false,
+    }
 }
 
 impl Caller {

@@ -122,7 +122,8 @@ pub(crate) async fn update(
 
 impl Update<'_> {
     fn batch(&self) -> NewBatch {
-        self.write.batch(self.outline.kind, self.outline.graph.clone())
+        let transfer = self.outline.transfer.clone();
+        NewBatch { transfer, ..self.write.batch(self.outline.kind, self.outline.graph.clone()) }
     }
 
     /// Evaluates it on the version of `reader`, and saves the changes.

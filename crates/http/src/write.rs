@@ -55,6 +55,7 @@ impl Caller {
             again: None,
             sent_as: None,
             request: None,
+            transfer: None,
             condition: None,
             is_patient: true,
             is_erasure: false,

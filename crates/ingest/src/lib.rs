@@ -97,6 +97,8 @@ pub struct NewBatch {
     pub sent_as: Option<String>,
     /// If it is an update that reads: the digest of the request.
     pub request: Option<String>,
+    /// If it is an update: what it does to whole graphs.
+    pub transfer: Option<Box<tessera_api::Transfer>>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.

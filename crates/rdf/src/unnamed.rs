@@ -22,3 +22,8 @@ pub fn graph_iri(term: Option<&[u8]>) -> std::borrow::Cow<'_, str> {
 pub(crate) fn named_graph(text: &[u8]) -> Option<&[u8]> {
     Some(text).filter(|text| !means_unnamed_graph(&text[1..text.len() - 1]))
 }
+
+/// Stands for the graph with this IRI in a batch's record, so it must never change. JSON can carry it.
+pub fn graph_hash(iri: &str) -> u64 {
+    crate::term_hash(if means_unnamed_graph(iri) { UNNAMED_GRAPH } else { iri }.as_bytes()) >> 11
+}

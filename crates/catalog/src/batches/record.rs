@@ -173,7 +173,14 @@ impl Batch {
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
-        size_of::<Self>() + texts_bytes(texts) + chunks + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
+        let transfer = traces.transfer.as_deref();
+        let transfer =
+            transfer.map_or(0, |it| size_of_val(it) + size_of_val(&*it.copied) + size_of_val(&*it.emptied));
+        size_of::<Self>()
+            + texts_bytes(texts)
+            + transfer
+            + chunks
+            + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
     }
 
     /// The version of the last purge that has rewritten it as a live batch.

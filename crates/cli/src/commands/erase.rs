@@ -151,15 +151,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         change_block(&client, "block", &terms)?;
     }
     for (client, found) in places {
-        let (id, patch) = (super::update::new_id(ERASURE_PREFIX.trim_end_matches('-')), patch_of(found));
-        client.upload_text(Target { is_erasure: true, ..Target::from(&id) }, Format::Patch, |body| {
-            body.write_all(patch.as_bytes())
-        })?;
+        save_erasure(client, &patch_of(found))?;
     }
     let progress = Progress::start();
+    // `ingest` knows an erasure by its patch, so there is one even if only old batches have the terms.
+    let leave_a_record = || {
+        if found.quads.is_empty() {
+            save_erasure(&client, "")?;
+            super::run::publish(&client, false, &progress, |_| {})?;
+        }
+        anyhow::Ok(())
+    };
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;
     let look_again = |client| mentions(client, &terms, Some(Unclear::Keep));
     if args.no_purge {
+        leave_a_record()?;
         let mut is_gone = look_again(&client)?.quads.is_empty();
         for (draft, _) in &in_drafts {
             // Its base still has the triples.
@@ -179,6 +185,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
+    // One more version before the purge would cut off the followers.
+    leave_a_record()?;
     let left = look_again(&client)?;
     _ = fs::remove_file(note);
     check_erased(&left)?;
@@ -193,6 +201,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         super::status::former_archives(&client.status()?)
     ));
     Ok(())
+}
+
+fn save_erasure(client: &Client, patch: &str) -> anyhow::Result<()> {
+    let id = super::update::new_id(ERASURE_PREFIX.trim_end_matches('-'));
+    let target = Target { is_erasure: true, ..Target::from(&id) };
+    Ok(client.upload_text(target, Format::Patch, |body| body.write_all(patch.as_bytes())).map(drop)?)
 }
 
 /// The cluster's prefixes are whatever some file seemed to declare first, and a purge forgets them. So they do not count here.

@@ -12,6 +12,7 @@ mod nights;
 mod protection;
 mod publishing;
 mod releases;
+mod repeats;
 mod restored_drafts;
 mod restores;
 mod settings;

@@ -326,3 +326,26 @@ fn an_erasure_stops_no_patch_that_only_deletes() {
         assert_eq!(site.here(), name);
     }
 }
+
+#[test]
+fn the_import_of_an_import_goes_with_the_edition_that_has_it() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "upper", "");
+    site.file("upper.ttl", ":upper :is :here .");
+    site.ontology("a", "a1", "upper", "");
+    assert_eq!(site.here(), "a1 upper");
+    site.upper("bad");
+    site.ok("withdraw", &site.ontology("a", "a2", "upper", ""));
+    assert_eq!(site.here(), "a1 upper");
+}
+
+#[test]
+fn a_dated_name_is_no_change_although_an_import_is_not_found() {
+    let site = Site::with_imports();
+    let release = |name| site.ok("ingest --replace --graph x:a", &site.file(name, ":a owl:imports :units ."));
+    release("a-1.ttl");
+    site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
+    fs::remove_file(site.directory().join("units.ttl")).unwrap();
+    release("a-2.ttl");
+    assert_eq!(site.here(), "edit units");
+}

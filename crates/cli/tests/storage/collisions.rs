@@ -66,7 +66,7 @@ fn as_of_0_2(cluster: Cluster) -> Cluster {
 }
 
 /// The same, after a `change` to the records.
-fn as_of_0_2_with(cluster: Cluster, change: impl Fn(&mut Value)) -> Cluster {
+pub fn as_of_0_2_with(cluster: Cluster, change: impl Fn(&mut Value)) -> Cluster {
     let place = cluster.directory().join("backup");
     cluster.tessera(&["backup", place.to_str().unwrap()]);
     let path = fs::read_dir(place.join("manifests")).unwrap().next().unwrap().unwrap().path();

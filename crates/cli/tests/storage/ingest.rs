@@ -412,3 +412,21 @@ fn an_import_that_waits_for_its_release_shares_no_blank_node_with_a_copy() {
     assert_eq!((scene.release_around("main", "main.nt", copy), &*published(&scene.0)), (0, "main new"));
     assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 2);
 }
+
+#[test]
+fn withdrawing_a_release_takes_its_imports_along_although_their_records_do_not_name_it() {
+    let scene = Scene::new();
+    // The second night changes only an import, which is therefore none of the third release's.
+    for (main, upper, units) in [("good", "a", "a"), ("good", "a", "b"), ("bad", "b", "b")] {
+        scene.write("upper.nt", &here(&format!("upper-{upper}")));
+        scene.write("units.nt", &here(&format!("units-{units}")));
+        let text = imports("e:upper.nt") + &imports("e:units.nt") + &here(main);
+        assert_eq!(scene.release("main", &text, if main == "bad" { " --id=bad" } else { "" }), 0);
+        scene.0.tessera(&["run"]);
+    }
+    let old = crate::collisions::as_of_0_2_with(scene.0, |batches| {
+        batches.as_array_mut().unwrap().iter_mut().for_each(|it| drop(it["source"]["delivery"].take()));
+    });
+    old.tessera(&["withdraw", "bad"]);
+    assert_eq!(published(&old), "good units-b upper-a");
+}

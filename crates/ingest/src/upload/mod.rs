@@ -132,7 +132,18 @@ impl Uploads {
         let delivery = (new.kind == BatchKind::Replace).then(|| Box::new(new.delivery.clone()));
         let upload = Upload { hold: new.hold, with: new.with.clone(), ..Upload::default() };
         let NewBatch {
-            id, kind, graph, sender, imports, request, condition, is_patient, draft, update, ..
+            id,
+            kind,
+            graph,
+            sender,
+            imports,
+            request,
+            transfer,
+            condition,
+            is_patient,
+            draft,
+            update,
+            ..
         } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.is_repeat {
@@ -178,6 +189,7 @@ impl Uploads {
             delivery,
             traces: Traces {
                 request,
+                transfer,
                 keyed_hash: Some(state.sent.keyed_hash(sent)),
                 reach,
                 is_erasure: state.is_erasure,

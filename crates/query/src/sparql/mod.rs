@@ -24,6 +24,7 @@ mod shuffle;
 mod transfer;
 mod update;
 mod update_rows;
+mod whole_graphs;
 
 use std::io::Write;
 

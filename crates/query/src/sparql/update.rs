@@ -58,6 +58,8 @@ pub struct Outline {
     pub clears: bool,
     /// Whether it calls `RAND`, `UUID`, `STRUUID` or `BNODE`.
     pub has_chance: bool,
+    /// What it does to whole graphs.
+    pub transfer: Option<Box<tessera_api::Transfer>>,
     /// How many steps it has.
     pub steps: usize,
 }
@@ -118,7 +120,8 @@ impl Update<'_> {
         let has_chance = operations.iter().any(
             |it| matches!(it, Operation::DeleteInsert { pattern, .. } if Subtree::Pattern(pattern).is_volatile()),
         );
-        Ok(Outline { kind, graph, reads, deletes_everywhere, clears, has_chance, steps })
+        let transfer = super::whole_graphs::transfer_of(&operations);
+        Ok(Outline { transfer, kind, graph, reads, deletes_everywhere, clears, has_chance, steps })
     }
 
     /// Hands `take` the chunks of one step. After an error they are no batch.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessera_api::{BatchKind, Part};
-use tessera_catalog::{Batch, Catalog, is_scratch_draft, texts_bytes};
+use tessera_catalog::{Batch, Catalog, is_scratch_draft};
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH, graph_iri};
 
@@ -15,13 +15,11 @@ use super::origins::Batches;
 
 const IMPORTS: &[u8] = b"<http://www.w3.org/2002/07/owl#imports>";
 const VERSION_IRI: &[u8] = b"<http://www.w3.org/2002/07/owl#versionIRI>";
-/// A record whose imports take less has had room for all that can name a graph.
-const COMPLETE_BYTES: usize = 8 << 10;
 
 /// What one graph says.
 #[derive(Default)]
 struct Header {
-    /// The predicate, the object's IRI and the subject of each such triple. The subject is empty where only a record was read.
+    /// The predicate, the object's IRI and the subject of each such triple.
     triples: BTreeSet<(&'static [u8], String, Vec<u8>)>,
     /// That of its last replacement, unless an import has been added to since.
     part: Part,
@@ -64,7 +62,6 @@ impl Headers {
                         self.0.iter_mut().filter(|it| action != Action::Delete || *it.0 == graph)
                     {
                         header.triples.remove(&triple);
-                        header.triples.remove(&(predicate, triple.1.clone(), Vec::new()));
                     }
                 }
             }
@@ -129,7 +126,7 @@ impl Batches {
                     headers = self.read_header(headers, id, batch).await?;
                 }
             }
-            others.extend(headers.roots().cloned());
+            others.extend(headers.needed(std::iter::empty()));
         }
         Ok(self.headers(view.clone(), 0, stay).await?.needed(others.iter()))
     }
@@ -183,8 +180,8 @@ impl Batches {
             header.triples.clear();
             // Release 0.2 recorded only those that the request named, and a purge takes some off the record.
             let are_recorded = source.traces.keyed_hash.is_some() && batch.purged.is_none();
-            if part == Part::Own && are_recorded && texts_bytes(&source.imports) < COMPLETE_BYTES {
-                header.triples.extend(source.imports.iter().map(|iri| (IMPORTS, iri.clone(), Vec::new())));
+            // A record that has any also has what those imported at the time.
+            if part == Part::Own && are_recorded && source.imports.is_empty() {
                 return Ok(headers);
             }
         }

@@ -3,6 +3,7 @@
 mod additions;
 mod chunks;
 mod content;
+mod emptying;
 mod holdings;
 mod importers;
 mod listing;

@@ -12,6 +12,7 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{ChunkBuilder, Removals};
 
 use super::chunks::with_chunk;
+use super::emptying::Emptying;
 use super::origins::Batches;
 use crate::stream::Output;
 
@@ -27,21 +28,26 @@ type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
     /// The JSON list of up to `limit` of the later batches that undo the batch `id`, the replacements first.
-    /// One that only might is left out unless the asker `knows` it, or some batch certainly has. Each is written as `view` makes it.
+    /// One that only might is left out unless the token that is named `asker` `knows` it, or some batch certainly has. Each is written as `view` makes it.
     pub async fn undoing(
         &self,
         catalog: Arc<Catalog>,
-        id: &str,
+        (id, asker): (&str, Option<&str>),
         limit: Option<usize>,
         knows: impl Fn(&Batch) -> bool + Send + 'static,
-        view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
+        mut view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
     ) -> Result<Output, Error> {
         let batch = self.versions.node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
         let (since, mut later) = (batch.sequence, Vec::new());
         let mut pages = self.versions.node.pages(catalog.clone(), since);
+        let (mut emptying, mut emptier) = (Emptying::after(&batch, asker), None);
+        let is_in_draft = |id: &str| catalog.drafts.values().any(|draft| draft.batch(id).is_some());
         while later.len() <= LATER_BATCHES_MAX
             && let Some(page) = pages.next().await?
         {
+            emptier = emptier.or_else(|| {
+                Some(page.iter().find(|it| emptying.is_done_by(&it.1, is_in_draft(&it.0)))?.0.clone())
+            });
             later.extend(page.into_iter().filter(|(_, other)| may_undo(other, &batch)));
         }
         let others = Vec::from_iter(later.iter().map(|(_, other)| other.as_ref()));
@@ -64,6 +70,9 @@ impl Batches {
         let ranking = super::Ranking {
             of_batch: |other| (other.source.kind != BatchKind::Replace, other.sequence),
             of_volume: |volume| (!volume.has_replacements, volume.after.sequence + 1),
+        };
+        let view = move |it: ListedBatch| {
+            view(ListedBatch { empties: emptier.as_ref() == Some(&it.batch.batch), ..it })
         };
         self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), view).await
     }

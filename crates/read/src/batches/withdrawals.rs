@@ -16,6 +16,20 @@ use super::origins::Batches;
 /// The replacements of the graphs that have or are imports, in order, less those that are withdrawn.
 type Releases = BTreeMap<Option<String>, Vec<(String, Arc<Batch>)>>;
 
+/// Release 0.4 sent the imports within so long before their release, unless something was amiss.
+const SENDING_MS_MAX: u64 = 3_600_000;
+
+/// For an `import` of 0.4, whose record does not name its `release`. No run came between the two, unless somebody else's batch did.
+fn came_just_before(import: &Batch, release: &Batch, others: &Releases) -> bool {
+    let between = import.sequence + 1..release.sequence;
+    let parts = Vec::from_iter(others.values().flatten().filter(|it| between.contains(&it.1.sequence)));
+    let is_soon = release.source.saved_ms.abs_diff(import.source.saved_ms) < SENDING_MS_MAX;
+    import.sequence < release.sequence
+        && import.source.sender == release.source.sender
+        && import.source.graph.as_ref().is_some_and(|graph| release.source.imports.contains(graph))
+        && (import.version == release.version || (is_soon && between.count() > parts.len()))
+}
+
 impl Batches {
     /// The ids of those that go with the batch `id`, which is in the `view`.
     pub async fn going_with(&self, view: &Arc<Catalog>, id: &str) -> Result<Vec<String>, Error> {
@@ -34,15 +48,18 @@ impl Batches {
         let releases = self.releases(view, stays).await?;
         // An earlier withdrawal may have left an import only for the sake of this batch.
         let is_own = |import: &Batch| {
-            import.source.release().is_some_and(|release| {
-                release == id
-                    || (import
-                        .source
-                        .graph
-                        .as_ref()
-                        .is_some_and(|graph| batch.source.imports.contains(graph))
-                        && releases.values().flatten().all(|(other, _)| other != release))
-            })
+            import.source.release().map_or_else(
+                || came_just_before(import, batch, &releases),
+                |release| {
+                    release == id
+                        || (import
+                            .source
+                            .graph
+                            .as_ref()
+                            .is_some_and(|graph| batch.source.imports.contains(graph))
+                            && releases.values().flatten().all(|(other, _)| other != release))
+                },
+            )
         };
         let own = releases
             .values()
@@ -74,6 +91,11 @@ impl Batches {
         let is_one = |id: &str| imports.iter().any(|it| it.0 == id);
         let others = self.releases(view, |id| stay(id) && !is_one(id)).await?;
         let drafted = Vec::from_iter(outside(view).flatten());
+        let can_go_back = |import: &Batch| {
+            others.get(&import.source.graph).and_then(|it| it.last()).is_some_and(|it| it.1.triples() > 0)
+        };
+        let counts =
+            |id: &str, it: &Batch| stay(id) && !view.is_batch_lost(it) && !(is_one(id) && can_go_back(it));
         let (mut kept, mut needed) = (Vec::new(), None);
         for &(id, import) in imports {
             let Some(graph) = &import.source.graph else { continue };
@@ -89,13 +111,10 @@ impl Batches {
                 || drafted.iter().any(|(other, it)| it.is_twin_of(other, (id, import)));
             if !is_kept
                 && kept.iter().all(|(_, it): &(_, &Batch)| it.source.graph != import.source.graph)
-                && others
-                    .get(&import.source.graph)
-                    .and_then(|it| it.last())
-                    .is_none_or(|it| it.1.triples() == 0)
+                && !can_go_back(import)
             {
                 if needed.is_none() {
-                    needed = Some(self.needed_by(view, |id, it| stay(id) && !view.is_batch_lost(it)).await?);
+                    needed = Some(self.needed_by(view, counts).await?);
                 }
                 is_kept = needed.as_ref().is_some_and(|it| it.contains(graph));
             }

@@ -47,10 +47,11 @@ impl<'a> Digests<'a> {
         graph.chain(imports.iter().map(|iri| format!(" <{iri}>"))).collect()
     }
 
-    /// The hash of each part of the file.
-    pub fn content(&self) -> anyhow::Result<Vec<blake3::Hash>> {
+    /// The hash of each part of the file: first without what gzip has noted of the day, and then with that, as release 0.4 took it.
+    pub fn contents(&self) -> anyhow::Result<[Vec<blake3::Hash>; 2]> {
         let file = File::open(&self.upload.path)?;
         let bytes = file.metadata()?.len();
+        let undated = undated_hash(&file, bytes.min(PART_BYTES));
         let parts =
             Vec::from_iter((0..bytes.div_ceil(PART_BYTES)).map(|it| (it * PART_BYTES, OnceLock::new())));
         let hashed = in_parallel(&parts, std::thread::available_parallelism()?.get(), |(start, hash)| {
@@ -62,7 +63,9 @@ impl<'a> Digests<'a> {
         // A change explains a failed read.
         self.upload.stamp.check(&file)?;
         hashed?;
-        Ok(parts.into_iter().map(|(_, hash)| hash.into_inner().expect("no part has failed")).collect())
+        let whole =
+            Vec::from_iter(parts.into_iter().map(|(_, hash)| hash.into_inner().expect("no part has failed")));
+        Ok([undated?.map_or_else(|| whole.clone(), |first| [&[first], &whole[1..]].concat()), whole])
     }
 
     /// It ends in the BLAKE3 hash of those of the purpose and of the `content`.
@@ -97,6 +100,33 @@ impl<'a> Digests<'a> {
         let (prefix, of_0_3, of_0_2) = (&self.prefix, of_0_3.finish(), of_0_2.digest());
         Ok([format!("{prefix}{of_0_3:0DIGITS_OF_0_3$x}"), format!("{prefix}{of_0_2:0DIGITS_OF_0_2$x}")])
     }
+}
+
+/// If `id` was derived from a file, the id of that file's first batch.
+pub fn first_derived_id(id: &str) -> Option<&str> {
+    let is_first = |id: &&str| {
+        let digits = id.rsplit_once('-').map_or("", |it| it.1);
+        let is_hash = [DIGITS, DIGITS_OF_0_3].contains(&digits.len())
+            && digits.bytes().all(|it| it.is_ascii_hexdigit());
+        is_hash && id.contains('.')
+    };
+    [id, id.rsplit_once('-')?.0].into_iter().find(is_first)
+}
+
+/// If the file is in gzip's format, the hash of its first so many `bytes` with zeros for the time and the name in its header.
+fn undated_hash(file: &File, bytes: u64) -> io::Result<Option<blake3::Hash>> {
+    const HAS_ONLY_NAME: u8 = 8;
+    let mut start = vec![0; bytes.min(4096) as usize];
+    file.read_exact_at(&mut start, 0)?;
+    let [0x1f, 0x8b, 8, flags, _, _, _, _, _, _, rest @ ..] = &mut start[..] else { return Ok(None) };
+    if *flags == HAS_ONLY_NAME {
+        rest.iter_mut().take_while(|byte| **byte != 0).for_each(|byte| *byte = 0);
+    }
+    start[4..8].fill(0);
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&start);
+    read(file, start.len() as u64..bytes, |block| _ = hasher.update(block))?;
+    Ok(Some(hasher.finalize()))
 }
 
 fn read(file: &File, offsets: Range<u64>, mut take: impl FnMut(&[u8])) -> io::Result<()> {

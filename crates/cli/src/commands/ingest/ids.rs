@@ -79,18 +79,21 @@ impl Ingest {
         let digests = Digests::new(upload, self.args.replace);
         let unreadable = || format!("cannot read {}", upload.path.display());
         let listed = self.client.batches_beginning(&digests.prefix)?;
-        let content = digests.content().with_context(unreadable)?;
+        let contents = digests.contents().with_context(unreadable)?;
         let used = Vec::from_iter(listed.iter().map(|it| it.batch.batch.clone()));
         // It is the same file, whichever of its imports were found. A record lists those first.
-        let of_graph = listed
-            .iter()
-            .filter(|it| self.args.replace && it.source.graph.as_deref() == upload.named_graph());
-        let found = of_graph
-            .flat_map(|it| (0..=it.source.imports.len()).map(move |count| (it, &it.source.imports[..count])));
-        let mut ids = found.map(|(it, imports)| (it, digests.id(&content, imports)));
-        let earlier = ids.find(|(it, id)| it.batch.batch.starts_with(id));
-        let mut id = earlier.map_or_else(|| digests.id(&content, &upload.imports), |(_, id)| id);
-        if let Some(same) = self.in_force_under_another_name(upload, &id[digests.prefix.len()..])? {
+        let first_id_if_same = |ListedBatch { batch, source, .. }: &ListedBatch| {
+            let found =
+                (0..=source.imports.len()).map(|count| &source.imports[..count]).chain([&*upload.imports]);
+            found.flat_map(|imports| contents.iter().map(|content| digests.id(content, imports))).find_map(
+                |id| {
+                    let hash = &id[digests.prefix.len()..];
+                    Some(format!("{}{hash}", batch.batch.split_once(hash)?.0))
+                },
+            )
+        };
+        let mut id = digests.id(&contents[0], &upload.imports);
+        if let Some(same) = self.file_in_force(upload)?.iter().chain(&listed).find_map(first_id_if_same) {
             id = same;
         } else if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
             let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
@@ -103,8 +106,8 @@ impl Ingest {
         Ok(upload.derived_id.get_or_init(|| id))
     }
 
-    /// A source may put the date into the name of a file that has not changed. This gives the first id that has its `hash`.
-    fn in_force_under_another_name(&self, upload: &Upload, hash: &str) -> anyhow::Result<Option<String>> {
+    /// A source may put the date into the name of a file that has not changed. So a replacement is compared with this one, whatever its name.
+    fn file_in_force(&self, upload: &Upload) -> anyhow::Result<Option<ListedBatch>> {
         let mut files =
             if self.args.replace && !upload.is_import { self.client.replacements()? } else { Vec::new() };
         files.retain(|it| {
@@ -113,8 +116,7 @@ impl Ingest {
                 && it.source.is_replacing_file(&it.batch.batch)
         });
         let last = files.into_iter().max_by_key(|it| it.batch.sequence);
-        let id = last.filter(|it| it.source.part(&it.batch.batch) == Part::Own).map(|it| it.batch.batch);
-        Ok(id.and_then(|id| Some(format!("{}{hash}", id.split_once(hash)?.0))))
+        Ok(last.filter(|it| it.source.part(&it.batch.batch) == Part::Own))
     }
 
     /// Only the cluster can tell, by comparing the file with the batch.

@@ -1,7 +1,8 @@
 //! Whether a file that has been saved is applied anew.
 //!
-//! An edit, a correction or an erasure is no reason: the same file would only take it back. A file is due again once another has replaced
-//! its graph, as when one goes back to an earlier release, or once an earlier file of the same command has undone it.
+//! An edit, a correction or an erasure is no reason: the same file would only take it back. A file is due again once its graph has been
+//! given up as a whole: to another release, as when one goes back, or by its own sender, as a staging graph is. So it is once an earlier file of the
+//! same command has undone it. It is refused if an erasure may have touched it, or missed it. See `journal/repeating-a-file.md`.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,7 @@ use anyhow::Context;
 use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part};
 use tessera_rdf::{Action, BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
 
+use super::digest::first_derived_id;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
@@ -26,9 +28,7 @@ impl Ingest {
         if undoing.is_empty() && !is_withdrawn {
             return Ok(false);
         }
-        let may_be_erased = ((is_withdrawn && record.purged.is_some())
-            || undoing.iter().any(|other| may_be_erasure(other, &record)))
-            && self.adds_any(upload)?;
+        let may_be_erased = self.may_have_erased_terms(&record, &undoing)? && self.adds_any(upload)?;
         let risk = format!("{name} was saved before an erasure, and might bring back what that erased");
         // An empty file with `--force` is no delivery, but the way to empty a graph.
         if self.args.again || (self.args.force && saved.triples == 0) {
@@ -58,6 +58,20 @@ impl Ingest {
 
     fn record_of(&self, id: &str) -> anyhow::Result<Option<ListedBatch>> {
         Ok(self.client.batches_beginning(id)?.into_iter().find(|it| it.batch.batch == id))
+    }
+
+    /// An erasure deletes only what is asserted. So one that came when some of the file's `own` batch was undone tells nothing by its rows.
+    fn may_have_erased_terms(&self, own: &ListedBatch, undoing: &[ListedBatch]) -> anyhow::Result<bool> {
+        // A token that is confined to datasets is not told which batches those are.
+        let is_unsure = own.withdrawn.is_some() || undoing.iter().any(|it| it.batch.batch.is_empty());
+        if (is_unsure && own.purged.is_some()) || undoing.iter().any(is_erasure) {
+            return Ok(true);
+        }
+        let erasures = self.client.batches_beginning(ERASURE_PREFIX)?.into_iter().filter(is_erasure);
+        Ok(erasures.map(|it| it.batch).max_by_key(|it| it.sequence).is_some_and(|last| {
+            last.sequence > own.batch.sequence
+                && (own.withdrawn.is_some() || undoing.iter().any(|it| it.batch.sequence < last.sequence))
+        }))
     }
 
     /// A patch that only deletes can bring nothing back.
@@ -96,6 +110,11 @@ impl Ingest {
         own: &ListedBatch,
         mut undoing: Vec<ListedBatch>,
     ) -> anyhow::Result<Option<String>> {
+        if let Some(other) = undoing.iter().find(|it| it.empties) {
+            return Ok(Some(other.batch.batch.clone()));
+        } else if self.are_own_additions(own, &undoing)? {
+            return Ok(undoing.pop().map(|it| it.batch.batch));
+        }
         // A confined token may be told only that there are some.
         if undoing.iter().any(|it| it.batch.batch.is_empty()) {
             let later =
@@ -135,6 +154,46 @@ impl Ingest {
         Ok(None)
     }
 
+    /// Whether all that is `undoing` the replacement `own` is files that the same job has added, and that nobody has edited.
+    fn are_own_additions(&self, own: &ListedBatch, undoing: &[ListedBatch]) -> anyhow::Result<bool> {
+        let name = own.source.token_name();
+        let is_added = |it: &ListedBatch| it.source.kind == BatchKind::Add && it.source.token_name() == name;
+        let files = undoing.iter().map(|it| first_derived_id(&it.batch.batch).filter(|_| is_added(it)));
+        let files = files.collect::<Option<Vec<_>>>().unwrap_or_default();
+        if own.source.kind != BatchKind::Replace
+            || own.source.part(&own.batch.batch) != Part::Own
+            || files.is_empty()
+            || !(name.is_some()
+                || self.came_in_one_draft(own, undoing)?
+                || self.were_first_release(own, &files)?)
+        {
+            return Ok(false);
+        }
+        undoing
+            .iter()
+            .try_fold(true, |so_far, it| Ok(so_far && self.client.undone_by(&it.batch.batch, 1)?.is_empty()))
+    }
+
+    fn came_in_one_draft(&self, own: &ListedBatch, others: &[ListedBatch]) -> anyhow::Result<bool> {
+        let version = own.batch.version;
+        if others.iter().any(|it| (it.batch.version, &it.source.sender) != (version, &own.source.sender)) {
+            return Ok(false);
+        }
+        let live = self.args.connection.live_client()?;
+        Ok((1..=live.version(None)?.version).contains(&version)
+            && live.version(Some(version))?.from_draft.is_some())
+    }
+
+    /// Whether these `files` first filled the graph of `own`, before any replacement. They are then a release of it, and no supplement.
+    fn were_first_release(&self, own: &ListedBatch, files: &[&str]) -> anyhow::Result<bool> {
+        let mut earlier = self.client.batches(usize::MAX)?;
+        earlier.retain(|it| it.source.graph == own.source.graph && it.withdrawn.is_none());
+        earlier.sort_by_key(|it| it.batch.sequence);
+        let added = earlier.iter().take_while(|it| it.source.kind != BatchKind::Replace);
+        let added = Vec::from_iter(added.map(|it| &*it.batch.batch));
+        Ok(added.first().is_some_and(|id| files.contains(id)) && files.iter().all(|id| added.contains(id)))
+    }
+
     /// The graph of the command, and those that the file's rows name.
     fn graphs_of(&self, upload: &Upload) -> anyhow::Result<BTreeSet<String>> {
         let mut graphs = BTreeSet::from([upload.named_graph().unwrap_or(UNNAMED_GRAPH).to_owned()]);
@@ -150,8 +209,6 @@ impl Ingest {
     }
 }
 
-/// For a batch that may have undone the file's `own`. A token that is confined to datasets is not told which.
-fn may_be_erasure(ListedBatch { batch, source, .. }: &ListedBatch, own: &ListedBatch) -> bool {
-    (source.kind == BatchKind::Patch && batch.batch.starts_with(ERASURE_PREFIX))
-        || (batch.batch.is_empty() && own.purged.is_some())
+fn is_erasure(ListedBatch { batch, source, .. }: &ListedBatch) -> bool {
+    source.kind == BatchKind::Patch && batch.batch.starts_with(ERASURE_PREFIX)
 }
