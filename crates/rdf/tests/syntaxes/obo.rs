@@ -15,7 +15,7 @@ fn a_condition_is_kept_or_refused() {
     for (tag, keyword) in [("disjoint_from", "DisjointClasses"), ("equivalent_to", "EquivalentClasses")] {
         let axiom = format!("{keyword}(ObjectIntersectionOf(:X_1 ObjectSomeValuesFrom(:R_1 :X_9)) :X_2)");
         let same = format!(
-            "owl-axioms: Prefix(:=<http://purl.obolibrary.org/obo/>) Ontology({axiom})\n[Term]\nid: X:1"
+            "owl-axioms: Prefix(:=<http://purl.obolibrary.org/obo/>) Ontology(Declaration(Class(:X_9)) {axiom})\n[Term]\nid: X:1"
         );
         assert_eq!(
             obo(&format!("[Term]\nid: X:1\n{tag}: X:2 {condition}")).unwrap(),
@@ -87,4 +87,13 @@ fn the_scope_of_a_synonym_may_be_in_lower_case_or_missing() {
     let synonym = |words| obo(&format!("[Term]\nid: X:1\nsynonym: \"CSF\" {words} []")).unwrap();
     assert_eq!(synonym("exact"), synonym("EXACT"));
     assert_eq!(synonym("ABBREVIATION"), synonym("RELATED ABBREVIATION"));
+}
+
+#[test]
+fn the_target_of_a_relation_without_a_stanza_is_a_class() {
+    let gci = r#"is_a: X:3 {gci_relation="R:1", gci_filler="X:2"}"#;
+    for line in ["relationship: R:1 X:2", "intersection_of: X:3\nintersection_of: R:1 X:2", gci] {
+        let triples = obo(&format!("[Term]\nid: X:1\n{line}")).unwrap();
+        assert!(triples.iter().any(|it| it.contains("X_2> ") && it.contains("owl#Class")), "{line}");
+    }
 }

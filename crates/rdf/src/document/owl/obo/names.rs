@@ -56,6 +56,10 @@ impl Names {
         self.relations.get(id).cloned().unwrap_or_default()
     }
 
+    pub fn has_stanza(&self, relation: &str) -> bool {
+        self.relations.contains_key(relation)
+    }
+
     pub fn node(&self, id: &str) -> Result<Node, Fault> {
         let id = self.relations.get(id).and_then(|it| it.full_id.as_deref()).unwrap_or(id);
         let text = match id.split_once(':') {

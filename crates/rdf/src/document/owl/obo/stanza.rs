@@ -181,6 +181,14 @@ impl<'a> Translation<'a> {
             None if tag == "relationship" => return Err(fault("expected a relation and a class")),
             None => names.node(&first)?,
         };
+        // Nothing else may tell the target of a relation without a stanza from a datatype.
+        let targets = [
+            second.as_deref().map(|it| (&*first, it)),
+            qualifier("gci_relation").zip(qualifier("gci_filler")),
+        ];
+        for (_, target) in targets.into_iter().flatten().filter(|(relation, _)| !names.has_stanza(relation)) {
+            self.axioms.push(declaration("Class", names.node(target)?));
+        }
         if let Some(index) = ["intersection_of", "union_of"].iter().position(|it| *it == tag) {
             check_unconditional(tag, &qualifiers)?;
             self.definitions[index].0.push(class);
