@@ -16,7 +16,7 @@ pub enum OverLimit {
     /// A valid regular expression has something that cannot be evaluated. This is what, and how it begins.
     #[error("a regular expression in the data has {0}, which is not supported: \"{1}\"")]
     Unsupported(&'static str, String),
-    /// A number has too many digits to compute with. For a limited formula that is a plain error.
+    /// A number has too many digits to compute with.
     #[error("an expression computes with a number of over {} digits", crate::numeral::DIGITS_MAX)]
     Number,
     /// A group is too large to count.

@@ -82,7 +82,7 @@ impl Formula {
         self.0.root.may_give_resources()
     }
 
-    /// Whether [`holds`](Self::holds) can find some row to be over a limit.
+    /// Whether [`holds`](Self::holds) can find some row to be over a limit, other than that on the digits of a number.
     pub fn may_exceed_limits(&self) -> bool {
         self.1 == AtLimit::Fails && self.0.root.may_exceed_limits()
     }
@@ -94,8 +94,7 @@ impl Formula {
     }
 
     fn at_limit<T: Default>(&self, limit: OverLimit) -> Result<T, OverLimit> {
-        let is_plain_error = self.0.is_limited && limit == OverLimit::Number;
-        if self.1 == AtLimit::Fails && !is_plain_error { Err(limit) } else { Ok(T::default()) }
+        if self.1 == AtLimit::Fails { Err(limit) } else { Ok(T::default()) }
     }
 
     /// The positions of two variables, if all that it says is `!=` between them.

@@ -204,7 +204,8 @@ impl UpperEvaluation<'_> {
         }
         let with_aggregates = |(mut result, members): (Solution, Vec<Solution>)| {
             for aggregation in &group.aggregations {
-                result[aggregation.result] = Some(self.term(&self.aggregate(aggregation, &members)?));
+                let text = self.aggregate(aggregation, &members)?;
+                result[aggregation.result] = Some(self.term(&text));
             }
             Some(result)
         };
@@ -213,7 +214,7 @@ impl UpperEvaluation<'_> {
 
     /// Its text, or `None` for an error.
     fn aggregate(
-        &self,
+        &mut self,
         Aggregation { function, argument, .. }: &Aggregation,
         members: &[Solution],
     ) -> Option<Vec<u8>> {
@@ -227,7 +228,8 @@ impl UpperEvaluation<'_> {
         for text in values.map(|term| self.text(term)) {
             accumulator.add((Kind::of(text) != Kind::Blank).then(|| Value::parse(text)).as_ref(), 1);
         }
-        accumulator.result().map(|value| value.to_text())
+        let result = accumulator.result().map(|value| value.to_text());
+        result.or_else(|| self.within_limits(accumulator.check().map(|()| None)))
     }
 }
 

@@ -126,6 +126,26 @@ fn a_value_of_over_16_mib_fails_the_run() {
     }
 }
 
+#[test]
+fn a_number_that_is_too_long_to_compute_with_fails_the_run() {
+    for body in [
+        "GROUP { ?s :n ?n } [ ?total := SUM(?n) ]",
+        "?s :n ?n SET(?total := ?n + 1)",
+        "?s :n ?total FILTER(?total * 2 > 0)",
+        "?s :n ?total NOT { ?s :n ?n FILTER(?n * 2 > 10) }",
+    ] {
+        let text = format!("PREFIX : <x:> RULE {{ :all :total ?total }} WHERE {{ {body} }}");
+        let rules = RuleSet::parse(&[RuleFile { name: "case.srl".into(), text }]).unwrap();
+        let run = |digits| {
+            let input = [vec![turtle(&format!(":a :n 5 . :b :n {} .", "8".repeat(digits)))]];
+            Setting::usual(1).finish(&rules, &Checkpoint::empty(2), &input).map(drop)
+        };
+        run(1000).unwrap();
+        let error = run(1200).expect_err(body).to_string();
+        assert!(error.contains("1100 digits"), "{body}: {error}");
+    }
+}
+
 /// Each triple of the head once got a join with all its blank nodes, and planning those took hours.
 #[test]
 fn a_head_may_have_many_blank_nodes() {

@@ -27,7 +27,7 @@ use crate::{
     execution::Error,
     load::number_made_terms,
     maintain::{Context, Triples},
-    operators::{CandidateOutbox, Candidates, MemberCount, Members, fetch_texts},
+    operators::{CandidateOutbox, Candidates, MemberCount, Members, fetch_texts, within_limits},
     plan::{Groups, Joins},
     state::Store,
 };
@@ -241,6 +241,8 @@ fn replace(
             text.clear();
             result.write(&mut text);
             triples.push((groups.results, key, texts.intern(&text)));
+        } else if exists {
+            within_limits(state.accumulator.check(), worker.store);
         }
         if state.members >= tuning.stored_state_members_min || (are_few && exists) {
             triples.push((groups.states, key, texts.intern(state.to_label().as_bytes())));

@@ -29,7 +29,7 @@ impl From<bool> for Outcome {
 
 /// Stops the execution at a limit, by unwinding as the store does at a damaged block. But in a `store` with triples that may be
 /// gone it only drops the row. Nothing was concluded from that row, since the execution would have stopped then.
-pub(super) fn within_limits<T: Default>(outcome: Result<T, OverLimit>, store: &Store) -> T {
+pub(crate) fn within_limits<T: Default>(outcome: Result<T, OverLimit>, store: &Store) -> T {
     match outcome {
         Err(limit) if !store.is_outdated() => std::panic::resume_unwind(Box::new(limit)),
         outcome => outcome.unwrap_or_default(),

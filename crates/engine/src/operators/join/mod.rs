@@ -43,6 +43,7 @@ use tessera_store::{Entry, Id};
 pub(crate) use self::{
     ahead::{Neighbours, RunAhead},
     doubling::Doubling,
+    functions::within_limits,
     lookup::JoinInput,
     sink::ROWS,
     texts::fetch_texts,
