@@ -244,3 +244,28 @@ fn a_service_within_exists_is_refused_if_it_would_miss_the_tested_row() {
         assert_eq!(rows(&near, 0, "", &query(end)), ["<e:2>"]);
     }
 }
+
+#[test]
+fn a_blank_node_of_a_service_is_one_node_for_all_rows() {
+    let far = Cluster::start(BINARY, 1);
+    let site = |n| format!("<e:d{n}> <e:site> _:site{} ; <e:visit> [], [] . ", n % 2);
+    publish(&far, "far", &String::from_iter((0..1000).map(site)));
+    let url = far.url(0, "/sparql");
+    let near = allowing(&url, 1);
+    publish(&near, "near", &String::from_iter((100..1000).map(|n| format!("<e:d{n}> a <e:Donor> . "))));
+    let cases = [
+        ("(COUNT(*) AS ?n) { ?d a :Donor SERVICE @ { ?d :site ?site } } GROUP BY ?site", "450 450"),
+        (
+            "(COUNT(DISTINCT ?site) AS ?n) { ?d a :Donor OPTIONAL { SERVICE SILENT @ { ?d :site ?site } } }",
+            "2",
+        ),
+        (
+            "(COUNT(DISTINCT ?s) AS ?n) (COUNT(DISTINCT ?v) AS ?m) { ?d a :Donor SERVICE @ { ?d :site ?s ; :visit ?v } }",
+            "2\t1800",
+        ),
+    ];
+    for (query, expected) in cases {
+        let query = format!("PREFIX : <e:> SELECT {}", query.replace('@', &format!("<{url}>")));
+        assert_eq!(rows(&near, 0, "", &query).join(" "), expected, "{query}");
+    }
+}

@@ -327,7 +327,7 @@ pub(super) fn has_predicate(triple: &TriplePattern, iri: &str) -> bool {
     matches!(&triple.predicate, NamedNodePattern::NamedNode(predicate) if predicate.as_str() == iri)
 }
 
-fn has_search(patterns: &[TriplePattern]) -> bool {
+pub(super) fn has_search(patterns: &[TriplePattern]) -> bool {
     patterns.iter().any(|triple| has_predicate(triple, SEARCH))
 }
 

@@ -31,6 +31,14 @@ fn ask_all() {
     let facet = |n| format!("?s :p ?v{n} FILTER(?v{n} IN ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h')) ");
     let cases = [
         (filter(nested("(", "1", ")", 50)), "true"),
+        (filter(nested("(", "1", ")", 4000)), "true"),
+        (filter(nested("(", "1", ")", 400_000)), "nests too deeply"),
+        (format!("ASK {}", "{".repeat(1_000_000)), "nests too deeply"),
+        (format!("ASK {{ ?s :p {} }}", "[a".repeat(500_000)), "nests too deeply"),
+        (filter(format!("1{}", "+1".repeat(500_000))), "nests too deeply"),
+        (filter(format!("{}1", "!".repeat(1_000_000))), "nests too deeply"),
+        (format!("ASK {{ ?s a{} ?o }}", "/a".repeat(500_000)), "nests too deeply"),
+        (format!("ASK {{ VALUES ?x {{ {} }} }}", "-1 ".repeat(60_000)), "true"),
         (filter(nested("(", "1", " IN (true, 1, 2))", 50)), "true"),
         (filter(format!("'{}' != '#'", "(".repeat(1000))), "true"),
         (filter(format!("1{}", "+1".repeat(49_000))), "too many parts"),

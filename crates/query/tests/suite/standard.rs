@@ -280,3 +280,31 @@ fn only_in_values_does_an_iri_stand_for_a_blank_node() {
     let shards = Metered::build(&[chunk("<urn:tessera:blank:b> :p 1 . :a :p 2 .")], 2, 1000);
     check(&shards, "SELECT ?o { ?s :p ?o FILTER(?s = <urn:tessera:blank:b>) }", "1");
 }
+
+#[test]
+fn every_form_of_query_may_have_aggregates() {
+    let shards = Metered::build(&[chunk(":a :n 1, 2 . :b :n 3 .")], 2, 1000);
+    let answer = |query| ask(&shards.reader(), View::Asserted, LIMITS, query).map(|lines| lines.len());
+    check(&shards, "ASK { ?s :n ?n } GROUP BY ?s HAVING(COUNT(*) > 1)", "true");
+    check(&shards, "ASK { ?s :n ?n } GROUP BY ?s OFFSET 2", "false");
+    check(&shards, "ask where { ?s :n ?n } having(sum(?n) > 6)", "false");
+    check(&shards, "ASK { ?s :none ?n } HAVING(COUNT(*) = 0)", "true");
+    check(&shards, "CONSTRUCT { ?s :has :two } { ?s :n ?n } GROUP BY ?s HAVING(COUNT(*) > 1)", "a has two .");
+    let first =
+        "CONSTRUCT { ?t :is :first } WHERE { ?s :n ?n } GROUP BY (?s AS ?t) ORDER BY COUNT(?n) LIMIT 1";
+    check(&shards, first, "b is first .");
+    assert_eq!(answer("DESCRIBE ?s { ?s :n ?n } GROUP BY ?s HAVING(MIN(?n) = 1)").unwrap(), 2);
+    assert_eq!(answer("DESCRIBE :b ?s { ?s :n ?n } GROUP BY ?s HAVING(MIN(?n) = 9)").unwrap(), 1);
+    assert!(answer("ASK { ?s :n ?n FILTER(COUNT(*) > 1) }").is_err());
+}
+
+#[test]
+fn a_search_may_share_its_subject_with_a_path() {
+    let label = "<http://www.w3.org/2000/01/rdf-schema#label>";
+    let shards = Metered::build(&[chunk(&format!(":a :in :b ; {label} 'T cell' ."))], 2, 1000);
+    let search = "<urn:tessera:search> ('cell' ?label)";
+    for path in [":in+", ":in|:on"] {
+        check(&shards, &format!("SELECT ?s ?whole {{ ?s {path} ?whole ; {search} }}"), "a b");
+        check(&shards, &format!("SELECT ?s ?whole {{ ?s {path} ?whole, [] ; {search} ; :in* :b }}"), "a b");
+    }
+}

@@ -35,6 +35,8 @@ pub(super) struct Compiler<'a> {
     pub is_shown: bool,
     pub is_sampling: bool,
     pub sorted_as_terms: Vars,
+    /// If the query has a `SERVICE`: the variables whose values make no difference outside the part that binds them.
+    pub unobserved: Vars,
     /// What is expected of the patterns so far, by their address and the number of tests that have moved into them.
     pub relations: HashMap<(*const GraphPattern, usize), Rc<CostEstimate>>,
     /// Whether a LIMIT may stop what is being compiled. Its size has no say, since the order of rows follows from the plan.

@@ -98,6 +98,7 @@ pub(super) fn compile(
         now: earlier.map_or_else(oxsdatatypes::DateTime::now, |earlier| earlier.now),
         is_sampling: earlier.is_some(),
         sorted_as_terms: Vars::new(),
+        unobserved: Vars::new(),
         names: Vec::new(),
         numbers: HashMap::new(),
         joins: 0,
@@ -110,6 +111,10 @@ pub(super) fn compile(
     };
     // Ties are broken in the order of the variables, which must not depend on the plans that are considered.
     compiler.variables(Subtree::Pattern(pattern).mentioned());
+    if Subtree::Pattern(pattern).has_service() {
+        compiler.unobserved =
+            compiler.variables(service::unobserved(pattern, !matches!(query, Query::Ask { .. })));
+    }
     let mut plan = match query {
         Query::Select { .. } | Query::Construct { .. } => compiler.whole(pattern)?,
         Query::Ask { .. } | Query::Describe { .. } => {

@@ -16,7 +16,7 @@ use spargebra::algebra::{
 };
 use spargebra::term::{TermPattern, TriplePattern};
 
-use crate::sparql::algebra::{certain, in_scope, operands_mut};
+use crate::sparql::algebra::{certain, has_search, in_scope, operands_mut};
 
 /// No query can write these.
 const MARKER_PREFIX: &str = "binds#";
@@ -35,6 +35,13 @@ pub(super) fn rewritten(pattern: &GraphPattern) -> GraphPattern {
         }
         match part {
             GraphPattern::Project { inner, .. } => sample_ungrouped(inner),
+            GraphPattern::Join { left, right } => {
+                if let GraphPattern::Bgp { patterns } = &mut **right
+                    && has_search(patterns)
+                {
+                    gather_triples(left, patterns);
+                }
+            }
             GraphPattern::Minus { left, right } if is_in_exists => markers.add(left, right),
             _ => {}
         }
@@ -48,6 +55,24 @@ pub(super) fn rewritten(pattern: &GraphPattern) -> GraphPattern {
         }
     }
     pattern
+}
+
+/// Adds to `triples` those that only paths part from them in `earlier`. The list of a search's arguments may be among those.
+fn gather_triples(mut earlier: &mut GraphPattern, triples: &mut Vec<TriplePattern>) {
+    loop {
+        earlier = match earlier {
+            GraphPattern::Bgp { patterns } => return triples.append(patterns),
+            GraphPattern::Join { left, right } => {
+                match &mut **right {
+                    GraphPattern::Bgp { patterns } => triples.append(patterns),
+                    GraphPattern::Path { .. } => {}
+                    _ => return,
+                }
+                left
+            }
+            _ => return,
+        };
+    }
 }
 
 fn as_union([from, to]: [&TermPattern; 2], path: &Path, depth_max: usize) -> Option<GraphPattern> {

@@ -1,6 +1,8 @@
 //! `SERVICE`. Nothing is known of another endpoint's data, so it keeps the place that the user gave it among the other parts.
 
-use spargebra::algebra::{Expression, Function, GraphPattern};
+use indexmap::IndexMap;
+use oxrdf::Variable;
+use spargebra::algebra::{AggregateExpression, Expression, Function, GraphPattern};
 use spargebra::term::NamedNodePattern;
 
 use super::builder::PlanBuilder;
@@ -57,6 +59,7 @@ impl Compiler<'_> {
             text,
             columns,
             certain,
+            observed: Vec::from_iter(&answered - &self.unobserved),
         })));
         for known in [&mut plan.maybe, &mut plan.maybe_decoded, &mut plan.decoded] {
             known.extend(&answered);
@@ -64,4 +67,27 @@ impl Compiler<'_> {
         plan.certain.extend(always.into_iter().filter(|_| !silent));
         Ok(())
     }
+}
+
+/// The variables that only one part of a query mentions, and that are not in its answer.
+pub(super) fn unobserved(query: &GraphPattern, is_answer: bool) -> Vec<&Variable> {
+    let mut mentions = IndexMap::<&Variable, usize>::new();
+    for (part, _) in Subtree::Pattern(query).descendants() {
+        let mut variables = part.own_variables();
+        match part {
+            Subtree::Pattern(GraphPattern::Project { variables: selected, .. }) => variables.extend(selected),
+            Subtree::Pattern(GraphPattern::Group { inner, aggregates, .. })
+                if aggregates
+                    .iter()
+                    .any(|it| it.1 == AggregateExpression::CountSolutions { distinct: true }) =>
+            {
+                variables.extend(in_scope(inner));
+            }
+            _ => {}
+        }
+        variables.into_iter().for_each(|variable| *mentions.entry(variable).or_default() += 1);
+    }
+    let answer = in_scope(query);
+    mentions.retain(|variable, count| *count == 1 && !(is_answer && answer.contains(variable)));
+    mentions.into_keys().collect()
 }

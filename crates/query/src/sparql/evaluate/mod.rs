@@ -69,8 +69,8 @@ pub(super) struct Evaluator<'a> {
     /// The size of a step's first fetch or batch. It starts small where a LIMIT or an EXISTS may stop early, and grows with the batches.
     wanted_rows: Cell<usize>,
     tables: Rc<RefCell<JoinTables<'a>>>,
-    /// For the pattern of each `SERVICE SILENT`, and each endpoint that it was sent to: whether that answered.
-    silent_services: Rc<RefCell<HashMap<(String, String), bool>>>,
+    /// For the pattern of each `SERVICE`, and each endpoint that it was sent to.
+    services: Rc<RefCell<HashMap<(String, String), service::Conversation<'a>>>>,
     /// What a hash join hands to the start of its other side.
     seeds: RefCell<Vec<Row>>,
     /// The row of the innermost [`Step::RowByRow`].
@@ -111,7 +111,7 @@ impl<'a> Evaluator<'a> {
             budget,
             wanted_rows,
             tables,
-            silent_services: Rc::default(),
+            services: Rc::default(),
             seeds,
             tested: None,
             share,

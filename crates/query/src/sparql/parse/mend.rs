@@ -7,6 +7,11 @@ use spargebra::algebra::{Expression, GraphPattern};
 
 use super::tokens::{Token, TokenKind, tokens};
 use super::unicode::decode_name;
+use crate::sparql::algebra::in_scope;
+
+/// All that the subquery around an [`aggregated_part`] selects, until [`select_keys`] mends it.
+pub(super) const AGGREGATED: &str = "tesseraAggregated";
+const GROUPING_WORDS: [&str; 8] = ["group", "count", "sum", "min", "max", "avg", "sample", "group_concat"];
 
 /// The parser also takes keywords that no space parts, so only the `end` of a word counts.
 fn is_word(token: &Token, end: &str) -> bool {
@@ -82,6 +87,58 @@ fn aliased_keys(query: &str) -> Vec<usize> {
         }
     }
     keys
+}
+
+/// The parser takes groups only in a `SELECT`. If a query of another form has them, these are the starts of the first token of its pattern
+/// and of its last token, which are to be made a subquery.
+pub(super) fn aggregated_part(query: &str) -> Option<[usize; 2]> {
+    let (mut braces, mut parentheses, mut first, mut last, mut has_groups) = (0, 0, None, 0, false);
+    for token in tokens(query).filter(|token| token.kind != TokenKind::Comment) {
+        match (token.kind, token.text) {
+            (_, "{") => {
+                if (braces, parentheses, has_groups) == (0, 0, false) {
+                    first = Some(token.start);
+                }
+                braces += 1;
+            }
+            (_, "}") => braces -= 1,
+            (_, "(") => parentheses += 1,
+            (_, ")") => parentheses -= 1,
+            (TokenKind::Word, word) if braces == 0 => {
+                if word.to_ascii_lowercase().starts_with("select") {
+                    return None;
+                }
+                has_groups |= GROUPING_WORDS.iter().any(|name| word.eq_ignore_ascii_case(name));
+            }
+            _ => {}
+        }
+        last = token.start;
+    }
+    first.filter(|_| has_groups).map(|first| [first, last])
+}
+
+/// Has the subquery around an [`aggregated_part`] select the keys of its groups, which are among the variables that are `written`.
+pub(super) fn select_keys(query: &mut Query, written: &[&str]) {
+    fn widen(part: &mut GraphPattern, written: &[&str]) {
+        match part {
+            GraphPattern::Project { inner, variables } => {
+                widen(inner, written);
+                if variables.iter().any(|it| it.as_str() == AGGREGATED) {
+                    let keys = in_scope(inner)
+                        .into_iter()
+                        .filter(|it| written.contains(&&*decode_name(it.as_str())));
+                    *variables = keys.cloned().collect();
+                }
+            }
+            GraphPattern::Extend { inner, .. } | GraphPattern::Slice { inner, .. } => widen(inner, written),
+            _ => {}
+        }
+    }
+    if let Query::Ask { pattern, .. } | Query::Construct { pattern, .. } | Query::Describe { pattern, .. } =
+        query
+    {
+        widen(pattern, written);
+    }
 }
 
 /// The parser binds each IRI that a DESCRIBE names to a variable of its own, which is none of those `written`, in each solution.

@@ -15,9 +15,11 @@
 //! | `TRUE` | an error | `true` |
 //! | `GROUP BY (?a AS ?b)` | `GROUP BY ?a` | `GROUP BY (COALESCE(?a) AS ?b)` |
 //! | `SELECT (SUM(?n) AS ?a) (-?a AS ?b)` | an error | `(-COALESCE(?a) AS ?b)` |
+//! | `ASK {…} HAVING(COUNT(*) > 1)` | an error | [a subquery](aggregated_part) |
 //! | `SERVICE` | a pattern, but not its text | [both](quoter) |
 //! | `?s a:b`, where only `:` is declared | `?s a :b` | nothing: it is an error |
 
+mod depth;
 mod hint;
 mod mend;
 mod quoter;
@@ -32,7 +34,7 @@ use spargebra::{GraphUpdateOperation, SparqlParser, SparqlSyntaxError};
 use tessera_api::Prefixes;
 
 use self::hint::{broken_rule, excerpt, hint};
-use self::mend::{describe_named_iris, variables_to_wrap};
+use self::mend::{AGGREGATED, aggregated_part, describe_named_iris, select_keys, variables_to_wrap};
 use self::quoter::Quoter;
 use self::tokens::{Token, TokenKind, tokens};
 use self::unicode::{encode_name, unescape};
@@ -56,10 +58,12 @@ pub(super) struct Parsed {
 pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
     check_length(query)?;
     let request = &*unescape(query);
+    depth::check_depth(request)?;
     let respelled = Respelled::new(request, base_iri, TextOrigin { request, start: 0, added: 0 })?;
     let variables = || respelled.variables.iter().map(|&name| name.to_owned()).collect();
     match parser(base_iri)?.parse_query(&respelled.text) {
         Ok(mut query) => {
+            select_keys(&mut query, &respelled.variables);
             describe_named_iris(&mut query, &respelled.variables);
             Ok(Parsed { query, appearances: respelled.selects_all.then(variables) })
         }
@@ -179,6 +183,7 @@ impl<'a> Respelled<'a> {
         let (mut open_brackets, mut copied) = (Vec::new(), 0);
         let mut prologue = Prologue { base_iri: base_iri.map(str::to_owned), ..Prologue::default() };
         let (mut quoter, wrapped) = (Quoter::default(), variables_to_wrap(query));
+        let aggregated = aggregated_part(query);
         let mut previous = Token { kind: TokenKind::Symbol, text: "", start: 0 };
         for token in tokens(query) {
             let in_parentheses = open_brackets.last() == Some(&"(");
@@ -212,6 +217,13 @@ impl<'a> Respelled<'a> {
             let mut spelling = brace.or_else(|| spelling(token, may_be_operator, &prologue));
             if wrapped.binary_search(&token.start).is_ok() {
                 spelling = Some(format!("COALESCE({})", spelling.as_deref().unwrap_or(token.text)));
+            }
+            match aggregated {
+                Some([first, _]) if first == token.start => {
+                    spelling = Some(format!("{{SELECT(1 AS ?{AGGREGATED}){{"))
+                }
+                Some([_, last]) if last == token.start => spelling.get_or_insert(token.text.into()).push('}'),
+                _ => {}
             }
             if let Some(spelling) = spelling {
                 respelled.text.extend([&query[copied..token.start], &spelling]);

@@ -351,6 +351,8 @@ pub(super) struct Service {
     pub columns: Vec<(String, Var)>,
     /// Those that each solution must bind. The values that a row has for them go with the pattern.
     pub certain: Vec<Var>,
+    /// Those whose values the rest of the query may look at.
+    pub observed: Vec<Var>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The conversation with another endpoint, for `SERVICE`: what it is sent, and how its answer is read.
 
 mod json;
+mod labels;
 mod request;
 mod solution;
 mod xml;
@@ -13,6 +14,7 @@ use oxrdf::BlankNode;
 use serde::{Deserialize, Serialize};
 use sparesults::QueryResultsFormat;
 
+pub(super) use self::labels::{is_blank, renaming};
 pub(super) use self::request::{RequestShape, ServiceRequest};
 use super::row::{Row, Value};
 use crate::error::Result;

@@ -37,7 +37,7 @@ impl ValueKind {
 }
 
 /// An endpoint, and the variables whose values it is sent. Rows that agree in those can share a request.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::sparql) struct RequestShape {
     endpoint: String,
     sent: Vec<(Var, ValueKind)>,
@@ -59,6 +59,11 @@ impl RequestShape {
             kind != ValueKind::String || strings <= STRINGS_MAX
         });
         Self { endpoint: text.trim_matches(['<', '>']).to_owned(), sent }
+    }
+
+    /// That of the request for all solutions.
+    pub fn unbound(&self) -> Self {
+        Self { endpoint: self.endpoint.clone(), sent: Vec::new() }
     }
 
     /// The list of values that is sent for `row`.
