@@ -3,6 +3,7 @@
 import importlib.metadata
 import json
 import os
+import re
 import subprocess
 import warnings
 from collections.abc import Iterable
@@ -17,6 +18,10 @@ import rdflib
 from ._answers import to_frame
 from ._closure import Closure, Data, Path, as_files, to_text
 from ._native import Error, InputError
+
+_UNNAMED = "urn:tessera:unnamed"
+# A row of an RDF Patch. It captures the graph.
+_ROW = re.compile(r'[AD] \S+ \S+ (?:".*"\S*|\S+)(?: <?([^\s>]+)>?)? \.')
 
 
 def connect(
@@ -87,7 +92,7 @@ class Cluster(Closure):
         with as_files(data) as files:
             if not files:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
-            self._ingest(files, imports, _options(graph=str(graph), replace=True, force=force))
+            self._ingest(files, str(graph), imports, _options(replace=True, force=force))
 
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, and returns once a version lacks them."""
@@ -214,12 +219,13 @@ class Cluster(Closure):
                 return report.read()
 
     def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
-        self._ingest(files, imports, _options(graph=graph))
+        self._ingest(files, graph, imports, [])
 
-    def _ingest(self, files: list[str], imports: bool | Path, options: list[str]) -> None:
+    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
         trusted = None if isinstance(imports, bool) else os.fspath(imports)
+        options = options + _options(graph=graph, no_imports=not imports, imports_from=trusted)
         if files:
-            self._change(["ingest", *options, *_options(no_imports=not imports, imports_from=trusted), *files])
+            self._change(["ingest", *options, *files])
         self._take_effect()
 
     def _take_effect(self) -> None:
@@ -292,6 +298,30 @@ class Dataset(Cluster):
     def drop(self) -> None:
         """Takes it out of all versions. Its graphs stay."""
         self._change(["dataset", "drop", "--", self.name])
+
+    def withdraw(self, *batches: str) -> None:
+        """Takes these batches back, if they have changed only its graphs, and returns once a version lacks them."""
+        for record in map(json.loads, self._lines("batches", "--json")):
+            if record["batch"] not in batches:
+                continue
+            graphs = {record["graph"]}
+            if record["kind"] == "patch" or not record["graph"]:
+                rows = map(_ROW.fullmatch, self._lines("batches", "--", record["batch"]))
+                graphs = {row[1] or record["graph"] for row in rows if row}
+            self._require_own(graphs)
+        super().withdraw(*batches)
+
+    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
+        if files:
+            self._require_own([graph])
+        super()._ingest(files, graph, imports, options)
+
+    def _require_own(self, graphs: Iterable[str | None]) -> None:
+        listed = map(json.loads, self._lines("dataset", "list", "--json"))
+        patterns = [pattern for it in listed if it["dataset"] == self.name for pattern in it["graphs"]]
+        for graph in (it or _UNNAMED for it in graphs):
+            if not any(graph.startswith(it[:-1]) if it.endswith("*") else graph == it for it in patterns):
+                raise InputError(f"the graph {graph} is not in {self!r}: name one that is, or use the whole cluster")
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         reads = ("query", "search", "export", "diff", "explain", "graphs", "report", "validate", "verify", "update")

@@ -278,6 +278,13 @@ def test_a_proof_may_be_deeper_than_the_stack() -> None:
     assert str(proof).splitlines()[-1] == "  " * 2000 + '<e:s> <e:p> "}{" .  # in batch b'
 
 
+def test_no_query_is_deeper_than_the_stack() -> None:
+    closure = tessera.reason(turtle(":s :p 1 ."))
+    for start, part in [("FILTER(", "("), ("FILTER(1", "+1"), ("", "{"), ("?s a", "[a")]:
+        with pytest.raises(tessera.Error, match="nests too deeply"):
+            closure.query("ASK {" + start + part * 400_000)
+
+
 def test_the_notebook_runs() -> None:
     notebook = nbformat.read(EXAMPLES / "drugs.ipynb", as_version=4)  # type: ignore[no-untyped-call]
     nbclient.NotebookClient(notebook, resources={"metadata": {"path": EXAMPLES}}).execute()

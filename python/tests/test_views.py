@@ -3,6 +3,7 @@
 from contextlib import suppress
 from itertools import product
 
+import pytest
 import rdflib
 import tessera
 
@@ -50,6 +51,21 @@ def test_every_chain_of_views_keeps_all_of_its_scope(url, tmp_path):
             assert notes(live) == before, chain
         elif "dataset" in chain:
             assert notes(live) == {"clinic", "other"}, chain
+
+
+def test_a_dataset_changes_only_its_own_graphs(url, tmp_path):
+    live = tessera.connect(url)
+    (file := tmp_path / "more.nt").write_text('<x:vial> <x:note> "more" .\n')
+    for name in ("lab", "ward"):
+        live.update(f"INSERT DATA {{ GRAPH <x:{name}> {{ <x:s> <x:note> '{name} <x:lab> .' }} }}", batch=name)
+    lab, before = live.create_dataset("lab", "x:lab*"), notes(live)
+    for method, *arguments in [("withdraw", "lab", "ward"), ("replace", "x:ward", file), ("extend", file)]:
+        with pytest.raises(tessera.InputError, match="is not in"):
+            getattr(lab, method)(*arguments)
+    assert notes(live) == before
+    lab.extend(file, graph="x:lab/2")
+    lab.withdraw("lab")
+    assert notes(lab) == {"more"}
 
 
 def test_data_that_is_sent_again_doubles_no_blank_node(closure, tmp_path):

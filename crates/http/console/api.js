@@ -8,8 +8,17 @@ export const datasets = { all: undefined, shown: undefined };
 /** The dataset that the sender of a link was looking at. */
 export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
 
+/** Drops the queries that somebody else has left in this browser. Tokens without a name are told apart by their rights. */
+function becomeHolder(caller) {
+  const holder = JSON.stringify(caller.name ?? caller);
+  if ((localStorage.getItem("holder") ?? holder) !== holder) localStorage.clear();
+  localStorage.setItem("holder", holder);
+}
+
 export async function learnDatasets(options) {
-  datasets.all = (await get("whoami", options)).datasets;
+  const caller = await get("whoami", options);
+  if (sessionStorage.getItem("token")) becomeHolder(caller);
+  datasets.all = caller.datasets;
   if (datasets.all?.includes(linkedDataset())) sessionStorage.setItem("dataset", linkedDataset());
   datasets.shown = datasets.all?.find((name) => name === sessionStorage.getItem("dataset")) ?? datasets.all?.[0];
 }

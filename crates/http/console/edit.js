@@ -92,11 +92,12 @@ function editor(fact, version) {
   return [form, place];
 }
 
-/** `text` with the language or datatype of the literal `old`. Only a literal that has a value can be compared with a number. */
+/** `text` with the language or datatype of the literal `old`. Only a literal that has a value can be compared with a number, a year or a month. */
 async function retyped(old, text) {
   const fresh = JSON.stringify(text) + old.slice(old.lastIndexOf('"') + 1);
   const { datatype } = literal(old);
-  const [[had, has]] = datatype ? await select(`SELECT (${old} = 0 AS ?had) (${fresh} = 0 AS ?has) {}`) : [[]];
+  const compared = (it) => `COALESCE(${it} = 0, ${it} = "0001"^^xsd:gYear, ${it} = "0001-01"^^xsd:gYearMonth)`;
+  const [[had, has]] = datatype ? await select(`SELECT (${compared(old)} AS ?had) (${compared(fresh)} AS ?has) {}`) : [[]];
   if (had && !has) throw new Error(`That is not a valid ${shorten(datatype).join("")}.`);
   return fresh;
 }

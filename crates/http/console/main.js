@@ -166,7 +166,8 @@ function askForToken(error) {
   sessionStorage.removeItem("token");
   main.replaceChildren();
   gist.replaceChildren();
-  signOut.hidden = news.hidden = outcome.hidden = true;
+  news.hidden = outcome.hidden = true;
+  signOut.hidden = !localStorage.getItem("holder");
   signIn.hidden = false;
   signIn.token.focus();
   // A node that cannot reach its provider says so once the button is pressed.

@@ -69,3 +69,18 @@ fn the_console_does_what_it_says() {
         .env("READER", token(&cluster, "read --dataset a --dataset b"));
     run(script.arg(cluster.url(0, "/")), &cluster, 0);
 }
+
+#[test]
+fn over_https_the_console_shows_how_far_the_archive_is() {
+    let Some(mut script) = script("archive.py") else { return };
+    let mut cluster = Cluster::stopped(env!("CARGO_BIN_EXE_tessera"), 1);
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let [pem, folder] =
+        ["node.pem", "archive"].map(|name| format!("{}/{name}", cluster.directory().display()));
+    std::fs::write(&pem, made.cert.pem() + &made.signing_key.serialize_pem()).unwrap();
+    cluster.start_node(0, &[("TESSERA_TLS_CERT", &pem), ("TESSERA_TLS_KEY", &pem)]);
+    let url = format!("https://{}/", cluster.address(0));
+    cluster.tessera(&["init", "--nodes", "1", "--url", &url, "--ca-file", &pem]);
+    cluster.tessera(&["admin", "archive", &folder, "--url", &url, "--ca-file", &pem]);
+    run(script.args([url, folder]), &cluster, 0);
+}

@@ -127,6 +127,15 @@ def a_number_stays_a_number(page):
     expect(page.locator("tr.editor")).to_contain_text("not a valid xsd:decimal")
 
 
+def a_year_stays_a_year(page):
+    for name, value, typed in [("gYear", "2020", "2O21"), ("gYearMonth", "2020-03", "2020-13")]:
+        correct(page, name, f'"{value}"^^<http://www.w3.org/2001/XMLSchema#{name}>', typed)
+        expect(page.locator("tr.editor")).to_contain_text(f"not a valid xsd:{name}")
+        page.get_by_label("New value").fill(value.replace("2020", "2021"))
+        press(page, "Correct")
+        press(page, "Cancel")
+
+
 def spaces_and_blank_nodes_are_shown(page):
     sign_in(page, "WRITER")
     sparql(page, update="INSERT DATA { :valve :in [ :organ :heart ] }")
@@ -171,6 +180,20 @@ def signing_out_leaves_nothing(page):
     assert (page.url, page.evaluate("localStorage.length + sessionStorage.length")) == (URL, 0)
 
 
+def queries_are_kept_only_for_their_writer(page):
+    for token, is_kept in [("WRITER", True), ("READER", False)]:
+        sign_in(page, "WRITER", URL + "#query")
+        ask(page, 'SELECT ("measles" AS ?it) {}')
+        expect(page.get_by_text("This answer is of version")).to_be_visible()
+        page.context.set_extra_http_headers({})
+        page.evaluate("sessionStorage.setItem('token', 'expired')")
+        expect(page.get_by_label("Token")).to_be_visible()
+        expect(page.get_by_role("button", name="Sign out")).to_be_visible()
+        sign_in(page, token, URL + "#query")
+        expect(page.locator(".tabPanel.active .yasqe")).to_contain_text("measles" if is_kept else "LIMIT 20")
+        assert ("measles" in page.evaluate("JSON.stringify(localStorage)")) == is_kept
+
+
 def a_link_keeps_its_dataset(page):
     sign_in(page, "WRITER")
     sparql(page, update='INSERT DATA { GRAPH <x:a> { :s :p "first study" } GRAPH <x:b> { :s :p "second study" } }')
@@ -190,10 +213,12 @@ STEPS = [
     save_sees_a_deletion_from_the_unnamed_graph,
     an_update_that_the_browser_repeats_takes_effect_once,
     a_number_stays_a_number,
+    a_year_stays_a_year,
     spaces_and_blank_nodes_are_shown,
     the_runs_can_be_walked_past_a_draft,
     the_list_of_drafts_keeps_up,
     signing_out_leaves_nothing,
+    queries_are_kept_only_for_their_writer,
     a_link_keeps_its_dataset,
 ]
 
