@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A follower that is up to date gets 410 at a purge, if a deletion was waiting for a run when the purge began.
+"""A follower that is up to date, but unknown to the nodes, gets 410 if it sleeps through a purge for which a deletion was waiting.
 
 Expected: the patch of the purge's version, as when only additions were waiting.
-Cause: the version before is rebuilt from the purged batches, which no longer have what the deletion removed
-(catalog/src/purge_step.rs).
+Cause: that patch would quote what the purge must erase. See journal/bugs/purge-cut-off-followers.md.
 """
 
 from rig import Cluster, check, scene

@@ -223,7 +223,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     delete:
       summary: Cancel a run, at any stage
-      description: Its batches stay saved, can be withdrawn, and wait for the next run. A run that has failed stays failed. Only an admin may cancel a purge.
+      description: Its batches stay saved, can be withdrawn, and wait for the next run. A run that has failed stays failed. Only an admin may cancel a purge, or a run that publishes a deletion for followers before a purge, which ends the purge too.
       security: [token: [write]]
       parameters: [{ name: run, in: path, required: true, schema: { type: integer } }]
       responses:

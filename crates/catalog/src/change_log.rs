@@ -10,15 +10,21 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Command, Dataset, FileId, NodeId, Purpose, Refusal, read_map};
+use crate::{Catalog, ClosureFiles, Command, Dataset, FileId, NodeId, Purpose, Refusal, read_map};
 
 /// How long a new cluster keeps changes: seven days.
 pub(crate) const CHANGES_KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
 /// Beyond either of these the oldest steps go early. Every node has the catalog in memory, and a reader the rows' hashes.
 const BYTES_MAX: u64 = 32 << 20;
 const ROWS_MAX: u64 = 2_000_000;
-/// The same for large steps, unless more versions than that are kept. The catalog lists the segments of each of their closures.
-const LARGE_MAX: usize = 64;
+/// So many large steps are kept whatever they take in the catalog, or as many as there are kept versions.
+const LARGE_MIN: usize = 64;
+/// More are kept while the lists of their closures' segments fit, up to one for every five minutes of a week.
+const LARGE_MAX: usize = 2048;
+/// Those lists may take an eighth of the smallest node's room for records, within these bounds.
+const LISTS_BYTES: (u64, u64) = (8 << 20, 128 << 20);
+/// Roughly the memory of a file's record.
+const FILE_BYTES: usize = 160;
 /// If the leader falls further behind than so many versions, its next step spans several.
 const UNRECORDED_MAX: u64 = 64;
 
@@ -254,28 +260,68 @@ impl Catalog {
         let ChangeLog { head, large, .. } = &self.main.change_log;
         let is_unrecorded =
             version == *head || (version > *head && self.latest().version - version < UNRECORDED_MAX);
-        let mut kept = large.iter().rev().take(self.large_steps_max());
+        let next = large.get(large.partition_point(|step| step.version < version));
         (is_unrecorded && self.changes_kept_ms > 0)
-            || kept.any(|it| [it.since, it.version].contains(&version))
+            || next.is_some_and(|it| [it.since, it.version].contains(&version))
     }
 
+    /// Whether a small `step` is to be kept as its rows. Half of their room is for the smallest, so that a few loads do not displace a week of edits.
+    pub fn has_room_for_rows_of(&self, step: &ChangeStep) -> bool {
+        let (log, (rows, bytes)) = (&self.main.change_log, step.size());
+        let fit = |rows, bytes, times| rows <= ROWS_MAX / times && bytes <= BYTES_MAX / times;
+        fit(log.rows + rows, log.bytes + bytes, 2) || fit(rows, bytes, LARGE_MAX as u64)
+    }
+
+    /// How many of the latest large steps the catalog has room for.
     fn large_steps_max(&self) -> usize {
-        LARGE_MAX.max(self.versions_kept as usize - 1)
+        let (large, least) = (&self.main.change_log.large, LARGE_MIN.max(self.versions_kept as usize - 1));
+        if large.len() <= least {
+            return least;
+        }
+        let room = self.nodes.values().filter_map(|node| node.profile.room_bytes).min().unwrap_or(0);
+        let (room, mut bytes, mut counted) = ((room / 8).clamp(LISTS_BYTES.0, LISTS_BYTES.1), 0, u64::MAX);
+        let fitting = large.iter().rev().take(LARGE_MAX).take_while(|step| {
+            for version in [step.version, step.since] {
+                if version < counted {
+                    bytes += self.listing_bytes(version, counted);
+                    counted = version;
+                }
+            }
+            bytes as u64 <= room
+        });
+        fitting.count().max(least)
+    }
+
+    /// Roughly what the closures of `version` add to a catalog that has those of a `later` one.
+    fn listing_bytes(&self, version: u64, later: u64) -> usize {
+        let bytes_of = |closure: &Arc<ClosureFiles>| {
+            let next = self.closures_of(later).find(|it| it.layout == closure.layout);
+            let lists = closure.partitions.iter().enumerate().map(|(partition, segments)| {
+                let others = next.iter().flat_map(|it| &it.partitions[partition]);
+                let shared = segments.iter().zip(others).take_while(|(one, other)| one == other).count();
+                size_of_val(&segments[..]) + (segments.len() - shared) * FILE_BYTES
+            });
+            lists.chain(closure.rules.iter().map(|file| file.text.len())).sum::<usize>()
+                + closure.header.len()
+        };
+        let is_own = |closure: &&Arc<ClosureFiles>| !self.closures_of(later).any(|it| it == *closure);
+        self.closures_of(version).filter(is_own).map(bytes_of).sum()
     }
 
     pub(crate) fn record_step(&mut self, step: &Arc<ChangeStep>) -> Result<(), Refusal> {
         if self.next_step() != Some((step.since, step.version)) {
             return Err(Refusal::Superseded);
         }
-        let (large_max, log) = (self.large_steps_max(), &mut self.main.change_log);
+        let log = &mut self.main.change_log;
         log.head = step.version;
         if step.packed().is_some() {
             log.add_small(step.clone());
         } else {
             log.large.push(step.clone());
-            log.large.drain(..log.large.len().saturating_sub(large_max));
+            let excess = log.large.len().saturating_sub(self.large_steps_max());
+            self.main.change_log.large.drain(..excess);
         }
-        log.trim(step.at_ms, self.changes_kept_ms);
+        self.main.change_log.trim(step.at_ms, self.changes_kept_ms);
         self.drop_old_versions();
         Ok(())
     }

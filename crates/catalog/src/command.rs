@@ -187,12 +187,12 @@ pub enum Command {
 
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
-    /// With `runs_first`, the changes that are waiting get a version of their own before it.
+    /// If the closure `is_followed`, waiting changes that may delete get a version of their own before it.
     Purge {
         at_ms: u64,
         drop_tags: bool,
         #[serde(default)]
-        runs_first: bool,
+        is_followed: bool,
     },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },

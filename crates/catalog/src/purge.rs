@@ -126,14 +126,15 @@ impl Catalog {
     }
 
     /// A second purge joins one that has not published, which starts again if there are new batches.
-    pub(crate) fn accept_purge(&mut self, at_ms: u64, runs_first: bool) -> Result<u64, Refusal> {
+    pub(crate) fn accept_purge(&mut self, at_ms: u64, is_followed: bool) -> Result<u64, Refusal> {
         if self.is_restoring() {
             return Err(Refusal::Restoring);
         }
         self.give_up_publication(at_ms);
         let through = self.last_sequence;
         let mut found = self.purge.as_ref().and_then(|purge| purge.found);
-        if runs_first && self.purge.is_none() && self.has_news() {
+        let may_cut_off = self.may_purge_cut_off(is_followed) || (is_followed && self.main.run.is_some());
+        if may_cut_off && self.changes_kept_ms > 0 && self.purge.is_none() && self.has_news() {
             found = Some(self.latest().version);
             self.start_run(false, at_ms);
         }
@@ -336,7 +337,8 @@ impl Catalog {
             self.purge.as_ref().filter(|_| self.running_purge().is_none()).map(|purge| purge.run)
         {
             let report = Arc::make_mut(&mut self.reports[&run]);
-            (report.state, report.ended_ms) = (state, Some(at_ms));
+            // It has built nothing, so a run that is tried again in its place need not be a rebuild.
+            (report.state, report.ended_ms, report.from_batches) = (state, Some(at_ms), false);
             self.drop_purge();
         }
     }

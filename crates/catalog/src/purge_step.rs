@@ -1,34 +1,42 @@
 //! Lets a follower go on from the last version that a purge found, although that version's closures are erased.
 //!
 //! If the purge's version changes nothing, the step to it is empty. If it only adds, each rebuild leaves the additions for a second attempt.
-//! What it has before that, its *stand-in*, equals the closure of the version before, and has no triple or term that the purge's version lacks.
+//! What it has before that, its *stand-in*, equals the closure of the version before, and follows from batches that the purge's version has too.
 //! So it can be kept, and is compared in that closure's place.
 //!
-//! Changes that may delete can be given an ordinary version first, which a follower that is waiting reads at once. That also shows whether
-//! they did delete, in each closure by itself. Where they did not, their rows outlast the purge.
+//! Every other change is kept out of the purge's version. If it comes during the purge, it is refused. If it was waiting, and anybody may be following,
+//! it gets an ordinary version first, without which the purge does not begin. That also shows whether it did delete, in each closure by
+//! itself. Where it did not, its rows outlast the purge.
 
 use std::sync::Arc;
 
 use tessera_api::{BatchKind, Reach};
-use tessera_rules::RuleFile;
 
 use crate::Slot::Live;
 use crate::{
-    Batch, Catalog, ChangeStep, Changeset, ClosureFiles, DatasetDefinition, PackedRows, Preview, RowsKind,
-    StepRows,
+    Batch, Catalog, ChangeStep, Changeset, ClosureFiles, DatasetDefinition, PackedRows, Preview, Refusal,
+    RowsKind, StepRows,
 };
 
 impl Catalog {
-    /// Whether a purge that took in the waiting changes might leave no patch from the latest version of some dataset.
+    /// Whether a purge that took in the waiting changes might leave no patch from the latest version of some dataset, or of all graphs if that `is_followed`.
     /// That is a guess, which depends on other graphs too. So it may decide how many versions there are, and nothing else that a reader sees.
-    pub fn may_purge_cut_off_a_dataset(&self) -> bool {
+    pub(crate) fn may_purge_cut_off(&self, is_followed: bool) -> bool {
         let mut published = self.datasets.values().filter(|dataset| dataset.since.is_some());
-        self.changes_kept_ms > 0 && published.any(|dataset| !self.next_only_adds(Some(&dataset.definition)))
+        published.any(|dataset| !self.next_only_adds(Some(&dataset.definition)))
+            || (is_followed && !self.next_only_adds(None))
     }
 
-    /// The same for the closure of all graphs. The purge would also follow closely on a run in progress.
-    pub fn may_purge_cut_off_followers(&self) -> bool {
-        self.changes_kept_ms > 0 && (self.main.run.is_some() || !self.next_only_adds(None))
+    /// Whether a purge waits for the version that the run in progress is to publish, and ends with that run if there is none.
+    pub fn does_purge_need_run(&self) -> bool {
+        self.purge.as_ref().is_some_and(|purge| purge.found == Some(self.latest().version))
+            && self.running_purge().is_none()
+            && self.may_purge_cut_off(true)
+    }
+
+    /// Refuses a change that may take something from the latest version, while a purge has yet to publish.
+    pub(crate) fn check_no_purge(&self) -> Result<(), Refusal> {
+        if self.purge.is_some() { Err(Refusal::Purging) } else { Ok(()) }
     }
 
     /// For a purge that has just published: keeps those rows of the `step` before its own that have only what its version has.
@@ -52,7 +60,7 @@ impl Catalog {
         self.previews.iter().find(|(_, preview)| is_it(preview)).map(|(number, _)| *number)
     }
 
-    /// Whether the next version's closure of a `dataset`, or else of all graphs, has all of the latest one's triples.
+    /// Whether the next version's closure of a `dataset`, or else of all graphs, is of all the latest one's asserted triples, under the same rules.
     /// A dataset's reader sees the outcome, so that does not go by the kind of a batch, which may have rows for other graphs.
     fn next_only_adds(&self, dataset: Option<&Arc<DatasetDefinition>>) -> bool {
         let latest = self.latest();
@@ -81,7 +89,6 @@ impl Catalog {
             });
         }
         pending.iter().all(|(batch, only_adds)| *only_adds && batch.version > latest.version)
-            && (pending.is_empty() || !rules.iter().any(RuleFile::is_upper))
             && rules == *last_rules
             && !self.is_rebuild_due()
             && !self.is_restoring()

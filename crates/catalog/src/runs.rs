@@ -252,6 +252,8 @@ impl Catalog {
             self.main.next_draft = None;
             if self.running_purge().is_some() {
                 self.drop_purge();
+            } else if state != RunState::Published && self.does_purge_need_run() {
+                self.end_waiting_purge(state.clone(), at_ms);
             }
         }
         self.end_run_in(slot, reason, state, at_ms);

@@ -333,8 +333,8 @@ impl Catalog {
             C::KeepNamed { version, until_ms } => self.keep_named(*version, *until_ms)?,
             C::Protect { patterns, at_ms } => self.protect(patterns, *at_ms)?,
             C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,
-            C::Purge { at_ms, runs_first, .. } => {
-                return self.accept_purge(*at_ms, *runs_first).map(Outcome::Run);
+            C::Purge { at_ms, is_followed, .. } => {
+                return self.accept_purge(*at_ms, *is_followed).map(Outcome::Run);
             }
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?

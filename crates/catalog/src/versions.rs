@@ -348,7 +348,10 @@ impl Catalog {
     pub(crate) fn drop_unused_segments(&mut self, layout: LayoutId, partition: usize, candidates: &[FileId]) {
         let content = Content::Segment { layout, partition: partition as u32 };
         for id in candidates {
-            if !self.closures_in_use().any(|it| it.layout == layout && it.partitions[partition].contains(id))
+            if !self
+                .closures_in_use()
+                .rev()
+                .any(|it| it.layout == layout && it.partitions[partition].contains(id))
                 && self.files.get(id).is_some_and(|file| file.content == content)
             {
                 self.files.remove(id);

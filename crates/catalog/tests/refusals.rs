@@ -772,6 +772,52 @@ fn publish_another(catalog: &mut Catalog) {
     catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
 }
 
+/// Publishes the run in progress.
+fn finish_run(catalog: &mut Catalog) {
+    assert!(catalog.main.run.is_some());
+    publish_another(catalog);
+}
+
+const FOLLOWED_PURGE: Command = Purge { at_ms: 0, drop_tags: false, is_followed: true };
+
+#[test]
+fn nothing_is_taken_from_the_version_before_a_purge() {
+    let mut catalog = running();
+    catalog.apply(&FOLLOWED_PURGE).unwrap();
+    catalog.apply(&save(1, "published", &[0, 1, 2])).unwrap();
+    finish_run(&mut catalog);
+    catalog.apply(&save(2, "waiting", &[0, 1, 2])).unwrap();
+    let withdraw = |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None };
+    let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
+    assert_eq!(catalog.apply(&withdraw("published")), Err(Refusal::Purging));
+    assert_eq!(catalog.apply(&SetRules { rules, at_ms: 0 }), Err(Refusal::Purging));
+    catalog.apply(&withdraw("waiting")).unwrap();
+    catalog.apply(&SetRules { rules: Rules::default(), at_ms: 0 }).unwrap();
+}
+
+#[test]
+fn a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers() {
+    // (whether anybody follows, whether a withdrawal waits, whether the purge goes on)
+    for (is_followed, withdraws, goes_on) in [(true, true, false), (true, false, true), (false, true, true)] {
+        for end in
+            [CancelRun { run: 2, at_ms: 0 }, FailRun { term: 0, run: 2, reason: String::new(), at_ms: 0 }]
+        {
+            let mut catalog = running();
+            finish_run(&mut catalog);
+            let withdraw = Withdraw { batch: "a".into(), along: Vec::new(), if_match: None };
+            let change = if withdraws { withdraw } else { save(1, "b", &[0, 1, 2]) };
+            let purge = Purge { at_ms: 0, drop_tags: false, is_followed };
+            for command in [change, StartRun { rebuild: false, at_ms: 0 }, purge, end] {
+                catalog.apply(&command).unwrap();
+            }
+            assert_eq!(
+                (catalog.running_purge().is_some(), catalog.is_purge_unfinished()),
+                (goes_on, !goes_on)
+            );
+        }
+    }
+}
+
 #[test]
 fn large_steps_are_kept_by_their_age() {
     use tessera_catalog::{ChangeStep, StepRows};
@@ -788,9 +834,30 @@ fn large_steps_are_kept_by_their_age() {
     assert_eq!([reach(2), reach(3)], [None, Some((3, 10))]);
     assert!(catalog.main.closures.keys().copied().eq(3..=10) && !catalog.is_readable(7));
     (0..100).for_each(|_| publish(&mut catalog, 10 * DAY_MS));
-    assert_eq!(catalog.main.closures.len(), 65);
+    assert_eq!(catalog.main.closures.len(), 108);
+    let rules = Arc::new(vec![RuleFile { name: "long".into(), text: " ".repeat(200_000) }]);
+    catalog.apply(&SetRules { rules, at_ms: 0 }).unwrap();
+    (0..100).for_each(|_| publish(&mut catalog, 10 * DAY_MS));
+    assert_eq!(catalog.main.closures.len(), 65, "the catalog has no room for more of these");
     catalog.apply(&FreeOldVersions).unwrap();
     assert_eq!(catalog.main.closures.len(), 3);
+}
+
+#[test]
+fn a_week_of_hourly_loads_displaces_no_small_step() {
+    use tessera_catalog::{ChangeStep, PackedRows, StepRows};
+    let mut catalog = running();
+    for (since, count) in (0..2 * 168).zip([10, 38_000].into_iter().cycle()) {
+        publish_another(&mut catalog);
+        let rows = StepRows::Small(PackedRows { count, ..PackedRows::default() });
+        let mut step = ChangeStep { since, version: since + 1, at_ms: 0, rows, datasets: Vec::new() };
+        if !catalog.has_room_for_rows_of(&step) {
+            assert!(count > 10, "an edit keeps no closure");
+            step.rows = StepRows::Large;
+        }
+        catalog.apply(&RecordStep { step: step.into() }).unwrap();
+    }
+    assert!((1..2 * 168).all(|since| catalog.change_route(since, 2 * 168, 0).is_some()));
 }
 
 /// Ten rebuilds, each a large step. Version 2 is being read.

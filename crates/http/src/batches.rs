@@ -430,13 +430,11 @@ struct PurgeOptions {
 
 async fn start_purge(
     State(node): State<Arc<Node>>,
-    Extension(reads): Extension<Arc<Reads>>,
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    let catalog = node.catalog().await?;
-    let runs_first = catalog.may_purge_cut_off_a_dataset()
-        || (catalog.may_purge_cut_off_followers() && reads.followers.are_there_any(&catalog).await);
-    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags, runs_first }).await? {
+    node.catalog().await?;
+    let is_followed = node.is_followed().await;
+    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags, is_followed }).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }

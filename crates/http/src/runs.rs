@@ -68,7 +68,8 @@ async fn cancel(
     let catalog = node.catalog().await?;
     // A run is a purge from its start or never, so only one that has yet to start could slip through.
     find_report(&catalog, &caller, run)?;
-    if catalog.purge.as_ref().is_some_and(|purge| purge.run == run) {
+    let ends_purge = catalog.does_purge_need_run() && catalog.draft_of_run(run).is_none();
+    if ends_purge || catalog.purge.as_ref().is_some_and(|purge| purge.run == run) {
         caller.role.require(Role::Admin)?;
     }
     node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;

@@ -79,26 +79,27 @@ async fn changes(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
+    let following = since.filter(|_| reading.draft.name().is_none()).map(|since| {
+        let sender = format!("{} {:?} {:?}", caller.sender(), reading.dataset, options.form);
+        node.followers.note(sender, since, options.wait.is_some())
+    });
     if let Some(seconds) = options.wait {
         let after = since.map(|it| it.saturating_add(1));
-        let published = wait_for(&node, &reads, after.max(version.parse().ok()).unwrap_or(0), seconds);
+        let published = wait_for(&node, after.max(version.parse().ok()).unwrap_or(0), seconds);
         closing.run_until_cancelled(published).await.transpose()?;
     }
-    let (name, output) = reads
-        .versions
-        .changes(since, reading.wanted(named(Some(&version), options.at.as_deref())?), options.form)
-        .await?;
+    let wanted = reading.wanted(named(Some(&version), options.at.as_deref())?);
+    let (name, output) = reads.versions.follow(since, wanted, options.form, following).await?;
     let output = caller.audit.counting_lines(output);
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
 }
 
 /// Waits until this node has heard of a version, but not for more than so many seconds.
-async fn wait_for(node: &Node, reads: &Reads, version: u64, seconds: f64) -> Result<(), Problem> {
+async fn wait_for(node: &Node, version: u64, seconds: f64) -> Result<(), Problem> {
     let time = Duration::try_from_secs_f64(seconds)
         .map_err(|_| Problem::bad_request("`wait` is a number of seconds"))?
         .min(TIME_LIMIT_MAX);
-    reads.followers.note(time);
     node.catalog().await?;
     let mut catalogs = node.consensus.watch();
     let published = catalogs.wait_for(|catalog| !catalog.is_created() || catalog.latest().version >= version);

@@ -30,7 +30,7 @@ use crate::content_hash::ContentHash;
 use crate::packs::NewFiles;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long followers have for the version that was published for them. The rebuild adds to that.
+/// How long followers that no node knows of have for the version that was published for them. The rebuild adds to that.
 const GRACE: Duration = Duration::from_secs(2);
 const RECORDING_TIME_MAX: Duration = Duration::from_secs(30);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
@@ -91,6 +91,9 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
         tokio::time::sleep(GRACE).await;
         let mut catalogs = uploads.node.consensus.watch();
         _ = tokio::time::timeout(RECORDING_TIME_MAX, catalogs.wait_for(|it| it.next_step().is_none())).await;
+    }
+    if catalog.changes_kept_ms > 0 {
+        uploads.node.wait_for_followers(catalog.latest().version).await;
     }
     Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run)).await?;
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);

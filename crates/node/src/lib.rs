@@ -4,11 +4,13 @@
 //! The crates `ingest`, `run` and `read` each get the [`Node`], and know nothing of each other or of HTTP.
 
 mod allowed_service;
+mod clock;
 mod config;
 pub mod counters;
 pub mod data_directory;
 mod error;
 pub mod files;
+mod followers;
 mod ledger;
 mod loan;
 mod memory;
@@ -18,6 +20,7 @@ pub mod priority;
 pub use allowed_service::AllowedService;
 pub use config::{Config, OpenId, TlsFiles};
 pub use error::{Error, shortened};
+pub use followers::{Followers, Following};
 pub use ledger::Pages;
 pub use loan::{AttemptMemory, Loans};
 pub use memory::{MemoryShares, RoomForHistories, allow_huge_pages, held_memory_bytes, peak_memory_bytes};

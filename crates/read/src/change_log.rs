@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows, RowsKind, StepRows};
-use tessera_node::{Error, now_ms};
+use tessera_node::Error;
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
 use crate::admission::Weight;
@@ -62,8 +62,11 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
     }
     datasets.retain(|_| rows.is_some() || is_before_purge);
     let rows = rows.map_or(StepRows::Large, StepRows::Small);
-    let step = Arc::new(ChangeStep { since, version, at_ms: now_ms(), rows, datasets });
-    versions.node.propose(Command::RecordStep { step }).await.map(drop)
+    let mut step = ChangeStep { since, version, at_ms: versions.node.agreed_ms().await?, rows, datasets };
+    if !is_before_purge && !catalog.has_room_for_rows_of(&step) {
+        (step.rows, step.datasets) = (StepRows::Large, Vec::new());
+    }
+    versions.node.propose(Command::RecordStep { step: Arc::new(step) }).await.map(drop)
 }
 
 /// The rows between two closures, unless they are many.

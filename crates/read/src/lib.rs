@@ -12,7 +12,6 @@ mod draft_checks;
 mod draft_updates;
 mod explain;
 mod export;
-mod followers;
 mod gate;
 mod graphs;
 mod queries;
@@ -34,7 +33,6 @@ pub use self::change_log::NetChanges;
 pub use self::{
     batches::{Batches, Prospect, Ranking},
     explain::ProofFormat,
-    followers::Followers,
     queries::{
         Chunks, Digests, Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes,
     },
@@ -55,8 +53,6 @@ pub struct Reads {
     pub queries: Arc<Queries>,
     /// What the batches contain.
     pub batches: Arc<Batches>,
-    /// Those who wait for changes.
-    pub followers: Arc<Followers>,
 }
 
 impl Reads {
@@ -69,7 +65,6 @@ impl Reads {
         let reads = Arc::new(Self {
             queries: queries::start(&versions),
             batches: Batches::start(&versions),
-            followers: Followers::start(node),
             versions,
         });
         validation::start(&reads.queries);

@@ -134,9 +134,7 @@ impl Catalog {
             // It may take a triple from its last graph, which would undo the run's work.
             self.check_unguarded()?;
             // What it cleared would be neither in the purge's version nor erased, since withdrawing it brings that back.
-            if self.purge.is_some() {
-                return Err(Refusal::Purging);
-            }
+            self.check_no_purge()?;
         }
         self.finish(job)?;
         let own = chunks.iter().map(|chunk| self.add_chunk(job, chunk));
@@ -240,9 +238,12 @@ impl Catalog {
             self.give_up_if_lost(id);
             return Ok(version);
         }
+        let is_published = batch.version <= self.latest().version;
         match (batch.purged.is_some(), self.is_batch_lost(batch), &self.purge) {
             (true, false, _) => return Err(Refusal::Purged(id.to_owned())),
             (true, true, Some(_)) => return Err(Refusal::PurgeNeeds(id.to_owned())),
+            (false, true, Some(_)) if is_published => return Err(Refusal::PurgeNeeds(id.to_owned())),
+            _ if is_published => self.check_no_purge()?,
             _ => {}
         }
         self.check_unchanged(if_match)?;
@@ -258,6 +259,9 @@ impl Catalog {
     pub(crate) fn set_rules(&mut self, rules: &Rules, at_ms: u64) -> Result<u64, Refusal> {
         self.check_unsealed()?;
         self.check_own_id(rules)?;
+        if *rules != self.main.rules {
+            self.check_no_purge()?;
+        }
         self.change_rules(rules, at_ms);
         self.set_back_for_rules()?;
         Ok(self.next_version())

@@ -26,8 +26,8 @@ pub struct Purges {
 pub async fn request(world: World) {
     while world.has_faults() {
         world.idle(200).await;
-        let runs_first = world.state().catalog.may_purge_cut_off_a_dataset();
-        world.propose(Command::Purge { at_ms: 0, drop_tags: false, runs_first }).await;
+        let is_followed = world.state().catalog.revision.is_multiple_of(2);
+        world.propose(Command::Purge { at_ms: 0, drop_tags: false, is_followed }).await;
     }
 }
 

@@ -175,6 +175,48 @@ fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
 }
 
 #[test]
+fn followers_go_on_across_a_purge_whose_additions_take_conclusions_away() {
+    let cluster = Cluster::start(BINARY, 1);
+    let rules = cluster.directory().join("open.srl");
+    std::fs::write(&rules, "RULE { ?d <x:is> <x:open> } WHERE { ?d <x:gave> ?s NOT { ?d <x:left> 1 } }")
+        .unwrap();
+    let rules = rules.to_str().unwrap();
+    cluster.tessera(&["admin", "rules", "owl-horst", rules]);
+    cluster.tessera(&["dataset", "create", "donors", "--graphs", "urn:tessera:unnamed", "--rules", rules]);
+    cluster.tessera(&["update", DONORS]);
+    cluster.tessera(&["erase", "--yes", "--no-purge", "<x:ada>"]);
+    let found = cluster.status(0)["version"].to_string();
+    retried(|| cluster.send(0, "PUT", "/batches/b", "text/turtle", "<x:bob> <x:left> 1 ."));
+    cluster.tessera(&["admin", "purge"]);
+    for options in [&[][..], &["--canonical"], &["--dataset", "donors"]] {
+        let patch = cluster.tessera(&[&["diff", "--since", &found], options].concat());
+        assert!(patch.contains("D <x:bob> <x:is> <x:open> .") && patch.lines().count() == 2, "{patch}");
+    }
+    assert!(crate::purge::files_with(&cluster.data(0), "lovelace").is_empty());
+}
+
+#[test]
+fn a_purge_lets_a_follower_that_polls_read_a_deletion_that_was_waiting() {
+    let cluster = Cluster::start(BINARY, 1);
+    cluster.tessera(&["update", DONORS]);
+    let poll = |since: u64| retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")));
+    retried(|| {
+        cluster.send(0, "PUT", "/batches/fix", "application/rdf-patch", "D <x:bob> <x:gave> <x:s2> .")
+    });
+    assert_eq!([poll(1).text, poll(1).text], ["", ""]);
+    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+    let is_done = || retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published";
+    wait_until("the purge waits", || {
+        // It keeps its pace, and learns of no version.
+        cluster.get(0, "/versions/1/changes?since=1");
+        cluster.log(0).contains("the purge waits for followers") || is_done()
+    });
+    assert!(poll(1).text.contains("D <x:bob> <x:gave> <x:s2> ."));
+    wait_until("the purge has ended", is_done);
+    assert_eq!([poll(1).status, poll(2).status], [410, 200]);
+}
+
+#[test]
 fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
     let cluster = Cluster::start(BINARY, 1);
     cluster.tessera(&["update", DONORS]);

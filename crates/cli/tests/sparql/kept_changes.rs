@@ -108,6 +108,40 @@ fn changes_are_not_gone_if_their_versions_go_while_they_are_asked_for() {
 }
 
 #[test]
+fn one_wrong_clock_drops_no_changes() {
+    let folders = std::fs::read_dir("/usr/lib").into_iter().flatten().flatten();
+    let Some(library) =
+        folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1")).find(|it| it.exists())
+    else {
+        return eprintln!("skipped: libfaketime is not installed");
+    };
+    let mut cluster = Cluster::stopped(BINARY, 3);
+    // Whichever leads, some node's clock is over a week ahead of the leader's, or behind the next leader's.
+    let start = |cluster: &mut Cluster, node: usize| {
+        let (library, offset) = (library.to_str().unwrap(), ["-10d", "+0d", "+10d"][node]);
+        cluster.start_node(
+            node,
+            &[("LD_PRELOAD", library), ("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")],
+        );
+    };
+    (0..3).for_each(|node| start(&mut cluster, node));
+    cluster.init();
+    for version in 1..=6 {
+        publish(&cluster, &format!("b{version}"), &format!("<e:s> <e:p> <e:{version}> ."));
+        if version == 2 {
+            let leader = cluster.leader();
+            cluster.kill(leader);
+            wait_until("another node leads", || cluster.leader() != leader);
+            start(&mut cluster, leader);
+        }
+    }
+    for (node, since) in (0..3).flat_map(|node| (1..6).map(move |since| (node, since))) {
+        let answer = retried(|| cluster.get(node, &format!("/versions/6/changes?since={since}")));
+        assert_eq!((answer.status, answer.text.lines().count()), (200, 6 - since), "node {node}: {answer:?}");
+    }
+}
+
+#[test]
 fn the_latest_version_is_never_gone() {
     let mut cluster = Cluster::stopped(BINARY, 4);
     cluster.start_node(2, &[("TESSERA_FAILPOINTS", "read-before-hold=stop")]);

@@ -1,0 +1,36 @@
+# A purge cut off followers that were up to date
+
+**Found by** the review of 0.4, and the tests of its fixes. A follower that gets 410 keeps an erased person until it exports again.
+
+**Showed** as a 410 in each of these cases:
+- an addition came during a purge under `.srl` rules;
+- the rules were changed during a purge;
+- a batch came after the purge was accepted, went into the version before the purge's, and was withdrawn;
+- the run that was to publish a waiting deletion first was cancelled, or failed;
+- the follower polled, or took over 2 seconds to read the deletion.
+
+**Cause.** A follower goes on only if it has read the version before the purge, and the purge's version has nothing but additions. Neither was enforced.
+Patches were held back, but nothing else was, and followers got a fixed pause.
+
+**Fix.** Both are now enforced.
+- Rules and withdrawals of published batches wait for the purge, as patches do (`check_no_purge`). If the run before it ends without the version that followers need, the purge ends too, and says so.
+  The catalog itself now decides whether that run is needed. Before, the node did, and missed a deletion that came at the same moment.
+- Each node notes how far its followers have read, and at what pace (`node/followers`). The purge waits for those that are behind and not overdue.
+- `.srl` rules now get a [stand-in](../erasure-and-followers.md) too. We had feared that it keeps a conclusion which an addition takes away.
+  It does, but all of it follows from batches that remain, so it holds nothing that was withdrawn, deleted or replaced.
+
+**Not chosen.**
+
+| option | why not |
+|---|---|
+| Repeat a cancelled run | It would have a higher number than the purge that follows it, and the reports go by that order. It also overrules whoever cancelled. |
+| Publish waiting deletions first on every cluster | A large deletion would cost two rebuilds where nobody follows. |
+| Wait for everybody who has asked for changes | One `tessera diff` by a curator would hold up an erasure for ten minutes. |
+
+**What cannot be mended.** A follower that asks only after the purge cannot be given a deletion from before it. Two clusters that differ only in the erased triple must keep the same files, and would have to send different patches.
+That is `known_issues/purge-followers-get-410`. A follower also gets 410 if the cluster is upgraded in the middle of a purge, or a lost batch is then refilled under other labels, since the version before can no longer be rebuilt.
+
+**Tests.** `followers_go_on_across_a_purge_whose_additions_take_conclusions_away`, `a_purge_lets_a_follower_that_polls_read_a_deletion_that_was_waiting`,
+`nothing_is_taken_from_the_version_before_a_purge` and `a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers`.
+
+**Cost.** Changes of rules and those withdrawals get 503 during a purge. A follower that polls or has just stopped delays a purge by 5 seconds and twice its longest pause, and never by over ten minutes. Any token that may read can cause that delay.
