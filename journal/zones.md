@@ -48,7 +48,7 @@ Whoever cannot afford the outage sets `admin copies --segment 3`.
 Five voters go 2, 2 and 1. With zones of 2, 1 and 1 machines, four voters would not outlive the large zone, and three do, so it is three.
 
 A voter that restarts loses its instance. With two of five voters in a dead zone, one restart would end the quorum, and recovery waits for all voters. So a zone with no node up loses its votes at once, and not after
-`--gone-after`. A single voter that is down keeps its vote as before, so that a rolling restart changes no voters. The fault `zone_destroyed` restarts a voter during the outage.
+`--gone-after`. A single voter that is down keeps its vote as before, so that a rolling restart changes no voters. [No zone gets a third vote](bugs/one-of-three-zones-went-on-alone.md) by that. The fault `zone_destroyed` restarts a voter during the outage.
 
 ## Under faults
 The scenarios `zones` and `zones-of-two` destroy a zone three times each under load, on nine and six nodes. Nothing was lost. Saving, publishing and exporting without the zone took 4.6 s by the median and 12.5 s at most,

@@ -1635,6 +1635,7 @@ components:
         pending_withdrawals: { type: integer, description: Withdrawals that no version shows yet. }
         pending_rules: { type: boolean, description: Whether the rules differ from those of the latest version. }
         unfinished_purge: { type: boolean, description: "Whether a purge has failed or was cancelled, and none has been accepted since. What it was to erase is still on the disks." }
+        unfinished_restore: { type: boolean, description: "Whether a restore has begun and not finished, so that queries get 503." }
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }
         under_replicated: { type: integer, description: "The files that are short of copies. Those of an earlier version whose holders are all gone are not counted, though that version answers 503 until one returns." }

@@ -30,6 +30,9 @@ pub struct Status {
     pub pending_rules: bool,
     /// Whether a purge has failed or was cancelled, so that what it was to erase is still on the disks.
     pub unfinished_purge: bool,
+    /// Whether a restore has begun and not finished, so that queries get 503.
+    #[serde(default)]
+    pub unfinished_restore: bool,
     /// The run in progress.
     pub run: Option<u64>,
     /// The run that was started last, whether or not it has ended.

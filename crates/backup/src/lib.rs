@@ -3,6 +3,7 @@
 
 mod archiver;
 mod bucket;
+mod calls;
 mod manifest;
 mod prune;
 mod store;

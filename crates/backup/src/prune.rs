@@ -1,11 +1,14 @@
 //! Deletes old backups: first their manifests, and then the files that no other backup has.
 
 use std::collections::{BTreeMap, HashSet};
+use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use tessera_catalog::LastPurge;
 use tessera_rdf::Chunk;
 
+use crate::calls::Calls;
 use crate::manifest::{Index, Page};
 use crate::store::{drafted_name, has_checksum, is_checksum};
 use crate::{Archive, Place};
@@ -210,11 +213,11 @@ impl Archive {
 
     /// Deletes the drafts of the files whose names are `chosen`, whether they were written to their end or not.
     fn delete_drafts(&self, folder: &str, chosen: impl Fn(&str) -> bool) -> anyhow::Result<()> {
-        if let Some(path) = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists()) {
+        if let Some(path) = self.folder.as_ref().map(|root| root.join(folder)) {
             // Release 0.2 wrote no drafts.
             let is_ours =
                 |file: &str| drafted_name(file).or(has_checksum(file).then_some(file)).is_some_and(&chosen);
-            delete_unfinished(&path, is_ours)
+            delete_unfinished(self.calls, path, is_ours)
                 .with_context(|| format!("cannot prune the backup's {folder}"))?;
         }
         self.delete_all(
@@ -231,18 +234,20 @@ impl Archive {
 }
 
 /// While the store writes a file, that has `#` and a number after its name. The store neither lists nor deletes those.
-fn delete_unfinished(folder: &std::path::Path, chosen: impl Fn(&str) -> bool) -> std::io::Result<()> {
-    for entry in std::fs::read_dir(folder)? {
-        let file = entry?.file_name();
-        let parts = file.to_str().and_then(|file| file.split_once('#'));
-        if parts.is_some_and(|(name, number)| number.parse::<u32>().is_ok() && chosen(name))
-            && let Err(error) = std::fs::remove_file(folder.join(&file))
-            && error.kind() != std::io::ErrorKind::NotFound
-        {
-            return Err(error);
+fn delete_unfinished(calls: Calls, folder: PathBuf, chosen: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+    let list = move || fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
+    for path in calls.make(move || unless_missing(list()))? {
+        let parts = path.file_name().and_then(|file| file.to_str()?.split_once('#'));
+        if parts.is_some_and(|(name, number)| number.parse::<u32>().is_ok() && chosen(name)) {
+            calls.make(move || unless_missing(fs::remove_file(path)))?;
         }
     }
     Ok(())
+}
+
+fn unless_missing<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
 }
 
 #[test]

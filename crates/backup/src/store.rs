@@ -20,7 +20,6 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -30,23 +29,15 @@ use object_store::local::LocalFileSystem;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use tessera_disk as disk;
 use tessera_node::data_directory::shut_out_others;
-use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
 use crate::bucket;
+use crate::calls::Calls;
 use crate::manifest::{Part, Place, StoredChunk};
 use crate::versions::Versions;
 
 /// The file that says which cluster writes here by itself.
 const MARK: &str = "archive.txt";
-
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(4)
-        .enable_all()
-        .build()
-        .expect("threads can be started")
-});
 
 /// How often a chunk is written before the place is given up as faulty.
 const WRITES_MAX: usize = 3;
@@ -79,17 +70,32 @@ pub struct Archive {
     versions: Option<Versions>,
     /// Unless it is a bucket.
     pub(crate) folder: Option<PathBuf>,
+    pub(crate) calls: Calls,
 }
 
 impl Archive {
     /// Opens `s3://BUCKET/PREFIX`, or a directory, which is made if it is missing and `create` says so.
     pub fn open(location: &str, create: bool) -> anyhow::Result<Self> {
+        Self::open_with(location, create, Calls::Unlimited)
+    }
+
+    /// The same for a node, which nobody is there to interrupt. A bucket has its own time limits.
+    pub(crate) fn open_unattended(location: &str, create: bool) -> anyhow::Result<Self> {
+        Self::open_with(
+            location,
+            create,
+            if location.contains("://") { Calls::Unlimited } else { Calls::Limited },
+        )
+    }
+
+    fn open_with(location: &str, create: bool, calls: Calls) -> anyhow::Result<Self> {
+        let path = PathBuf::from(location);
         let stores = match location.split_once("://") {
             Some(("s3", rest)) => {
                 bucket::open(rest).map(|([store, patient], versions)| (store, Some(patient), Some(versions)))
             }
             Some(_) => Err(anyhow::anyhow!("expected a directory or s3://BUCKET/PREFIX")),
-            None => directory(location.as_ref(), create).map(|store| (store, None, None)),
+            None => calls.make(move || directory(&path, create)).map(|store| (store, None, None)),
         };
         let (store, for_long_writes, versions) = stores.with_context(|| format!("cannot use {location}"))?;
         Ok(Self {
@@ -97,6 +103,7 @@ impl Archive {
             for_long_writes,
             versions,
             folder: (!location.contains("://")).then(|| location.into()),
+            calls,
         })
     }
 
@@ -202,18 +209,22 @@ impl Archive {
 
     /// In a bucket the draft stays.
     fn rename(&self, draft: &str, path: &str) -> anyhow::Result<()> {
-        let renamed = match &self.folder {
-            Some(root) => std::fs::rename(root.join(draft), root.join(path)).map_err(anyhow::Error::from),
-            None => RUNTIME.block_on(self.store.copy(&draft.into(), &path.into())).map_err(Into::into),
+        let renamed = match self.folder.as_ref().map(|root| (root.join(draft), root.join(path))) {
+            Some((from, to)) => self.calls.make(move || std::fs::rename(from, to)),
+            None => self.calls.wait(self.store.copy(&draft.into(), &path.into())),
         };
         renamed.with_context(|| format!("cannot write {path} of the backup"))
     }
 
     pub(crate) fn list(&self, folder: &str) -> anyhow::Result<HashMap<String, u64>> {
-        let files = self.store.list(Some(&folder.into()));
-        let files = files.try_filter(|file| std::future::ready(file.location.parts().count() == 2));
-        let sizes = files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));
-        RUNTIME.block_on(sizes.try_collect()).with_context(|| format!("cannot list the backup's {folder}"))
+        let sizes = self.calls.wait(async {
+            let files = self.store.list(Some(&folder.into()));
+            let files = files.try_filter(|file| std::future::ready(file.location.parts().count() == 2));
+            let sizes =
+                files.map_ok(|file| (file.location.filename().unwrap_or_default().to_owned(), file.size));
+            sizes.try_collect().await
+        });
+        sizes.with_context(|| format!("cannot list the backup's {folder}"))
     }
 
     pub(crate) fn get_insisting(&self, path: &str, expected_checksum: &str) -> anyhow::Result<Bytes> {
@@ -236,17 +247,17 @@ impl Archive {
     }
 
     pub(crate) fn read(&self, path: &str, range: Option<Range<u64>>) -> anyhow::Result<Bytes> {
-        if let Some(Ok(file)) = self.folder.as_ref().map(|folder| disk::open_unwatched(&folder.join(path))) {
-            disk::forget_cached(&file);
+        if let Some(path) = self.folder.as_ref().map(|folder| folder.join(path)) {
+            self.calls
+                .make(move || anyhow::Ok(disk::open_unwatched(&path).iter().for_each(disk::forget_cached)))?;
         }
         let options = GetOptions::new().with_range(range);
-        let read =
-            RUNTIME.block_on(async { self.store.get_opts(&path.into(), options).await?.bytes().await });
+        let read = self.calls.wait(async { self.store.get_opts(&path.into(), options).await?.bytes().await });
         read.with_context(|| format!("cannot read {path} of the backup"))
     }
 
     pub(crate) fn delete(&self, path: &str) -> anyhow::Result<()> {
-        let deleted = RUNTIME.block_on(self.store.delete(&path.into()));
+        let deleted = self.calls.wait(self.store.delete(&path.into()));
         deleted.with_context(|| format!("cannot delete {path} of the backup"))
     }
 
@@ -257,9 +268,9 @@ impl Archive {
         names: impl Iterator<Item = impl fmt::Display>,
     ) -> anyhow::Result<()> {
         let paths = Vec::from_iter(names.map(|name| Ok(format!("{folder}/{name}").into())));
-        let outcomes = RUNTIME.block_on(async {
-            self.store.delete_stream(stream::iter(paths).boxed()).collect::<Vec<_>>().await
-        });
+        let outcomes = self.calls.wait(async {
+            anyhow::Ok(self.store.delete_stream(stream::iter(paths).boxed()).collect::<Vec<_>>().await)
+        })?;
         let failure =
             outcomes.into_iter().filter_map(Result::err).map(anyhow::Error::from).find(|it| !is_missing(it));
         failure.map_or(Ok(()), Err).with_context(|| format!("cannot delete from the backup's {folder}"))
@@ -268,30 +279,36 @@ impl Archive {
     /// Makes deletions final in a bucket that keeps versions. The `last` backup must be a recent one.
     pub(crate) fn delete_old_versions(&self, last: &str) -> anyhow::Result<()> {
         let (folders, new) = (["manifests", "pages", "chunks"], format!("manifests/{last}.json"));
-        self.versions.as_ref().map_or(Ok(()), |it| RUNTIME.block_on(it.delete_old(&folders, &new)))
+        self.versions.as_ref().map_or(Ok(()), |it| self.calls.wait(it.delete_old(&folders, &new)))
     }
 
     /// Makes the deletions and renamings in a folder durable. Those in a bucket are so at once.
     pub(crate) fn sync(&self, folder: &str) -> anyhow::Result<()> {
-        let path = self.folder.as_ref().map(|root| root.join(folder)).filter(|path| path.exists());
-        let synced = path.map_or(Ok(()), |path| disk::sync_folder_unwatched(&path));
+        let Some(path) = self.folder.as_ref().map(|root| root.join(folder)) else { return Ok(()) };
+        let synced =
+            self.calls.make(move || if path.exists() { disk::sync_folder_unwatched(&path) } else { Ok(()) });
         synced.with_context(|| format!("cannot sync the backup's {folder}"))
     }
 
     /// The store would leave the rights of the folder for `path` to the umask.
-    fn make_folder(&self, path: &str) -> std::io::Result<()> {
-        let (Some(root), Some((name, _))) = (&self.folder, path.split_once('/')) else { return Ok(()) };
-        if !root.join(name).exists() {
-            DirBuilder::new().recursive(true).mode(0o770).create(root.join(name))?;
-            disk::sync_folder_unwatched(root)?;
-        }
-        Ok(())
+    fn make_folder(&self, path: &str) -> anyhow::Result<()> {
+        let (Some(root), Some((name, _))) = (self.folder.clone(), path.split_once('/')) else {
+            return Ok(());
+        };
+        let folder = root.join(name);
+        self.calls.make(move || {
+            if folder.exists() {
+                return Ok(());
+            }
+            DirBuilder::new().recursive(true).mode(0o770).create(folder)?;
+            disk::sync_folder_unwatched(&root)
+        })
     }
 
-    fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
+    pub(crate) fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
         self.make_folder(path).with_context(|| format!("cannot write {path} of the backup"))?;
         let store = self.for_long_writes.as_ref().filter(|_| bytes.len() > bucket::SHORT_WRITE_BYTES_MAX);
-        let written = RUNTIME.block_on(async {
+        let written = self.calls.wait(async {
             let Some(store) = store else { return self.store.put(&path.into(), bytes.into()).await };
             // Nothing tells a write that is slow from one that will never be answered. So each try gets much longer than the last.
             let mut sending = Duration::from_secs_f64(bytes.len() as f64 / FIRST_TRY_BYTES_PER_SECOND);
@@ -389,6 +406,7 @@ fn a_long_write_that_is_never_answered_is_repeated() {
         versions: None,
         for_long_writes: Some(Box::new(bucket.clone())),
         folder: None,
+        calls: Calls::Unlimited,
     };
     let (done, outcome) = mpsc::channel();
     std::thread::spawn(move || done.send(archive.add_page(vec![7; 100_000].into()).is_ok()));

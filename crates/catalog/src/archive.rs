@@ -28,6 +28,24 @@ pub struct ArchiveState {
     pub erased: u64,
     /// How many [late writes](ArchiveNote::LateWrite) there have been.
     pub late_writes: u64,
+    /// Whether this cluster may write there.
+    #[serde(default)]
+    pub claim: ArchiveClaim,
+    /// The text of the file that tells the place from others with its path. Release 0.4 did not record it.
+    #[serde(default)]
+    pub mark: Option<String>,
+}
+
+/// Clusters that were started from copies of the same disks have the same archive, and only one of them may write to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveClaim {
+    /// The voters are new, or an operator has just named the place.
+    #[default]
+    Due,
+    /// It is this cluster's.
+    Held,
+    /// It is another's, until an operator names the place again.
+    Refused,
 }
 
 /// A change to that.
@@ -36,6 +54,10 @@ pub struct ArchiveState {
 pub enum ArchiveNote {
     /// It has been compared.
     GoOn,
+    /// The claim has been decided.
+    Claim(ArchiveClaim),
+    /// It has this mark, unless one is on record.
+    Marked(String),
     /// It lacks something.
     Behind { since_ms: u64, error: Option<String> },
     /// A backup is complete.
@@ -62,6 +84,8 @@ impl ArchiveState {
         let same = self.clone();
         match note.clone() {
             ArchiveNote::GoOn => Self { is_awaited: false, ..same },
+            ArchiveNote::Claim(claim) => Self { claim, ..same },
+            ArchiveNote::Marked(mark) => Self { mark: same.mark.clone().or(Some(mark)), ..same },
             ArchiveNote::Behind { since_ms, error } => {
                 Self { behind_since_ms: self.behind_since_ms.or(Some(since_ms)), error, ..same }
             }
@@ -106,6 +130,29 @@ impl Catalog {
 
     pub(crate) fn await_archive(&mut self) {
         self.archive.iter_mut().for_each(|state| Arc::make_mut(state).is_awaited = true);
+        self.claim_archive_again(ArchiveClaim::Held);
+    }
+
+    pub(crate) fn set_archive(
+        &mut self,
+        place: Option<String>,
+        mark: Option<String>,
+        at_ms: u64,
+    ) -> Result<(), Refusal> {
+        self.check_may_set_archive()?;
+        self.note_setting(SettingKind::Archive, &self.cluster.to_string(), place, at_ms);
+        self.follow_archive();
+        self.claim_archive_again(ArchiveClaim::Refused);
+        if let Some(state) = &mut self.archive {
+            Arc::make_mut(state).mark = mark;
+        }
+        Ok(())
+    }
+
+    fn claim_archive_again(&mut self, if_it_is: ArchiveClaim) {
+        if let Some(state) = self.archive.as_mut().filter(|it| it.claim == if_it_is) {
+            Arc::make_mut(state).claim = ArchiveClaim::Due;
+        }
     }
 
     pub(crate) fn follow_archive(&mut self) {

@@ -76,6 +76,8 @@ pub enum Command {
     },
     /// An operator changes how long the changes between versions are kept.
     KeepChanges { kept_ms: u64, at_ms: u64 },
+    /// An operator names the place of the archive, in which all nodes have found this `mark`, or none.
+    SetArchive { place: Option<String>, mark: Option<String>, at_ms: u64 },
     /// An operator changes the standing shapes.
     SetShapes { shapes: crate::StandingShapes },
     /// Records what changed in the [next step](crate::Catalog::next_step).

@@ -196,6 +196,11 @@ impl Catalog {
         }
         later.sort_by_key(|(id, batch)| place(id, batch));
         let is_any_published = later.iter().any(|(_, batch)| batch.version < version);
+        // With none of the cluster's own among them, the lost ones have their places already.
+        let keep_numbers = later.is_sorted_by_key(|(_, batch)| batch.sequence)
+            && later.iter().all(|(id, it)| {
+                fork.places.contains_key(id) && !self.batches.contains_key(*id) && it.link.is_none()
+            });
         let versions = BTreeSet::from_iter(later.iter().map(|(_, batch)| batch.version));
         let later = Vec::from_iter(later.into_iter().map(|(id, batch)| (id.clone(), batch.link)));
         Arc::make_mut(&mut self.lost).reordered.extend(versions);
@@ -203,13 +208,14 @@ impl Catalog {
             self.all_batches().filter(|(_, it)| it.sequence <= start.0).max_by_key(|(_, it)| it.sequence);
         self.last_link = before.and_then(|(_, it)| it.link).map_or(0, |link| link.id);
         for (id, own) in later {
-            self.last_sequence += 1;
+            self.last_sequence += u64::from(!keep_numbers);
             let link = match fork.places.get(&id).map_or(own, |it| it.link) {
                 Some(link) => self.link_to_last(link.id),
                 None => self.next_link(&id, 0),
             };
             let (sequence, batch) = (self.last_sequence, self.batch_mut(&id));
             batch.link = Some(link);
+            let sequence = if keep_numbers { batch.sequence } else { sequence };
             let before = std::mem::replace(&mut batch.sequence, sequence);
             if let Some(effect) = self.effects.remove(&(before, id.clone())) {
                 self.effects.insert((sequence, id), effect);

@@ -3,6 +3,7 @@
 //! Invariant: a closed job stays closed and can record nothing. So once a job is closed, whichever of its
 //! files the catalog does not know will never be known, and can go.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,27 @@ pub enum Purpose {
     Check,
 }
 
+/// The jobs that one history had opened and closed by some moment. What it had no record of then, those jobs never saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedJobs {
+    all_but: Vec<Range<u64>>,
+}
+
+impl EndedJobs {
+    /// Whether the job is one of them.
+    pub fn contains(&self, job: JobId) -> bool {
+        !self.all_but.iter().any(|ids| ids.contains(&job.0))
+    }
+}
+
 impl Catalog {
+    /// Those of this catalog.
+    pub fn ended_jobs(&self) -> EndedJobs {
+        let of_others = self.skipped_jobs.iter().chain(&self.lost.closed_jobs).cloned();
+        let open = self.jobs.keys().map(|job| job.0..job.0 + 1);
+        EndedJobs { all_but: of_others.chain(open).chain(std::iter::once(self.next_job..u64::MAX)).collect() }
+    }
+
     /// Whether a job or attempt has been opened and has ended. One that this snapshot is too old to know
     /// is not closed.
     pub fn is_closed(&self, job: JobId) -> bool {

@@ -68,7 +68,7 @@ use simulation::planted;
 #[cfg(not(test))]
 use tessera_failpoints::planted;
 
-pub use archive::{ArchiveNote, ArchiveState};
+pub use archive::{ArchiveClaim, ArchiveNote, ArchiveState};
 pub use batches::{Batch, Chunk, HeldBatch, NewChunk, Part, Position, Upload, texts_bytes};
 pub use branch::Branch;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, RowsKind, StepRows};
@@ -84,7 +84,7 @@ pub use drafts::{
 pub use edition::EDITION;
 pub use files::{Checksums, Content, File, Label, NewFile};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
-pub use jobs::{Job, Purpose};
+pub use jobs::{EndedJobs, Job, Purpose};
 pub use ledger::{Bounds, Ledger, Records, Seal, Volume};
 pub use loading::{Loaded, Loading};
 pub use lost::{Event, LostHistory};

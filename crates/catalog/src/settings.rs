@@ -87,10 +87,7 @@ impl Catalog {
         changes: &[(String, Option<String>)],
         at_ms: u64,
     ) -> Result<(), Refusal> {
-        match kind {
-            SettingKind::Archive => self.check_may_set_archive()?,
-            _ => self.check_serving()?,
-        }
+        self.check_serving()?;
         let before = self.settings.clone();
         changes.iter().for_each(|(name, value)| self.note_setting(kind, name, value.clone(), at_ms));
         let may_forbid = matches!(kind, SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked);

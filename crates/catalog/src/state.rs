@@ -143,7 +143,7 @@ pub struct Catalog {
     pub(crate) draft_changes: u64,
     /// How many drafts have been published or discarded.
     #[serde(default)]
-    pub(crate) drafts_ended: u64,
+    pub drafts_ended: u64,
     /// The last [requests](crate::ToDraft::request) whose changes were discarded with their drafts.
     #[serde(default)]
     pub(crate) discarded_requests: imbl::Vector<u64>,
@@ -228,6 +228,7 @@ impl Catalog {
             {
                 return Err(refusal);
             }
+            C::SetArchive { place, mark, at_ms } => self.set_archive(place.clone(), mark.clone(), *at_ms)?,
             C::NoteArchive { place, term, note } => self.note_archive(place, *term, note)?,
             C::Recovered { jobs_skipped } => {
                 self.await_archive();

@@ -53,6 +53,7 @@ impl Consensus {
             })?,
             Command::Purge { .. }
             | Command::Set { .. }
+            | Command::SetArchive { .. }
             | Command::SetTag { .. }
             | Command::CreateDataset { .. }
             | Command::DropDataset { .. } => self.confirm_on_most().await?,
@@ -116,6 +117,11 @@ impl Consensus {
             () = self.until_lost() => Err(self.waiting()),
             read = read => read,
         }
+    }
+
+    /// The random number of the group of voters that this node follows. Each start after a full stop makes a new group.
+    pub fn group(&self) -> u64 {
+        self.position().epoch.nonce
     }
 
     /// Whether this node has joined, caught up and checked its files, and is in touch with a leader.

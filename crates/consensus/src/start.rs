@@ -84,6 +84,7 @@ impl Consensus {
             pushed_at: Default::default(),
             lost_at: (Instant::now() + PATIENCE).into(),
             reach: Default::default(),
+            unfit_in_term: Default::default(),
             handed_over: Default::default(),
             fitness: Default::default(),
             disk_fault: Default::default(),

@@ -92,6 +92,8 @@ pub(crate) struct Shared {
     pub lost_at: Mutex<Instant>,
     /// What became of the last ping, and whom it was for.
     pub reach: Mutex<Option<(Leader, Reach)>>,
+    /// The last term in which it has found that another voter could do more as the leader.
+    pub unfit_in_term: Mutex<Option<u64>>,
     /// When this node last asked another to lead in its place, and for how long after that it would rather stay.
     pub handed_over: Mutex<Option<(std::time::Instant, Duration)>>,
     pub fitness: Mutex<Fitness>,

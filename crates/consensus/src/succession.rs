@@ -33,6 +33,11 @@ impl Consensus {
         }
     }
 
+    /// Has the next voter lead, if this node still does in this `term`. One that has just done so waits for a while.
+    pub fn pass_on_the_lead(&self, term: u64) {
+        *self.0.unfit_in_term.lock() = Some(term);
+    }
+
     /// The first step of an orderly stop: if this node leads, another takes over.
     pub fn hand_over(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {

@@ -112,6 +112,7 @@ impl Ordering {
             | C::SetPartitions { .. }
             | C::KeepChanges { .. }
             | C::Set { .. }
+            | C::SetArchive { .. }
             | C::SetTag { .. }
             | C::Protect { .. }
             | C::SetShapes { .. }

@@ -87,6 +87,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         run: catalog.main.run.as_ref().map(|run| run.id),
         last_run: catalog.reports.get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,
+        unfinished_restore: catalog.is_restoring(),
         lost_batches: catalog.lost_batches(),
         batch_copies: catalog.copies.batch,
         segment_copies: catalog.copies.segment,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tessera_catalog::{ArchiveNote, Catalog, Command, Refusal};
+use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Command, Refusal};
 use tessera_failpoints::failpoint;
 use tessera_node::now_ms;
 use tokio::time::sleep;
@@ -49,6 +49,7 @@ pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
             tokio::select! {
                 () = watch => {}
                 () = leader.work().boxed() => {}
+                () = leader.keep_objecting().boxed() => {}
                 () = leader.keep_tidying().boxed() => {}
                 () = leader.keep_scrubbing().boxed() => {}
             }
@@ -134,6 +135,7 @@ impl Leader {
                 {
                     PAUSE
                 }
+                Some(state) if state.claim != ArchiveClaim::Held => PAUSE,
                 _ if catalog.has_lost_a_chunk() => PAUSE,
                 _ => PAUSE_MAX,
             };
@@ -155,9 +157,26 @@ impl Leader {
 
     /// Adds a backup if one is due. The inner error says what else is amiss.
     async fn catch_up(&self, memory: &mut Memory) -> anyhow::Result<anyhow::Result<()>> {
-        let archive = &self.archiver.open(&self.place).await?;
+        let (opened, consensus) = (self.archiver.open(&self.place).await, &self.archiver.node.consensus);
+        let state = consensus.local().archive.clone().unwrap_or_default();
+        if opened.is_err() && state.is_awaited && self.archiver.is_seen_by_a_voter(&self.place).await {
+            consensus.pass_on_the_lead(self.term);
+        }
+        let archive = &opened?;
+        if state.is_awaited {
+            // Clients need not wait for the claim.
+            if self.claim() != ArchiveClaim::Refused {
+                self.compare(archive, memory).await?;
+            }
+            self.note(ArchiveNote::GoOn).await?;
+        }
+        self.hold(archive).await?;
         self.compare(archive, memory).await?;
-        self.note(ArchiveNote::GoOn).await?;
+        if state.mark.is_none()
+            && let Some(mark) = archive.with(Archive::mark).await?
+        {
+            self.note(ArchiveNote::Marked(mark)).await?;
+        }
 
         let (catalog, mut refilled) = (self.catalog().await?, Ok(()));
         catalog.check_serving()?;
@@ -177,12 +196,12 @@ impl Leader {
 
     /// Raises the alarm if the last backup is another leader's, and has something that the catalog lacks.
     pub async fn compare(&self, archive: &Arc<Archive>, memory: &mut Memory) -> anyhow::Result<()> {
-        let names = archive.look(Archive::backups).await?;
+        let names = archive.with(Archive::backups).await?;
         let last = names.last().cloned();
         if last == memory.last {
             return Ok(());
         }
-        let (sound, index) = archive.look(move |it| it.last_sound_index(&names)).await?.unzip();
+        let (sound, index) = archive.with(move |it| it.last_sound_index(&names)).await?.unzip();
         // In this order, so that the backup is never newer than the catalog.
         let (index, catalog, node) = (index.unwrap_or_default(), self.catalog().await?, &self.archiver.node);
         // The comparison may need them. If it does not, a failure is reported later.

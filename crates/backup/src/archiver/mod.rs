@@ -1,12 +1,14 @@
 //! The nodes write backups by themselves, all the time. The leader writes the records, and any holder of a chunk writes that.
 //!
 //! Invariants:
-//! - A node uses a place only while that has the mark of its cluster, which only an operator's request makes. So a folder that is not
-//!   mounted is never taken for an empty archive.
+//! - A node uses a place only while that has the mark that is in the catalog, which only an operator's request makes. So a folder
+//!   that is not mounted is never taken for an empty archive.
 //! - The leader adds a backup only after it has compared the last one with the catalog, and the catalog lacks nothing of it.
+//! - Of clusters that were started from copies of the same disks, only the one that holds the [`claim`] changes the archive.
 //! - The keys to a bucket are in the nodes' environment. They go into no command, answer or log.
 
 mod chunks;
+mod claim;
 mod compare;
 mod leader;
 mod refill;
@@ -16,15 +18,14 @@ mod writer;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use futures::future::try_join_all;
+use anyhow::ensure;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_api::{PastShapes, SettingKind};
-use tessera_catalog::{Command, StandingShapes};
+use tessera_api::PastShapes;
+use tessera_catalog::{Catalog, Command, StandingShapes};
 use tessera_ingest::Uploads;
 use tessera_node::{Error, Node, now_ms};
 use tessera_peer::Call;
@@ -32,11 +33,11 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use self::claim::Claim;
 use crate::Archive;
 
 const PLACE_BYTES_MAX: usize = 1024;
 const ERROR_CHARACTERS_MAX: usize = 1000;
-const READ_TIME_MIN: Duration = Duration::from_secs(10);
 const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
 /// A node writes one chunk at a time for each such part of its memory, within these bounds.
 const MEMORY_PER_WRITE_BYTES: u64 = 1 << 30;
@@ -77,7 +78,9 @@ impl Archiver {
             writes: Mutex::new((String::new(), Arc::new(Semaphore::new(0)))),
         });
         node.network.handle(|ReadMark(place)| async move {
-            blocking(move || Archive::open(&place, false)?.mark()).await.map_err(|error| without_keys(&error))
+            blocking(move || Archive::open_unattended(&place, false)?.mark())
+                .await
+                .map_err(|error| without_keys(&error))
         });
         archiver.serve_writes();
         node.spawn("archive", leader::whenever_leading(archiver.clone()));
@@ -88,9 +91,10 @@ impl Archiver {
     pub async fn set_place(&self, place: Option<String>) -> Result<(), Error> {
         let catalog = self.node.consensus.read().await?;
         catalog.check_may_set_archive()?;
+        let mut mark = None;
         if let Some(place) = &place {
-            let mark =
-                &self.take(place, catalog.cluster).await.map_err(|it| Error::bad_input(without_keys(&it)))?;
+            let taken = self.take(place, catalog.cluster).await;
+            let mark = &*mark.insert(taken.map_err(|it| Error::bad_input(without_keys(&it)))?);
             let members = catalog.nodes.keys().filter(|member| catalog.is_up(**member));
             let members =
                 members.map(|it| (catalog.name(*it), self.node.consensus.latest_addressee(&catalog, *it)));
@@ -106,11 +110,20 @@ impl Archiver {
             }));
             try_join_all(checks).await?;
         }
-        let changes = vec![(catalog.cluster.to_string(), place)];
-        self.node
-            .propose(Command::Set { kind: SettingKind::Archive, changes, at_ms: now_ms() })
-            .await
-            .map(drop)
+        self.node.propose(Command::SetArchive { place, mark, at_ms: now_ms() }).await.map(drop)
+    }
+
+    /// Whether another voter finds the archive.
+    async fn is_seen_by_a_voter(&self, place: &str) -> bool {
+        let (consensus, catalog) = (&self.node.consensus, &self.node.consensus.local());
+        let mut voters = consensus.status().voters;
+        voters.retain(|it| catalog.is_up(*it) && consensus.holder().is_some_and(|me| me.node != *it));
+        let sees = voters.into_iter().map(|voter| async move {
+            let to = consensus.latest_addressee(catalog, voter);
+            let seen = self.node.network.call(&to, &ReadMark(place.to_owned()), CHECK_TIME_MAX).await;
+            matches!(seen, Ok(Ok(Some(mark))) if is_recorded_mark(catalog, &mark))
+        });
+        join_all(sees).await.contains(&true)
     }
 
     /// Marks a place as this cluster's, unless it has that mark already. Returns the mark.
@@ -130,9 +143,9 @@ impl Archiver {
         }
         let data = std::path::absolute(&self.node.config.data)?;
         ensure!(!Path::new(place).starts_with(data), "{place} is within a node's data directory");
-        let place = place.to_owned();
+        let (place, claim) = (place.to_owned(), Claim::of(&self.node));
         let marked = blocking(move || {
-            let archive = Archive::open(&place, true)?;
+            let archive = Archive::open_unattended(&place, true)?;
             if archive.mark()?.is_none() {
                 ensure!(
                     archive.backups()?.is_empty(),
@@ -140,7 +153,8 @@ impl Archiver {
                 );
                 archive.set_mark(format!("{}{:016x}\n", mark_of(cluster), fastrand::u64(..)))?;
             }
-            own_mark(&archive, &place, cluster)
+            let mark = own_mark(&archive, &place, cluster)?;
+            archive.renew_claim(&claim).map(|()| mark)
         });
         timeout(CHECK_TIME_MAX, marked).await.map_err(|_| anyhow::anyhow!("that place does not answer"))?
     }
@@ -157,16 +171,25 @@ impl Archiver {
 
     /// A place that has this cluster's mark at this moment.
     async fn open(&self, place: &str) -> anyhow::Result<Arc<Archive>> {
-        let (last, cluster) = (self.opened.lock().clone(), self.node.consensus.local().cluster);
+        let (last, catalog) = (self.opened.lock().clone(), self.node.consensus.local());
         let name = place.to_owned();
-        let archive = in_time(!place.contains("://"), move || {
+        let archive = blocking(move || {
             let archive = match last.filter(|(opened, _)| *opened == name) {
                 Some((_, archive)) => archive,
-                None => Arc::new(Archive::open(&name, false)?),
+                None => Arc::new(Archive::open_unattended(&name, false)?),
             };
-            own_mark(&archive, &name, cluster).map(|_| archive)
+            let mark = own_mark(&archive, &name, catalog.cluster)?;
+            // Release 0.4 did not record the mark. A folder that it has marked by mistake has no backup.
+            let needs_a_backup =
+                catalog.archive.as_ref().is_some_and(|it| it.mark.is_none() && it.backup.is_some());
+            ensure!(
+                is_recorded_mark(&catalog, &mark) && !(needs_a_backup && archive.backups()?.is_empty()),
+                not_there(&name)
+            );
+            Ok(archive)
         });
-        let archive = archive.await?;
+        let archive =
+            archive.await.map_err(|error| error.context(format!("on {}", self.node.config.advertise)))?;
         *self.opened.lock() = Some((place.to_owned(), archive.clone()));
         Ok(archive)
     }
@@ -177,12 +200,17 @@ fn mark_of(cluster: u32) -> String {
     format!("This is the archive of tessera cluster {cluster}.\n")
 }
 
+fn is_recorded_mark(catalog: &Catalog, mark: &str) -> bool {
+    let recorded = catalog.archive.as_ref().and_then(|it| it.mark.as_deref());
+    recorded.map_or_else(|| mark.starts_with(&mark_of(catalog.cluster)), |it| it == mark)
+}
+
+fn not_there(place: &str) -> String {
+    format!("the archive is not at {place}; mount it, or begin anew with `tessera admin archive {place}`")
+}
+
 fn own_mark(archive: &Archive, place: &str, cluster: u32) -> anyhow::Result<String> {
-    let Some(mark) = archive.mark()? else {
-        anyhow::bail!(
-            "the archive is not at {place}; mount it, or begin anew with `tessera admin archive {place}`"
-        )
-    };
+    let Some(mark) = archive.mark()? else { anyhow::bail!(not_there(place)) };
     ensure!(
         mark.starts_with(&mark_of(cluster)),
         "{place} is the archive of another cluster; choose another place"
@@ -199,41 +227,12 @@ impl Archive {
         let archive = self.clone();
         blocking(move || work(&archive)).await
     }
-
-    /// The same for those that only read, and little.
-    async fn look<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
-    ) -> anyhow::Result<T> {
-        let archive = self.clone();
-        in_time(self.folder.is_some(), move || read(&archive)).await
-    }
 }
 
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
     spawn_blocking(work).await?
-}
-
-/// Gives up a `read` of a folder, which may hang for good even if the folder is mounted anew. A bucket has its own limits.
-///
-/// Each time a thread of its own stays behind, and the limit grows. So few threads pile up, and a slow folder is read in the end.
-async fn in_time<T: Send + 'static>(
-    is_folder: bool,
-    read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
-    static GIVEN_UP: AtomicU32 = AtomicU32::new(0);
-    if !is_folder {
-        return blocking(read).await;
-    }
-    let (done, outcome) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new().name("archive".into()).spawn(move || drop(done.send(read())))?;
-    let outcome = timeout(READ_TIME_MIN * (1 + GIVEN_UP.load(Relaxed)), outcome).await;
-    outcome
-        .inspect_err(|_| _ = GIVEN_UP.fetch_add(1, Relaxed))
-        .ok()
-        .context("the folder does not answer")??
 }
 
 /// An error as any client may see it. A bucket's refusal may quote the key that it was shown.

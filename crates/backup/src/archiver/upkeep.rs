@@ -87,6 +87,7 @@ impl Leader {
 
     async fn just_after_a_backup(&self, archive: &Arc<Archive>) -> anyhow::Result<MutexGuard<'_, Memory>> {
         let mut memory = self.memory.lock().await;
+        self.hold(archive).await?;
         self.compare(archive, &mut memory).await?;
         self.add_backup(archive, &mut memory).await.map(|()| memory)
     }
@@ -128,7 +129,7 @@ impl Leader {
         let archive = &self.archiver.open(&self.place).await?;
         let mut memory = self.memory.lock().await;
         let (last, mut places) = (memory.last.clone(), Vec::from_iter(0..memory.known.index.pages.len()));
-        if archive.look(move |it| it.last_sound_index(last.as_slice())).await?.is_none() {
+        if archive.with(move |it| it.last_sound_index(last.as_slice())).await?.is_none() {
             memory.is_last_damaged = true;
             self.add_backup(archive, &mut memory).await?;
         }

@@ -69,7 +69,7 @@ impl Known {
 /// `None` if the page is missing or damaged.
 pub(super) async fn read_page(archive: &Arc<Archive>, page: &Page) -> anyhow::Result<Option<Manifest>> {
     let page = page.clone();
-    archive.look(move |archive| archive.page_if_sound(&page)).await
+    archive.with(move |archive| archive.page_if_sound(&page)).await
 }
 
 pub(super) struct Writer<'a> {

@@ -1,6 +1,6 @@
 //! Which nodes vote.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::copysets::spread;
 use crate::{Catalog, Health, Holder, NodeId};
@@ -29,7 +29,8 @@ pub fn keeps_quorum_without(
 /// Up to five voters on different machines, spread over the zones. A voter keeps its vote until it is removed, or until it is
 /// gone, draining or `unfit` and a healthy node can take it: fewer voters would mean fewer copies of the catalog.
 ///
-/// The votes of a zone that is down pass on at once, since one more restart would otherwise end the quorum.
+/// The votes of a zone that is down pass on at once, since one more restart would otherwise end the quorum. But of three or more
+/// zones none gets a quorum by itself, since it may be the one that is being cut off.
 pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let up = catalog.nodes.keys().filter(|node| catalog.is_up(**node));
     let zones_up = BTreeSet::from_iter(up.map(|node| catalog.zone(*node)));
@@ -43,7 +44,17 @@ pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<No
             (false, ..) => {}
         }
     }
+    let lasting = staying.iter().chain(&healthy).chain(&leaving).filter(|id| !catalog.nodes[*id].draining);
+    let zones = BTreeSet::from_iter(lasting.map(|id| catalog.zone(*id)));
+    let per_zone = if zones.len() >= 3 && !zones.contains("") { VOTERS_MAX / 2 } else { VOTERS_MAX };
+    let limit = |chosen: &mut Vec<NodeId>| {
+        let mut counts = BTreeMap::new();
+        chosen.retain(|node| {
+            *counts.entry(catalog.zone(*node)).and_modify(|it| *it += 1).or_insert(1) <= per_zone
+        });
+    };
     let mut chosen = spread(catalog, &[], [staying, healthy].concat());
+    limit(&mut chosen);
     chosen.truncate(VOTERS_MAX);
     let zones = Vec::from_iter(chosen.iter().map(|node| catalog.zone(*node)));
     let has_half = |zone: &&str| 2 * zones.iter().filter(|other| *other == zone).count() >= zones.len();
@@ -51,5 +62,10 @@ pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<No
     let count =
         if BTreeSet::from_iter(&zones).len() >= 3 && zones.iter().any(has_half) { 3 } else { VOTERS_MAX };
     chosen.extend(spread(catalog, &chosen, leaving));
+    limit(&mut chosen);
+    let is_uneven = per_zone < VOTERS_MAX
+        && chosen.len() == 4
+        && BTreeSet::from_iter(chosen.iter().map(|it| catalog.zone(*it))).len() == 3;
+    let (chosen, count) = if is_uneven { (spread(catalog, &[], chosen), 3) } else { (chosen, count) };
     chosen.into_iter().take(count).collect()
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -96,6 +97,60 @@ fn a_restart_waits_for_an_archive_that_it_cannot_read_until_an_operator_decides(
     }
 }
 
+/// A link in each node's own folder stands for its mount.
+#[test]
+fn a_leader_without_the_mount_does_not_hold_up_a_restart() {
+    let mut cluster = Cluster::stopped(crate::TESSERA, 3);
+    cluster.has_own_working_folders = true;
+    cluster.start_all();
+    cluster.init();
+    let (server, mounts) =
+        (cluster.directory().join("server"), [0, 1, 2].map(|it| cluster.working_folder(it).join("mount")));
+    fs::create_dir(&server).unwrap();
+    mounts.iter().for_each(|mount| symlink(&server, mount).unwrap());
+    cluster.tessera(&["admin", "archive", "/proc/self/cwd/mount/archive"]);
+    catch_up(&cluster);
+    (0..3).for_each(|node| cluster.kill(node));
+    mounts.iter().for_each(|mount| fs::remove_file(mount).unwrap());
+    cluster.start_all();
+    wait_for_refusal(&cluster, "tessera admin archive --off");
+    let leader = cluster.leader();
+    (0..3).filter(|node| *node != leader).for_each(|node| symlink(&server, &mounts[node]).unwrap());
+    cluster.wait_ready();
+}
+
+#[test]
+fn a_folder_that_was_once_marked_below_the_mount_is_not_taken_for_the_archive() {
+    let (cluster, place) = archiving(1);
+    let [below, server] = ["below", "server"].map(|name| format!("{place}-{name}"));
+    catch_up(&cluster);
+    fs::rename(&place, &below).unwrap();
+    cluster.tessera(&["admin", "archive", &place]);
+    catch_up(&cluster);
+    fs::rename(&place, server).unwrap();
+    fs::rename(below, &place).unwrap();
+    cluster.tessera(&["update", "INSERT DATA { <a:s> <a:p> <a:o> }"]);
+    wait_until("the missing mount is reported", || {
+        let status = cluster.status(0);
+        assert_ne!(status["archive"]["version"], status["version"]);
+        status["archive"].to_string().contains("mount it")
+    });
+}
+
+#[test]
+fn a_replacement_that_comes_back_from_the_archive_keeps_its_number() {
+    let (mut cluster, place) = archiving(1);
+    cluster.copy_disks(&[0]);
+    let replace =
+        |cluster: &Cluster| save(cluster, "new?replace=true&graph=a:g", FACTS).1["sequence"].clone();
+    let first = replace(&cluster);
+    catch_up(&cluster);
+    cluster.start_on_copied_disks(&[0]);
+    wait_for_refusal(&cluster, "tessera restore");
+    cluster.tessera(&["restore", &place, "--last-seen", "9"]);
+    assert_eq!(replace(&cluster), first);
+}
+
 #[test]
 fn a_read_that_hangs_for_good_is_reported_and_repeated() {
     let (mut cluster, place) = archiving(1);
@@ -107,6 +162,22 @@ fn a_read_that_hangs_for_good_is_reported_and_repeated() {
     wait_for_refusal(&cluster, "does not answer");
     fs::rename(away, mark).unwrap();
     cluster.wait_ready();
+}
+
+#[test]
+fn so_is_a_write() {
+    let cluster = Cluster::start(crate::TESSERA, 1);
+    let [backup, place] = ["backup", "archive"].map(|it| cluster.directory().join(it).display().to_string());
+    save(&cluster, "facts", FACTS);
+    back_up(&cluster, &[&backup]);
+    let chunk = files(format!("{backup}/chunks"))[0].display().to_string().replace(&backup, &place);
+    fs::create_dir_all(format!("{place}/chunks")).unwrap();
+    assert!(Command::new("mkfifo").arg(&chunk).status().unwrap().success());
+    cluster.tessera(&["admin", "archive", &place]);
+    wait_until("it is reported", || cluster.status(0)["archive"].to_string().contains("does not answer"));
+    fs::remove_file(chunk).unwrap();
+    catch_up(&cluster);
+    assert_restores_alike(&cluster, &place);
 }
 
 /// While this has its lease, to open the file waits, as it does on NFS when the server is away. It then lets more time pass than a node

@@ -3,6 +3,7 @@
 mod archive;
 mod archive_faults;
 mod buckets;
+mod clones;
 mod erased;
 mod fourth_release;
 mod places;
@@ -181,6 +182,22 @@ fn damage_and_interruptions_never_publish_a_part() {
     let checksum = xxhash_rust::xxh3::xxh3_128(edited.as_bytes());
     fs::write(folder.join(format!("manifests/000009-{checksum:032x}.json")), edited).unwrap();
     refused(&new, &restore[..4], 1, "has format 99");
+}
+
+#[test]
+fn a_restore_that_has_to_refill_what_it_had_sent_still_finishes() {
+    let [old, mut new] = [1, 1].map(|nodes| Cluster::start(TESSERA, nodes));
+    let place = old.directory().join("backup").display().to_string();
+    save(&old, "facts", FACTS);
+    back_up(&old, &[&place]);
+    let restore = ["restore", &place, "--last-seen", "4"];
+    crash_at(&new, "restore-after-batch", &restore);
+    new.kill(0);
+    new.files(0).iter().for_each(|file| fs::remove_file(file).unwrap());
+    new.start_all();
+    wait_until("the loss is known", || new.status(0)["lost_batches"] != json!(null));
+    assert!(new.tessera(&restore).contains("as version 5"));
+    assert_eq!(new.tessera(&["export"]).matches("<a:p>").count(), 2);
 }
 
 /// The folder was written by release 0.1. Its first batch is `FACTS`, and its second was waiting for a run.

@@ -290,3 +290,35 @@ fn a_chunk_of_another_cluster_stops_nobody_and_is_not_collected() {
     let is_named = |path: &PathBuf| line.contains(path.file_name().unwrap().to_str().unwrap());
     assert!(cluster.files(knowing).iter().any(is_named), "{line}");
 }
+
+#[test]
+fn a_draft_that_came_and_went_in_a_lost_history_holds_up_no_purge() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    cluster.environment.push(("TESSERA_COLLECT_AFTER".into(), "1h".into()));
+    cluster.start_all();
+    cluster.init();
+    save_batches(&cluster, "early", 1);
+    cluster.copy_disks(&[0, 1]);
+    cluster.wait_ready();
+    let before = cluster.files(2);
+    assert_eq!(retried(|| cluster.put_batch(0, "tried?draft=trial", lines(100..103))).status, 201);
+    cluster.tessera(&["draft", "discard", "trial"]);
+    let chunk = cluster.files(2).into_iter().find(|it| !before.contains(it)).unwrap();
+    // The node writes its history file anew, without the draft.
+    cluster.kill(2);
+    cluster.start_all();
+    cluster.wait_ready();
+
+    cluster.start_on_copied_disks(&[0, 1]);
+    cluster.go_on_without(2);
+    cluster.wait_ready();
+    cluster.start_all();
+    cluster.wait_ready();
+    assert!(chunk.exists());
+    let mut purge = cluster.command(&["admin", "purge"]).spawn().unwrap();
+    wait_until("the purge has ended, or waits for an operator", || {
+        purge.try_wait().unwrap().is_some() || cluster.log(2).contains("so the purge waits")
+    });
+    _ = purge.kill();
+    assert!(purge.wait().unwrap().success() && !chunk.exists());
+}

@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Batch, Catalog, DraftIds, DraftRecord, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId,
+    Batch, Catalog, DraftIds, DraftRecord, EndedJobs, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId,
     StandingShapes, Version, Volume,
 };
 
@@ -41,6 +41,8 @@ pub enum Item {
     Drafts(DraftIds),
     /// The standing shapes, whenever they are set or cleared.
     Shapes(StandingShapes),
+    /// Accounts for chunks that no record names, such as those of a discarded draft. It is written when a draft ends, and with a new file.
+    Ended(EndedJobs),
 }
 
 /// What a history file consists of.
@@ -160,6 +162,15 @@ impl HistoryFile {
         labels.chain(volumes).map(|label| label.id.job).chain(uploads).collect()
     }
 
+    /// The jobs of which the earlier records tell all that they have saved.
+    pub fn ended_jobs(&self) -> Vec<EndedJobs> {
+        let ended = self.earlier.iter().filter_map(|record| match &record.item {
+            Item::Ended(jobs) => Some(jobs.clone()),
+            _ => None,
+        });
+        ended.collect()
+    }
+
     /// The purges that it tells of. Release 0.2 recorded none, so if the last of `now` is one of those, its version stands for it.
     pub fn purges(&self, now: &Catalog) -> Vec<Event> {
         let LastPurge { version, next_job } = now.last_purge;
@@ -211,6 +222,7 @@ impl HistoryFile {
                 replica.catalog.link_older(record);
             }
         }
+        earlier.retain(|it| !(self.is_in_doubt && matches!(it.item, Item::Ended(_))));
         let draft_ids = last_draft_ids(&earlier);
         let is_outdated = |it: &Record| matches!(it.item, Item::Drafts(_)) && it.at < draft_ids[&it.at.0].0;
         earlier.retain(|it| !is_outdated(it) && !it.item.is_in(&replica.catalog));
@@ -320,6 +332,7 @@ impl Item {
             Self::Draft(record) => catalog.has_drafted(record),
             Self::Drafts(ids) => *ids == catalog.draft_ids(),
             Self::Shapes(shapes) => shapes.number <= catalog.shapes.number,
+            Self::Ended(_) => false,
             Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
         }
     }
@@ -348,7 +361,7 @@ impl Item {
             Self::Draft(record) => vec![record.event()],
             Self::Shapes(shapes) => vec![Event::ShapesSet { number: shapes.number }],
             Self::Drafts(ids) => catalog.drafts_ended_in(ids),
-            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) => Vec::new(),
+            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) | Self::Ended(_) => Vec::new(),
         }
     }
 }
@@ -372,6 +385,9 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
     let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules).chain(shapes);
     let drafts = now.draft_records_since(before).into_iter().map(|record| Item::Draft(record.into()));
     let items = items.chain(drafts).chain(now.draft_ids_since(before).map(Item::Drafts));
+    // It comes last, so a file that has it has all that came before.
+    let is_due = before.drafts_ended != now.drafts_ended || before.is_created() != now.is_created();
+    let items = items.chain(is_due.then(|| Item::Ended(now.ended_jobs())));
     items.map(|item| Record { at, item }).collect()
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tessera_catalog::{Catalog, Command, Event, JobId};
+use tessera_catalog::{Catalog, Command, EndedJobs, Event, JobId};
 use tokio::time::{sleep, timeout};
 
 use super::confirm::{CONFIRM_TIME_MAX, Confirm};
@@ -17,15 +17,20 @@ use crate::{Consensus, Damage, Error};
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-/// The events that a catalog lacks; and if records may be missing, the jobs that those events account for.
-type Comparison = (Vec<Event>, Option<BTreeSet<JobId>>);
+pub(super) struct Comparison {
+    /// Those that the catalog lacks.
+    events: Vec<Event>,
+    /// If records may be missing, the jobs that those events account for.
+    recorded_jobs: Option<BTreeSet<JobId>>,
+    ended: Vec<EndedJobs>,
+}
 
 pub(super) fn compare(file: &mut HistoryFile, replica: &Replica, sealed: Vec<Record>) -> Comparison {
     tessera_failpoints::failpoint("history-before-comparing");
     let mut events = file.compare(replica, sealed);
     let claims = file.earlier_jobs().into_iter().map(|job| Event::Claimed { job });
     events.extend(claims.filter(|claim| replica.catalog.lacks(claim)));
-    (events, file.jobs_if_in_doubt())
+    Comparison { events, recorded_jobs: file.jobs_if_in_doubt(), ended: file.ended_jobs() }
 }
 
 impl Consensus {
@@ -96,16 +101,20 @@ impl Consensus {
         drop(own);
         let mut replica = replica;
         replica.catalog = view;
-        let (mut events, recorded_jobs) =
+        let Comparison { mut events, recorded_jobs, ended } =
             self.with_history(move |file| compare(file, &replica, records)).await?;
-        events.extend(unreadable);
+        let (unknown_chunks, listed) = (self.0.config.unknown_chunks.clone(), catalog.clone());
+        let chunks = blocking(move || unknown_chunks(&listed)).await?;
+        let chunks = if recorded_jobs.is_some() { chunks? } else { chunks.unwrap_or_default() };
+        let ours = chunks.iter().filter(|(_, has_trailer)| *has_trailer);
+        let jobs = BTreeSet::from_iter(ours.map(|(chunk, _)| chunk.job));
         if let Some(recorded_jobs) = recorded_jobs {
-            let unknown_chunks = self.0.config.unknown_chunks.clone();
-            let chunks = blocking(move || unknown_chunks(&catalog)).await??;
-            let ours = chunks.iter().filter(|(_, has_trailer)| *has_trailer);
-            let jobs = BTreeSet::from_iter(ours.map(|(chunk, _)| chunk.job));
             events.extend(jobs.difference(&recorded_jobs).map(|&job| Event::Uploaded { job }));
+        } else if unreadable.is_empty() {
+            let known = jobs.into_iter().filter(|job| ended.iter().any(|it| it.contains(*job)));
+            events.extend(known.map(|job| Event::Claimed { job }).filter(|claim| catalog.lacks(claim)));
         }
+        events.extend(unreadable);
         Ok(events)
     }
 

@@ -130,8 +130,9 @@ impl LeaderState {
         let gained = machines_that_reach(Reach::OtherVoters);
         let stays = self.handed_over_before.is_some_and(|(at, stay)| at.elapsed() < stay);
         let needed = catalog.copies.batch.max(catalog.copies.segment);
-        let is_in_the_way =
-            (gained > 1 && !stays) || (gained > 0 && machines_that_reach(Reach::Leader) < needed);
+        let is_asked = *self.node.0.unfit_in_term.lock() == Some(catalog.term);
+        let is_in_the_way = ((gained > 1 || is_asked) && !stays)
+            || (gained > 0 && machines_that_reach(Reach::Leader) < needed);
         // The last leader may have handed over for the same reason.
         let is_new = |node: &NodeId| self.predecessor.as_ref() != Some(&catalog.nodes[node].profile.address);
 

@@ -105,7 +105,7 @@ impl Disks {
                     Item::Ledger(ledger) => named.extend(ledger.volumes.iter().flat_map(|it| it.files())),
                     Item::Draft(record) => disks.drafts.note(at, *record),
                     Item::Shapes(shapes) if shapes.number > disks.shapes.number => disks.shapes = shapes,
-                    Item::Shapes(_) | Item::Drafts(_) => {}
+                    Item::Shapes(_) | Item::Drafts(_) | Item::Ended(_) => {}
                     Item::Change(event) => drop(disks.changes.insert(event)),
                     Item::RuleSet(rules) => drop(disks.rule_sets.insert(RulesId::of(&rules), rules)),
                 }

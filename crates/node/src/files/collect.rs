@@ -237,6 +237,7 @@ impl FileStore {
     }
 
     fn is_unknown_chunk(&self, catalog: &Catalog, folder: &str, id: FileId) -> bool {
-        catalog.never_opened(id.job) && may_be_chunk(&self.path(folder, id))
+        let is_settled = catalog.is_claimed(id.job) && catalog.is_purged(id);
+        catalog.never_opened(id.job) && !is_settled && may_be_chunk(&self.path(folder, id))
     }
 }

@@ -41,6 +41,8 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     /// The environment of every process started from now on, such as `TESSERA_WORKERS`.
     pub environment: Vec<(String, String)>,
+    /// Whether each node is started in [a folder of its own](Self::working_folder).
+    pub has_own_working_folders: bool,
 }
 
 impl Cluster {
@@ -60,6 +62,7 @@ impl Cluster {
             directory: TempDir::with_prefix("tessera-").expect("a temporary folder"),
             ports: Ports::reserve(),
             seeds: nodes,
+            has_own_working_folders: false,
             processes: (0..nodes).map(|_| None).collect(),
             environment: SETTINGS.map(|(name, value)| (name.to_owned(), value.to_owned())).into(),
         }
@@ -91,6 +94,10 @@ impl Cluster {
         let mut command = self.command(&["node", "--stop-with-stdin", "--seeds", &seeds.join(",")]);
         command.args(["--listen", &self.address(node), "--machine", &format!("machine-{node}")]);
         command.arg("--data").arg(self.data(node)).envs(environment.iter().copied());
+        if self.has_own_working_folders {
+            fs::create_dir_all(self.working_folder(node)).expect("a folder can be made");
+            command.current_dir(self.working_folder(node));
+        }
         self.processes[node] = Some(command.stdin(Stdio::piped()).stderr(log).spawn().expect("the binary"));
     }
 
@@ -221,6 +228,11 @@ impl Cluster {
     /// A folder for the test's own files, which holds the nodes' too.
     pub fn directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    /// What `/proc/self/cwd` is to a node, so that one path can lead each node to another place.
+    pub fn working_folder(&self, node: usize) -> PathBuf {
+        self.directory().join(format!("machine-{node}"))
     }
 
     /// A node's data directory.

@@ -65,13 +65,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             _ => error,
         }
     })?;
-    let mut lost = client.refillable_batches()?;
-    while !lost.is_empty() {
-        refill(&client, &archive, &manifest, &lost, &backup)?;
-        // Several drafts may have lost a batch with one id, and only the first of those is listed.
-        if std::mem::replace(&mut lost, client.refillable_batches()?) == lost || lost.is_empty() {
-            return Ok(());
-        }
+    // A restore that was interrupted may have lost a batch that it had sent.
+    if refill_all(&client, &archive, &manifest, &backup)? && !client.status()?.unfinished_restore {
+        return Ok(());
     }
     let last_seen = args.last_seen.ok_or_else(|| {
         bad_input(format!(
@@ -135,6 +131,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let first = client.version(Some(last_seen + 1))?;
     let (version, triples) = (first.version, count(first.triples));
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))
+}
+
+/// Returns whether the cluster had lost any batch.
+fn refill_all(client: &Client, archive: &Archive, manifest: &Manifest, backup: &str) -> anyhow::Result<bool> {
+    let mut refilled = Vec::new();
+    // Several drafts may have lost a batch with one id, and only the first of those is listed.
+    while let lost = client.refillable_batches()?
+        && !lost.is_empty()
+        && lost != refilled
+    {
+        refill(client, archive, manifest, &lost, backup)?;
+        refilled = lost;
+    }
+    Ok(!refilled.is_empty())
 }
 
 /// Sends those of the `lost` batches that the backup has as they were, and fails if any are left.

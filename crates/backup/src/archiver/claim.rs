@@ -1,0 +1,134 @@
+//! Keeps a cluster that was started from copies of another's disks out of that one's archive.
+//!
+//! By its disks such a copy is the original after a full stop. So each new group of voters claims the archive in a file there, and
+//! does without it on either sign of an original: the last claim came from quite other addresses, or its group is alive and objects.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{ArchiveClaim, ArchiveNote};
+use tessera_node::Node;
+use tokio::time::sleep;
+
+use super::leader::Leader;
+use crate::Archive;
+use crate::store::if_sound;
+
+const FILE: &str = "writer.json";
+const LOOK_EVERY: Duration = Duration::from_millis(1500);
+const TIME_TO_OBJECT: Duration = Duration::from_secs(5);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Claim {
+    group: u64,
+    /// Those of its members and seeds.
+    addresses: BTreeSet<String>,
+    /// The group whose claim this one has overwritten while it held the archive.
+    objects_to: Option<u64>,
+}
+
+impl Claim {
+    pub fn of(node: &Node) -> Self {
+        let mut addresses = own_addresses(node);
+        addresses.extend(node.consensus.local().nodes.values().map(|it| it.profile.address.clone()));
+        Self { group: node.consensus.group(), addresses, objects_to: None }
+    }
+}
+
+/// The catalog of a copy may still have the addresses of the original's members.
+fn own_addresses(node: &Node) -> BTreeSet<String> {
+    node.config.seeds.iter().chain([&node.config.advertise]).cloned().collect()
+}
+
+impl Archive {
+    /// One that is damaged counts as none.
+    fn claim(&self) -> anyhow::Result<Option<Claim>> {
+        let Some(bytes) = if_sound(self.read(FILE, None))? else { return Ok(None) };
+        let read = serde_json::from_slice::<(Claim, String)>(&bytes).ok();
+        Ok(read.filter(|(claim, sum)| checksum(claim) == *sum).map(|(claim, _)| claim))
+    }
+
+    fn set_claim(&self, claim: &Claim) -> anyhow::Result<()> {
+        self.put(FILE, serde_json::to_vec(&(claim, checksum(claim)))?.into())
+    }
+
+    /// An operator has named this place, so addresses no longer count. A group that is alive still objects.
+    pub(super) fn renew_claim(&self, own: &Claim) -> anyhow::Result<()> {
+        self.claim()?.filter(|last| last.group != own.group).map_or(Ok(()), |_| self.set_claim(own))
+    }
+}
+
+fn checksum(claim: &Claim) -> String {
+    crate::store::checksum(&serde_json::to_vec(claim).expect("it is plain data"))
+}
+
+impl Leader {
+    pub(super) fn claim(&self) -> ArchiveClaim {
+        self.archiver.node.consensus.local().archive.as_ref().map(|it| it.claim).unwrap_or_default()
+    }
+
+    pub(super) async fn keep_objecting(&self) {
+        loop {
+            if self.claim() == ArchiveClaim::Held
+                && let Ok(archive) = self.archiver.open(&self.place).await
+            {
+                _ = self.hold(&archive).await;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Fails unless this group may change the archive.
+    pub(super) async fn hold(&self, archive: &Arc<Archive>) -> anyhow::Result<()> {
+        let (node, place) = (&self.archiver.node, &self.place);
+        let last = archive.with(Archive::claim).await?;
+        let own = Claim::of(node);
+        let (group, state) = (own.group, self.claim());
+        if state == ArchiveClaim::Held
+            && last.as_ref().is_some_and(|it| (it.group, &it.addresses) == (group, &own.addresses))
+        {
+            return Ok(());
+        }
+        // After the reading, so that a group never objects to its own successor.
+        self.catalog().await?;
+        ensure!(node.consensus.group() == group, "the voters have changed");
+        let is_held = match state {
+            ArchiveClaim::Refused => false,
+            _ if last.as_ref().is_some_and(|it| it.objects_to == Some(group)) => false,
+            ArchiveClaim::Held => {
+                let objects_to =
+                    last.and_then(|it| if it.group == group { it.objects_to } else { Some(it.group) });
+                archive.with(move |it| it.set_claim(&Claim { objects_to, ..own })).await?;
+                true
+            }
+            ArchiveClaim::Due => {
+                if let Some(last) = last
+                    .as_ref()
+                    .filter(|it| it.group != group && it.addresses.is_disjoint(&own_addresses(node)))
+                {
+                    bail!(
+                        "{place} was last written from other addresses, such as {}. If this cluster has moved from there, \
+                         repeat `tessera admin archive {place}`. If it is a copy, name another place, or --off",
+                        last.addresses.first().map_or("", String::as_str)
+                    );
+                }
+                archive.with(move |it| it.set_claim(&own)).await?;
+                if last.is_some() {
+                    sleep(TIME_TO_OBJECT).await;
+                }
+                archive.with(Archive::claim).await?.is_none_or(|now| now.group == group)
+            }
+        };
+        self.note(ArchiveNote::Claim(if is_held { ArchiveClaim::Held } else { ArchiveClaim::Refused }))
+            .await?;
+        ensure!(
+            is_held,
+            "another cluster, on copies of the same disks, writes to {place}. Name another place, or --off. \
+             Or stop that cluster, and repeat `tessera admin archive {place}`"
+        );
+        Ok(())
+    }
+}
