@@ -20,7 +20,4 @@ A backup does not say which release made it. So the updates in restored drafts a
 
 ## A node of 0.4 that was killed
 Its log ends in commands, and does not say which were refused. This release refuses other commands than 0.4 did, so to replay them might drop an acknowledged batch.
-A second frozen state machine would be over twice the size of the first (3,650 lines). So [the rule of 0.4](catalog-format.md#no-second-copy) stands: such a log is never replayed.
-
-At first the node refused to start. But then one machine that was dead during the upgrade, or any snapshot of a running disk, would have needed the old binary.
-So the log counts as a damaged one, for which recovery allows, and the directory keeps format 14 until the node has the catalog from the others. If too many were killed, the nodes wait, say so, and 0.4 can still fold their logs.
+At first such a log counted as a damaged one, and if too many nodes had been killed, 0.4 had to fold their logs. Now [a second frozen state machine](bugs/killed-nodes-needed-the-old-release.md) replays it.

@@ -49,7 +49,7 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
 }
 
 pub fn parse_converted<T: DeserializeOwned>(body: Option<Vec<u8>>) -> io::Result<T> {
-    parse(&body.ok_or_else(|| unsupported("it is not of data format 13"))?)
+    parse(&body.ok_or_else(|| unsupported("it is not of the data format that it claims"))?)
 }
 
 pub fn unsupported(why: impl std::fmt::Display) -> io::Error {

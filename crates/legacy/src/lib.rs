@@ -5,9 +5,10 @@
 //! only add to that one, so this crate needs to know nothing of the live types. `None` means that the bytes are not of format 13.
 //!
 //! An old log ends in commands, and does not say which of them were refused. Only the state machine that wrote it can tell, so
-//! `catalog` is a copy of that. See `journal/catalog-format.md`.
+//! `catalog` is a copy of that. `fourth` is the same for release 0.4, whose log ends so if it was killed. See `journal/catalog-format.md`.
 
 mod catalog;
+mod fourth;
 mod log;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Batch, Event, Label, Rules, Version};
+pub use crate::fourth::log::log_of_fourth_release;
 pub use crate::log::log;
 
 #[derive(Serialize, Deserialize)]

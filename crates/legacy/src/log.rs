@@ -8,7 +8,7 @@ use crate::catalog::{Catalog, Command, Outcome, Refusal};
 use crate::{Epoch, by_name, by_position};
 
 /// For how many entries a proposal was remembered, and might be repeated.
-const WINDOW: u64 = 4096;
+pub const WINDOW: u64 = 4096;
 
 #[derive(Deserialize)]
 enum Write {
@@ -21,10 +21,10 @@ enum Write {
 struct Entry(LogId, Payload);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct LogId {
+pub struct LogId {
     /// The term.
-    leader_id: u64,
-    index: u64,
+    pub leader_id: u64,
+    pub index: u64,
 }
 
 #[derive(Deserialize)]
@@ -35,7 +35,7 @@ enum Payload {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Membership {
+pub struct Membership {
     configs: Vec<BTreeSet<u64>>,
     nodes: BTreeMap<u64, Location>,
 }
@@ -47,9 +47,9 @@ struct Location {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredMembership {
-    log_id: Option<LogId>,
-    membership: Membership,
+pub struct StoredMembership {
+    pub log_id: Option<LogId>,
+    pub membership: Membership,
 }
 
 #[derive(Serialize, Deserialize)]

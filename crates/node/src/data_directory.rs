@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use tessera_disk as disk;
 
 use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
@@ -28,8 +28,7 @@ pub const HISTORY: &str = "history";
 pub const CATALOG: &str = "catalog";
 
 /// Creates the directory if need be, and locks it for as long as the returned file is open.
-/// A node that `is_alone` among its seeds has nobody to get the catalog from.
-pub fn claim(directory: &Path, is_alone: bool) -> anyhow::Result<File> {
+pub fn claim(directory: &Path) -> anyhow::Result<File> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     set_aside_if(&directory.join("FORMAT"), Path::is_dir)?;
     let mut file = disk::create(File::options().read(true).append(true), &directory.join("FORMAT"))?;
@@ -44,11 +43,6 @@ pub fn claim(directory: &Path, is_alone: bool) -> anyhow::Result<File> {
     let found = String::from_utf8_lossy(&found);
     match number_of(&found) {
         _ if found.trim_end() == FORMAT => {}
-        // The old release must still start on a directory whose log it has not folded, unless the cluster can do without that log.
-        Some(FORMAT_EXTENDED) if let Err(error) = tessera_consensus::check_logs(&directory.join(CATALOG)) => {
-            ensure!(!is_alone, "nothing in it has been changed, as its log was {error}");
-            tracing::warn!("this node needs the catalog from the others, as its own log was {error}");
-        }
         // New, torn by a power loss, or about to be converted. Everything else here is checked when it is read.
         None | Some(FORMAT_CONVERTED | FORMAT_EXTENDED) => shut_out_earlier_releases(&file)?,
         Some(other) => {
@@ -63,15 +57,10 @@ pub fn claim(directory: &Path, is_alone: bool) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// Gives a claimed directory this build's format, unless it has that.
-pub fn shut_out_earlier_releases(mut claim: &File) -> io::Result<()> {
-    let text = format!("{FORMAT}\n").into_bytes();
-    if disk::read(claim, 0, claim.metadata()?.len() as usize)? != text {
-        claim.set_len(0)?;
-        claim.write_all(&text)?;
-        claim.sync_all()?;
-    }
-    Ok(())
+fn shut_out_earlier_releases(mut claim: &File) -> io::Result<()> {
+    claim.set_len(0)?;
+    claim.write_all(format!("{FORMAT}\n").as_bytes())?;
+    claim.sync_all()
 }
 
 /// Takes away the rights of other users from a directory that an operator or an earlier release has made. Its group may be meant to read it.
@@ -170,11 +159,11 @@ pub async fn until_lost(directory: &Path, claim: &File) -> io::Error {
 #[test]
 fn a_directory_in_use_or_of_another_format_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    let refusal = || claim(directory.path(), true).unwrap_err().to_string();
-    let first = claim(directory.path(), true).unwrap();
+    let refusal = || claim(directory.path()).unwrap_err().to_string();
+    let first = claim(directory.path()).unwrap();
     assert!(refusal().contains("another node"));
     drop(first);
-    claim(directory.path(), true).unwrap();
+    claim(directory.path()).unwrap();
     fs::write(directory.path().join("FORMAT"), "tessera data format 99\n").unwrap();
     assert!(refusal().contains("format 99") && refusal().contains("later build"));
     fs::write(directory.path().join("FORMAT"), "tessera data format 7\n").unwrap();

@@ -13,7 +13,6 @@ use tessera_peer::{Network, offset_port};
 use tessera_read::Reads;
 use tessera_sandbox::entry;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
 /// How long the requests under way may take to finish when the node is told to stop.
@@ -44,22 +43,12 @@ pub fn serve_as_sandbox() -> std::io::Result<()> {
 async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Result<Sequel> {
     let secret = config.secret().context("cannot read the secret")?;
     let tls = config.tls.as_ref().map(tessera_http::tls_acceptor).transpose().context("cannot set up TLS")?;
-    let is_alone = config.seeds.iter().all(|seed| *seed == config.advertise);
-    let claim = data_directory::claim(&config.data, is_alone)
+    let claim = data_directory::claim(&config.data)
         .with_context(|| format!("cannot use the data directory {}", config.data.display()))?;
     let clients = listen(&config.listen).await?;
     let peers = listen(&offset_port(&config.listen, 1)?).await?;
 
     let node = Node::open(config, Network::new(secret.as_ref()).with_urgent_threads()?).await?;
-    let (mut catalogs, format) = (node.consensus.watch(), claim.try_clone()?);
-    tokio::spawn(async move {
-        if catalogs.wait_for(|catalog| catalog.is_created()).await.is_ok()
-            && let Ok(Err(error)) =
-                spawn_blocking(move || data_directory::shut_out_earlier_releases(&format)).await
-        {
-            tracing::warn!(%error, "cannot note the data directory's format");
-        }
-    });
     let reads = Reads::start(&node);
     let (versions, searched) = (reads.versions.clone(), reads.versions.clone());
     let uploads = Uploads::start(

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tessera_testkit::cluster::{Cluster, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, retried};
 
 use crate::third_release::{answers, assert_answers, last_closure, old, put, start, unpacked_from};
 use crate::{TESSERA, get, refused};
@@ -56,27 +56,25 @@ fn its_backup_its_archive_and_a_salvage_of_its_directories_are_restored() {
 }
 
 #[test]
-fn a_directory_on_which_it_was_killed_catches_up_and_until_then_stays_as_it_can_start_on_it() {
+fn a_directory_on_which_it_was_killed_long_ago_catches_up() {
     let mut cluster = unpacked_from("0.4", "curated", 3);
-    let format = |cluster: &Cluster| fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap();
-    put(&cluster, "killed", 2);
-    cluster.start_node(2, &[]);
-    wait_until("it says what to do", || cluster.get(2, "/readyz").text.contains("stop it with SIGTERM"));
-    assert_eq!(format(&cluster), "tessera data format 14\n");
     for comes_back_later in [false, true] {
         if comes_back_later {
             cluster.kill(2);
-            put(&cluster, "killed", 2);
         }
+        put(&cluster, "killed", 2);
         start(&mut cluster);
         assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
-        wait_until("it has the new format", || format(&cluster).contains("15"));
+        assert_eq!(fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap(), "tessera data format 15\n");
     }
+}
 
-    let mut lone = Cluster::stopped(TESSERA, 1);
-    fs::rename(old(&cluster, "killed"), lone.data(0)).unwrap();
-    lone.start_all();
-    assert!(!lone.wait_for_exit(0).success() && lone.log(0).contains("stop it with SIGTERM"));
+#[test]
+fn nothing_is_missing_if_all_its_nodes_were_killed() {
+    let mut cluster = unpacked_from("0.4", "crashed", 3);
+    start(&mut cluster);
+    assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
+    assert_publishes_the_draft(&cluster, &cluster);
 }
 
 #[test]

@@ -6,6 +6,7 @@ FIRST_PORT must be below 10000, such as 2100. The nodes call their old addresses
 
 import json
 import os
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -77,6 +78,14 @@ def curated(cluster: Any) -> None:
     noted.write_text(json.dumps(earlier | answers, indent=0, sort_keys=True))
 
 
+def crashed(cluster: Any) -> None:
+    """The same, but all nodes are killed, so their logs end in commands."""
+    curated(cluster)
+    cluster.kill([0, 1, 2])
+    for name in ["backup", "archive", "killed"]:
+        shutil.rmtree(cluster.folder / name)
+
+
 def stale(cluster: Any) -> None:
     """The closure and the `owl-el` of 0.3, which 0.4 has taken over. The update in the draft `lapsed` has read them."""
     cluster.run("init", "--nodes", "1", "--rules", "owl-el", "--rules", "consent.srl")
@@ -108,6 +117,7 @@ def main() -> None:
             Path(name).write_text(third.PREFIXES + text)
         for story, size, binary in [
             (curated, 3, FOURTH_RELEASE),
+            (crashed, 3, FOURTH_RELEASE),
             (cliques, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:

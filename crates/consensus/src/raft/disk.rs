@@ -6,7 +6,7 @@
 //! All that is synced together is one record. So a crash can tear only the last, which nobody was told of.
 //!
 //! What a command does may change with any release, so none replays another's entries. A node that is stopped [folds](fold) its
-//! log into a snapshot. Only for data format 13, whose releases did not, is there a frozen copy of the state machine.
+//! log into a snapshot. The logs of releases up to 0.4 are replayed by frozen copies of their state machines.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,6 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::checked::{self, Sound};
@@ -112,53 +113,70 @@ pub fn fold(path: &Path) -> io::Result<()> {
     load(path)?.map_or(Ok(()), |replica| save(path, replica))
 }
 
-enum Record {
-    Writes(Vec<Write>),
-    Legacy(Vec<u8>),
+/// A [`Write`] of any release since 0.4.
+#[derive(Deserialize)]
+enum Outline {
+    Append(IgnoredAny),
+    Truncate(IgnoredAny),
+    Replace { release: String },
+}
+
+struct Record {
+    is_of_format_13: bool,
+    body: Vec<u8>,
 }
 
 fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
     record_file::read(path, |bytes| match checked::check(bytes)? {
-        Sound::Current(body) => match checked::parse(body) {
-            Ok(writes) => Ok(Record::Writes(writes)),
-            Err(error) => Err(io::Error::new(error.kind(), format!("{error}. {WAY_ON}"))),
-        },
-        Sound::Legacy(body) => Ok(Record::Legacy(body.to_vec())),
+        Sound::Current(body) => Ok(Record { is_of_format_13: false, body: body.to_vec() }),
+        Sound::Legacy(body) => Ok(Record { is_of_format_13: true, body: body.to_vec() }),
     })
+}
+
+fn parse(body: &[u8]) -> io::Result<Vec<Write>> {
+    checked::parse(body).map_err(|error| io::Error::new(error.kind(), format!("{error}. {WAY_ON}")))
 }
 
 /// Whether the file is sound, and starts with a snapshot from the purge of `version` or later.
 pub fn starts_after_purge(path: &Path, version: u64) -> bool {
     let records = read(path).ok().and_then(Option::<Vec<_>>::from_iter).unwrap_or_default();
-    let Some(Record::Writes(writes)) = records.first() else { return false };
+    let writes = records.first().and_then(|it| parse(&it.body).ok()).unwrap_or_default();
     matches!(writes.first(), Some(Write::Replace { snapshot: Some(it), .. }) if it.catalog.last_purge.version >= version)
 }
 
 /// The state after every entry in the file, committed or not. `None` if the instance never had any.
-/// A file of data format 13 is converted, all at once. If that cannot be written, the old one still serves.
+/// A file of a release up to 0.4 is converted, all at once. If that cannot be written, the old one still serves.
 pub fn load(path: &Path) -> io::Result<Option<Replica>> {
     let mut records = read(path)?;
     records.truncate(records.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
-    let (mut writes, mut legacy) = (Vec::new(), Vec::new());
-    for record in records {
-        match record.ok_or_else(|| damaged("a record fails its checksum"))? {
-            Record::Writes(more) => writes.extend(more),
-            Record::Legacy(body) => legacy.push(body),
-        }
-    }
-    if legacy.is_empty() {
-        return replay(writes);
-    }
-    let replica: Option<Replica> = checked::parse_converted(tessera_legacy::log(&legacy))?;
+    let records =
+        Option::<Vec<_>>::from_iter(records).ok_or_else(|| damaged("a record fails its checksum"))?;
+    let Some(is_of_format_13) = records.first().map(|it| it.is_of_format_13) else { return Ok(None) };
+    let bodies = Vec::from_iter(records.into_iter().map(|it| it.body));
+    let converted = match is_of_format_13 {
+        true => tessera_legacy::log(&bodies),
+        false => match checked::parse::<Vec<Outline>>(&bodies[0])?.first() {
+            Some(Outline::Replace { release }) if release == "0.4" => {
+                tessera_legacy::log_of_fourth_release(&bodies)
+            }
+            Some(Outline::Replace { .. }) => {
+                let writes: io::Result<Vec<_>> = bodies.into_iter().map(|body| parse(&body)).collect();
+                return replay(writes?.into_iter().flatten());
+            }
+            _ => return Ok(None),
+        },
+    };
+    let replica: Option<Replica> = checked::parse_converted(converted)?;
+    let format = if is_of_format_13 { 13 } else { 14 };
     match replica.clone().map(|replica| save(path, replica)) {
-        Some(Ok(())) => tracing::info!("converted the catalog's log from data format 13"),
+        Some(Ok(())) => tracing::info!("converted the catalog's log from data format {format}"),
         Some(Err(error)) => tracing::warn!(%error, "cannot store the catalog's log in the new format yet"),
         None => {}
     }
     Ok(replica)
 }
 
-fn replay(writes: Vec<Write>) -> io::Result<Option<Replica>> {
+fn replay(writes: impl IntoIterator<Item = Write>) -> io::Result<Option<Replica>> {
     let (mut written_by, mut first, mut later) = (String::new(), None, BTreeMap::new());
     let indexed = |entries: Vec<Entry>| entries.into_iter().map(|entry| (entry.log_id.index, entry));
     for write in writes {
@@ -194,7 +212,7 @@ fn the_entries_of_another_release_are_never_replayed_and_a_folded_log_has_none()
     let blank =
         Entry { log_id: crate::entry::LogId::new_term_index(7, 1), payload: openraft::EntryPayload::Blank };
     let as_another_release = || {
-        let Some(Some(Record::Writes(mut writes))) = read(&path).unwrap().pop() else { unreachable!() };
+        let mut writes = parse(&read(&path).unwrap().pop().flatten().unwrap().body).unwrap();
         let Write::Replace { release, .. } = &mut writes[0] else { unreachable!() };
         *release = "0.0".into();
         replay(writes)

@@ -4,8 +4,6 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use tessera_catalog::EDITION;
-
 use super::disk;
 use crate::recovery::Epoch;
 use crate::replica::Replica;
@@ -16,8 +14,6 @@ use crate::{is_passing, record_file};
 pub struct InstanceLogs {
     /// The best log of an earlier instance, with all its entries applied.
     pub earlier: Option<Replica>,
-    /// Why there is none, if another release could read one.
-    pub unfolded: Option<String>,
     /// False if that log's last entries never reached the disk, which is then not damaged for lacking them.
     pub is_stored: bool,
     /// The one group that the node may help to found. A restart or a new instance takes the offer back.
@@ -31,10 +27,8 @@ pub struct InstanceLogs {
 impl InstanceLogs {
     pub fn load(dir: &Path) -> io::Result<Self> {
         files_ending(dir, record_file::DRAFT)?.into_iter().try_for_each(fs::remove_file)?;
-        let earlier = best_log(dir)?;
         Ok(Self {
-            unfolded: earlier.is_none().then(|| check_logs(dir).err()).flatten().map(|why| why.to_string()),
-            earlier,
+            earlier: best_log(dir)?,
             is_stored: true,
             fenced_for: None,
             is_tidy: false,
@@ -57,30 +51,19 @@ fn files_ending(dir: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Deletes the logs that are no better. A damaged log counts as the one stale disk that recovery allows for.
-/// So does one that another release has not folded, and then that release's other logs do not count either.
 pub fn best_log(dir: &Path) -> io::Result<Option<Replica>> {
-    let (mut logs, mut is_any_unfolded) = (Vec::new(), false);
+    let mut logs = Vec::new();
     for path in instance_files(dir)? {
         match disk::load(&path) {
             Ok(replica) => logs.push((replica, path)),
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => is_any_unfolded = true,
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             Err(error) => tracing::error!(%error, path = %path.display(), "cannot read a log of the catalog"),
         }
     }
-    logs.retain(|(replica, _)| {
-        !is_any_unfolded || replica.as_ref().is_some_and(|it| it.catalog.edition == EDITION)
-    });
     logs.sort_by_key(|(replica, _)| replica.as_ref().map(|replica| (replica.epoch, replica.applied)));
     let best = logs.pop().and_then(|(replica, _)| replica);
     logs.into_iter().try_for_each(|(_, path)| fs::remove_file(path))?;
     Ok(best)
-}
-
-/// Fails if only the release that wrote them can read the logs in `dir`, as after it was killed.
-pub fn check_logs(dir: &Path) -> io::Result<()> {
-    let paths = instance_files(dir).unwrap_or_default();
-    let mut errors = paths.iter().filter_map(|path| disk::load(path).err());
-    errors.find(|error| error.kind() == io::ErrorKind::Unsupported).map_or(Ok(()), Err)
 }
 
 /// For a node that has stopped for good.

@@ -89,11 +89,7 @@ impl Consensus {
                 Some((bootstrap, slack))
             }
             Err(Wait(what)) => {
-                let unfolded =
-                    self.0.logs.lock().await.unfolded.clone().filter(|_| !self.local().is_created());
-                let advice = unfolded
-                    .map(|why| format!(". Before any override or salvage: this node's log was {why}"));
-                self.wait_for(what + &advice.unwrap_or_default());
+                self.wait_for(what);
                 None
             }
         }

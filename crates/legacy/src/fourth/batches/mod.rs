@@ -1,0 +1,227 @@
+mod record;
+
+use std::sync::Arc;
+
+use crate::fourth::api::{BatchKind, Effect, Purged};
+
+pub use self::record::{Batch, Chunk, NewChunk, Part, Position, Upload};
+use crate::fourth::refusal::require;
+use crate::fourth::{Catalog, Content, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, Slot};
+
+const EFFECTS_KEPT: usize = 10_000;
+
+impl Catalog {
+    pub fn batch(&self, id: &str) -> Result<&Batch, Refusal> {
+        let missing =
+            || if self.awaits(id) { Refusal::Restoring } else { Refusal::UnknownBatch(id.to_owned()) };
+        self.batches.get(id).map(Arc::as_ref).ok_or_else(missing)
+    }
+
+    pub fn live_batches(&self) -> impl Iterator<Item = &String> {
+        self.batches.iter().filter(|(_, batch)| batch.withdrawn.is_none()).map(|(id, _)| id)
+    }
+
+    pub fn pending_batches(&self) -> impl Iterator<Item = (&String, &Batch)> {
+        self.main.pending.iter().map(|id| (id, &*self.batches[id]))
+    }
+
+    pub fn pending_bytes(&self) -> u64 {
+        if self.main.pending.is_empty() { 0 } else { self.pending_bytes }
+    }
+
+    pub fn in_sequence<'a>(&self, batches: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+        let mut batches = Vec::from_iter(batches.into_iter().cloned());
+        batches.sort_by_cached_key(|id| self.batches[id].sequence);
+        batches
+    }
+
+    pub fn has_news(&self) -> bool {
+        if self.is_restoring() {
+            return !self.awaits_any();
+        }
+        self.main.rules != *self.rules_of(self.latest())
+            || !self.main.pending.is_empty()
+            || self.main.has_old_labels
+            || self.have_datasets_news()
+    }
+
+    pub fn position(&self) -> Position {
+        Position {
+            version: self.latest().version,
+            sequence: self.last_sequence,
+            withdrawals: self.pending_batches().filter(|(_, batch)| batch.withdrawn.is_some()).count(),
+            rules: RulesId::of(&self.main.rules),
+            labels_from: self.main.labels_from,
+        }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        let waits = |run: &crate::fourth::Run| run.finished.is_some() || self.main.next_draft.is_some();
+        self.attempt(Slot::Live).is_some_and(|attempt| attempt.sealed)
+            || self.main.run.as_ref().is_some_and(waits)
+    }
+
+    pub fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
+        let &Upload { content_hash, ref chunks, ref source, if_match, if_after, if_at, .. } = upload;
+        if let Some(before) = self.batches.get(id).cloned() {
+            return self.repeat_batch(job, id, &before, upload);
+        }
+        self.check_id_is_new(upload)?;
+        if if_after.is_some_and(|sequence| self.last_sequence > sequence)
+            || if_at.is_some_and(|it| it != self.position())
+        {
+            return Err(Refusal::Changed(self.latest().version));
+        }
+        let restored = self.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
+        if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
+            return Err(Refusal::Conflict(id.to_owned()));
+        }
+        if restored.is_some() && self.jobs.get(&job).is_some_and(|job| job.purpose == Purpose::Upload) {
+            return Err(Refusal::Restoring);
+        }
+        if restored.is_none() && self.awaits_parts() {
+            return Err(Refusal::Restoring);
+        }
+        if restored.is_none() {
+            self.check_unlike_drafts(id, upload)?;
+        }
+        self.check_unchanged(if_match)?;
+        self.check_unsealed()?;
+        if source.kind != BatchKind::Add {
+            self.check_unguarded()?;
+            if self.purge.is_some() {
+                return Err(Refusal::Purging);
+            }
+        }
+        self.finish(job)?;
+        let own = chunks.iter().map(|chunk| self.add_chunk(job, chunk));
+        let chunks: Vec<_> = own.chain(upload.packed.iter().copied().map(Ok)).collect::<Result<_, _>>()?;
+        require(chunks.iter().all(|it| it.file.job == job && self.files.contains_key(&it.file)), "its pack")?;
+        let created = restored.is_none();
+        let record = restored.unwrap_or_else(|| {
+            self.last_sequence += 1;
+            let (sequence, version) = (self.last_sequence, self.next_version());
+            Batch { content_hash, sequence, source: source.clone(), version, ..Batch::default() }
+        });
+        let mut batch = Batch { chunks, ..record };
+        let replaces_chunks = self.restore.as_mut().is_some_and(|it| it.left_here.remove(id).is_some());
+        if replaces_chunks {
+            let triples_left = batch.chunks.iter().map(|chunk| chunk.triples).sum();
+            batch.purged = batch.purged.map(|purged| Purged { triples_left, ..purged });
+        }
+        let outcome = batch.saved(created);
+        self.free_id_in_drafts(id, batch.sequence);
+        self.record_batch(id, batch);
+        if replaces_chunks {
+            self.drop_unused_chunks();
+        }
+        Ok(outcome)
+    }
+
+    pub fn check_id_is_new(&self, upload: &Upload) -> Result<(), Refusal> {
+        let may_be = upload.new_through < self.ledger.end().sequence;
+        if may_be { Err(Refusal::Superseded) } else { Ok(()) }
+    }
+
+    pub fn repeat_batch(
+        &mut self,
+        job: JobId,
+        id: &str,
+        before: &Batch,
+        upload: &Upload,
+    ) -> Result<Outcome, Refusal> {
+        if before.content_hash != upload.content_hash {
+            return Err(Refusal::Conflict(id.to_owned()));
+        }
+        self.close(job);
+        Ok(before.saved(false))
+    }
+
+    pub fn save_batches(
+        &mut self,
+        job: JobId,
+        pack: &NewFile,
+        batches: &[(String, Upload)],
+    ) -> Result<(), Refusal> {
+        self.check_unsealed()?;
+        self.add_new_file(job, pack, Content::Chunk)?;
+        let mut is_used = false;
+        for (id, upload) in batches {
+            let mut next = self.clone();
+            if let Ok(Outcome::Saved { created: true, .. }) = next.save_batch(job, id, upload) {
+                *self = Self { jobs: std::mem::take(&mut self.jobs), ..next };
+                is_used |= !upload.packed.is_empty();
+            }
+        }
+        if !is_used {
+            self.files.remove(&pack.label.id);
+        }
+        self.finish(job).map(drop)
+    }
+
+    pub fn record_batch(&mut self, id: &str, batch: Batch) {
+        if batch.changed_in() > self.latest().version {
+            self.pending_bytes = self.pending_bytes() + batch.record_bytes(&id.to_owned()) as u64;
+            self.main.pending.insert(id.to_owned());
+        }
+        self.batches.insert(id.to_owned(), Arc::new(batch));
+    }
+
+    pub fn add_chunk(&mut self, job: JobId, new: &NewChunk) -> Result<Chunk, Refusal> {
+        self.add_new_file(job, &new.file, Content::Chunk)?;
+        Ok(Chunk { file: new.file.label.id, triples: new.triples, part: None })
+    }
+
+    pub fn note_effect(&mut self, id: &str, effect: Effect) -> Result<(), Refusal> {
+        self.effects.insert((self.batch(id)?.sequence, id.to_owned()), effect);
+        if self.effects.len() > EFFECTS_KEPT {
+            self.effects = self.effects.without_min().1;
+        }
+        Ok(())
+    }
+
+    pub fn withdraw(&mut self, id: &str, if_match: Option<u64>) -> Result<u64, Refusal> {
+        let batch = self.batch(id)?;
+        if let Some(version) = batch.withdrawn {
+            self.give_up_if_lost(id);
+            return Ok(version);
+        }
+        match (batch.purged.is_some(), self.is_batch_lost(batch), &self.purge) {
+            (true, false, _) => return Err(Refusal::Purged(id.to_owned())),
+            (true, true, Some(_)) => return Err(Refusal::PurgeNeeds(id.to_owned())),
+            _ => {}
+        }
+        self.check_unchanged(if_match)?;
+        self.check_unsealed()?;
+        let version = self.next_version();
+        let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
+        self.record_batch(id, batch);
+        self.set_back_for_withdrawal(id)?;
+        self.give_up_if_lost(id);
+        Ok(version)
+    }
+
+    pub fn set_rules(&mut self, rules: &Rules, at_ms: u64) -> Result<u64, Refusal> {
+        self.check_unsealed()?;
+        self.check_own_id(rules)?;
+        self.change_rules(rules, at_ms);
+        self.set_back_for_rules()?;
+        Ok(self.next_version())
+    }
+
+    pub fn has_all_changes(&self, version: u64) -> bool {
+        let mut later = self.main.versions.range(version.saturating_add(1)..);
+        (self.version(version).is_some() || version <= self.ledger.end().version)
+            && (version >= self.ledger.last_change && !self.is_restoring() && self.main.pending.is_empty())
+            && !self.main.has_old_labels
+            && later.all(|(_, record)| record.batches.is_empty() && record.withdrawn.is_empty())
+    }
+
+    pub fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {
+        since.filter(|version| !self.has_all_changes(*version)).map_or(Ok(()), |it| Err(Refusal::Changed(it)))
+    }
+
+    pub fn check_unsealed(&self) -> Result<(), Refusal> {
+        if self.is_sealed() { Err(Refusal::Sealed) } else { self.check_no_publication() }
+    }
+}

@@ -1,0 +1,135 @@
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::DraftRun;
+use crate::fourth::Slot::Side;
+use crate::fourth::{Catalog, Refusal, Report, RunState};
+
+const REPORTS_KEPT: usize = 4;
+const TURN_MICROS: u64 = 5_000_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WaitingRun {
+    id: u64,
+    draft: String,
+    changes: Option<usize>,
+    paused: Option<DraftRun>,
+}
+
+impl Catalog {
+    pub fn start_draft_run(
+        &mut self,
+        name: &str,
+        (rebase, changes): (bool, Option<usize>),
+        at_ms: u64,
+    ) -> Result<u64, Refusal> {
+        self.check_restored(name)?;
+        let draft = self.draft(name)?;
+        if rebase && (draft.base != self.latest().version || self.has_caught_up(draft)) {
+            self.rebase(name);
+        }
+        let draft = self.draft(name)?;
+        let count = changes.unwrap_or(draft.changes.len());
+        if count > draft.changes.len() {
+            return Err(Refusal::Superseded);
+        }
+        let preview = self.closure_of_draft(draft, changes).and_then(|number| self.previews.get(&number));
+        let done = preview.map(|it| it.run).filter(|run| draft.reports.contains_key(run));
+        let running = self.side.as_ref().filter(|side| side.draft == name && side.changes == count);
+        let will_do = |it: &&WaitingRun| it.draft == name && [changes, Some(count)].contains(&it.changes);
+        let waiting = self.run_queue.iter().find(will_do);
+        if let Some(run) = done.or(running.map(|side| side.run.id)).or(waiting.map(|it| it.id)) {
+            return Ok(run);
+        }
+        let report = Report { version: draft.base, started_ms: at_ms, ..Report::default() };
+        let id = self.new_run_id();
+        let reports = &mut self.draft_mut(name).reports;
+        let oldest = reports.keys().nth_back(REPORTS_KEPT - 1).copied().unwrap_or(0);
+        reports.retain(|run, report| *run >= oldest || report.state == RunState::Running);
+        reports.insert(id, Arc::new(report));
+        self.run_queue.push(WaitingRun { id, draft: name.to_owned(), changes, paused: None });
+        Ok(id)
+    }
+
+    pub fn advance_drafts(&mut self) {
+        if self.drafts.is_empty() || self.is_restoring() || self.has_lost_history() {
+            return self.discard_scratch_drafts();
+        }
+        for (name, draft) in &self.drafts.clone() {
+            let is_kept = draft.base >= self.last_purge.version && self.closure(draft.base).is_some();
+            if !is_kept && draft.base != self.latest().version {
+                self.rebase(name);
+            }
+        }
+        self.discard_scratch_drafts();
+        let urgent = self.publication().map(|(_, name)| name.clone());
+        let may_run =
+            |draft: &str| urgent.as_ref().is_none_or(|name| draft == name) || super::is_scratch_draft(draft);
+        let may_go = |it: &WaitingRun| may_run(&it.draft);
+        if self.side.as_ref().is_some_and(|it| !may_run(&it.draft)) && self.run_queue.iter().any(may_go) {
+            self.pause_side_run();
+        }
+        if self.run_queue.iter().any(|it| may_go(it) && !self.is_running(&it.draft))
+            && self.has_had_its_turn()
+        {
+            self.pause_side_run();
+        }
+        while self.side.is_none()
+            && let Some(next) = self.run_queue.iter().position(may_go)
+        {
+            match self.run_queue.remove(next) {
+                WaitingRun { id, draft, changes, paused: None } => self.begin_draft_run(id, draft, changes),
+                WaitingRun { paused, .. } => self.side = paused,
+            }
+        }
+    }
+
+    fn has_had_its_turn(&self) -> bool {
+        let report = self.run(Side).filter(|run| run.attempt.is_some()).and_then(|run| self.report(run.id));
+        report.is_some_and(|report| {
+            let first = report.attempts.back().map_or(0, |attempt| attempt.from_round);
+            let rounds = report.rounds.iter().rev().take_while(|round| round.round >= first);
+            rounds.map(|round| round.micros).sum::<u64>() >= TURN_MICROS && !self.checkpointed(Side).fixpoint
+        })
+    }
+
+    fn pause_side_run(&mut self) {
+        self.end_attempt(Side, "another draft has its turn");
+        let Some(side) = self.side.take() else { return };
+        let later = Vec::from_iter(self.run_queue.extract_if(.., |it| it.draft == side.draft));
+        let (id, draft, changes) = (side.run.id, side.draft.clone(), Some(side.changes));
+        self.run_queue.push(WaitingRun { id, draft, changes, paused: Some(side) });
+        self.run_queue.extend(later);
+    }
+
+    pub fn draft_runs(&self) -> impl DoubleEndedIterator<Item = &DraftRun> {
+        self.run_queue.iter().flat_map(|it| &it.paused).chain(&self.side)
+    }
+
+    pub fn draft_runs_mut(&mut self) -> impl Iterator<Item = &mut DraftRun> {
+        self.run_queue.iter_mut().flat_map(|it| &mut it.paused).chain(&mut self.side)
+    }
+
+    pub(super) fn forget_paused_work(&mut self, name: &str) {
+        let own = self.run_queue.iter_mut().filter(|it| it.draft == name);
+        for paused in Vec::from_iter(own.filter_map(|it| it.paused.take())) {
+            self.drop_closure(paused.run.closure);
+        }
+    }
+
+    pub fn cancel_waiting_run(&mut self, run: u64, at_ms: u64) {
+        let waiting = self.run_queue.extract_if(.., |it| it.id == run).next();
+        self.drop_closure(waiting.and_then(|it| it.paused?.run.closure));
+        let report = self.report_of_mut(run).expect("a run that waits has a report");
+        (report.state, report.ended_ms) = (RunState::Cancelled, Some(at_ms));
+    }
+
+    pub(super) fn end_runs_of(&mut self, name: &str) {
+        self.forget_paused_work(name);
+        self.run_queue.retain(|waiting| waiting.draft != name);
+        if self.is_running(name) {
+            self.end_run(Side, "the draft is gone", RunState::Cancelled, 0);
+        }
+    }
+}

@@ -1,0 +1,288 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use crate::fourth::api::{KeyedHash, Purged};
+use serde::{Deserialize, Serialize};
+
+use crate::fourth::change_log::ChangeLog;
+use crate::fourth::refusal::require;
+use crate::fourth::{
+    Batch, Catalog, Chunk, Content, Event, Health, Holder, JobId, NewChunk, NewFile, NodeId, Purpose,
+    Refusal, Report, Run, RunState, Slot, Volume,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub run: u64,
+    pub through: u64,
+    pub rewritten: Option<Arc<BTreeMap<String, Vec<Chunk>>>>,
+    #[serde(default)]
+    pub volumes: Arc<Vec<Arc<Volume>>>,
+    #[serde(default)]
+    pub sealed_graphs: Arc<BTreeSet<String>>,
+    #[serde(default)]
+    pub found: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RewrittenVolumes {
+    pub revision: u64,
+    pub volumes: Arc<Vec<Arc<Volume>>>,
+    pub files: Vec<NewFile>,
+    pub graphs: Arc<BTreeSet<String>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastPurge {
+    pub version: u64,
+    pub next_job: JobId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remaining {
+    Kept(Chunk),
+    New(NewChunk),
+    Packed(Chunk),
+}
+
+impl Catalog {
+    pub fn running_purge(&self) -> Option<&Purge> {
+        self.purge.as_ref().filter(|purge| self.main.run.as_ref().is_some_and(|run| run.id == purge.run))
+    }
+
+    pub fn purge_to_rewrite(&self) -> Option<&Purge> {
+        self.running_purge().filter(|purge| purge.rewritten.is_none())
+    }
+
+    pub fn chunks_to_load(&self, id: &str) -> &[Chunk] {
+        let rewritten = self.purge.as_ref().and_then(|purge| purge.rewritten.as_ref()?.get(id));
+        rewritten.unwrap_or(&self.batches[id].chunks)
+    }
+
+    pub fn must_erase(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.erased < self.last_purge.version)
+            && !self.is_incomplete()
+    }
+
+    pub fn accept_purge(&mut self, at_ms: u64, runs_first: bool) -> Result<u64, Refusal> {
+        if self.is_restoring() {
+            return Err(Refusal::Restoring);
+        }
+        self.give_up_publication(at_ms);
+        let through = self.last_sequence;
+        let mut found = self.purge.as_ref().and_then(|purge| purge.found);
+        if runs_first && self.purge.is_none() && self.has_news() {
+            found = Some(self.latest().version);
+            self.start_run(false, at_ms);
+        }
+        let run = match self.purge.clone() {
+            Some(purge) if purge.through == through && !self.have_drafts_outgrown_purge() => {
+                return Ok(purge.run);
+            }
+            Some(purge) => {
+                if self.running_purge().is_some() {
+                    self.start_over("the purge was extended to later batches");
+                }
+                self.drop_purge();
+                purge.run
+            }
+            None => {
+                let version = self.next_version() + u64::from(self.main.run.is_some());
+                self.add_report(Report {
+                    version,
+                    rebuild: true,
+                    from_batches: true,
+                    started_ms: at_ms,
+                    ..Report::default()
+                })
+            }
+        };
+        for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.purged.is_none()) {
+            let purged =
+                Purged { triples_sent: batch.triples(), triples_left: batch.triples(), version: None };
+            self.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
+        }
+        self.make_sealed_final();
+        let (volumes, sealed_graphs) = Default::default();
+        self.purge = Some(Purge { run, through, rewritten: None, volumes, sealed_graphs, found });
+        self.accept_purge_of_drafts();
+        Ok(run)
+    }
+
+    pub fn note_keyed_hashes(&mut self, run: u64, hashes: &[(String, KeyedHash)]) -> Result<(), Refusal> {
+        self.purge_to_rewrite().filter(|purge| purge.run == run).ok_or(Refusal::Superseded)?;
+        for (id, hash) in hashes {
+            let mut batch = Batch::clone(self.batch(id)?);
+            batch.source.traces.keyed_hash.get_or_insert(*hash);
+            self.batches.insert(id.clone(), Arc::new(batch));
+        }
+        Ok(())
+    }
+
+    pub fn rewrite_batches(
+        &mut self,
+        job: JobId,
+        run: u64,
+        through: u64,
+        batches: &BTreeMap<String, Vec<Remaining>>,
+        RewrittenVolumes { revision, volumes, files, graphs }: &RewrittenVolumes,
+    ) -> Result<(), Refusal> {
+        if self.purge_to_rewrite().is_none_or(|purge| (purge.run, purge.through) != (run, through))
+            || *revision != self.ledger.revision
+            || self.drafts_to_rewrite().is_some()
+        {
+            return Err(Refusal::Superseded);
+        }
+        self.finish(job)?;
+        files.iter().try_for_each(|file| self.add_new_file(job, file, Content::Chunk))?;
+        let ranges = |volume: &Arc<Volume>| (volume.after, volume.through, volume.labels.is_empty());
+        require(volumes.iter().map(ranges).eq(self.ledger.volumes.iter().map(ranges)), "every volume")?;
+        require(volumes.iter().all(|volume| self.has_files_of(volume)), "the files of the volumes")?;
+        let mut rewritten = BTreeMap::new();
+        for (id, remaining) in batches {
+            let batch = self.batch(id)?.clone();
+            require(batch.sequence <= through && batch.withdrawn.is_none(), "a live batch before the purge")?;
+            let record = |chunk: &Remaining| match chunk {
+                Remaining::Kept(kept) => {
+                    require(batch.chunks.contains(kept) && kept.part.is_none(), "its own chunk")
+                        .map(|()| *kept)
+                }
+                Remaining::New(new) => self.add_chunk(job, new),
+                Remaining::Packed(new) => {
+                    require(new.file.job == job && self.files.contains_key(&new.file), "a new pack")
+                        .map(|()| *new)
+                }
+            };
+            rewritten.insert(id.clone(), remaining.iter().map(record).collect::<Result<_, _>>()?);
+        }
+        let is_packed =
+            |batch: &Batch| batch.sequence <= through && batch.chunks.iter().any(|it| it.part.is_some());
+        let mut packed = self.live_batches().filter(|id| is_packed(&self.batches[*id]));
+        require(packed.all(|id| rewritten.contains_key(id)), "no old pack to be kept")?;
+        drop(packed);
+        let (rewritten, volumes, sealed_graphs) =
+            (Some(Arc::new(rewritten)), volumes.clone(), graphs.clone());
+        self.purge = self.purge.take().map(|purge| Purge { rewritten, volumes, sealed_graphs, ..purge });
+        Ok(())
+    }
+
+    pub fn rewrite_again(&mut self, reason: &str) {
+        self.start_over(reason);
+        self.purge.as_mut().expect("a purge is running").rewritten = None;
+        self.keep_only_stand_ins_of(self.last_purge.version);
+    }
+
+    pub fn check_remains(&self) -> Result<(), Refusal> {
+        let Some(purge) = self.running_purge() else { return Ok(()) };
+        purge.rewritten.as_ref().ok_or(Refusal::Unfinished)?;
+        let open = self
+            .live_batches()
+            .flat_map(|id| self.chunks_to_load(id))
+            .chain(self.rewritten_in_drafts())
+            .map(|chunk| chunk.file);
+        let mut files = open.chain(purge.volumes.iter().flat_map(|volume| volume.files()));
+        let short = files.find(|id| !self.has_copies(&self.files[id]));
+        short.map_or(Ok(()), |id| Err(Refusal::ShortOfCopies(id)))
+    }
+
+    pub fn publish_purge(&mut self, version: u64, changes_nothing: bool) {
+        let Some(Purge { through, volumes, sealed_graphs, found, .. }) = self.running_purge().cloned() else {
+            return;
+        };
+        for (id, batch) in self.batches.clone().into_iter().filter(|(_, batch)| batch.sequence <= through) {
+            let chunks =
+                if batch.withdrawn.is_some() { Vec::new() } else { self.chunks_to_load(&id).to_vec() };
+            let triples_left = chunks.iter().map(|chunk| chunk.triples).sum();
+            let purged = Purged { triples_sent: batch.triples(), triples_left, version: Some(version) };
+            self.batches.insert(id, Arc::new(Batch { chunks, purged: Some(purged), ..Batch::clone(&batch) }));
+        }
+        self.erase_sources(through, &sealed_graphs);
+        self.replace_volumes(volumes, version);
+        self.publish_purge_of_drafts();
+        self.purge = None;
+        self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
+        let before = found.and_then(|found| self.step_from(found)).filter(|step| step.version + 1 == version);
+        self.drop_all_before(version);
+        self.record_step_to_purge(changes_nothing);
+        before.inspect(|step| self.keep_additions_of(step, changes_nothing));
+        self.drop_old_previews();
+    }
+
+    pub fn drop_all_before(&mut self, version: u64) {
+        self.drop_closures_before(version);
+        self.drop_unused_chunks();
+        self.erase_reports();
+        let next_job = JobId(self.next_job);
+        self.last_purge = LastPurge { version, next_job };
+        self.settle(Event::Purged { version, next_job });
+        self.forget_spared();
+    }
+
+    pub fn drop_closures_before(&mut self, version: u64) {
+        let is_of_a_version = |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge);
+        self.jobs = self.jobs.clone().into_iter().filter(|(_, job)| !is_of_a_version(&job.purpose)).collect();
+        self.drafts.clone().keys().for_each(|name| self.rebase(name));
+        (self.tags, self.named_until) = Default::default();
+        while let Some(earlier) = self.main.closures.first_entry().filter(|entry| *entry.key() < version) {
+            let closure = earlier.remove();
+            self.drop_closure(Some(closure));
+        }
+        self.keep_only_stand_ins_of(version);
+        self.main.change_log = ChangeLog::starting_at(version);
+    }
+
+    pub fn erased(&mut self, holder: Holder, version: u64) -> Result<(), Refusal> {
+        self.check_current(holder)?;
+        let is_last = version >= self.last_purge.version;
+        let node = self.node_mut(holder.node)?;
+        node.erased = node.erased.max(version);
+        node.holds_up_purges &= !is_last;
+        Ok(())
+    }
+
+    pub fn advance_purges(&mut self) {
+        if let Some(run) = self.purge.as_ref().filter(|_| self.main.run.is_none()).map(|purge| purge.run) {
+            self.main.run = Some(Run::new(run));
+            self.report_mut(Slot::Live).version = self.next_version();
+        }
+        let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);
+        let is_done = |report: &Report| {
+            let mut unerased = self.nodes.iter().filter(|(_, node)| node.erased < report.version);
+            !unerased.any(|(_, node)| node.health == Health::Up || node.holds_up_purges)
+                && self.unerased_archive(report.version).is_none()
+        };
+        for run in Vec::from_iter(erasing.filter(|(_, report)| is_done(report)).map(|(run, _)| *run)) {
+            Arc::make_mut(&mut self.reports[&run]).state = RunState::Published;
+        }
+    }
+
+    pub fn end_waiting_purge(&mut self, state: RunState, at_ms: u64) {
+        if let Some(run) =
+            self.purge.as_ref().filter(|_| self.running_purge().is_none()).map(|purge| purge.run)
+        {
+            let report = Arc::make_mut(&mut self.reports[&run]);
+            (report.state, report.ended_ms) = (state, Some(at_ms));
+            self.drop_purge();
+        }
+    }
+
+    pub fn drop_purge(&mut self) {
+        (self.purge, self.draft_purge) = (None, None);
+        self.keep_only_stand_ins_of(self.last_purge.version);
+        self.drop_unused_chunks();
+    }
+
+    pub fn drop_unused_chunks(&mut self) {
+        let left_here = self.restore.iter().flat_map(|restore| restore.left_here.values().flatten());
+        let of_drafts =
+            self.draft_batches().flat_map(|(_, batch)| &batch.chunks).chain(self.rewritten_in_drafts());
+        let chunks = self.batches.values().flat_map(|batch| &batch.chunks).chain(left_here).chain(of_drafts);
+        let sealed = self.ledger.volumes.iter().flat_map(|volume| volume.files());
+        let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.file).chain(sealed));
+        let unused =
+            self.files.iter().filter(|(id, file)| file.content == Content::Chunk && !used.contains(id));
+        for id in Vec::from_iter(unused.map(|(id, _)| *id)) {
+            self.files.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+use serde::{Deserialize, Serialize};
+
+use crate::fourth::{FileId, JobId, NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the cluster has not been created yet; run `tessera init`")]
+    NotCreated,
+    #[error("the cluster exists already")]
+    AlreadyCreated,
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error("this disk was removed from the cluster; empty it to join as a new node")]
+    Removed,
+    #[error("node {0} is running on this data directory, or on a copy of it; stop it, or use an empty one")]
+    DiskInUse(NodeId),
+    #[error("node {0} is down or has restarted")]
+    NodeLost(NodeId),
+    #[error("node {0} still holds data, and can go only once it is drained")]
+    NotDrained(NodeId),
+    #[error("only {machines} machines would be left for {copies} copies")]
+    TooFewMachines { machines: usize, copies: usize },
+    #[error("job {0} is closed")]
+    Closed(JobId),
+    #[error("the attempt or its coordinator has been superseded")]
+    Superseded,
+    #[error("a run is finishing its version; wait for it, or stop it with `tessera run --cancel`")]
+    Sealed,
+    #[error("the run has been set back already, and is to publish first")]
+    Guarded,
+    #[error("replacements and patches wait until the purge has published")]
+    Purging,
+    #[error(
+        "batch {0} is from before a purge, and can no longer be withdrawn; delete its triples with a patch"
+    )]
+    Purged(String),
+    #[error(
+        "a purge waits for the lost batch {0}; to withdraw that, first stop the purge with `tessera run --cancel`"
+    )]
+    PurgeNeeds(String),
+    #[error("node {0} has yet to erase what was purged")]
+    NotErased(NodeId),
+    #[error("batch {0} was saved before with other content")]
+    Conflict(String),
+    #[error("version {0} is not the latest with every saved batch and withdrawal")]
+    Changed(u64),
+    #[error("there is no batch {0}")]
+    UnknownBatch(String),
+    #[error("version {0} is not kept")]
+    VersionDropped(u64),
+    #[error("part of version {0} is lost, and a later version takes its place")]
+    VersionLost(u64),
+    #[error("a restore has not finished; if it was interrupted, run `tessera restore` again")]
+    Restoring,
+    #[error("only an empty cluster can be restored into")]
+    NotEmpty,
+    #[error("this cluster's restore is of backup {backup}, with version {last_seen} as the last seen")]
+    OtherRestore { backup: String, last_seen: u64 },
+    #[error(
+        "the cluster has lost {lost}, which is on the disk of {nodes}; take it back with `tessera salvage` and `tessera restore`"
+    )]
+    LostHistory { lost: String, nodes: String },
+    #[error(
+        "the cluster has lost {lost}, which is in its archive; take it back with `tessera restore {place}`"
+    )]
+    ArchiveAhead { lost: String, place: String },
+    #[error("the cluster has restarted, and is being compared with its archive in {0}")]
+    ComparingArchive(String),
+    #[error("the cluster would still lack {0}; salvage from more disks, or say --accept-data-loss")]
+    StillLost(String),
+    #[error(
+        "the disk of {0} has a cluster's batches; get them out with `tessera salvage`, and then empty it"
+    )]
+    HasBatches(String),
+    #[error("no run is in progress")]
+    NoRun,
+    #[error("no report of run {0}")]
+    UnknownRun(u64),
+    #[error("run {run} has published version {version} already")]
+    Published { run: u64, version: u64 },
+    #[error("an attempt is using these partitions")]
+    Busy,
+    #[error("file {0} is short of copies")]
+    ShortOfCopies(FileId),
+    #[error("partition {0} is short of whole copies")]
+    PartitionShortOfCopies(u32),
+    #[error("the closure omits the saved batch {0}")]
+    OmitsBatch(String),
+    #[error("the closure ignores a withdrawal or a change of rules")]
+    Outdated,
+    #[error("the attempt has not reached its last fixpoint")]
+    Unfinished,
+    #[error("the command makes no sense: {0}")]
+    Invalid(String),
+    #[error(
+        "{0} is its cluster's only voter, and a node that joins it must be one of its seeds; start one, or restart it with more --seeds"
+    )]
+    ClusterOfOne(String),
+    #[error(
+        "without node {0}, only half of the voters or fewer would be up; start or remove those that are down first"
+    )]
+    NeededForQuorum(NodeId),
+    #[error(
+        "the restore has published version {0} under other rules; change them with `tessera admin rules`"
+    )]
+    RestoredUnderOtherRules(u64),
+    #[error(
+        "the lost batch {lost} would undo or join {by}, which has since replaced its graph and been purged; say --accept-data-loss to restore such batches as withdrawn"
+    )]
+    ReplacedSince { lost: String, by: String },
+    #[error("a later request of an operator, or a new leader, has ended this request's turn")]
+    TurnIsOver,
+    #[error(
+        "the lost batch {lost} may hold triples that {by} has since removed, and a purge has erased which those were; say --accept-data-loss to restore such batches as withdrawn, or --keep-lost-batches to take them as they are"
+    )]
+    RemovedSince { lost: String, by: String },
+    #[error(
+        "the backup has both sides of a forked history, one of which may hold triples that {0} has removed on the other, and a purge has erased which those were; salvage from the disks of one side, or say --keep-lost-batches to take both as they are"
+    )]
+    TwoHistories(String),
+    #[error("a cluster that has lost history takes a backup only as a whole")]
+    NeedsWholeHistory,
+    #[error("there is no draft {0}")]
+    UnknownDraft(String),
+    #[error("there is no dataset {0}")]
+    UnknownDataset(String),
+    #[error("dataset {0} exists already, with other graphs or rules; drop it first")]
+    OtherDataset(String),
+    #[error("there are {0} datasets already; drop one first")]
+    TooManyDatasets(usize),
+    #[error("there are {0} drafts already; publish or discard one first")]
+    TooManyDrafts(usize),
+    #[error("all drafts together have at most {0}; publish or discard one first")]
+    DraftsFull(String),
+    #[error("there is another draft {0}")]
+    OtherDraft(String),
+    #[error("there is no tag {0}")]
+    UnknownTag(String),
+    #[error("{tag} is the tag of version {version}; delete it first, or choose another name")]
+    TagInUse { tag: String, version: u64 },
+    #[error("the version {version} that had the tag {tag} was lost, or did not come through a restore")]
+    TagLost { tag: String, version: u64 },
+    #[error("a purge drops all earlier versions, and some have tags: {0}. Delete those, or say --drop-tags")]
+    Tagged(String),
+    #[error("a purge is about to drop all versions so far; tag one once it has published")]
+    TagDuringPurge,
+    #[error("draft {0} is being published, and other changes wait for that")]
+    Publishing(String),
+}
+
+pub fn require(condition: bool, expected: &str) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(Refusal::Invalid(format!("expected {expected}"))) }
+}
