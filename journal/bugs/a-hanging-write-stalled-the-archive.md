@@ -6,6 +6,6 @@
 
 **Fix.** Each single call of a node to a folder has the limit (`backup/calls`), which replaces the one for reads. What is abandoned is one call, as with a request to a bucket that is never answered.
 
-**Test.** `so_is_a_write` in `cli/tests/backup/archive_faults.rs`.
+**Test.** `a_write_that_hangs_for_good_is_given_up`.
 
 **Cost.** A call that takes over 10 s is repeated, with 10 s more each time.

@@ -165,7 +165,7 @@ fn a_read_that_hangs_for_good_is_reported_and_repeated() {
 }
 
 #[test]
-fn so_is_a_write() {
+fn a_write_that_hangs_for_good_is_given_up() {
     let cluster = Cluster::start(crate::TESSERA, 1);
     let [backup, place] = ["backup", "archive"].map(|it| cluster.directory().join(it).display().to_string());
     save(&cluster, "facts", FACTS);
@@ -174,8 +174,6 @@ fn so_is_a_write() {
     fs::create_dir_all(format!("{place}/chunks")).unwrap();
     assert!(Command::new("mkfifo").arg(&chunk).status().unwrap().success());
     cluster.tessera(&["admin", "archive", &place]);
-    wait_until("it is reported", || cluster.status(0)["archive"].to_string().contains("does not answer"));
-    fs::remove_file(chunk).unwrap();
     catch_up(&cluster);
     assert_restores_alike(&cluster, &place);
 }
