@@ -249,7 +249,7 @@ impl Archive {
     pub(crate) fn read(&self, path: &str, range: Option<Range<u64>>) -> anyhow::Result<Bytes> {
         if let Some(path) = self.folder.as_ref().map(|folder| folder.join(path)) {
             self.calls
-                .make(move || anyhow::Ok(disk::open_unwatched(&path).iter().for_each(disk::forget_cached)))?;
+                .make(move || anyhow::Ok(disk::open_unwatched(&path).inspect(disk::forget_cached).is_ok()))?;
         }
         let options = GetOptions::new().with_range(range);
         let read = self.calls.wait(async { self.store.get_opts(&path.into(), options).await?.bytes().await });
