@@ -2,11 +2,6 @@
 
 The review of 0.4 listed these. Each mend below was worked through against the code, and none was built.
 
-## Labels count the hidden nodes of a mixed file
-- **Number each graph by itself.** The cutter of TriG counts brackets without knowing the graph, so that pieces can be parsed at once. It would have to resolve every graph's name.
-- **Write a keyed hash of the number.** This is the likeliest mend, and only `Scope::write_anonymous` would change. But labels are part of the hash that tells a retry. So two first tries, a retry after a restore and a file
-  that is sent `again` all need one key, and a batch of 0.4 needs none. That takes a secret among the standing settings, and the key in the batch's record.
-
 ## What a purge does not reach
 - **Ids, graphs' names, rules and shapes.** Versions list batches by id for good, and blank nodes take their labels from it. `erase` fails and names such a place if it has the whole term.
 - **Hashes confirm a guess at a whole batch.** Without the hash, a late retry of an erased batch could not be told from other content.

@@ -49,7 +49,7 @@ paths:
         - { name: hold, in: query, schema: { type: integer }, description: "A random number. The import is not saved yet, but held for up to 12 hours, for a request that gives that number as `with`." }
         - { name: with, in: query, schema: { type: integer }, description: "The imports of the same release that are held under this number are saved together with this batch." }
         - { name: held, in: query, schema: { type: integer, default: 0 }, description: "How many those are. It is a 412 if they must be sent again." }
-        - { name: tenth, in: query, schema: { type: boolean }, description: "With `replace` in a draft: publishing is a 409 if the batch would then leave under a tenth of its graph." }
+        - { name: tenth, in: query, schema: { type: boolean }, description: "With `replace`: a 409 if the batch would leave under a tenth of its graph. In a draft, publishing gets that answer." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
@@ -1231,6 +1231,7 @@ components:
         triples: { type: integer, description: Repeats and deletions included. }
         version: { type: integer, description: "The first version that holds it, or 0 while it is in a draft." }
         sequence: { type: integer, description: Rises in the order in which batches take effect. A draft counts its own from 1. A token that is confined to datasets has numbers of its own. }
+        left_out: { type: string, description: "Only in the answer to an upload: what the document has that its syntax makes no triples of, such as keys that a JSON-LD context does not define." }
     Written:
       type: object
       description: The last three say what the batch did at its place in the order, once a version holds it.
@@ -1240,6 +1241,7 @@ components:
         triples: { type: integer }
         version: { type: integer }
         sequence: { type: integer }
+        left_out: { $ref: "#/components/schemas/Batch/properties/left_out" }
         added: { type: integer, description: "The triples that came into a graph, once for each graph." }
         deleted: { type: integer, description: "The triples that left a graph, once for each graph." }
         still_holding: { type: integer, description: "The triples that it was to delete and did not add again, and that its version has all the same." }

@@ -239,7 +239,7 @@ class Cluster(Closure):
             raise InputError("a published version never changes: connect without `version`")
         done = self._run(arguments, stdin)
         for line in done.stderr.decode().splitlines():
-            if line.startswith("not found"):
+            if line.startswith(("not found", "left out")):
                 warnings.warn(line, stacklevel=3)
         return done
 

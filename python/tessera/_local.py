@@ -63,8 +63,11 @@ class _Local(Closure):
         with self._extending:
             # To read a file again would double its blank nodes.
             given = {(_identity(file), graph): file for file in [*files, *map(str, imported)]}
-            self._native = self._native.extended([file for key, file in given.items() if key not in self._read], graph)
+            unread = [file for key, file in given.items() if key not in self._read]
+            self._native, notices = self._native.extended(unread, graph)
             self._read.update(given)
+        for notice in notices:
+            warnings.warn(notice, stacklevel=3)
 
     def _export(self, path: str, canonical: bool) -> None:
         self._native.export(path, canonical)

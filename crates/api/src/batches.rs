@@ -15,6 +15,9 @@ pub struct Batch {
     pub version: u64,
     /// Rises in the order in which batches take effect. A draft counts its own from 1.
     pub sequence: u64,
+    /// Only in the answer to an upload: what the document has that its syntax makes no triples of, in words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_out: Option<String>,
 }
 
 /// The answer to an update, or to a write to `/store`.

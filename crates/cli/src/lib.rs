@@ -15,5 +15,6 @@ pub mod progress;
 pub mod shapes;
 pub mod table;
 mod terminal;
+mod unended;
 pub mod units;
 mod which_version;

@@ -2,6 +2,7 @@
 
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,7 @@ pub use crate::endings::Content;
 use crate::exit::{STDOUT_CLOSED, bad_input};
 use crate::progress::above_the_bar;
 use crate::terminal::Harmless;
+use crate::unended::Unended;
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// The system follows no more in one path.
@@ -57,7 +59,7 @@ pub fn can_be_taken_back(path: &Path) -> bool {
 
 /// A buffered writer. Dropped without [`Output::finish`], it leaves no file and keeps any older one.
 pub struct Output {
-    sink: BufWriter<Sink>,
+    sink: BufWriter<Unended<Sink>>,
     /// The file being written, and the name that it gets at the end.
     rename: Option<(TempPath, PathBuf)>,
 }
@@ -66,8 +68,12 @@ impl Output {
     /// Writes to stdout. If its reader goes away, the error ends the command quietly.
     pub fn stdout() -> Self {
         let stdout = io::stdout();
-        let sink: Box<dyn Write + Send> =
-            if stdout.is_terminal() { Box::new(Harmless::new(stdout)) } else { Box::new(stdout) };
+        // `Stdout` itself would pass on only whole lines.
+        let sink: Box<dyn Write + Send> = match stdout.as_fd().try_clone_to_owned() {
+            _ if stdout.is_terminal() => Box::new(Harmless::new(stdout)),
+            Ok(descriptor) => Box::new(File::from(descriptor)),
+            Err(_) => Box::new(stdout),
+        };
         Self::new(Sink::Stdout(sink), None)
     }
 
@@ -91,7 +97,7 @@ impl Output {
 
     /// Writes what is still buffered, and gives the file its name.
     pub fn finish(self) -> anyhow::Result<()> {
-        let file = match self.sink.into_inner().map_err(io::IntoInnerError::into_error)? {
+        let file = match self.sink.into_inner().map_err(io::IntoInnerError::into_error)?.end()? {
             Sink::Plain(file) => file,
             Sink::Gzip(encoder) => encoder.finish()?,
             Sink::Zstd(encoder) => encoder.finish()?,
@@ -104,7 +110,7 @@ impl Output {
     }
 
     fn new(sink: Sink, rename: Option<(TempPath, PathBuf)>) -> Self {
-        Self { sink: BufWriter::with_capacity(BUFFER_BYTES, sink), rename }
+        Self { sink: BufWriter::with_capacity(BUFFER_BYTES, Unended::new(sink)), rename }
     }
 }
 
@@ -223,4 +229,24 @@ fn a_file_appears_only_when_it_is_finished() {
         assert_eq!(folder.path().read_dir().unwrap().count(), usize::from(finished));
     }
     assert_eq!(zstd::decode_all(File::open(path).unwrap()).unwrap(), b"whole");
+}
+
+#[test]
+fn what_cannot_be_taken_back_ends_within_a_triple_unless_it_is_finished() {
+    use std::os::fd::AsRawFd;
+    for (finished, expected) in
+        [(false, "<a> <b> <c> .\n<d> <e> <f>"), (true, "<a> <b> <c> .\n<d> <e> <f> .\n")]
+    {
+        let (reader, writer) = io::pipe().unwrap();
+        let mut output =
+            Output::create(format!("/dev/fd/{}", writer.as_raw_fd()).as_ref(), Content::Triples).unwrap();
+        output.write_all(b"<a> <b> <c> .\n<d> <e> <f> .\n").unwrap();
+        if finished {
+            output.finish().unwrap()
+        } else {
+            drop(output)
+        }
+        drop(writer);
+        assert_eq!(io::read_to_string(reader).unwrap(), expected);
+    }
 }

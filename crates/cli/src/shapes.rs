@@ -42,6 +42,7 @@ pub(crate) fn read_with(options: &Options, files: &[PathBuf], data: &[PathBuf]) 
                 return Err(bad_input(format!("{} is too large for shapes: is it data?", file.display())));
             }
         }
+        source.notices().iter().for_each(crate::output::tell);
     }
     for iri in wanted.iter().filter(|iri| supplied.contains(iri)) {
         text.extend(format!("<{iri}> {} {} .\n", oxrdf::vocab::rdf::TYPE, Shapes::INCLUDED).bytes());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::handler::Handler;
-use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode, Version};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
@@ -23,7 +23,7 @@ use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
 use crate::batch_ids::StoredId;
-use crate::body::{in_turn, while_wanted};
+use crate::body::{check_length, in_turn, while_wanted};
 use crate::confinement::unknown_batch;
 use crate::guards::under_same_guards;
 use crate::if_match::if_match;
@@ -137,16 +137,18 @@ async fn save(
         ));
     }
     let is_of_release = part != Part::Own || !with.is_empty();
+    let target = |graph| Target {
+        uploads: uploads.clone(),
+        reads: reads.clone(),
+        caller: caller.clone(),
+        draft: draft.clone(),
+        graph,
+    };
+    let is_judged_now = tenth && replace && part != Part::Dropped && draft.0.is_none();
+    let size_test = is_judged_now.then(|| target(graph.clone()).size_test());
     let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
         (None, None, graph) if is_of_release && replace && (graph.is_some() || part == Part::Own) => {
-            let target = Target {
-                uploads: uploads.clone(),
-                reads,
-                caller: caller.clone(),
-                draft: draft.clone(),
-                graph,
-            };
-            Some(target.condition(part, release.as_ref().unwrap_or(&own).clone(), with.clone()))
+            Some(target(graph).condition(part, release.as_ref().unwrap_or(&own).clone(), with.clone()))
         }
         _ if is_of_release => {
             return Err(Problem::bad_request(
@@ -191,6 +193,7 @@ async fn save(
         imports,
         again,
         condition,
+        size_test,
         is_patient: false,
         is_erasure: erasure,
         writable: caller.writable.clone(),
@@ -203,17 +206,6 @@ async fn save(
     }
     let batch = caller.acknowledgement(&uploads.node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
-}
-
-/// A client of HTTP/1.0 may end its body by closing, and that body would be taken for an empty one.
-pub(crate) fn check_length(version: Version, headers: &HeaderMap) -> Result<(), Problem> {
-    if version < Version::HTTP_11 && !headers.contains_key(CONTENT_LENGTH) {
-        return Err(Problem::new(
-            StatusCode::LENGTH_REQUIRED,
-            "an upload in HTTP/1.0 needs a Content-Length",
-        ));
-    }
-    Ok(())
 }
 
 /// Saves the body of a request as a batch, and says whether that is new.

@@ -8,7 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::Extensions;
+use axum::http::header::CONTENT_LENGTH;
+use axum::http::{Extensions, HeaderMap, StatusCode, Version};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
@@ -87,6 +88,17 @@ impl Drop for Paced {
             ));
         }
     }
+}
+
+/// A client of HTTP/1.0 may end its body by closing, and that body would be taken for an empty one.
+pub(crate) fn check_length(version: Version, headers: &HeaderMap) -> Result<(), Problem> {
+    if version < Version::HTTP_11 && !headers.contains_key(CONTENT_LENGTH) {
+        return Err(Problem::new(
+            StatusCode::LENGTH_REQUIRED,
+            "an upload in HTTP/1.0 needs a Content-Length",
+        ));
+    }
+    Ok(())
 }
 
 /// How long a body at `/sparql`, or one with shapes, may be. Only a writer who says its length may have so much room that others have to wait.

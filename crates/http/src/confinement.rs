@@ -14,7 +14,8 @@ use crate::{Caller, Role};
 
 /// Stands in a list for a batch that the caller does not know.
 pub(crate) fn unknown_batch() -> ListedBatch {
-    let batch = tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0 };
+    let batch =
+        tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0, left_out: None };
     ListedBatch {
         batch,
         source: Source::default(),

@@ -228,7 +228,10 @@ impl Parameters {
                 drafts.try_for_each(|(_, name)| parameters.draft.set(head, &name))?;
             }
             "application/sparql-query" => parameters.set("query", text()?)?,
-            "application/sparql-update" => parameters.set("update", text()?)?,
+            "application/sparql-update" => {
+                crate::body::check_length(head.version, &head.headers)?;
+                parameters.set("update", text()?)?;
+            }
             _ => {
                 let why = "send application/sparql-query, application/sparql-update or \
                     application/x-www-form-urlencoded, in UTF-8";

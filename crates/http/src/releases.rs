@@ -3,7 +3,7 @@
 //! An import's IRI is whatever a downloaded file says. So it gets only a graph that holds nothing, or only what an import has put there.
 //! Its graph is emptied on the same condition, and only if nothing imports it any more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -12,7 +12,7 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{BatchKind, Holdings, Part, Source, leaves_a_tenth};
 use tessera_catalog::{Batch, Catalog, Command, Refusal, ToDraft};
-use tessera_ingest::{Condition, Uploads};
+use tessera_ingest::{Condition, SizeTest, Uploads};
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Scope, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::{Prospect, Reads};
@@ -48,6 +48,22 @@ impl Target {
         Ok(found.map(
             |(id, it)| if knows(&it.source) { self.caller.shown_id(&id).to_owned() } else { String::new() },
         ))
+    }
+
+    /// Refuses a replacement that would leave under a tenth of the graph.
+    pub fn size_test(self) -> SizeTest {
+        let test = move |left: u64| async move {
+            let (catalog, knows) =
+                (self.uploads.node.catalog().await?, |source: &Source| self.caller.knows(source));
+            let held = self.reads.batches.size(&self.prospect(&catalog, &knows), 10 * left).await?;
+            if leaves_a_tenth(left, held) {
+                return Ok(());
+            }
+            Err(Error::Conflict(format!(
+                "it would leave {left} triples in place of {held}, which is under a tenth. Is it a failed download?"
+            )))
+        };
+        Box::new(move |left| test(left).boxed())
     }
 
     /// What must be so for a `part` of a `release` to be saved, `with` some of its imports that are held.
@@ -187,6 +203,7 @@ impl Publication<'_> {
         }
         if !self.force {
             self.check_withdrawn_imports(catalog, &view).await?;
+            self.check_passed_over_imports(catalog, &staying).await?;
             self.check_tenths(catalog, &staying).await?;
         }
         let Some(batch) = going.pop_first() else { return Ok(false) };
@@ -256,6 +273,43 @@ impl Publication<'_> {
             return Err(self.refusal(&format!(
                 "it withdraws the import {id}, which another release has come to need. Discard the draft, and withdraw that import's release again"
             )));
+        }
+        Ok(())
+    }
+
+    /// Refuses a release that has found an import in force, if another release of its graph has since replaced that.
+    async fn check_passed_over_imports(
+        &self,
+        catalog: &Arc<Catalog>,
+        batches: &[(&String, &Batch)],
+    ) -> Result<(), Problem> {
+        let replacements = batches.iter().filter(|it| it.1.source.kind == BatchKind::Replace);
+        let last = BTreeMap::from_iter(replacements.map(|it| (it.1.source.graph.as_ref(), *it)));
+        let releases =
+            last.values().filter(|(id, it)| it.source.part(id) == Part::Own && !it.source.imports.is_empty());
+        for (id, release) in Vec::from_iter(releases) {
+            let Some(sequence) = release.source.traces.drafted_after else { continue };
+            let mut pages = self.node.pages(catalog.clone(), sequence).only_from(|it| it.has_replacements);
+            let mut later = Vec::new();
+            while let Some(mut page) = pages.next().await? {
+                page.retain(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());
+                later.extend(page);
+            }
+            let is_rival = |other: &str| {
+                later.iter().any(|it| it.0 == other && it.1.source.graph == release.source.graph)
+            };
+            for (other, import) in &later {
+                if let Some(graph) = &import.source.graph
+                    && import.source.part(other) == Part::Import
+                    && release.source.imports.contains(graph)
+                    && !last.contains_key(&Some(graph))
+                    && import.source.release().is_some_and(is_rival)
+                {
+                    return Err(self.refusal(&format!(
+                        "its release {id} counts on what <{graph}> held, and another release has replaced that since. Ingest the release into the draft once more"
+                    )));
+                }
+            }
         }
         Ok(())
     }

@@ -103,6 +103,7 @@ fn standing(catalog: &Catalog) -> Result<&StandingShapes, Problem> {
 }
 
 async fn shapes_in(reads: &Reads, request: Request) -> Result<StandingShapes, Problem> {
+    crate::body::check_length(request.version(), request.headers())?;
     let bytes_max = bytes_max(request.extensions(), request.body());
     let bytes = axum::body::to_bytes(request.into_body(), bytes_max as usize).await.map_err(|error| {
         match error.into_inner().is::<http_body_util::LengthLimitError>() {

@@ -56,6 +56,8 @@ impl Caller {
             sent_as: None,
             request: None,
             transfer: None,
+            numbers_by_graph: true,
+            size_test: None,
             condition: None,
             is_patient: true,
             is_erasure: false,

@@ -99,6 +99,10 @@ pub struct NewBatch {
     pub request: Option<String>,
     /// If it is an update: what it does to whole graphs.
     pub transfer: Option<Box<tessera_api::Transfer>>,
+    /// For its record.
+    pub numbers_by_graph: bool,
+    /// Given the number of its triples, refuses it if those are too few.
+    pub size_test: Option<SizeTest>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
@@ -112,6 +116,9 @@ pub struct NewBatch {
     /// If it is an update that reads a draft: the request, as JSON.
     pub update: Option<DescribeUpdate>,
 }
+
+/// See [`NewBatch::size_test`].
+pub type SizeTest = Box<dyn FnOnce(u64) -> BoxFuture<'static, Result<(), Error>> + Send + Sync>;
 
 /// Gives what a draft keeps of an update, once all of its chunks have been taken.
 pub type DescribeUpdate = Box<dyn Fn() -> String + Send + Sync>;
@@ -179,7 +186,13 @@ impl Uploads {
         (format, charset): (Format, Option<String>),
         compression: Compression,
     ) -> Result<(bool, Batch), Error> {
-        let scope = new.scope()?;
+        let mut scope = new.scope()?;
+        // A file that is called RDF/XML may be JSON-LD.
+        if matches!(format, Format::TriG | Format::JsonLd | Format::RdfXml)
+            && self.was_numbered_as_a_whole(&new).await?
+        {
+            (scope, new.numbers_by_graph) = (scope.numbered_as_a_whole(), false);
+        }
         if format == Format::Patch {
             if new.kind == BatchKind::Replace {
                 return Err(Error::bad_input("a patch cannot replace a graph"));
@@ -197,7 +210,16 @@ impl Uploads {
         self.save_pieces(turn, new, pieces, pace).await
     }
 
-    /// The same for `chunks` that the client has [made](Chunk::encode_to_send) of its text.
+    /// Whether release 0.4 has saved the same file, which must then get the same blank nodes.
+    async fn was_numbered_as_a_whole(&self, new: &NewBatch) -> Result<bool, Error> {
+        let id = new.again.as_ref().unwrap_or(&new.id);
+        let catalog = self.node.catalog_with_batch(id).await?;
+        let in_any_draft = || catalog.drafts.values().find_map(|draft| draft.batch(id));
+        let first = catalog.batch_seen_from(new.draft.as_ref().map(|it| &*it.name), id).or_else(in_any_draft);
+        Ok(first.is_some_and(|it| !it.source.traces.numbers_by_graph))
+    }
+
+    /// As [`Self::save_text`], for `chunks` that the client has [made](Chunk::encode_to_send) of its text.
     pub async fn save_encoded(
         self: &Arc<Self>,
         turn: Turn,
@@ -218,10 +240,12 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
         let (_counted, room) = (self.receiving.one_more(), pieces.room());
-        tokio::select! {
+        let left_out = pieces.left_out.clone();
+        let (is_new, batch) = tokio::select! {
             saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
             error = pace.until_in_the_way(room) => Err(error),
-        }
+        }?;
+        Ok((is_new, Batch { left_out: left_out.get().cloned(), ..batch }))
     }
 
     /// The same for chunks, which are asked for on a thread that may block.

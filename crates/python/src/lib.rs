@@ -85,8 +85,13 @@ impl PyClosure {
         })
     }
 
-    /// The closure of this one and `files`. The two share what they have in common.
-    fn extended(&self, py: Python, files: Vec<PathBuf>, graph: Option<String>) -> PyResult<Self> {
+    /// The closure of this one and `files`. The two share what they have in common. It comes with what the user must be told.
+    fn extended(
+        &self,
+        py: Python,
+        files: Vec<PathBuf>,
+        graph: Option<String>,
+    ) -> PyResult<(Self, Vec<String>)> {
         self.with(py, move |mut this, stop| {
             let source = Source::open(&files, BadLines::Refuse)?.without_patches()?;
             let source = source.after_files(this.files_read).in_graph(graph.as_deref())?;
@@ -97,7 +102,7 @@ impl PyClosure {
             let input = || Ok(if stop.load(Relaxed) { None } else { source.next_chunk()? });
             let workers = this.workers();
             match this.stored.extend_until(stop, &this.rules, workers, tuning, input, |_, _, _| {}) {
-                Ok(stored) => Ok(Self { stored, ..this }),
+                Ok(stored) => Ok((Self { stored, ..this }, source.notices())),
                 Err(tessera_engine::Error::Host(error)) => Err(bad_input(error)),
                 Err(error) => Err(error.into()),
             }

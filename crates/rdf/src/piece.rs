@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use crate::chunk::SentChunk;
-use crate::document::{Document, Parse};
+use crate::document::{Document, LeftOut, Parse};
 use crate::line_ends::LineFeeds;
 use crate::lines::Census;
 use crate::turtle::{self, Cut, Cutter, Part};
@@ -25,6 +25,8 @@ pub struct Pieces<'a> {
     room: Room,
     /// For the prefixes that it declares.
     pub opening: Opening,
+    /// Its user must be told of this.
+    pub left_out: LeftOut,
     /// Once this is set, a parser that is busy is ended.
     pub is_cancelled: Arc<AtomicBool>,
 }
@@ -113,14 +115,16 @@ impl<'a> Pieces<'a> {
                 0,
             )
         };
-        Self { rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
+        let left_out =
+            if let Rest::Document(it, _) = &rest { it.left_out.clone() } else { LeftOut::default() };
+        Self { left_out, rest: Some(rest), piece_bytes: PIECE_BYTES, room, opening, is_cancelled }
     }
 
     /// The same for a `stream` of chunks that a client has [encoded](Chunk::encode_to_send). Parsing such a piece checks it.
     pub fn of_chunks(stream: impl Read + Send + 'a, scope: Scope, budget: &Budget) -> Self {
         let rest = Some(Rest::Chunks(BufReader::new(Box::new(stream)), scope));
-        let (opening, is_cancelled) = Default::default();
-        Self { rest, piece_bytes: PIECE_BYTES, room: budget.room(), opening, is_cancelled }
+        let (opening, left_out, is_cancelled) = Default::default();
+        Self { rest, left_out, piece_bytes: PIECE_BYTES, room: budget.room(), opening, is_cancelled }
     }
 
     /// An empty room of this stream, by which to ask about it.

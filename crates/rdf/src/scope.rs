@@ -8,6 +8,7 @@ use oxrdf::{GraphName, NamedNodeRef};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use serde::{Deserialize, Serialize};
 
+use crate::numbering::Numbering;
 use crate::{Error, Terms};
 
 /// How the label of every blank node in a cluster begins.
@@ -20,8 +21,8 @@ pub struct Scope {
     /// different scopes, and the kinds of label within one, from ever meeting.
     prefix: String,
     graph: Option<Arc<[u8]>>,
-    /// How many blank nodes without a label the file has before the part that is read.
-    anonymous_before: usize,
+    /// The blank nodes without a label that the file has before the part that is read.
+    pub(crate) numbering: Numbering,
     /// What a client puts before the labels in its chunks, if that is not `prefix`. It is just as long.
     sent_prefix: Option<String>,
     /// What a relative IRI is resolved against, until the file gives its own base.
@@ -52,7 +53,14 @@ pub fn file_iri(file: &Path) -> Option<String> {
 impl Scope {
     /// The scope of the file at `index` among the inputs of one command.
     pub fn of_file(index: usize) -> Self {
-        Self { prefix: format!("f{index}"), graph: None, anonymous_before: 0, sent_prefix: None, base: None }
+        Self {
+            prefix: format!("f{index}"),
+            graph: None,
+            numbering: Numbering::default(),
+            sent_prefix: None,
+            base: None,
+        }
+        .numbered_as_a_whole()
     }
 
     /// The scope of the batch `id`. Its 96 bits keep a billion batches apart.
@@ -61,7 +69,7 @@ impl Scope {
         Self {
             prefix: format!("{STORED}b{hash:024x}"),
             graph: None,
-            anonymous_before: 0,
+            numbering: Numbering::default(),
             sent_prefix: None,
             base: None,
         }
@@ -109,9 +117,11 @@ impl Scope {
         oxiri::Iri::parse(self.base.as_deref()?.to_owned()).ok()
     }
 
-    /// For the part of the file after so many blank nodes without a label.
-    pub(crate) fn after_anonymous(self, anonymous_before: usize) -> Self {
-        Self { anonymous_before, ..self }
+    /// Numbers the blank nodes without a label through all graphs: where none is hidden, or for a file that release 0.4 has saved.
+    #[must_use]
+    pub fn numbered_as_a_whole(mut self) -> Self {
+        self.numbering.has_one_series = true;
+        self
     }
 
     /// The graph of the triples that name none, as canonical text.
@@ -170,9 +180,12 @@ impl Scope {
         }
     }
 
-    /// Appends the term for the part's blank node `number` among those without a label.
-    pub(crate) fn write_anonymous(&self, number: usize, text: &mut Vec<u8>) {
-        write!(text, "_:{}-{}", self.prefix, self.anonymous_before + number)
-            .expect("writing to memory cannot fail");
+    /// Appends the term for a blank node without a label.
+    pub(crate) fn write_anonymous(&self, (series, number): (u64, usize), text: &mut Vec<u8>) {
+        match series {
+            0 => write!(text, "_:{}-{number}", self.prefix),
+            _ => write!(text, "_:{}-{series:x}-{number}", self.prefix),
+        }
+        .expect("writing to memory cannot fail");
     }
 }

@@ -13,7 +13,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, mpsc};
 
 use crate::compression::Counted;
 use crate::line_ends::LineFeeds;
-use crate::{Budget, Chunk, ChunkBuilder, Compression, Error, Format, Piece, Pieces, Scope, lines};
+use crate::{Budget, Chunk, ChunkBuilder, Compression, Error, Format, LeftOut, Piece, Pieces, Scope, lines};
 
 /// The text behind one chunk. The choice is measured in `journal/parsing.md`.
 const PIECE_BYTES: usize = 8 << 20;
@@ -99,6 +99,7 @@ enum Part {
 struct Skipped {
     count: u64,
     listed: BTreeMap<u64, String>,
+    by_syntax: LeftOut,
 }
 
 impl Source {
@@ -240,12 +241,13 @@ impl Source {
         Some(self.bytes_read.load(Relaxed) as f64 / self.bytes()?.max(1) as f64)
     }
 
-    /// What the user must be told, once all is read: the lines that were skipped.
+    /// What the user must be told, once all is read: the lines that were skipped, and what a syntax has left out.
     pub fn notices(&self) -> Vec<String> {
         let mut notices = Vec::new();
         for input in &self.inputs {
             let (name, skipped) = (name(&input.path), lock(&input.skipped));
             notices.extend(skipped.listed.values().map(|error| format!("skipped {error}")));
+            notices.extend(skipped.by_syntax.get().map(|what| format!("left out of {name}: {what}")));
             if skipped.count > 0 {
                 notices.push(format!("{name}: bad lines skipped: {}", skipped.count));
             }
@@ -303,6 +305,7 @@ impl Source {
         let stream = Counted { reader, bytes: self.bytes_read.clone() };
         let pieces =
             Pieces::new(stream, input.format, input.compression, input.scope.clone(), &Budget::unlimited());
+        lock(&input.skipped).by_syntax = pieces.left_out.clone();
         Ok(Unclaimed::Stream(Box::new(pieces.with_piece_bytes(self.piece_bytes))))
     }
 

@@ -193,3 +193,22 @@ fn of_the_errors_that_threads_find_the_first_is_told() {
     let is_first = |error: &Error| matches!(error, Error::Syntax { line: 8_004, column: 7, .. });
     assert!(errors.iter().any(Option::is_some) && errors.iter().flatten().all(is_first), "{errors:?}");
 }
+
+#[test]
+fn each_graph_of_a_batch_numbers_its_blank_nodes_wherever_it_is_cut() {
+    let graphs = "@prefix : <e:> .\n:g { [] :p (1) .\n[] :p 2 }\n[] :p 3 .\n<e:h> { [] :p 4 }\n<e:g> { [] :p 5 }\n_:g { [] :p 6 }\n";
+    let read = |between: &str, bytes| {
+        let (text, budget) = ([graphs, between, graphs].concat(), Budget::unlimited());
+        let pieces =
+            Pieces::new(text.as_bytes(), Format::TriG, Compression::None, Scope::of_batch("a"), &budget);
+        let chunks = Vec::from_iter(pieces.with_piece_bytes(bytes).map(|it| it.unwrap().parse().unwrap()));
+        let nodes = chunks.iter().flat_map(|it| it.terms.iter()).filter(|term| term.starts_with(b"_:"));
+        std::collections::BTreeSet::from_iter(nodes.map(<[u8]>::to_vec))
+    };
+    let whole = read("", 1 << 20);
+    assert_eq!(whole.len(), 14);
+    // The library reads all that follows a graph without a name.
+    for (between, bytes) in [("", 1), ("[] {}\n", 1), ("[] {}\n", 1 << 20)] {
+        assert_eq!(read(between, bytes), whole);
+    }
+}

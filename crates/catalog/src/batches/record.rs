@@ -213,7 +213,13 @@ impl Batch {
     /// What a client is told about it.
     pub fn acknowledgement(&self, id: &str) -> tessera_api::Batch {
         let Self { version, sequence, .. } = *self;
-        tessera_api::Batch { batch: id.to_owned(), triples: self.triples(), version, sequence }
+        tessera_api::Batch {
+            batch: id.to_owned(),
+            triples: self.triples(),
+            version,
+            sequence,
+            left_out: None,
+        }
     }
 
     /// Whether it is one of the changes of a draft, and so in no version yet.

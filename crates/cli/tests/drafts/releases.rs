@@ -349,3 +349,19 @@ fn a_dated_name_is_no_change_although_an_import_is_not_found() {
     release("a-2.ttl");
     assert_eq!(site.here(), "edit units");
 }
+
+#[test]
+fn a_release_is_not_published_with_the_import_of_another() {
+    let site = Site::with_imports();
+    for (release, upper, option) in
+        [("a1", "good", ""), ("a2", "bad", "--draft=one"), ("a3", "good", "--draft=two")]
+    {
+        site.upper(upper);
+        site.ontology("a", release, "upper", option);
+    }
+    site.ok("draft publish one", "");
+    assert!(site.fails("draft publish two", "").contains("<x:upper>"));
+    site.ontology("a", "a3", "upper", "--draft=two");
+    site.ok("draft publish two", "");
+    assert_eq!(site.here(), "a3 deep good");
+}

@@ -11,6 +11,7 @@ mod collisions;
 mod copies;
 mod costly;
 mod costly_variants;
+mod documents;
 mod etags;
 mod forks;
 mod free_nodes;

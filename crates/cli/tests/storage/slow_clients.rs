@@ -139,9 +139,15 @@ fn a_spooled_upload_that_is_cut_short_or_meets_a_purge_saves_nothing() {
 #[test]
 fn a_body_that_only_a_close_would_end_is_not_taken_for_an_empty_one() {
     let cluster = Cluster::start(TESSERA, 1);
-    for path in ["/batches/new?replace=true&graph=x:g", "/store?graph=x:g"] {
+    for (path, kind) in [
+        ("PUT /batches/new?replace=true&graph=x:g", "text/turtle"),
+        ("PUT /store?graph=x:g", "text/turtle"),
+        ("POST /sparql", "application/sparql-update"),
+        ("PUT /admin/shapes", "text/turtle"),
+        ("POST /validation", "text/turtle"),
+    ] {
         let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
-        let request = format!("PUT {path} HTTP/1.0\r\ncontent-type: text/turtle\r\n\r\n<x:s> <x:p> <x:o> .");
+        let request = format!("{path} HTTP/1.0\r\ncontent-type: {kind}\r\n\r\n<x:s> <x:p> <x:o> .");
         socket.write_all(request.as_bytes()).unwrap();
         assert_eq!(status_of(socket), "411", "{path}");
     }

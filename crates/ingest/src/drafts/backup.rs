@@ -173,7 +173,8 @@ impl Uploads {
     ) -> Result<api::Batch, Error> {
         let _turn = self.turns.take("a restore").await?;
         let (catalog, mut body) = (self.node.catalog().await?, BufReader::new(body));
-        let mut answer = api::Batch { batch: id_in(&key).to_owned(), triples: 0, version: 0, sequence: 0 };
+        let mut answer =
+            api::Batch { batch: id_in(&key).to_owned(), triples: 0, version: 0, sequence: 0, left_out: None };
         let Some(awaited) = catalog.awaited_in_draft(&key) else {
             // An earlier try has brought it, and its answer was lost.
             let repeated = catalog.restore.as_ref().map(|_| answer);

@@ -139,6 +139,8 @@ impl Uploads {
             imports,
             request,
             transfer,
+            numbers_by_graph,
+            size_test,
             condition,
             is_patient,
             draft,
@@ -167,6 +169,9 @@ impl Uploads {
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         *state.sent.whole.lock() = Some(sent);
+        if let Some(test) = size_test {
+            test(sent.triples()).await?;
+        }
         chunks.extend(admitted);
         let (mut held, mut closing) = (state.content.take_held(), None);
         if !held.is_whole {
@@ -190,6 +195,8 @@ impl Uploads {
             traces: Traces {
                 request,
                 transfer,
+                numbers_by_graph,
+                drafted_after: draft.as_ref().map(|_| state.new_through),
                 keyed_hash: Some(state.sent.keyed_hash(sent)),
                 reach,
                 is_erasure: state.is_erasure,

@@ -154,7 +154,10 @@ impl Uploads {
                     let created = created
                         || (may_be_saved
                             && batch.namesake(&self.node.consensus.local()).is_some_and(is_ours));
-                    return Ok((created, Batch { batch: batch.id.clone(), triples, version, sequence }));
+                    return Ok((
+                        created,
+                        Batch { batch: batch.id.clone(), triples, version, sequence, left_out: None },
+                    ));
                 }
                 Ok(other) => return Err(Error::internal(format!("saving yielded {other:?}"))),
                 Err(error) if started.elapsed() > SAVE_TIME_MAX => return Err(error.into()),

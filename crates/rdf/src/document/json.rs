@@ -8,6 +8,7 @@ use oxjsonld::{JsonLdErrorCode, JsonLdParseError, JsonLdParser};
 use oxrdf::{BlankNodeRef, GraphName, Literal, NamedNodeRef, Quad, TermRef};
 use serde_json::Value;
 
+use super::LeftOut;
 use super::json_gaps::{self, one_or_many};
 use super::json_keys::UniqueKeys;
 use super::text::{Quads, read_whole};
@@ -15,8 +16,9 @@ use crate::Error;
 
 /// Without any base, the parser would silently leave out every triple that has a relative IRI.
 const NO_BASE: &str = "no-base:/";
+const LISTED_KEYS_MAX: usize = 20;
 
-pub fn quads<'a>(text: impl Read, base: Option<&str>) -> Result<Quads<'a>, Error> {
+pub fn quads<'a>(text: impl Read, base: Option<&str>, left_out: LeftOut) -> Result<Quads<'a>, Error> {
     let text = read_whole(text)?;
     let at_fault = |error: serde_json::Error| {
         let message = error.to_string();
@@ -32,7 +34,7 @@ pub fn quads<'a>(text: impl Read, base: Option<&str>) -> Result<Quads<'a>, Error
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
     let parser = JsonLdParser::new().with_base_iri(base.unwrap_or(NO_BASE)).expect("an absolute IRI");
     let quads = parser.clone().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
-    let fault = std::iter::once_with(move || check_left_out(&text, parser.lenient()))
+    let fault = std::iter::once_with(move || check_left_out(&text, parser.lenient(), &left_out))
         .filter_map(Result::err)
         .map(Err);
     Ok(Box::new(quads.chain(fault)))
@@ -40,15 +42,19 @@ pub fn quads<'a>(text: impl Read, base: Option<&str>) -> Result<Quads<'a>, Error
 
 /// The strict parser leaves out, without a word, every triple with a malformed term. Of a key that the context does not
 /// define, it leaves out the key but wrongly keeps what is said below it. A `lenient` one shows both.
-fn check_left_out(text: &[u8], lenient: JsonLdParser) -> Result<(), Error> {
+fn check_left_out(text: &[u8], lenient: JsonLdParser, left_out: &LeftOut) -> Result<(), Error> {
     let is_defined = |quad: &Quad| quad.predicate.as_str().contains(':');
     let (mut kept, mut has_keys, mut undefined) = (0, false, BTreeSet::new());
+    let mut dropped = BTreeSet::new();
     for quad in lenient.clone().for_slice(text).map_while(Result::ok) {
         has_keys = true;
         if is_defined(&quad) {
             check_terms(&quad)?;
             kept += 1;
-        } else if !quad.object.is_literal() {
+            continue;
+        }
+        dropped.insert(format!("`{:.100}`", quad.predicate.as_str().escape_debug().to_string()));
+        if !quad.object.is_literal() {
             undefined.insert(quad.predicate.into_string());
         }
     }
@@ -56,6 +62,11 @@ fn check_left_out(text: &[u8], lenient: JsonLdParser) -> Result<(), Error> {
         return Err(Error::unusable(
             "it is JSON, but says nothing in JSON-LD: no @context defines any of its keys",
         ));
+    }
+    if !dropped.is_empty() {
+        let more = if dropped.len() > LISTED_KEYS_MAX { ", and more" } else { "" };
+        let keys = Vec::from_iter(dropped.into_iter().take(LISTED_KEYS_MAX)).join(", ");
+        _ = left_out.set(format!("the keys that its context does not define: {keys}{more}"));
     }
     if undefined.is_empty() {
         return Ok(());

@@ -22,8 +22,8 @@ mod xml_literal;
 mod xml_rewrite;
 
 use std::io::Read;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use self::sandboxed::Sandboxed;
 pub use self::sandboxed::{EXPANSION_FREE_BYTES, EXPANSION_MAX, Parse};
@@ -35,6 +35,9 @@ use crate::{Action, Budget, Chunk, ChunkBuilder, Error, Format, Room, Scope, Ter
 /// What a table needs for an entry beyond its text, at the moment when it grows.
 const ENTRY_BYTES: usize = 88;
 
+/// Once all of a document has been read: what it has that its syntax makes no triples of, in words.
+pub type LeftOut = Arc<OnceLock<String>>;
+
 pub struct Document<'a> {
     statements: Statements<'a>,
     /// The latest of them, and how many of its terms have been taken.
@@ -42,24 +45,33 @@ pub struct Document<'a> {
     read_bytes: Arc<AtomicU64>,
     /// With prefixes and entities expanded, which can make a bomb of a document as of an archive.
     term_bytes: u64,
+    pub left_out: LeftOut,
 }
 
 impl<'a> Document<'a> {
     pub fn new(text: impl Read + Send + 'a, task: Parse, room: Room, is_cancelled: Arc<AtomicBool>) -> Self {
-        let read_bytes = Arc::new(AtomicU64::new(0));
+        let (read_bytes, left_out) = (Arc::new(AtomicU64::new(0)), LeftOut::default());
         let text = Counted { reader: text, bytes: read_bytes.clone() };
         let statements = match tessera_sandbox::is_available() {
-            true => Sandboxed::statements(text, task, room, is_cancelled),
-            false => statements(text, task),
+            true => Sandboxed::statements(text, task, room, is_cancelled, left_out.clone()),
+            false => statements(text, task, left_out.clone()),
         };
-        Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 }
+        Self { statements, left_out, batch: Default::default(), read_bytes, term_bytes: 0 }
     }
 
     /// All of a text whose cost is known to be small, without a sandbox.
     pub fn parse_here(text: &'a [u8], format: Format, scope: Scope) -> Result<Chunk, Error> {
-        let (statements, read_bytes) =
-            (statements(text, Parse::new(format, scope)), Arc::new((text.len() as u64).into()));
-        let mut document = Self { statements, batch: Default::default(), read_bytes, term_bytes: 0 };
+        let (statements, read_bytes) = (
+            statements(text, Parse::new(format, scope), LeftOut::default()),
+            Arc::new((text.len() as u64).into()),
+        );
+        let mut document = Self {
+            statements,
+            left_out: LeftOut::default(),
+            batch: Default::default(),
+            read_bytes,
+            term_bytes: 0,
+        };
         Ok(document.next_chunk(usize::MAX, &mut Budget::unlimited().room())?.unwrap_or_default())
     }
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_sandbox::{Ended, Message, Parent, Sandbox, Task, Usage};
 
+use super::LeftOut;
 use super::statements::{BATCH_BYTES, Statements, statements};
 use crate::{Error, Format, Room, Scope, Terms};
 
@@ -49,11 +50,15 @@ pub enum Call {
 impl Task for Parse {
     const NAME: &'static str = "document";
     type Call = Call;
-    type Outcome = Result<(), Error>;
+    /// What was left out.
+    type Outcome = Result<Option<String>, Error>;
 
     fn run(self, parent: Parent) -> Self::Outcome {
         let text = Text { parent, unread: Cursor::default() };
-        statements(text, self).try_for_each(|batch| batch.map(|it| parent.call(&Call::Batch(it))))
+        let left_out = LeftOut::default();
+        statements(text, self, left_out.clone())
+            .try_for_each(|batch| batch.map(|it| parent.call(&Call::Batch(it))))?;
+        Ok(left_out.get().cloned())
     }
 }
 
@@ -80,12 +85,20 @@ pub(super) struct Sandboxed<R> {
     is_cancelled: Arc<AtomicBool>,
     read_bytes: usize,
     cpu_time: Duration,
+    left_out: LeftOut,
 }
 
 impl<'a, R: Read + Send + 'a> Sandboxed<R> {
-    pub fn statements(text: R, task: Parse, room: Room, is_cancelled: Arc<AtomicBool>) -> Statements<'a> {
+    pub fn statements(
+        text: R,
+        task: Parse,
+        room: Room,
+        is_cancelled: Arc<AtomicBool>,
+        left_out: LeftOut,
+    ) -> Statements<'a> {
         let (sandbox, read_bytes, cpu_time) = Default::default();
-        let mut parser = Some(Self { text, task, sandbox, room, is_cancelled, read_bytes, cpu_time });
+        let mut parser =
+            Some(Self { text, task, sandbox, room, is_cancelled, read_bytes, cpu_time, left_out });
         Box::new(std::iter::from_fn(move || {
             let batch = parser.as_mut()?.next_batch().transpose();
             parser.take_if(|_| !matches!(batch, Some(Ok(_))));
@@ -94,7 +107,7 @@ impl<'a, R: Read + Send + 'a> Sandboxed<R> {
     }
 
     fn next_batch(&mut self) -> Result<Option<Terms>, Error> {
-        let Self { text, task, sandbox, room, is_cancelled, read_bytes, cpu_time } = self;
+        let Self { text, task, sandbox, room, is_cancelled, read_bytes, cpu_time, left_out } = self;
         match sandbox {
             Some(sandbox) => sandbox.reply(&())?,
             None => sandbox.insert(Sandbox::start()?).begin(task)?,
@@ -123,7 +136,10 @@ impl<'a, R: Read + Send + 'a> Sandboxed<R> {
                     sandbox.reply(&ByteBuf::from(more))?;
                 }
                 Message::Call(Call::Batch(batch)) => return Ok(Some(batch)),
-                Message::Done(outcome) => return outcome.map(|()| None),
+                Message::Done(outcome) => {
+                    _ = outcome?.map(|what| left_out.set(what));
+                    return Ok(None);
+                }
             }
         }
     }

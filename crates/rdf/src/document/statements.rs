@@ -6,7 +6,8 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNodeRef, Quad, TermRef};
 
 use super::text::Quads;
-use super::{Parse, detect, json, owl, turtle, xml, xml_encoding};
+use super::{LeftOut, Parse, detect, json, owl, turtle, xml, xml_encoding};
+use crate::numbering::Numbering;
 use crate::text::write_text;
 use crate::{BYTE_ORDER_MARK, Error, Format, Scope, Terms, check_terms};
 
@@ -19,12 +20,18 @@ pub type Statements<'a> = Box<dyn Iterator<Item = Result<Terms, Error>> + Send +
 pub fn statements<'a>(
     text: impl Read + Send + 'a,
     Parse { format, charset, scope }: Parse,
+    left_out: LeftOut,
 ) -> Statements<'a> {
     // Nothing is read before the first batch is asked for: the caller may not be on a thread that can block.
     let base = scope.base();
-    let opened = std::iter::once_with(move || open(text, format, charset.as_deref(), base));
+    let opened = std::iter::once_with(move || open(text, format, charset.as_deref(), base, left_out));
     let quads = opened.flat_map(|quads| quads.unwrap_or_else(|error| Box::new([Err(error)].into_iter())));
-    let mut writer = Writer { quads: Box::new(quads), scope, anonymous: HashMap::new() };
+    let mut writer = Writer {
+        quads: Box::new(quads),
+        numbering: scope.numbering.clone(),
+        scope,
+        anonymous: HashMap::new(),
+    };
     Box::new(std::iter::from_fn(move || writer.next_batch().transpose()))
 }
 
@@ -33,6 +40,7 @@ fn open<'a>(
     named: Format,
     mut charset: Option<&str>,
     base: Option<oxiri::Iri<String>>,
+    left_out: LeftOut,
 ) -> Result<Quads<'a>, Error> {
     let mut start = Vec::new();
     text.by_ref().take(detect::START_BYTES).read_to_end(&mut start)?;
@@ -47,9 +55,9 @@ fn open<'a>(
     };
     match format {
         Format::RdfXml => Ok(xml::quads(text, base)),
-        Format::JsonLd => json::quads(text, base.as_deref()),
+        Format::JsonLd => json::quads(text, base.as_deref(), left_out),
         Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
-            owl::quads(text, format)
+            owl::quads(text, format, left_out)
         }
         _ => Ok(turtle::quads(text, format, base.as_deref())),
     }
@@ -58,9 +66,10 @@ fn open<'a>(
 struct Writer<'a> {
     quads: Quads<'a>,
     scope: Scope,
+    numbering: Numbering,
     /// The parsers give random labels to blank nodes that have none. Numbering those in order of
     /// appearance makes every reading of a file the same.
-    anonymous: HashMap<u128, usize>,
+    anonymous: HashMap<u128, (u64, usize)>,
 }
 
 impl Writer<'_> {
@@ -69,25 +78,25 @@ impl Writer<'_> {
         while batch.text_bytes() < BATCH_BYTES
             && let Some(Quad { subject, predicate, object, graph_name }) = self.quads.next().transpose()?
         {
+            let graph = self.scope.graph_of(&graph_name, &mut text);
             for term in [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()] {
-                self.write(term, &mut batch.text);
+                match term {
+                    TermRef::BlankNode(node) if let Some(id) = made_up_id(node) => {
+                        let next = || self.numbering.take(graph.filter(|_| graph_name.is_named_node()), 1);
+                        self.scope
+                            .write_anonymous(*self.anonymous.entry(id).or_insert_with(next), &mut batch.text);
+                    }
+                    TermRef::BlankNode(node) => {
+                        self.scope.write_labelled(node.as_str().as_bytes(), &mut batch.text)
+                    }
+                    _ => write_text(term, &mut batch.text),
+                }
                 batch.ends.push(batch.text.len());
             }
-            batch.push(self.scope.graph_of(&graph_name, &mut text).unwrap_or_default());
+            batch.push(graph.unwrap_or_default());
             check_terms(&[4, 3, 2, 1].map(|back| batch.get(batch.len() - back))).map_err(Error::unusable)?;
         }
         Ok(Some(batch).filter(|batch| !batch.is_empty()))
-    }
-
-    fn write(&mut self, term: TermRef<'_>, text: &mut Vec<u8>) {
-        let TermRef::BlankNode(node) = term else { return write_text(term, text) };
-        match made_up_id(node) {
-            Some(id) => {
-                let next = self.anonymous.len();
-                self.scope.write_anonymous(*self.anonymous.entry(id).or_insert(next), text);
-            }
-            None => self.scope.write_labelled(node.as_str().as_bytes(), text),
-        }
     }
 }
 

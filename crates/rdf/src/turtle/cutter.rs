@@ -1,5 +1,6 @@
 //! Cuts Turtle and TriG into documents that mean together what the whole does.
 
+use std::collections::BTreeMap;
 use std::io::{self, Cursor, Read};
 use std::mem;
 
@@ -10,7 +11,8 @@ use super::parser::DEPTH_MAX;
 use super::tokens::{Kind, Token, Tokens};
 use crate::document::{EXPANSION_FREE_BYTES, EXPANSION_MAX, made_up_id};
 use crate::lines::Census;
-use crate::{BYTE_ORDER_MARK, Error, Format, Room, Scope};
+use crate::numbering::Numbering;
+use crate::{BYTE_ORDER_MARK, Error, Format, Room, Scope, to_text};
 
 const STEP_BYTES: usize = 128 << 10;
 /// No term of a statement this long can be too long as it is written.
@@ -19,7 +21,7 @@ const NAMESPACE_BYTES_MAX: usize = 256;
 /// Each piece repeats them.
 const DECLARATIONS_BYTES_MAX: usize = 256 << 10;
 /// The most that a term has beyond its token and its namespace: a number's datatype, or a blank node's scope.
-const IMPLIED_BYTES: usize = 48;
+const IMPLIED_BYTES: usize = 56;
 /// What a control character takes in canonical text.
 const ESCAPE_BYTES: usize = 6;
 /// The tables' share for a term, and for the triple that it may end.
@@ -32,11 +34,16 @@ pub struct Cutter<'a> {
     is_at_end: bool,
     format: Format,
     scope: Scope,
+    numbering: Numbering,
     /// What has been read beyond the last piece, and its room.
     ahead: (Vec<u8>, Room),
     namespaces: Namespaces,
     /// How the graph that is open began.
     graph: Option<Vec<u8>>,
+    /// Its IRI as a term, once that has been needed.
+    graph_term: Option<Vec<u8>>,
+    /// The first number that the piece has taken of each series of blank nodes.
+    firsts: BTreeMap<u64, usize>,
     lines_before: u64,
     read_bytes: u64,
     so_far: Tally,
@@ -59,8 +66,6 @@ pub enum Cut<'a> {
 /// What some statements come to. The sizes are bounds.
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    /// Blank nodes without a label.
-    anonymous: usize,
     /// Memory for terms and triples, beyond that for the text as it is written.
     parsing_bytes: usize,
     /// Their size as N-Quads, without the strings.
@@ -80,9 +85,12 @@ impl<'a> Cutter<'a> {
             is_at_end: false,
             format,
             namespaces: Namespaces::of(&scope),
+            numbering: scope.numbering.clone(),
             scope,
             ahead: (Vec::new(), room),
             graph: None,
+            graph_term: None,
+            firsts: BTreeMap::new(),
             lines_before: 0,
             read_bytes: 0,
             so_far: Tally::default(),
@@ -97,11 +105,13 @@ impl<'a> Cutter<'a> {
             text.extend(self.graph.iter().flatten().chain(b"\n"));
         }
         let (start, lines_before) = (text.len(), self.lines_before.saturating_sub(1));
-        let scope = self.scope.clone().after_anonymous(self.so_far.anonymous);
         text.extend(mem::take(&mut self.ahead.0));
         self.ahead.1.shrink_to(0);
         self.so_far.parsing_bytes = 0;
-        let Some(end) = self.find_end(&mut text, start, bytes.saturating_mul(PARSING_FACTOR), room)? else {
+        let end = self.find_end(&mut text, start, bytes.saturating_mul(PARSING_FACTOR), room)?;
+        let mut scope = self.scope.clone();
+        scope.numbering = self.numbering.rewound(mem::take(&mut self.firsts), end.is_none());
+        let Some(end) = end else {
             text.shrink_to_fit();
             room.shrink_to(0);
             self.ahead.1.grow_to(text.len(), "a statement")?;
@@ -200,7 +210,7 @@ impl<'a> Cutter<'a> {
                 Kind::End | Kind::Unknown => return None,
                 Kind::Mark(b'.') => break,
                 Kind::Mark(b'{' | b'}') if self.format == Format::Turtle || depth > 0 => return None,
-                Kind::Mark(b'}') => break self.graph.take().map(drop)?,
+                Kind::Mark(b'}') => break self.graph.is_some().then_some(())?,
                 Kind::Mark(b'{') => break self.open_graph(before)?,
                 Kind::Mark(b']' | b')') => (lists, depth) = (lists >> 1, usize::checked_sub(depth, 1)?),
                 Kind::Mark(b';' | b',' | b'^') | Kind::Tag => {}
@@ -224,11 +234,30 @@ impl<'a> Cutter<'a> {
         }
         let added_bytes = IMPLIED_BYTES.max(self.namespaces.longest_bytes);
         let quad_bytes = 3 * longest_bytes + 4 * added_bytes + self.graph.as_ref().map_or(0, Vec::len);
-        self.so_far.anonymous += anonymous;
+        if anonymous > 0 {
+            self.take_numbers(anonymous)?;
+        }
+        if token.kind == Kind::Mark(b'}') {
+            (self.graph, self.graph_term) = (None, None);
+        }
         self.so_far.parsing_bytes +=
             (terms + anonymous) * (2 * added_bytes + ENTRY_BYTES) + 2 * escaped_bytes;
         self.so_far.expanded_bytes += (terms + anonymous) as u64 * quad_bytes as u64;
         Some(Step::Statement)
+    }
+
+    /// For so many blank `nodes` without a label. With `None`, the graph's name is not valid.
+    fn take_numbers(&mut self, nodes: usize) -> Option<()> {
+        if let (Some(start), None) = (&self.graph, &self.graph_term)
+            && let name @ Token { kind: Kind::Iri | Kind::Name, .. } = (Tokens { rest: start }).next()
+        {
+            let statement = [b"<e:s> <e:p> ", name.text, b" .\n"].concat();
+            let parser = self.namespaces.parser((name.kind == Kind::Name).then_some(name.text))?;
+            self.graph_term = Some(to_text(&parser.for_slice(&statement).next()?.ok()?.object));
+        }
+        let (series, first) = self.numbering.take(self.graph_term.as_deref(), nodes);
+        self.firsts.entry(series).or_insert(first);
+        Some(())
     }
 
     fn open_graph(&mut self, name: Option<Token>) -> Option<()> {

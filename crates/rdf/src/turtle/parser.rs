@@ -9,6 +9,7 @@ use oxrdf::vocab::rdf;
 use super::namespaces::Namespaces;
 use super::terms::{Speller, Spelling};
 use super::tokens::{Kind, Token, Tokens};
+use crate::numbering::Numbering;
 use crate::{Action, Chunk, ChunkBuilder, Format, Scope, to_text};
 
 /// Bounds the stack.
@@ -45,7 +46,7 @@ struct Parser<'a> {
     pending: Vec<[Node; 3]>,
     /// The mention of each of the statement's blank nodes without a label, once it has appeared.
     anonymous: Vec<Option<u32>>,
-    numbered: usize,
+    numbering: Numbering,
     implied: [Option<u32>; IMPLIED.len()],
     depth: usize,
 }
@@ -61,7 +62,7 @@ pub fn parse(text: &[u8], format: Format, scope: &Scope) -> Option<Chunk> {
         graph: None,
         pending: Vec::new(),
         anonymous: Vec::new(),
-        numbered: 0,
+        numbering: scope.numbering.clone(),
         implied: [None; _],
         depth: 0,
     };
@@ -106,8 +107,8 @@ impl<'a> Parser<'a> {
 
     fn mention_of_anonymous(&mut self, which: usize) -> u32 {
         *self.anonymous[which].get_or_insert_with(|| {
-            self.numbered += 1;
-            self.speller.mention_canonical(|text| self.scope.write_anonymous(self.numbered - 1, text))
+            let number = self.numbering.take(self.graph.as_deref(), 1);
+            self.speller.mention_canonical(|text| self.scope.write_anonymous(number, text))
         })
     }
 

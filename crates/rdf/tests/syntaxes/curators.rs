@@ -129,3 +129,12 @@ fn a_table_of_mappings_to_literals_is_told_so() {
         "#object_type: rdfs literal\nsubject_id\tpredicate_id\tobject_label\nA:1\tskos:exactMatch\tticker\n";
     assert!(read(text, Format::Sssom).unwrap_err().to_string().contains("literal"));
 }
+
+#[test]
+fn where_only_a_class_can_stand_the_name_of_a_datatype_is_a_class() {
+    let text = "Prefix: : <e:> Ontology: <e:o> Class: Guitar SubClassOf: has exactly 6 #string, \
+        has some (#string and (gauge some decimal)), not #float ObjectProperty: has Range: #string";
+    let [bare, prefixed] = ["", ":"].map(|it| read(text.replace('#', it), Format::Manchester).unwrap());
+    assert_eq!(bare, prefixed);
+    assert!(bare.concat().contains("XMLSchema#decimal"));
+}

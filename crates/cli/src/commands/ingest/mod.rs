@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use tessera_api::Problem;
+use tessera_api::{Batch, Problem};
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
@@ -236,6 +236,9 @@ impl Ingest {
             None if path == Path::new("-") => self.send_stream(target, upload, io::stdin(), format),
             None => self.send_stream(target, upload, compression.unpack(File::open(path)?), format),
         };
+        if let Ok(Saved { batch: Batch { left_out: Some(what), .. }, .. }) = &outcome {
+            self.progress.line(format!("left out of {}: {what}", path.display()));
+        }
         outcome.map_err(|error| explain(error, path, format))
     }
 

@@ -26,6 +26,11 @@ pub trait Reader {
     fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault>;
 
     fn position(&self) -> Position;
+
+    /// What it has passed over that a user might miss, in words.
+    fn left_out(&self) -> Option<String> {
+        None
+    }
 }
 
 /// A part of an axiom: a term, or a keyword with its arguments, such as `ObjectSomeValuesFrom(:p :C)`.

@@ -18,10 +18,11 @@ use std::io::Read;
 
 use self::axioms::Reader;
 use self::mapping::Mapping;
+use super::LeftOut;
 use super::text::Quads;
 use crate::{Error, Format};
 
-pub fn quads<'a>(text: impl Read + Send + 'a, format: Format) -> Result<Quads<'a>, Error> {
+pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, left_out: LeftOut) -> Result<Quads<'a>, Error> {
     let mut reader: Box<dyn Reader + Send + 'a> = match format {
         Format::OwlXml => Box::new(xml::OwlXml::new(text)),
         Format::Obo => Box::new(obo::Obo::new(text)?),
@@ -35,7 +36,10 @@ pub fn quads<'a>(text: impl Read + Send + 'a, format: Format) -> Result<Quads<'a
             if let Some(quad) = mapping.next_quad() {
                 return Some(Ok(quad));
             }
-            let axioms = reader.next_axioms().transpose()?;
+            let Some(axioms) = reader.next_axioms().transpose() else {
+                _ = reader.left_out().map(|what| left_out.set(what));
+                return None;
+            };
             if let Err(fault) = axioms.and_then(|axioms| mapping.add(&axioms)) {
                 return Some(Err(fault.at(reader.position())));
             }

@@ -32,6 +32,7 @@ pub struct Sssom {
     types: [(Option<usize>, bool); 2],
     prefixes: Prefixes,
     metadata_lines: u64,
+    rows_of_literals: u64,
 }
 
 impl Sssom {
@@ -87,6 +88,7 @@ impl Sssom {
             types,
             prefixes,
             metadata_lines,
+            rows_of_literals: 0,
         })
     }
 }
@@ -145,6 +147,7 @@ impl Reader for Sssom {
         let is_of_literal = ids[1..].iter().zip(self.types).any(|(id, (column, are_all))| {
             id.is_empty() && (are_all || column.map(field).is_some_and(is_literal))
         });
+        self.rows_of_literals += u64::from(is_of_literal);
         if is_of_literal || ids.contains(&"sssom:NoTermFound") {
             return Ok(Some(Vec::new()));
         }
@@ -158,6 +161,10 @@ impl Reader for Sssom {
             false => Err(fault(format!("expected an identifier such as GO:0005634, and not `{id}`"))),
         };
         Ok(Some(vec![Node::call(keyword, ids.into_iter().map(term).collect::<Result<Vec<_>, _>>()?)]))
+    }
+
+    fn left_out(&self) -> Option<String> {
+        (self.rows_of_literals > 0).then(|| format!("its mappings of literals: {}", self.rows_of_literals))
     }
 
     fn position(&self) -> Position {

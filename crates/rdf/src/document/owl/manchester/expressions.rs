@@ -122,7 +122,11 @@ impl Parser<'_> {
             let members = self.list(",", Self::term)?;
             return self.expect("}").map(|()| call(sort, "OneOf", members));
         }
-        let first = self.property()?;
+        let first =
+            match sort == "Object" && !self.may_be_data && self.datatypes.contains(&self.tokens.peek()) {
+                true => Node::term(self.prefixes.expand(self.tokens.take())?),
+                false => self.property()?,
+            };
         if self.tokens.skip("[") {
             let mut arguments = vec![first];
             while arguments.len() == 1 || self.tokens.skip(",") {
@@ -130,7 +134,11 @@ impl Parser<'_> {
             }
             self.expect("]").map(|()| Node::call("DatatypeRestriction", arguments))
         } else if RESTRICTIONS.contains(&self.tokens.peek()) {
-            self.restriction(first, depth + 1)
+            let is_of_objects = !matches!(&first, Node::Term(name) if !self.object_properties.contains(name));
+            let outer = std::mem::replace(&mut self.may_be_data, !is_of_objects);
+            let restriction = self.restriction(first, depth + 1);
+            self.may_be_data = outer;
+            restriction
         } else {
             Ok(first)
         }
@@ -169,7 +177,11 @@ impl Parser<'_> {
         let mut arguments = vec![cardinality(self.tokens.take())?, property];
         let next = self.tokens.peek();
         // The property may be declared in another file.
-        let sort = if next.starts_with("xsd:") || self.datatypes.contains(&next) { "Data" } else { sort };
+        let sort = if next.starts_with("xsd:") || (self.may_be_data && self.datatypes.contains(&next)) {
+            "Data"
+        } else {
+            sort
+        };
         if !["", ")", ",", "and", "that", "or"].contains(&next) && !is_keyword(next) {
             // Protégé writes these two where there is no filler.
             match self.primary(sort, depth)? {

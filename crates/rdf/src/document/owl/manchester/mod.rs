@@ -51,6 +51,7 @@ pub struct Manchester {
     has_begun: bool,
     prefixes: Prefixes,
     data_properties: HashSet<Term>,
+    object_properties: HashSet<Term>,
     /// The [`DATATYPES`], but for those that the file has as names of its own.
     datatypes: Vec<&'static str>,
 }
@@ -64,11 +65,12 @@ impl Manchester {
             has_begun: false,
             prefixes,
             data_properties: HashSet::new(),
+            object_properties: HashSet::new(),
             datatypes: DATATYPES.into(),
         })
     }
 
-    /// Reads the prefixes, and looks ahead for the data properties.
+    /// Reads the prefixes, and looks ahead for the properties.
     fn begin(&mut self) -> Result<(), Fault> {
         let mut tokens = Tokens::new(&self.text);
         while tokens.skip("Prefix:") {
@@ -88,14 +90,16 @@ impl Manchester {
             if frame != "Datatype:" && FRAMES.contains(&frame) {
                 self.datatypes.retain(|it| *it != tokens.peek());
             }
-            if frame == "DataProperty:" {
+            if frame == "DataProperty:" || frame == "ObjectProperty:" {
                 let name = match tokens.peek().strip_prefix('<') {
                     Some(full) => iri(full.trim_end_matches('>').to_owned()),
                     None => self.prefixes.expand(tokens.peek()),
                 };
                 // What is wrong with it shows when its frame is read.
                 let Ok(name) = name else { continue };
-                self.data_properties.insert(name.into());
+                let is_data = frame == "DataProperty:";
+                if is_data { &mut self.data_properties } else { &mut self.object_properties }
+                    .insert(name.into());
             }
         }
         Ok(())
@@ -113,7 +117,9 @@ impl Reader for Manchester {
             tokens: Tokens::new(&text[*offset..]),
             prefixes,
             data_properties,
+            object_properties: &self.object_properties,
             datatypes: &self.datatypes,
+            may_be_data: false,
         };
         let axioms = match parser.tokens.peek() {
             _ if is_first => parser.header().map(Some),
@@ -135,7 +141,10 @@ struct Parser<'a> {
     tokens: Tokens<'a>,
     prefixes: &'a Prefixes,
     data_properties: &'a HashSet<Term>,
+    object_properties: &'a HashSet<Term>,
     datatypes: &'a [&'static str],
+    /// Whether what is read as a class are the values of a property that may have literals.
+    may_be_data: bool,
 }
 
 impl Parser<'_> {
@@ -171,6 +180,7 @@ impl Parser<'_> {
         let frame = FRAMES.into_iter().find(|it| self.tokens.skip(it));
         let frame =
             frame.ok_or_else(|| fault(format!("expected a frame, such as `Class:`, and not `{token}`")))?;
+        self.may_be_data = frame == "Datatype:";
         let subject = if frame == "Individual:" { self.term()? } else { self.class()? };
         let entity = if frame == "Individual:" { "NamedIndividual" } else { frame.trim_end_matches(':') };
         let is_named = matches!(subject, Node::Term(Term::NamedNode(_)));
@@ -195,6 +205,7 @@ impl Parser<'_> {
 
     /// One item of a section, as the keyword and the arguments of an axiom about `subject`.
     fn axiom(&mut self, frame: &str, section: &str, subject: Node) -> Result<(String, Vec<Node>), Fault> {
+        self.may_be_data = (frame, section) == ("AnnotationProperty:", "Range:");
         let is_property = frame.ends_with("Property:");
         let (keyword, arguments) = match (frame, section) {
             (_, "Annotations:") => ("AnnotationAssertion", vec![self.property()?, subject, self.term()?]),

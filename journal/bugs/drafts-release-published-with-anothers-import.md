@@ -1,0 +1,13 @@
+# A draft published its release with another's import
+
+**Found by** an independent test of imports.
+
+**How it showed.** Monday's draft had a bad import. Tuesday's had the good one, which was still live, and so was passed over. Once both were published, the bad import stood under Tuesday's release.
+
+**Cause.** A file that is passed over leaves nothing in the draft.
+
+**Fix.** A drafted batch records the last live sequence. Publishing is a 409 if another release of the same graph has since replaced such an import. To put unchanged imports into every draft would undo curators' edits.
+
+**Test.** `a_release_is_not_published_with_the_import_of_another`.
+
+**Cost.** 16 bytes in each record.
