@@ -10,4 +10,4 @@
 
 **Test.** `a_release_is_not_published_with_the_import_of_another`.
 
-**Cost.** 16 bytes in each record.
+**Cost.** 8 bytes in each record. A small record has grown from 633 bytes in 0.4 to about 700, but still counted as 600 once it was published, so a full catalog seemed to gain room (`a_full_catalog_refuses_new_batches_and_nothing_else` failed). That figure now follows the record's size, and the manual's numbers of waiting updates were scaled to match.

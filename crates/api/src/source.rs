@@ -52,7 +52,7 @@ pub struct Traces {
     /// Whether the blank nodes without a label are numbered in each graph. Release 0.4 did not do that.
     pub numbers_by_graph: bool,
     /// If it was sent to a draft, the sequence of the last live batch at that time. Release 0.4 did not record it.
-    pub drafted_after: Option<u64>,
+    pub drafted_after: Option<std::num::NonZeroU64>,
 }
 
 /// What an update does to whole graphs, which tells a step of a job from an edit. Each graph is the hash of its IRI, so a purge need not erase it.

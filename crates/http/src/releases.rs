@@ -289,7 +289,8 @@ impl Publication<'_> {
             last.values().filter(|(id, it)| it.source.part(id) == Part::Own && !it.source.imports.is_empty());
         for (id, release) in Vec::from_iter(releases) {
             let Some(sequence) = release.source.traces.drafted_after else { continue };
-            let mut pages = self.node.pages(catalog.clone(), sequence).only_from(|it| it.has_replacements);
+            let mut pages =
+                self.node.pages(catalog.clone(), sequence.get()).only_from(|it| it.has_replacements);
             let mut later = Vec::new();
             while let Some(mut page) = pages.next().await? {
                 page.retain(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());

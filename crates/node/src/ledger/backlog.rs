@@ -2,14 +2,14 @@
 //!
 //! New batches are refused before they are proposed, so those under way may pass the limit a little.
 
-use tessera_catalog::JobId;
+use tessera_catalog::{Batch, JobId};
 
 use crate::{Error, Node};
 
 /// Measured. A voter has the catalog twice, and encodes it for its disk and for other nodes. The history file is read in memory too.
 const RECORD_COPIES: u64 = 6;
 /// That of a small update. Long records are sealed as soon as they are published.
-const RECORD_BYTES: u64 = 600;
+const RECORD_BYTES: u64 = size_of::<Batch>() as u64 + 384;
 
 impl Node {
     /// Roughly the memory that the open records take. It is borrowed from reasoning.
