@@ -119,16 +119,7 @@ async fn save(
         Some(id) => Some(caller.id_to_save(&uploads.node, &id).await?),
         None => None,
     };
-    let with = match with {
-        Some(ticket) => Vec::from_iter(uploads.node.catalog().await?.held_under(ticket)),
-        None => Vec::new(),
-    };
-    // A retry finds them saved.
-    if with.len() != held
-        && uploads.node.catalog_with_batch(&own).await?.batch_seen_from(draft.name(), &own).is_none()
-    {
-        return Err(tessera_catalog::Refusal::NotHeld.into());
-    }
+    let with = held_imports(&uploads.node, (with, held), &draft, &own).await?;
     if (part == Part::Own && release.is_some())
         || (hold.is_some() && (release.is_none() || part != Part::Import || !with.is_empty()))
     {
@@ -206,6 +197,24 @@ async fn save(
     }
     let batch = caller.acknowledgement(&uploads.node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+/// The ids of the imports that are `held` for the batch `id`, under a `ticket`.
+async fn held_imports(
+    node: &Node,
+    (ticket, held): (Option<u64>, usize),
+    draft: &InDraft,
+    id: &str,
+) -> Result<Vec<String>, Problem> {
+    let with = match ticket {
+        Some(ticket) => Vec::from_iter(node.catalog().await?.held_under(ticket)),
+        None => Vec::new(),
+    };
+    // A retry finds them saved.
+    if with.len() != held && node.catalog_with_batch(id).await?.batch_seen_from(draft.name(), id).is_none() {
+        return Err(tessera_catalog::Refusal::NotHeld.into());
+    }
+    Ok(with)
 }
 
 /// Saves the body of a request as a batch, and says whether that is new.
