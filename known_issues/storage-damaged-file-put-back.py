@@ -4,7 +4,7 @@
 Promised (README, promise 6): once a purge is done, what it erased is in no file of a node that is up. It takes a disk that has written sectors
 of an erased chunk into another file, and someone who puts back a copy of that file from before the purge.
 Meanwhile: stop a node before you put files back, and see that its `damaged/` is empty afterwards.
-Cause: a running node reads its files only in the scrub, and a damaged last copy is kept. See journal/bugs/purge-missed-stray-sectors.md.
+Cause: a running node looks for changed files only every 10 seconds, and a damaged last copy is kept. See journal/bugs/purge-missed-stray-sectors.md.
 """
 from rig import *
 

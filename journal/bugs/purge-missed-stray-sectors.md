@@ -45,8 +45,12 @@ and the last step of `a_damaged_last_copy_is_kept_and_holds_up_only_a_node_that_
 **Cost.** A node that has been given old files since the purge, as by a repair or because it is new, reads them once at its next start. If the clock was set back, all from before the purge may be read at each start, until it has caught up and no damaged chunk waits for a good copy.
 After a copy or a `chown` they are read at each start, up to and with the first after `files/` has changed.
 
-**What remains** is `storage-damaged-file-put-back`. A node that is running learns of such a file only by reading it, which is what the scrub does, so no program can keep the promise at that moment.
+**On a running node** such a file stayed until the scrub came to it, which may take days. Now a node of a purged cluster looks at the `ctime` of its files from before the purge every 10 seconds, or more rarely if it has very many,
+and reads those that have changed. The first of those tests shows it. It costs one `stat` for each such file, and one more reading of each that repair brings.
+
+**What remains** is `storage-damaged-file-put-back`. No program can keep the promise at the moment at which another writes the file.
 And if no good copy of a chunk that was put back can be reached, the node keeps it in `damaged/` and is ready. It cannot tell that from later damage, which must not stop a cluster from starting.
+Nor can it blank only the stray sectors, since a chunk has no checksum for each block.
 
 ## The message
 A node that waited for a good copy began with the text for lost batches. Now its log says which of the two its chunks are, and the common text begins with neither.

@@ -102,5 +102,7 @@ fn a_damaged_file_that_is_put_back_is_erased_before_its_node_is_ready() {
         fs::remove_dir_all(&files).unwrap();
         fs::rename(&old, &files).unwrap();
     });
+    write_stray_sector(&files.join(&chunk));
+    wait_until("the running node has replaced it", || files_with(&cluster.data(0), "donor-7").is_empty());
     assert!(cluster.tessera(&["export"]).contains("Charles"));
 }

@@ -6,14 +6,17 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessera_catalog::{Catalog, Content, FileId, Label};
 use tessera_disk as disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_label};
-use super::{FileError, FileStore, is_damage};
-use crate::Node;
+use super::{FileError, FileStore, between_listings, is_damage};
+use crate::{Node, now_ms};
+
+const LOOK_EVERY: Duration = Duration::from_secs(10);
 
 /// Which files were read.
 #[derive(Clone, Copy, PartialEq)]
@@ -52,6 +55,29 @@ pub(super) async fn read_through(node: &Node, catalog: &Arc<Catalog>) -> Result<
         }
     }
     Ok(reading)
+}
+
+/// Reads each file from before the last purge that is written while the node runs, since it may be an old copy that has been put back.
+/// A damaged one is set aside, and goes once repair has fetched a good copy.
+pub(super) async fn keep_reading_changed(node: Arc<Node>) {
+    let now = || ((now_ms() / 1000).cast_signed() - 1, 0);
+    let mut since = now();
+    loop {
+        tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
+        let (catalog, began) = (node.consensus.local(), now());
+        if catalog.last_purge.version == 0 {
+            continue;
+        }
+        let changed = node.files.on_disk(move |store| match store.checked_at(&catalog) {
+            Some(time) => Ok(store.changed_since(FILES, time.max(since), &catalog)?),
+            None => Ok(Vec::new()),
+        });
+        let Ok(changed) = changed.await else { continue };
+        for id in changed {
+            _ = node.files.verify_local(id).await;
+        }
+        since = began;
+    }
 }
 
 /// Follows [`read_through`] for the same catalog. Returns the damaged copies that must stay for now, and for which the purge waits.
