@@ -19,4 +19,17 @@ This is still open. The flood is in the closure of all graphs too, which then fa
 - A limit on a dataset's size, tried before the acknowledgement, stops this scene. It does not stop the same links with the two axioms in a hidden graph, and a refusal for those would tell of that graph.
 - To try every confined batch against all graphs first is a run for each write, and tells the same.
 
+### A trial before the acknowledgement
+Once such a batch is acknowledged, promises 1 and 2 allow no next version that fits. So we tried the last of these ways, as a script in front of a real node with a disk of 128 MiB.
+It sent each write to a draft, ran that, discarded it, and saved the write only if the run had succeeded.
+
+| case | outcome |
+|---|---|
+| the axioms and the 40,000 links in one batch | refused after 5 s, and the next run publishes |
+| the same in two batches | both pass, since a draft lacks the waiting batches; the next run fails |
+| the links, and later the axioms in a curator's graph | the links rightly pass; the next run fails |
+| one harmless triple, median of nine | 65 ms instead of 4 ms |
+
+To close the second case, all waiting batches would have to be published before each confined write, which would then wait for a whole night's run. No trial closes the third. So it was not built into the nodes.
+
 The cluster stays writable, and the error now names the waiting batches of the datasets that failed in that run, with their senders.
