@@ -3,14 +3,19 @@
 The review of 0.4 listed these. Each mend below was worked through against the code, and none was built.
 
 ## What a purge does not reach
-- **Ids, graphs' names, rules and shapes.** Versions list batches by id for good, and blank nodes take their labels from it. `erase` fails and names such a place if it has the whole term.
+- **Ids, graphs' names, rules and shapes.** Versions list batches by id for good, and blank nodes take their labels from it. `erase` [names such a place](bugs/erase-silent-on-names-that-stay.md).
 - **Hashes confirm a guess at a whole batch.** Without the hash, a late retry of an erased batch could not be told from other content.
-- **A name within a longer literal.** To delete by substring would take `donor-70` with `donor-7`. A literal that is exactly the IRI now goes.
+- **A name within a longer literal.** To delete by substring would take `donor-70` with `donor-7`. A literal that is exactly the IRI now goes, and longer ones are named.
 - **Logs.** The review found no erased term in them, with seven kinds of request.
 
 ## A damaged file that is put back
-A running node learns of it only by reading it. To watch the folder would shorten that, but a damaged last copy would still have to be either kept, or deleted with the rest of its batch. [The entry](bugs/purge-missed-stray-sectors.md) says why it is kept.
+A running node now reads it within seconds. But a damaged last copy still has to be either kept, or deleted with the rest of its batch. [The entry](bugs/purge-missed-stray-sectors.md) says why it is kept.
 
 ## Tokens
-- **Unnamed tokens with the same rights share their batches.** With a holder each, a renewed token would send every file a second time, and double its blank nodes. `--name` tells the two cases apart.
+- **Unnamed tokens with the same rights share their batches.** With a holder each, a renewed token would send every file a second time, and double its blank nodes. A renewal and a second person's token come from the very same command, so only `--name` can tell them apart.
+  To share only the ids, and not the right to see and withdraw, would keep a renewed token from withdrawing its own batches.
 - **One grant without `--dataset` opens everything.** Grants add up. If the narrowest won, an administrator who joined a study's group would be locked out.
+
+## An alias that only a hidden graph gave
+Take two clusters that differ only in a hidden `owl:sameAs`, and erase with `--block` in both. The block must refuse a write of the alias in one, and nothing may refuse it in the other. So either the block or promise 7 gives way.
+The narrowest mend lets an alias bind a confined writer only if it was erased from a graph that she reads, which she has seen anyway. But then her first delivery of that donor brings an erased person back, with a 201. So the block stays.

@@ -969,7 +969,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, terms, quads, unclear, drafted_graphs, batches, only_in_batches, unknown, records, cluster]
+                required: [version, terms, quads, unclear, drafted_graphs, batches, only_in_batches, unknown, records, within, similar, cluster]
                 properties:
                   version: { type: integer }
                   terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
@@ -980,6 +980,8 @@ paths:
                   only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
                   unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has." }
                   records: { $ref: "#/components/schemas/Names", description: "The records of batches, the rules and the settings that have any of them. No purge erases those." }
+                  within: { $ref: "#/components/schemas/Names", description: "Up to 20 longer terms in any batch that have the whole IRI of a term which the version lacks." }
+                  similar: { $ref: "#/components/schemas/Names", description: "Up to 20 such terms, and as many records, that have only the last part of an IRI or the text of a literal." }
                   cluster: { type: integer, description: The cluster that answers. }
         "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
         default: { $ref: "#/components/responses/Problem" }

@@ -152,6 +152,12 @@ pub struct Mentions {
     pub unknown: Vec<String>,
     /// The records that have any of the terms or aliases, and that no purge erases, as in `the record of batch consent`.
     pub records: Vec<String>,
+    /// Up to 20 longer terms in any batch that have the whole IRI of a term which the version lacks.
+    #[serde(default)]
+    pub within: Vec<String>,
+    /// Up to 20 such terms, and as many records, that have only the last part of an IRI or the text of a literal.
+    #[serde(default)]
+    pub similar: Vec<String>,
     /// The cluster that answers.
     pub cluster: u32,
 }

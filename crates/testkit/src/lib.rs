@@ -53,6 +53,13 @@ pub fn program(name: &str) -> Option<PathBuf> {
     found.or_else(|| skip(&format!("there is no {name} on the PATH")))
 }
 
+/// The same for the library that gives a process a false clock.
+pub fn faketime() -> Option<PathBuf> {
+    let folders = std::fs::read_dir("/usr/lib").into_iter().flatten().flatten();
+    let found = folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1")).find(|it| it.exists());
+    found.or_else(|| skip("libfaketime is not installed"))
+}
+
 /// A W3C suite, unpacked into a folder that lasts as long as this value.
 pub struct Suite {
     folder: PathBuf,

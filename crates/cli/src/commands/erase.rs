@@ -108,22 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Found { live: found, drafts: in_drafts } = search(&client, &terms, args.unclear)?;
     let note = note_of(found.cluster, &terms);
     if !found.unknown.is_empty() && !note.exists() {
-        let mut records =
-            Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
-        // If only those were blocked who had been here, a refusal would tell a writer who has.
-        if args.block {
-            if !args.yes {
-                eprintln!("No batch has {}, so it can only be blocked.", found.unknown.join(", "));
-                confirm()?;
-            }
-            change_block(&client, "block", &found.unknown)?;
-            records.push(" It is blocked all the same; `tessera admin block --undo` lifts that.".into());
-        }
-        return Err(bad_input(format!(
-            "nothing was erased, as no batch has a triple with {}. Check the spelling, unless a purge has erased it already.{}",
-            found.unknown.join(", "),
-            records.concat()
-        )));
+        return refuse_unknown(&client, &found, args.block, args.yes);
     }
     if found.quads.is_empty() {
         eprintln!("Version {} asserts nothing about {}.", found.version, terms.join(", "));
@@ -189,18 +174,40 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     leave_a_record()?;
     let left = look_again(&client)?;
     _ = fs::remove_file(note);
-    check_erased(&left)?;
+    check_erased(&left, &progress)?;
     ensure!(
         too_long.is_empty(),
         "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"
     );
     progress.line(format!(
-        "erased: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
+        "{}: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
          make a new one with `tessera backup TO --keep 1`{}",
+        if left.similar.is_empty() { "erased" } else { "purged" },
         purged.version,
         super::status::former_archives(&client.status()?)
     ));
     Ok(())
+}
+
+/// Fails for the terms that no batch has.
+fn refuse_unknown(client: &Client, found: &Mentions, blocks: bool, is_confirmed: bool) -> anyhow::Result<()> {
+    let mut records =
+        Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
+    records.extend(found.within.iter().map(|term| format!(" It is spelt out in {term}.")));
+    // If only those were blocked who had been here, a refusal would tell a writer who has.
+    if blocks {
+        if !is_confirmed {
+            eprintln!("No batch has {}, so it can only be blocked.", found.unknown.join(", "));
+            confirm()?;
+        }
+        change_block(client, "block", &found.unknown)?;
+        records.push(" It is blocked all the same; `tessera admin block --undo` lifts that.".into());
+    }
+    Err(bad_input(format!(
+        "nothing was erased, as no batch has a triple with {}. Check the spelling, unless a purge has erased it already.{}",
+        found.unknown.join(", "),
+        records.concat()
+    )))
 }
 
 fn save_erasure(client: &Client, patch: &str) -> anyhow::Result<()> {
@@ -236,7 +243,13 @@ fn note_of(cluster: u32, terms: &[String]) -> PathBuf {
     state.join(format!("tessera/erasing-{hash:016x}"))
 }
 
-fn check_erased(left: &Mentions) -> anyhow::Result<()> {
+fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
+    if !left.similar.is_empty() {
+        progress.line(format!(
+            "warning: these stay, and have a similar name. See whether they mean the same person:\n  {}",
+            left.similar.join("\n  ")
+        ));
+    }
     ensure!(
         left.terms.is_empty(),
         "purged, but version {} still has {}: {}",
@@ -254,9 +267,10 @@ fn check_erased(left: &Mentions) -> anyhow::Result<()> {
         left.only_in_batches.join(", ")
     );
     ensure!(
-        left.records.is_empty(),
-        "the triples are purged, but the name stays in {}, and so on the nodes and in backups",
-        left.records.join(", ")
+        left.records.is_empty() && left.within.is_empty(),
+        "the triples are purged, but the name stays in {}, and so on the nodes and in backups{}",
+        [&left.records[..], &left.within].concat().join(", "),
+        if left.within.is_empty() { "" } else { ". Erase those longer terms too, or reword them and purge" }
     );
     Ok(())
 }

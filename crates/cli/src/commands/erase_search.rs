@@ -78,6 +78,8 @@ pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> 
         merge(&mut all.only_in_batches, found.only_in_batches);
         merge(&mut all.unknown, found.unknown);
         merge(&mut all.records, found.records);
+        merge(&mut all.within, found.within);
+        merge(&mut all.similar, found.similar);
         all.batches.extend(found.batches);
     }
     all.batches.sort_by_key(|it| it.batch.sequence);

@@ -192,3 +192,23 @@ fn a_purge_keeps_a_drafts_deletion_of_a_triple_that_another_graph_has() {
     cluster.tessera(&["draft", "publish", "d"]);
     assert!(!cluster.tessera(&["query", "SELECT ?g { GRAPH ?g { ?s ?p ?o } }"]).contains("x:own"));
 }
+
+#[test]
+fn a_name_that_stays_inside_a_longer_text_is_not_called_erased() {
+    let cluster = Cluster::start(TESSERA, 1);
+    // (the batch, what it has besides a triple of the person, the exit code, and what is said)
+    let cases = [
+        ("a", "<x:n> <x:says> 'see x:donor-0.' .", 1, "stays in \"see x:donor-0.\""),
+        ("b", "<x:donor-1/tube> <x:in> 1 .", 1, "stays in <x:donor-1/tube>"),
+        ("c?graph=x:donor-2/visits", "", 1, "stays in the record of batch c"),
+        ("donor-3.ttl", "", 0, "the record of batch donor-3.ttl\npurged:"),
+        ("e", "<x:n> <x:says> 'call Donor-4' .", 0, "\"call Donor-4\"\npurged:"),
+        ("f", "<x:donor-5> <x:says> 'I am x:donor-5' . <x:donor-50> <x:in> 1 .", 0, "erased:"),
+    ];
+    for (number, (batch, text, code, said)) in cases.into_iter().enumerate() {
+        let person = format!("<x:donor-{number}>");
+        save(&cluster, batch, &format!("{person} <x:gave> 1 . {text}"));
+        assert_ends(&cluster, &["--grace", "0s", &person], code, said);
+    }
+    assert_ends(&cluster, &["<x:donor-0>"], 2, "spelt out in \"see x:donor-0.\"");
+}

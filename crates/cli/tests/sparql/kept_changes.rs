@@ -109,12 +109,7 @@ fn changes_are_not_gone_if_their_versions_go_while_they_are_asked_for() {
 
 #[test]
 fn one_wrong_clock_drops_no_changes() {
-    let folders = std::fs::read_dir("/usr/lib").into_iter().flatten().flatten();
-    let Some(library) =
-        folders.map(|it| it.path().join("faketime/libfaketimeMT.so.1")).find(|it| it.exists())
-    else {
-        return eprintln!("skipped: libfaketime is not installed");
-    };
+    let Some(library) = tessera_testkit::faketime() else { return };
     let mut cluster = Cluster::stopped(BINARY, 3);
     // Whichever leads, some node's clock is over a week ahead of the leader's, or behind the next leader's.
     let start = |cluster: &mut Cluster, node: usize| {

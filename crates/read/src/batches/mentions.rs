@@ -20,7 +20,8 @@ use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
 use super::origins::{Batches, TIME_MAX, all_batches, finder};
-use super::records::records_with;
+use super::records::{records_spelling, records_with};
+use super::spellings::{Places, Spellings};
 use crate::admission::Weight;
 use crate::scatter::scatter;
 use crate::stream::{Output, output};
@@ -35,13 +36,15 @@ const ANY_URI: &str = "<http://www.w3.org/2001/XMLSchema#anyURI>";
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindTerms {
     terms: Arc<BTreeSet<String>>,
+    /// Those of them that are also looked for inside other terms.
+    inside: Arc<BTreeSet<String>>,
     chunks: Vec<Stored>,
 }
 
 impl Call for FindTerms {
     const NAME: &'static str = "read.find_terms";
-    /// For each chunk, those of the terms that it has, and those that are the datatype of one of its literals.
-    type Reply = Result<Vec<[BTreeSet<String>; 2]>, FileError>;
+    /// For each chunk, those of the terms that it has, those that are the datatype of one of its literals, and with the last, the other terms that spell one out.
+    type Reply = Result<Vec<([BTreeSet<String>; 2], Places)>, FileError>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,9 +79,12 @@ impl Batches {
         let (mut pages, wanted) = (node.pages(node.consensus.local(), 0), Arc::new(wanted));
         let of_drafts =
             Vec::from_iter(pages.catalog.draft_batches().map(|(id, it)| (id.clone(), it.clone())));
-        let (mut in_batches, mut lists) = in_any_batch(node, &pages.catalog, &of_drafts, &wanted).await?;
+        let (asked, inside) = (absent.clone(), Arc::new(&absent - &known));
+        let mut places = Places::default();
+        let (mut in_batches, mut lists) =
+            in_any_batch(node, &pages.catalog, &of_drafts, [&wanted, &inside], &mut places).await?;
         while let Some(page) = pages.next().await? {
-            match in_any_batch(node, &pages.catalog, &page, &wanted).await {
+            match in_any_batch(node, &pages.catalog, &page, [&wanted, &inside], &mut places).await {
                 Ok((terms, more)) => {
                     in_batches.extend(terms);
                     lists.extend(more);
@@ -120,7 +126,13 @@ impl Batches {
             batches.sort_by_key(|listed| listed.batch.sequence);
 
             let all = terms.iter().chain(&absent).cloned().collect();
-            let records = Handle::current().block_on(records_with(&node, &catalog, &all))?;
+            let mut records = Handle::current().block_on(records_with(&node, &catalog, &all))?;
+            let mut spelt =
+                Handle::current().block_on(records_spelling(&node, &catalog, &Spellings::of(&asked)))?;
+            spelt.certain.retain(|it| !records.contains(it));
+            records.extend(spelt.certain);
+            let similar =
+                spelt.similar.into_iter().filter(|it| !records.contains(it)).chain(places.similar).collect();
             let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
             let (quads, unclear, cluster) = (Vec::new(), Vec::new(), catalog.cluster);
             let rest = Mentions {
@@ -133,6 +145,8 @@ impl Batches {
                 only_in_batches,
                 unknown,
                 records,
+                within: places.certain.into_iter().collect(),
+                similar,
                 cluster,
             };
             let rest = serde_json::to_value(rest).map_err(Error::internal)?;
@@ -215,11 +229,13 @@ fn write_quads(
 }
 
 /// Those of `terms` that any chunk has, even of a batch that is withdrawn or waiting, and where to ask for the literals of which they are the datatype.
+/// The longer terms that have one of `inside` are added to `places`.
 async fn in_any_batch(
     node: &Node,
     catalog: &Catalog,
     batches: &[(String, Arc<Batch>)],
-    terms: &Arc<BTreeSet<String>>,
+    [terms, inside]: [&Arc<BTreeSet<String>>; 2],
+    places: &mut Places,
 ) -> Result<(BTreeSet<String>, Vec<ListLiterals>), Error> {
     let mut files = Vec::new();
     for (id, batch) in batches.iter().filter(|_| !terms.is_empty()) {
@@ -229,14 +245,15 @@ async fn in_any_batch(
         }
     }
     let search = |holder, chunks| async move {
-        let request = FindTerms { terms: terms.clone(), chunks };
+        let request = FindTerms { terms: terms.clone(), inside: inside.clone(), chunks };
         let to = node.consensus.latest_addressee(catalog, holder);
         let call = node.network.call(&to, &request, TIME_MAX);
         node.while_up(holder, call).await??
     };
     let found: Result<_, FileError> = scatter(files.iter().copied(), search).await;
     let (mut all, mut lists) = (BTreeSet::new(), Vec::new());
-    for (&(_, chunk), [terms, datatypes]) in files.iter().zip(found?) {
+    for (&(_, chunk), ([terms, datatypes], longer)) in files.iter().zip(found?) {
+        places.add(longer);
         all.extend(terms.into_iter().chain(datatypes.iter().cloned()));
         lists.extend((!datatypes.is_empty()).then_some(ListLiterals { chunk, datatypes, from: 0 }));
     }
@@ -270,23 +287,35 @@ fn literals(
 
 pub(super) async fn find_terms(
     versions: Arc<Versions>,
-    FindTerms { terms, chunks }: FindTerms,
+    FindTerms { terms, inside, chunks }: FindTerms,
 ) -> <FindTerms as Call>::Reply {
     let (Versions { node, admission, .. }, terms) = (&*versions, &terms);
+    let spellings = tokio::task::spawn_blocking(move || (!inside.is_empty()).then(|| Spellings::of(&inside)));
+    let spellings = &Arc::new(spellings.await.map_err(io::Error::from)?);
     let search = |stored| async move {
         let _permit = admission.owner_permit(Weight::Wide).await;
-        let wanted = terms.clone();
+        let (wanted, spellings) = (terms.clone(), spellings.clone());
         let within = move |chunk: Chunk| {
+            let mut longer = Places::default();
             let [mut terms, mut datatypes] = [BTreeSet::new(), BTreeSet::new()];
             for term in chunk.terms.iter().filter_map(|term| str::from_utf8(term).ok()) {
                 terms.extend(wanted.get(term));
                 datatypes.extend(datatype_of(term).and_then(|it| wanted.get(it)));
+                let likeness = Option::as_ref(&spellings).and_then(|it| it.in_text(term));
+                longer.note(likeness.filter(|_| !wanted.contains(term)), || term.to_owned());
             }
-            [terms, datatypes].map(|found| found.into_iter().cloned().collect())
+            ([terms, datatypes].map(|found| found.into_iter().cloned().collect()), longer)
         };
         with_chunk(node, stored, within).await
     };
-    stream::iter(chunks).map(search).buffered(node.config.workers).try_collect().await
+    let (mut searches, mut all) =
+        (stream::iter(chunks).map(search).buffered(node.config.workers), Vec::new());
+    while let Some((terms, mut longer)) = searches.try_next().await? {
+        // They all go with the last chunk, so that their number does not grow with that of the chunks.
+        longer.add(all.last_mut().map(|(_, earlier)| std::mem::take(earlier)).unwrap_or_default());
+        all.push((terms, longer));
+    }
+    Ok(all)
 }
 
 pub(super) async fn list_literals(

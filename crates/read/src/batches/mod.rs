@@ -11,6 +11,7 @@ mod mentions;
 mod origins;
 mod records;
 mod senders;
+mod spellings;
 mod undone;
 mod withdrawals;
 

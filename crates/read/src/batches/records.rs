@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessera_api::SettingKind;
-use tessera_catalog::{Catalog, DraftChange, Rules};
+use tessera_catalog::{Batch, Catalog, DraftChange, Rules};
 use tessera_node::{Error, Node};
+
+use super::spellings::{Places, Spellings};
 
 /// The records of batches, the rules of any version, draft or dataset, the settings and the shapes, that have one of `terms`.
 pub(super) async fn records_with(
@@ -30,16 +32,65 @@ pub(super) async fn records_with(
     let naming = catalog.datasets.iter().filter(|(_, it)| it.definition.graphs.0.iter().any(is_wanted));
     records.extend(naming.map(|(name, _)| format!("the graphs of dataset {name}")));
     let naming = catalog.settings.values().filter(|it| is_wanted(&it.name)).map(|it| it.kind);
-    records.extend(BTreeSet::from_iter(naming).into_iter().map(|kind| match kind {
-        SettingKind::Protected => "the list of protected graphs".to_owned(),
-        other => format!("a setting of the kind {other:?}").to_lowercase(),
-    }));
-    let mut note = |files: &Rules| {
-        let record = format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + "));
+    records.extend(BTreeSet::from_iter(naming).into_iter().map(name_of));
+    let note = |record, files: &Rules| {
         // A file that cannot be read may have any term.
         if !records.contains(&record) && files.iter().any(|file| file.has_any(terms).unwrap_or(true)) {
             records.push(record);
         }
+    };
+    for_each_rule_set(node, catalog, note).await?;
+    Ok(records)
+}
+
+/// The records that have one of these `spellings` anywhere in a text that a user has chosen.
+pub(super) async fn records_spelling(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    spellings: &Spellings,
+) -> Result<Places, Error> {
+    let (mut pages, mut places) = (node.pages(catalog.clone(), 0), Places::default());
+    let mut note = |id: &String, Batch { source, .. }: &Batch| {
+        let texts = [id, &source.sender].into_iter().chain(&source.graph).chain(&source.imports);
+        places.note(spellings.in_any(texts), || format!("the record of batch {id}"));
+    };
+    catalog.draft_batches().for_each(|(id, batch)| note(id, batch));
+    while let Some(page) = pages.next().await? {
+        page.iter().for_each(|(id, batch)| note(id, batch));
+    }
+    places.note(spellings.in_text(&crate::unpack_shapes(&catalog.shapes)), || "the shapes".to_owned());
+    for (name, dataset) in &catalog.datasets {
+        places
+            .note(spellings.in_any(&dataset.definition.graphs.0), || format!("the graphs of dataset {name}"));
+    }
+    for setting in catalog.settings.values() {
+        places.note(spellings.in_text(&setting.name), || name_of(setting.kind));
+    }
+    for name in catalog.drafts.keys() {
+        places.note(spellings.in_text(name), || format!("the name of draft {name}"));
+    }
+    let note = |record, files: &Rules| {
+        places.note(spellings.in_any(files.iter().flat_map(|file| [&file.name, &file.text])), || record);
+    };
+    for_each_rule_set(node, catalog, note).await?;
+    Ok(places)
+}
+
+fn name_of(kind: SettingKind) -> String {
+    match kind {
+        SettingKind::Protected => "the list of protected graphs".to_owned(),
+        other => format!("a setting of the kind {other:?}").to_lowercase(),
+    }
+}
+
+/// Gives `take` the name and the files of the rules of every version, draft and dataset.
+async fn for_each_rule_set(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    mut take: impl FnMut(String, &Rules),
+) -> Result<(), Error> {
+    let mut note = |files: &Rules| {
+        take(format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + ")), files);
     };
     let mut noted = Vec::new();
     for volume in catalog.ledger.volumes.iter() {
@@ -60,5 +111,5 @@ pub(super) async fn records_with(
         .chain(of_drafts)
         .chain(of_datasets)
         .for_each(note);
-    Ok(records)
+    Ok(())
 }
