@@ -125,8 +125,15 @@ fn lopsided_keys(seed: u64) -> Case {
         "{ ?x :p ?k ; :q ?l . ?y :q ?k . ?k string:matches ?l } => { ?x = ?y }",
         "{ ?c :key ?p . ?x ?p ?k . ?y :in ?c ; ?p ?k } => { ?x = ?y }",
         "{ ?p :via ?q . ?x ?q ?k . ?k :in ?y } => { ?x ?p ?y }",
+        "{ ?x :in ?c ; :p ?k . ?y :in ?c ; :p ?l . ?k math:lessThan ?l } => { ?x = ?y }",
+        "{ ?x :in [ :p ?k ] . ?y :q ?l . ?k math:notEqualTo ?l } => { ?x :like ?y } . { ?x :like ?y ; :in :0 } => { ?y = ?x }",
+        "{ ?x :p ?k ; :q ?a . ?y :q ?l ; :p ?b . ?k math:equalTo ?l . ?a math:notLessThan ?b } => { ?x = ?y }",
+        "{ ?p :via ?q . ?x ?q ?k . ?y :p ?l . ?k math:greaterThan ?l } => { ?x ?p ?y } . { ?x :near [ :near ?y ] } => { ?x :near ?y } . { ?x :near ?y ; :in :1 } => { ?x = ?y }",
+        "{ ?x :in ?c ; :p ?k . ?y :q ?l . ?k math:notGreaterThan ?l } => { ?x (helper:a ?c) ?y } . { ?c :key :p . ?x (helper:a ?c) ?y } => { ?x = ?y }",
+        "{ ?x :p ?k . ?k :in ?c . ?y :q ?c } => { ?x (helper:b ?k ?c) ?y } . { ?z :in ?x . ?x (helper:b ?k ?c) ?y } => { ?z = ?y }",
     ];
-    let prefixes = "@prefix : <a:> . @prefix tessera: <urn:tessera:> . @prefix string: <http://www.w3.org/2000/10/swap/string#> .";
+    let prefixes = "@prefix : <a:> . @prefix tessera: <urn:tessera:> . @prefix string: <http://www.w3.org/2000/10/swap/string#> .
+        @prefix helper: <urn:tessera:helper:> . @prefix math: <http://www.w3.org/2000/10/swap/math#> .";
     let chosen = rules.into_iter().filter(|_| rng.u8(..4) == 0).map(|rule| format!("{prefixes} {rule} ."));
     let mut case = Case { rules: chosen.chain(["equality".into()]).collect(), ..pairs(seed) };
     case.increments[0].extend([SAME_AS, "<a:near>"].map(|it| [it, "<a:via>", "<a:q>"].map(String::from)));

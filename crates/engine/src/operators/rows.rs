@@ -127,7 +127,7 @@ fn renumber(layout: &RowLayout, cells: &mut [u128], mut new: impl FnMut(usize) -
 pub(crate) fn groups<'c>(layout: &RowLayout, mut cells: &'c [u128]) -> impl Iterator<Item = &'c [u128]> {
     let (width, is_grouped, set_shift) = (
         width(layout),
-        layout.merge != Merge::KeepAll,
+        layout.merge == Merge::Unite,
         shift(layout.registers.len().saturating_sub(1)) + Id::BITS,
     );
     std::iter::from_fn(move || {
@@ -151,9 +151,13 @@ pub(crate) fn combine<P>(layout: &RowLayout, messages: &mut [Rows<P>]) -> (Vec<u
     cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
     messages.iter_mut().for_each(|rows| cells.extend(mem::take(&mut rows.cells)));
     sort(&mut cells, width(layout));
-    if layout.merge == Merge::KeepLeast {
+    if let Merge::KeepLeast(last) = layout.merge {
         // Every partition keeps the same row for a key, so that row's term gets linked to the matches of all partitions.
-        cells = groups(layout, &cells).flat_map(|group| &group[..width(layout)]).copied().collect();
+        let (key, mut before) = (0..layout.registers.len() - last, None);
+        let kept = cells.chunks_exact(width(layout)).filter(|&row| {
+            before.replace(row).is_none_or(|before| key.clone().any(|at| column(before, at) != column(row, at)))
+        });
+        cells = kept.flatten().copied().collect();
     }
     (cells, sets)
 }

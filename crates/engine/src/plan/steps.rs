@@ -278,7 +278,8 @@ pub(crate) enum Merge {
     KeepAll,
     /// It is the [carried set](Plan::carried_set), and they become one row.
     Unite,
-    KeepLeast,
+    /// Only the least is kept. That goes for rows that differ only in so many of the last registers.
+    KeepLeast(usize),
 }
 
 /// What the rows of an index that is built for one join are found by.

@@ -11,7 +11,7 @@ pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
     rewrite::{
-        bundle, double_paths, gather, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows,
+        bundle, double_paths, gather, gather_until, keep_one_row_per_key, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows,
     },
 };
 use super::{
@@ -58,9 +58,14 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
     }
     let first = if let Shape::SharedKey { first, .. } = template.shape { Some(first) } else { None };
     let meeting = first.and_then(|first| meet_by_shared_key(&mut plan, first, leading_steps));
+    let star = if let Shape::Star { first, second, .. } = template.shape {
+        Some((first, gather_until(&mut plan.steps, second)))
+    } else {
+        None
+    };
     let bundled = delta_rule.seeks_reasons.then(|| bundle(&mut plan, instance)).flatten();
     let carried = bundled.or_else(|| {
-        let (register, from) = take_sets(&mut plan, collected, first.is_none())?;
+        let (register, from) = take_sets(&mut plan, collected, first.is_none() && star.is_none())?;
         Some((register, from..plan.steps.len()))
     });
     if delta_rule.doubles {
@@ -74,7 +79,10 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
         unite_rows(&mut plan.steps[steps], register);
     }
     if let Some((first, position)) = first.zip(meeting) {
-        merge_rows(&mut plan.steps[position].row, first, Merge::KeepLeast);
+        merge_rows(&mut plan.steps[position].row, first, Merge::KeepLeast(1));
+    }
+    if let Some((first, steps)) = star {
+        (0..steps).for_each(|position| keep_one_row_per_key(&mut plan.steps[position..], first, instance));
     }
     if let Some(trigger) = &mut plan.trigger {
         if trigger.grouping == Grouping::Each {

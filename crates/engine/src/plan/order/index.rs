@@ -92,7 +92,8 @@ impl Search<'_> {
     fn star(&self, centre: Register) -> Option<IndexedStar> {
         let (instance, template) = (self.instance, &self.instance.template);
         let (mut atoms, mut variables) = (Vec::<Access>::new(), vec![centre]);
-        for &atom in self.atoms_left.iter().filter(|&&it| template.data[it].registers().contains(&centre)) {
+        let end = if let Shape::ValuesLast { leading } = template.shape { leading } else { usize::MAX };
+        for &atom in self.atoms_left.iter().filter(|&&it| it < end && template.data[it].registers().contains(&centre)) {
             let order =
                 if template.data[atom].subject == centre { Order::BySubject } else { Order::ByObject };
             let other = template.data[atom].ends(order)[1];
@@ -100,17 +101,22 @@ impl Search<'_> {
             variables.extend((!instance.is_fixed(other) && !variables.contains(&other)).then_some(other));
             atoms.push((atom, order));
         }
+        atoms.first()?;
         let (equal, open): (Vec<_>, Vec<_>) = variables.into_iter().partition(|&it| self.is_joined(it));
         let is_ready = |side: &Register| self.is_joined(*side) || open.contains(side);
         let mut comparisons = self.comparisons_left.clone();
         comparisons.retain(|&it| template.comparisons[it].sides.iter().flatten().all(is_ready));
         comparisons.retain(|&it| !template.comparisons[it].may_exceed_limits());
+        let is_star = matches!(template.shape, Shape::Star { .. });
+        comparisons.retain(|&it| !(is_star && template.comparisons[it].is_loose()));
         let bounds = template.bounds(comparisons.iter().copied(), &open);
-        let is_last =
-            atoms.len() == self.atoms_left.len() && atoms.iter().all(|it| it.0 >= template.leading_atoms());
-        ((equal.len() > 1 || bounds.iter().any(Option::is_some))
-            && (template.shape == Shape::Plain || is_last && template.comparisons.is_empty()))
-        .then_some(())?;
+        let is_past_leading = self.atoms_left.iter().all(|&atom| atom >= template.leading_atoms());
+        let is_allowed = match template.shape {
+            Shape::Plain | Shape::ValuesLast { .. } => true,
+            Shape::Star { .. } => is_past_leading,
+            _ => is_past_leading && atoms.len() == self.atoms_left.len() && template.comparisons.is_empty(),
+        };
+        (is_allowed && (equal.len() > 1 || bounds.iter().any(Option::is_some))).then_some(())?;
 
         let triples = |&(atom, order): &Access| {
             self.estimates[atom].triples * self.estimates[atom].ends[1 - order as usize].share

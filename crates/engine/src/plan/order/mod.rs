@@ -43,6 +43,9 @@ pub(super) fn choose(
     planner: Planner,
 ) -> Option<JoinOrder> {
     let (template, mut starts) = (&instance.template, Vec::from_iter(0..instance.template.leading_atoms()));
+    if let (Shape::Star { first, .. }, false) = (template.shape, delta_rule.starts_with_delta) {
+        starts.retain(|&atom| template.data[atom].registers().contains(&first));
+    }
     let matches =
         |atom: &usize| estimates[*atom].ends.iter().fold(estimates[*atom].triples, |n, end| n * end.share);
     starts.sort_by(|a, b| {

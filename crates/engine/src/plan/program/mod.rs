@@ -76,6 +76,8 @@ pub(crate) struct Program {
     with_shape: Vec<usize>,
     with_ranges: Vec<usize>,
     with_stars: Vec<usize>,
+    with_pairs_by_key: BTreeSet<usize>,
+    with_links: BTreeSet<usize>,
     with_copies: BTreeSet<usize>,
     /// Or with rows that have waited in this changeset.
     with_waiting_rows: BTreeSet<usize>,
@@ -100,7 +102,12 @@ impl Program {
             program.with_shape.extend((template.shape != Shape::Plain).then_some(position));
             program.with_ranges.extend((!template.ranges.is_empty()).then_some(position));
             program.with_copies.extend((rules.equality && template.copy().is_some()).then_some(position));
-            program.with_stars.extend((rules.equality && template.star().is_some()).then_some(position));
+            // A shared key costs only its members, whatever derives the key.
+            if rules.equality && !matches!(template.shape, Shape::SharedKey { .. }) {
+                program.with_stars.extend(template.paired().map(|_| position));
+                program.with_pairs_by_key.extend(template.lists_pairs_by_key().then_some(position));
+                program.with_links.extend(template.links(&template.head).next().map(|_| position));
+            }
             let written = Rc::new(template);
             program.states.push(TemplateState {
                 template: written.clone(),
@@ -155,13 +162,14 @@ impl Program {
             false => self.with_schema.iter().copied().filter(has_changed).collect(),
         };
         self.constants.changed = false;
-        let (mut shapes_changed, mut copies_changed) = (false, false);
+        let (mut shapes_changed, mut copies_changed, mut links_changed) = (false, false, false);
         for position in due {
             if self.states[position].update(&self.constants, &self.without_rows, broadcast) {
                 self.with_stale_instances.insert(position);
                 self.with_fresh_rows.insert(position);
                 shapes_changed |= self.states[position].written.shape != Shape::Plain;
                 copies_changed |= self.with_copies.contains(&position);
+                links_changed |= self.with_links.contains(&position);
             }
         }
         self.with_fresh_rows.retain(|&position| !self.states[position].fresh.is_empty());
@@ -170,6 +178,9 @@ impl Program {
         }
         if copies_changed {
             self.update_equating();
+        }
+        if links_changed && !self.with_stars.is_empty() {
+            self.update_leading_to_equality();
         }
     }
 
@@ -247,15 +258,18 @@ impl Program {
         for position in mem::take(&mut self.with_stale_instances) {
             let state @ TemplateState { template, table, fresh, .. } = &self.states[position];
             let due = fresh.iter().filter(|row| !self.is_held_back(state, row));
-            let rows = [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(due.cloned())];
-            self.states[position].instances = rows.map(|mut rows| {
+            let both = [
+                (template.clone(), Vec::from_iter(table.difference(fresh).cloned())),
+                (state.template_for_fresh_rows(), Vec::from_iter(due.cloned())),
+            ];
+            self.states[position].instances = both.map(|(template, mut rows)| {
                 rows.retain(|row| !self.is_closed(template.shape, row));
                 let groups = self.group(template.shape, rows).into_iter();
                 groups
                     .map(|(rows, strategy)| Rc::new(Instance::new(template.clone(), rows, strategy)))
                     .collect()
             });
-            self.states[position].add_star();
+            self.states[position].add_stars();
         }
         self.joins = Default::default();
         for (joins, instances) in self.joins.iter_mut().zip(0..) {

@@ -37,6 +37,17 @@ pub(super) struct Shapes {
     closed: Vec<Id>,
     /// The predicates whose triples the rules restate as `sameAs`, in any number of steps.
     equating: Vec<Id>,
+    /// `sameAs`, and the relations from whose links the rules may derive it, in any number of steps.
+    pub leading_to_equality: BTreeSet<Id>,
+}
+
+/// `target`, its `sources`, theirs, and so on.
+fn with_sources(target: Option<Id>, mut sources: HashMap<Id, Vec<Id>>) -> BTreeSet<Id> {
+    let (mut found, mut waiting) = (BTreeSet::from_iter(target), Vec::from_iter(target));
+    while let Some(predicate) = waiting.pop() {
+        waiting.extend(sources.remove(&predicate).into_iter().flatten().filter(|&it| found.insert(it)));
+    }
+    found
 }
 
 /// The predicate that `row` makes transitive, if it does.
@@ -62,7 +73,7 @@ impl Program {
                         (row[carried] == row[along]).then_some((row[carried], template.rules[0].position)),
                     );
                 }
-                Shape::Plain | Shape::SharedKey { .. } => {}
+                Shape::Plain | Shape::SharedKey { .. } | Shape::Star { .. } | Shape::ValuesLast { .. } => {}
             }
         }
         // A chain without its table may carry any predicate. So no other chain can be sure that it is the only one.
@@ -85,11 +96,21 @@ impl Program {
             let Some([from, to]) = template.copy() else { continue };
             table.iter().for_each(|row| sources.entry(row[to]).or_default().push(row[from]));
         }
-        let (mut found, mut waiting) = (BTreeSet::new(), Vec::from_iter(self.constants.same_as()));
-        while let Some(predicate) = waiting.pop() {
-            waiting.extend(sources.remove(&predicate).into_iter().flatten().filter(|&it| found.insert(it)));
-        }
+        let found = with_sources(self.constants.same_as(), sources);
         self.shapes.equating = found.into_iter().filter(|&it| Some(it) != self.constants.same_as()).collect();
+    }
+
+    pub(super) fn update_leading_to_equality(&mut self) {
+        let mut sources = HashMap::<Id, Vec<Id>>::new();
+        for TemplateState { template, table, .. } in self.with_links.iter().map(|&it| &self.states[it]) {
+            let [heads, body] = [&template.head, &template.data].map(|it| Vec::from_iter(template.links(it)));
+            for row in table {
+                for head in &heads {
+                    sources.entry(head.relation(row)).or_default().extend(body.iter().map(|it| it.relation(row)));
+                }
+            }
+        }
+        self.shapes.leading_to_equality = with_sources(self.constants.same_as(), sources);
     }
 
     /// The other predicates whose triples make their ends equal, and which of those triples the rules have yet to see.

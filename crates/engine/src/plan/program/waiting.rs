@@ -15,7 +15,7 @@ use crate::{
         instance::{Instance, Strategy},
         joins::Task,
         table::{Row, Table},
-        template::{Predicate, Shape},
+        template::{Shape, Template},
     },
     state::{Age, Cardinalities},
 };
@@ -27,7 +27,7 @@ pub(super) struct Waiting {
     pub rows: Table,
     /// Those that have waited in this changeset, or still do.
     so_far: Table,
-    /// Whether the template's [star](crate::plan::template::Template::star) has met all triples since the last row began to wait.
+    /// Whether the template's [stars](crate::plan::template::Template::stars) have met all triples since the last row began to wait.
     star_is_settled: bool,
 }
 
@@ -63,22 +63,27 @@ impl Program {
     /// Has those rules wait.
     pub fn hold_those_on_trial(&mut self) {
         for position in Vec::from_iter(self.on_trial()) {
-            self.hold(position, |_, _| true);
+            let rows = Table::from_iter(self.rows_on_trial(position).cloned());
+            self.hold(position, |_, row| rows.contains(row));
         }
     }
 
-    /// The templates that list or equate pairs and have their tables, and the transitive ones that have lost theirs.
+    /// The templates that have stars and their tables, and the transitive ones that have lost theirs.
     fn on_trial(&self) -> impl Iterator<Item = usize> {
         let has_table = |position: &&usize| self.states[**position].schema_use == SchemaUse::Table;
         let is_transitive = |position: &&usize| matches!(self.states[**position].written.shape, Shape::Chain { carried, along } if carried == along);
         let transitive = self.with_schema.iter().filter(is_transitive).filter(move |it| !has_table(it));
-        let star_may_merge = |position: &&usize| {
-            let TemplateState { written, table, .. } = &self.states[**position];
-            let (head, same_as) = (written.head[0], self.constants.same_as());
-            head.kind != Predicate::Term || table.iter().any(|row| Some(row[head.predicate]) == same_as)
-        };
-        let all = transitive.chain(self.with_stars.iter().filter(has_table).filter(star_may_merge)).copied();
-        all.filter(|&position| self.states[position].rows_that_may_wait().next().is_some())
+        let all = transitive.chain(self.with_stars.iter().filter(has_table)).copied();
+        all.filter(|&position| self.rows_on_trial(position).next().is_some())
+    }
+
+    /// A trial costs a second join, so rows are spared it if their pairs have nothing to do with equality.
+    fn rows_on_trial(&self, position: usize) -> impl Iterator<Item = &Row> {
+        let state @ TemplateState { written, .. } = &self.states[position];
+        let takes_all = written.shape != Shape::Plain || self.with_pairs_by_key.contains(&position);
+        state.rows_that_may_wait().filter(move |row| {
+            takes_all || self.shapes.leading_to_equality.contains(&written.head[0].relation(row))
+        })
     }
 
     fn hold(&mut self, position: usize, is_chosen: impl Fn(Shape, &[Id]) -> bool) {
@@ -141,11 +146,22 @@ impl TemplateState {
         self.table.difference(&self.waiting.so_far)
     }
 
-    /// Adds to the instances one that stands in for the waiting rows, if the template has a star.
-    pub(super) fn add_star(&mut self) {
-        let rows = Vec::from_iter(self.waiting.rows.iter().cloned());
-        let Some(star) = (!rows.is_empty()).then(|| self.written.star()).flatten() else { return };
-        let instance = Rc::new(Instance::new(Rc::new(star), rows, Strategy::Plain));
-        self.instances[usize::from(!self.waiting.star_is_settled)].push(instance);
+    /// The template by which the fresh rows meet all triples.
+    pub(super) fn template_for_fresh_rows(&self) -> Rc<Template> {
+        let has_waited = !self.fresh.is_disjoint(&self.waiting.so_far);
+        let special = has_waited.then(|| self.template.skipping_known_pairs()).flatten();
+        special.map_or_else(|| self.template.clone(), Rc::new)
+    }
+
+    /// Adds the instances that stand in for the waiting rows, if the template has stars.
+    pub(super) fn add_stars(&mut self) {
+        if self.waiting.rows.is_empty() {
+            return;
+        }
+        for star in self.written.stars() {
+            let rows = Vec::from_iter(self.waiting.rows.iter().cloned());
+            let instance = Rc::new(Instance::new(Rc::new(star), rows, Strategy::Plain));
+            self.instances[usize::from(!self.waiting.star_is_settled)].push(instance);
+        }
     }
 }

@@ -55,6 +55,14 @@ impl Atom {
         [self.subject, self.predicate, self.object]
     }
 
+    /// Its predicate in a `row` of the table. A helper relation counts as one, whatever its argument.
+    pub fn relation(self, row: &[Id]) -> Id {
+        match self.kind {
+            Predicate::Argument(_) => self.kind.span().start.predicate(),
+            _ => row[self.predicate],
+        }
+    }
+
     /// The key and the value of its entries in `order`.
     pub fn ends(self, order: Order) -> [Register; 2] {
         if order == Order::BySubject { [self.subject, self.object] } else { [self.object, self.subject] }

@@ -8,6 +8,7 @@
 mod atom;
 mod ranges;
 mod shape;
+mod star;
 
 use hashbrown::HashMap;
 use tessera_rdf::Kind;

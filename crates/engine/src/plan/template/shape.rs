@@ -5,7 +5,6 @@ use tessera_rules::{BuiltIn, Slot, ValueTest};
 use tessera_store::Order;
 
 use super::{Atom, Comparison, Condition, Predicate, Register, Template};
-use crate::plan::steps::Operator;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::plan) enum Shape {
@@ -23,6 +22,10 @@ pub(in crate::plan) enum Shape {
     /// A rule that only asks for two different values has this shape too. If a key has any, one of them differs from whichever known
     /// value is taken as the `first`.
     SharedKey { first: Register, second_from: usize },
+    /// A [star](super::star) that pairs one `first` term with many `second` ones. The `leading` data atoms are those nearer to the first.
+    Star { first: Register, second: Register, leading: usize },
+    /// The `leading` data atoms find a pair. The others give values to compare, and are [spared](Template::skipping_known_pairs) if it is known.
+    ValuesLast { leading: usize },
 }
 
 impl Template {
@@ -44,7 +47,7 @@ impl Template {
     }
 
     /// Whether these are distinct variables that the schema does not constrain.
-    fn are_free(&self, registers: &[Register]) -> bool {
+    pub(super) fn are_free(&self, registers: &[Register]) -> bool {
         let is_free =
             |(place, register)| !self.is_in_table(register) && !registers[..place].contains(&register);
         registers.iter().copied().enumerate().all(is_free)
@@ -77,58 +80,7 @@ impl Template {
             .then_some(Shape::Symmetry { predicate: atom.predicate })
     }
 
-    /// If the rule equates, or lists in a helper relation, the pairs of terms that share a key: a version that links just one to all the
-    /// others. That derives only some of the same facts. But if the terms are equal, it may be enough for other rules to find that out.
-    pub fn star(&self) -> Option<Self> {
-        self.star_of_helper().or_else(|| self.star_of_equation())
-    }
-
-    /// For a rule that may equate two terms by any body that treats them apart. The star merges all the second terms of a key, so
-    /// that the rule itself then finds one pair for each first term.
-    fn star_of_equation(&self) -> Option<Self> {
-        let (&[head], Shape::Plain, []) = (&self.head[..], self.shape, &self.tail[..]) else { return None };
-        let may_equate = self.equates || self.is_variable(head.predicate) && self.is_in_table(head.predicate);
-        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
-        let (first, second) = (head.subject, head.object);
-        (may_equate && !self.data.iter().chain([&head]).any(is_ternary) && self.are_free(&[first, second]))
-            .then_some(())?;
-
-        // The leading atoms are those that the first term leads to without passing the second.
-        let (mut leading, mut rest, mut reached) = (Vec::new(), self.data.clone(), vec![first]);
-        let is_reached = |atom: &Atom, reached: &[Register]| {
-            !atom.registers().contains(&second) && atom.registers().iter().any(|it| reached.contains(it))
-        };
-        while let Some(next) = rest.iter().position(|atom| is_reached(atom, &reached)) {
-            reached.extend(rest[next].registers().into_iter().filter(|&it| !self.is_in_table(it)));
-            leading.push(rest.remove(next));
-        }
-        let shape = Shape::SharedKey { first, second_from: leading.len() };
-        let are_apart = !rest.iter().any(|atom| atom.registers().contains(&first));
-        are_apart.then(|| Self { data: [leading, rest].concat(), shape, ranges: Vec::new(), ..self.clone() })
-    }
-
-    fn star_of_helper(&self) -> Option<Self> {
-        let (&[head], Shape::Plain, []) = (&self.head[..], self.shape, &self.comparisons[..]) else {
-            return None;
-        };
-        let first = match self.tail.concat()[..] {
-            [] => head.subject,
-            [Operator::MakeTuple { ref columns, .. }] => columns[0].object,
-            _ => return None,
-        };
-        let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
-        if head.kind == Predicate::Term || self.data.iter().any(is_ternary) {
-            return None;
-        }
-        let mut star = self.clone();
-        star.data.sort_by_key(|atom| atom.registers().contains(&head.object));
-        // It need not be complete, so any condition will do.
-        star.shape = Self { conditions: Vec::new(), ..star.clone() }.shared_key([first, head.object])?;
-        // An atom about both terms would leave none to start from.
-        star.data[..star.leading_atoms()].iter().any(|atom| atom.registers().contains(&first)).then_some(star)
-    }
-
-    fn shared_key(&self, [first, second]: [Register; 2]) -> Option<Shape> {
+    pub(super) fn shared_key(&self, [first, second]: [Register; 2]) -> Option<Shape> {
         // The atoms about a term, with a gap in its place.
         let about = |term: Register| {
             let atoms = self.data.iter().filter(|atom| atom.registers().contains(&term));
@@ -230,6 +182,9 @@ impl Template {
 
     /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
     pub fn leading_atoms(&self) -> usize {
-        if let Shape::SharedKey { second_from, .. } = self.shape { second_from } else { self.data.len() }
+        match self.shape {
+            Shape::SharedKey { second_from: leading, .. } | Shape::Star { leading, .. } | Shape::ValuesLast { leading } => leading,
+            _ => self.data.len(),
+        }
     }
 }
