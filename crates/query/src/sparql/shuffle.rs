@@ -3,6 +3,8 @@
 //! A task puts its records in numbered *buckets*. Whenever it has enough, it writes them out in the order of their
 //! buckets, as a *sorted run*. The node that took the query sees only the indexes of these runs. It gives each later task
 //! a range of buckets, which that task fetches from where they lie.
+//!
+//! Each run has an index entry for each bucket. So many runs are *regrouped* into runs of a few buckets each, which have far fewer entries.
 
 use std::collections::VecDeque;
 
@@ -113,11 +115,13 @@ pub(super) struct ShuffleWriter<'a> {
     /// The size of all those records.
     pub bytes: usize,
     runs: Vec<ShuffleRun>,
+    /// So many of them have been regrouped.
+    regrouped: usize,
 }
 
 impl<'a> ShuffleWriter<'a> {
     pub fn new(cluster: &'a dyn Cluster, room_bytes: usize) -> Self {
-        Self { cluster, room_bytes, buckets: Vec::new(), bytes: 0, runs: Vec::new() }
+        Self { cluster, room_bytes, buckets: Vec::new(), bytes: 0, runs: Vec::new(), regrouped: 0 }
     }
 
     pub fn push(&mut self, bucket: u32, record: &impl Serialize) {
@@ -154,6 +158,43 @@ impl<'a> ShuffleWriter<'a> {
             None => RunData::Spilled(self.cluster.spill(all)?),
         };
         self.runs.push(ShuffleRun { contents, blocks });
+        Ok(())
+    }
+
+    /// Regroups the runs that have not been, if their indexes take more than `index_bytes_max` and would shrink.
+    pub fn limit_index(&mut self, index_bytes_max: usize) -> Result<()> {
+        let new = &self.runs[self.regrouped..];
+        if new.iter().map(|run| run.blocks.len() - 1).sum::<usize>() * size_of::<BucketBlock>()
+            > index_bytes_max
+        {
+            self.end_run()?;
+            let new = self.runs.split_off(self.regrouped);
+            self.regroup(new)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the records of `runs` again, bucket by bucket. Those of one bucket keep their order.
+    pub fn regroup(&mut self, mut runs: Vec<ShuffleRun>) -> Result<()> {
+        let run_bytes = (self.cluster.thresholds().state_bytes / 4).max(1);
+        for end in ends_by(runs.iter(), |block| block.bytes as usize, run_bytes / 2) {
+            let parts = Vec::from_iter(runs.iter_mut().filter_map(|run| run.take_before(end)));
+            for parts in portions(&parts, run_bytes) {
+                self.buckets.resize_with(end as usize, Default::default);
+                for (part, contents) in parts.iter().zip(fetch(self.cluster, parts)?) {
+                    let mut rest = &contents[..];
+                    for block in &part.blocks {
+                        let (bytes, records) = &mut self.buckets[block.bucket as usize];
+                        bytes
+                            .extend(rest.split_off(..block.bytes as usize).expect("it has passed its check"));
+                        *records += block.records;
+                    }
+                    self.bytes += contents.len();
+                }
+                self.end_run()?;
+            }
+        }
+        self.regrouped = self.runs.len();
         Ok(())
     }
 
@@ -196,22 +237,22 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> T {
     record
 }
 
+/// Cuts `runs` into lists that each have just `bytes_min`, or all that is left.
+fn portions(mut runs: &[ShuffleRun], bytes_min: usize) -> impl Iterator<Item = &[ShuffleRun]> {
+    std::iter::from_fn(move || {
+        let before = runs.iter().scan(0, |bytes, run| Some(std::mem::replace(bytes, *bytes + run.bytes())));
+        runs.split_off(..before.take_while(|&bytes| bytes < bytes_min).count()).filter(|it| !it.is_empty())
+    })
+}
+
 /// Hands `take` the records of `runs` in order, in batches.
 pub(super) fn read<T: DeserializeOwned>(
     cluster: &dyn Cluster,
-    mut runs: &[ShuffleRun],
+    runs: &[ShuffleRun],
     mut take: impl FnMut(Vec<T>) -> Result<()>,
 ) -> Result<()> {
     let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-    while !runs.is_empty() {
-        let mut bytes = 0;
-        let has_room = |run: &&ShuffleRun| {
-            let has_room = bytes < FETCH_BYTES;
-            bytes += run.bytes();
-            has_room
-        };
-        let some;
-        (some, runs) = runs.split_at(runs.iter().take_while(has_room).count());
+    for some in portions(runs, FETCH_BYTES) {
         for contents in fetch(cluster, some)? {
             let mut rest = &contents[..];
             while !rest.is_empty() {
@@ -230,8 +271,16 @@ pub(super) fn read<T: DeserializeOwned>(
 
 /// The ends of consecutive ranges of buckets, each with `runs` for a table of `bytes_min`, or all that is left. There is at least one.
 pub(super) fn range_ends<'r>(runs: impl Iterator<Item = &'r ShuffleRun>, bytes_min: usize) -> Vec<u32> {
+    ends_by(runs, BucketBlock::table_bytes, bytes_min)
+}
+
+fn ends_by<'r>(
+    runs: impl Iterator<Item = &'r ShuffleRun>,
+    size: fn(&BucketBlock) -> usize,
+    bytes_min: usize,
+) -> Vec<u32> {
     let mut sizes = vec![0; BUCKETS as usize];
-    runs.flat_map(ShuffleRun::blocks).for_each(|block| sizes[block.bucket as usize] += block.table_bytes());
+    runs.flat_map(ShuffleRun::blocks).for_each(|block| sizes[block.bucket as usize] += size(block));
     let (mut ends, mut bytes) = (Vec::new(), 0);
     for (bucket, size) in (0..).zip(sizes) {
         if size > 0 && bytes >= bytes_min.max(1) {

@@ -29,6 +29,8 @@ struct State {
     spilled: Mutex<Vec<ByteBuf>>,
     damages: AtomicBool,
     tasks: AtomicUsize,
+    /// Of all shares and outputs, which the node that was asked has to hold.
+    index_bytes: AtomicUsize,
 }
 
 /// Low enough for a few dozen triples to pass each, or not.
@@ -48,7 +50,7 @@ impl Workers {
     }
 
     pub fn with_memory(shards: &Arc<Metered>, thresholds: Thresholds, task_bytes: usize) -> Self {
-        let (stage, spilled, damages, tasks) = Default::default();
+        let (stage, spilled, damages, tasks, index_bytes) = Default::default();
         Self(
             Arc::new(State {
                 shards: shards.clone(),
@@ -58,6 +60,7 @@ impl Workers {
                 spilled,
                 damages,
                 tasks,
+                index_bytes,
             }),
             shards.clone(),
         )
@@ -98,8 +101,14 @@ impl Cluster for Workers {
         let mut stage = self.0.stage.lock().unwrap();
         let Stage { plan, tasks } = stage.as_mut().unwrap();
         let task = tasks.swap_remove(self.0.tasks.fetch_add(1, Relaxed) * 7 % tasks.len());
-        Ok(run_task(&self.reader(), Limits { memory_bytes: self.0.task_bytes, ..LIMITS }, plan, &task.share)?
-            .into())
+        let output = run_task(
+            &self.reader(),
+            Limits { memory_bytes: self.0.task_bytes, ..LIMITS },
+            plan,
+            &task.share,
+        )?;
+        self.0.index_bytes.fetch_add(task.share.len() + output.len(), Relaxed);
+        Ok(output.into())
     }
 
     fn spill(&self, bytes: ByteBuf) -> Result<SpillExtent, Error> {
@@ -159,6 +168,23 @@ fn states_larger_than_the_memory_go_through_the_disk() {
         workers.0.damages.store(true, Relaxed);
         let outcome = ask(&workers.reader(), View::Expanded, SMALL, query).map(|lines| lines.len());
         assert!(matches!(outcome, Err(Error::Unavailable(_))), "{query}: {outcome:?}");
+    }
+}
+
+#[test]
+fn the_index_of_what_was_spilled_stays_small() {
+    let text = String::from_iter((0..1000).map(|n| format!(":s{n} :p :o{n} . ")));
+    let thresholds = Thresholds { state_bytes: 64 << 10, share_bytes: 32 << 10, ..Thresholds::LOWEST };
+    // A few tasks spill often, or many seldom.
+    for partitions in [2, 32] {
+        let shards = Metered::build(&[chunk(&text)], partitions, 256);
+        let (workers, query) = (
+            Workers::new(&shards, thresholds),
+            "SELECT (COUNT(*) AS ?n) { SELECT DISTINCT * { ?a :p ?b . ?c :p ?d } }",
+        );
+        assert!(ask(&workers.reader(), View::Expanded, LIMITS, query).unwrap().concat().contains("1000000"));
+        let bytes = workers.0.index_bytes.load(Relaxed);
+        assert!(bytes < 2_000_000, "{partitions} partitions: {bytes}");
     }
 }
 

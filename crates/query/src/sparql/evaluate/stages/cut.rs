@@ -21,6 +21,10 @@ use crate::sparql::shuffle::{ShuffleRun, TaskShare};
 const BROADCAST_SHARES: usize = 128;
 /// The node that was asked keeps its own output in memory if it is no larger than so many replies.
 const KEPT_REPLIES: usize = 128;
+/// The shares of a stage may list one part of a run for so many of [`Thresholds::state_bytes`]. Each takes about twice that.
+const STATE_BYTES_PER_PART: usize = 64;
+/// Each of them gets a part of every run.
+const REGROUPING_TASKS: usize = 32;
 
 /// A stage that has not been run, and can still take more steps.
 struct Pipeline {
@@ -308,12 +312,26 @@ impl StagePlanner<'_, '_> {
     /// Runs `pipeline` as a stage whose tasks do the `work` for its plan.
     fn run(
         &self,
-        Pipeline { plan, mut shares, .. }: Pipeline,
+        Pipeline { plan, shares, .. }: Pipeline,
         work: impl FnOnce(Plan) -> Work,
     ) -> Result<Vec<ShuffleRun>> {
-        let (work, mut all) = (work(plan), Vec::new());
+        let work = work(plan);
+        let mut runs = self.run_tasks(&work, shares)?;
+        let bytes: usize = runs.iter().map(ShuffleRun::table_bytes).sum();
+        let readers = bytes / self.thresholds.share_bytes;
+        let parts = |readers: usize| runs.iter().map(|run| run.blocks().len().min(readers)).sum::<usize>();
+        let parts_max = (self.thresholds.state_bytes / STATE_BYTES_PER_PART).max(2 * parts(REGROUPING_TASKS));
+        if parts(readers) > parts_max && !matches!(work, Work::Sorted { .. }) {
+            runs = self.run_tasks(&Work::Regrouped, by_buckets(vec![runs], bytes / REGROUPING_TASKS))?;
+        }
+        self.held.borrow_mut().grow(runs.iter().map(ShuffleRun::own_bytes).sum())?;
+        Ok(runs)
+    }
+
+    fn run_tasks(&self, work: &Work, mut shares: Vec<TaskShare>) -> Result<Vec<ShuffleRun>> {
+        let (mut held, mut all) = (self.evaluator.budget.hold(0)?, Vec::new());
         let mut keep = |runs: Vec<ShuffleRun>| {
-            self.held.borrow_mut().grow(runs.iter().map(ShuffleRun::own_bytes).sum())?;
+            held.grow(runs.iter().map(ShuffleRun::own_bytes).sum())?;
             all.extend(runs);
             Ok(())
         };
@@ -321,24 +339,28 @@ impl StagePlanner<'_, '_> {
             1 => keep(
                 self.evaluator
                     .for_share(shares.remove(0))
-                    .work(&work, self.thresholds.reply_bytes * KEPT_REPLIES)?,
+                    .work(work, self.thresholds.reply_bytes * KEPT_REPLIES)?,
             )?,
-            _ => self.evaluator.run_stage(&work, &shares, keep)?,
+            _ => self.evaluator.run_stage(work, &shares, keep)?,
         }
         Ok(all)
     }
 
     /// Shares that each have the same buckets of all `inputs`: one for each partition, unless they would be too large, or smaller
     /// than `bytes_min`.
-    fn assign_buckets(&self, mut inputs: Vec<Vec<ShuffleRun>>, bytes_min: usize) -> Vec<TaskShare> {
+    fn assign_buckets(&self, inputs: Vec<Vec<ShuffleRun>>, bytes_min: usize) -> Vec<TaskShare> {
         let even = inputs.iter().flatten().map(ShuffleRun::table_bytes).sum::<usize>() / self.partitions;
-        let bytes = even.max(bytes_min).min(self.evaluator.state_bytes());
-        let ends = shuffle::range_ends(inputs.iter().flatten(), bytes);
-        let share = |end| {
-            let part =
-                |runs: &mut Vec<ShuffleRun>| runs.iter_mut().filter_map(|run| run.take_before(end)).collect();
-            TaskShare { partition: None, inputs: inputs.iter_mut().map(part).collect() }
-        };
-        ends.into_iter().map(share).collect()
+        by_buckets(inputs, even.max(bytes_min).min(self.evaluator.state_bytes()))
     }
+}
+
+/// Shares that each have the same buckets of all `inputs`, for a table of about so many `bytes`.
+fn by_buckets(mut inputs: Vec<Vec<ShuffleRun>>, bytes: usize) -> Vec<TaskShare> {
+    let ends = shuffle::range_ends(inputs.iter().flatten(), bytes);
+    let share = |end| {
+        let part =
+            |runs: &mut Vec<ShuffleRun>| runs.iter_mut().filter_map(|run| run.take_before(end)).collect();
+        TaskShare { partition: None, inputs: inputs.iter_mut().map(part).collect() }
+    };
+    ends.into_iter().map(share).collect()
 }

@@ -35,6 +35,8 @@ pub(super) enum Work {
     Partials { plan: Plan, keys: Vec<Var>, aggregates: Vec<Aggregate> },
     /// Partial aggregates alone, from the first input, which has both.
     Deduplicated { aggregates: Vec<Aggregate> },
+    /// The records of the first input, [regrouped](ShuffleWriter::regroup).
+    Regrouped,
 }
 
 impl Work {
@@ -98,9 +100,10 @@ impl<'a> Evaluator<'a> {
     pub(super) fn work(&self, work: &Work, kept_bytes: usize) -> Result<Vec<ShuffleRun>> {
         let state_bytes = self.state_bytes();
         let mut out = ShuffleWriter::new(self.cluster(), kept_bytes);
+        let end_run = |out: &mut ShuffleWriter| out.end_run().and_then(|()| out.limit_index(state_bytes / 2));
         let write = |out: &mut ShuffleWriter, partials: &mut dyn Iterator<Item = PartialGroup>| {
             partials.for_each(|partial| out.push(bucket_of(partial.meets_by()), &partial));
-            out.end_run()
+            end_run(out)
         };
         match work {
             Work::Rows { plan, keys, join } => self.run_to_end(plan, &mut |mut rows| {
@@ -109,7 +112,7 @@ impl<'a> Evaluator<'a> {
                     let own_keys = keys.iter().map(|&key| &row.values[key]);
                     out.push(if *join { bucket_of(&bucket(row, keys)) } else { bucket_of(own_keys) }, row);
                 }
-                if out.bytes > state_bytes / 4 { out.end_run() } else { Ok(()) }
+                if out.bytes > state_bytes / 4 { end_run(&mut out) } else { Ok(()) }
             })?,
             Work::Sorted { plan, keys, needed } => {
                 // Where sorted runs end makes no difference to the order.
@@ -118,7 +121,8 @@ impl<'a> Evaluator<'a> {
                     let block_bytes = state_bytes.div_ceil(SORTED_BLOCKS_PER_STATE);
                     rows.for_each(|row| out.push((out.bytes / block_bytes) as u32, &row));
                     out.end_run()
-                })?
+                })?;
+                return out.finish();
             }
             Work::Partials { plan, keys, aggregates } => {
                 let mut groups = Groups::partial(self, aggregates)?;
@@ -132,7 +136,9 @@ impl<'a> Evaluator<'a> {
                 write(&mut out, &mut groups.drain())?;
             }
             Work::Deduplicated { aggregates } => write(&mut out, &mut self.merged(aggregates)?.drain())?,
+            Work::Regrouped => out.regroup(self.share.inputs[0].clone())?,
         }
+        out.limit_index(state_bytes / 16)?;
         out.finish()
     }
 
