@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::http::StatusCode;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
@@ -56,6 +57,17 @@ pub(crate) struct ClientStream<S> {
 impl<S: AsyncRead + AsyncWrite + Unpin> ClientStream<S> {
     pub fn new(inner: S, open_answers: OpenAnswers, outlet: Arc<Outlet>) -> Self {
         Self { inner, open_answers, outlet, held_back: Vec::new() }
+    }
+
+    /// Sends a last answer, if none is under way and that takes no waiting.
+    pub fn refuse(mut self, problem: &Problem) {
+        if !self.open_answers.0.lock().are_unsent {
+            let send = async {
+                self.inner.write_all(problem.as_last_answer().as_bytes()).await?;
+                self.inner.shutdown().await
+            };
+            drop(send.now_or_never());
+        }
     }
 
     /// Once hyper is done: sends our answer in place of its own, if it had one.

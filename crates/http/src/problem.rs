@@ -71,7 +71,8 @@ impl Problem {
         let body = serde_json::to_string(&self.body()).expect("a problem is JSON");
         let headers =
             format!("connection: close\r\ncontent-type: {MEDIA_TYPE}\r\ncontent-length: {}", body.len());
-        format!("HTTP/1.1 {}\r\n{headers}\r\n\r\n{body}", self.status)
+        let retry = if self.status == StatusCode::SERVICE_UNAVAILABLE { "retry-after: 1\r\n" } else { "" };
+        format!("HTTP/1.1 {}\r\n{retry}{headers}\r\n\r\n{body}", self.status)
     }
 
     fn body(&self) -> tessera_api::Problem {

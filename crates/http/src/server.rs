@@ -24,6 +24,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::Problem;
 use crate::bad_head::{ClientStream, OpenAnswers};
 use crate::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
 use crate::connection::{ClientConnection, ConnectionSlots};
@@ -56,15 +57,17 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Rout
         match accepted {
             Ok((socket, from)) => {
                 let outlet = Arc::<Outlet>::default();
-                let (evicted, eviction) = (outlet.closed.clone(), outlet.closed.clone());
+                let (closed, crowded_out) = (outlet.closed.clone(), CancellationToken::new());
+                let eviction = crowded_out.clone();
                 let client = ClientConnection::new(
                     from.ip(),
                     outlet,
                     unauthenticated.enter(from.ip(), move || eviction.cancel()),
                     slots.clone(),
                 );
-                let served = serve_client(socket, tls.clone(), routes.clone(), client, stop.clone());
-                connections.spawn(evicted.run_until_cancelled_owned(async move {
+                let served =
+                    serve_client(socket, tls.clone(), routes.clone(), client, stop.clone(), crowded_out);
+                connections.spawn(closed.run_until_cancelled_owned(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%from, %error, "a client's connection broke");
                     }
@@ -96,6 +99,7 @@ async fn serve_client(
     routes: Router,
     client: ClientConnection,
     stop: CancellationToken,
+    crowded_out: CancellationToken,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
@@ -106,7 +110,8 @@ async fn serve_client(
     let socket = SharedSocket::new(socket);
     tokio::select! {
         biased;
-        ended = answer_requests(socket.clone(), tls, routes, client, stop) => ended,
+        ended = answer_requests(socket.clone(), tls, routes, client, stop, &crowded_out) => ended,
+        () = crowded_out.cancelled() => Ok(()),
         () = socket.hang_up() => Ok(()),
     }
 }
@@ -117,6 +122,7 @@ async fn answer_requests(
     routes: Router,
     client: ClientConnection,
     stop: CancellationToken,
+    crowded_out: &CancellationToken,
 ) -> anyhow::Result<()> {
     let stream = match tls {
         Some(tls) => Either::Left(timeout(IDLE_TIME_MAX, tls.accept(socket.clone())).await??),
@@ -144,7 +150,12 @@ async fn answer_requests(
         .header_read_timeout(IDLE_TIME_MAX)
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(&mut stream), service);
-    if let Some(ended) = stop.run_until_cancelled(&mut connection).await {
+    let Some(ended) = crowded_out.run_until_cancelled(stop.run_until_cancelled(&mut connection)).await else {
+        drop(connection);
+        stream.refuse(&Problem::retry("too many clients are connecting at once"));
+        return Ok(());
+    };
+    if let Some(ended) = ended {
         // The connection must still count against its limit meanwhile.
         let _service = connection.into_parts().service;
         stop.run_until_cancelled(timeout(IDLE_TIME_MAX, stream.finish())).await;
@@ -170,4 +181,21 @@ async fn a_burst_of_clients_is_heard_within_a_few_laps_of_the_runtime() {
         laps += 1;
     }
     assert!(laps < clients.len() / 2, "{laps} laps");
+}
+
+#[tokio::test]
+async fn a_client_that_is_crowded_out_before_its_request_is_told_to_try_again() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    use tokio::io::AsyncReadExt;
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, mut clients) = (listener.local_addr().unwrap(), Vec::new());
+    tokio::spawn(serve(listener, None, Router::new(), CancellationToken::new()));
+    while clients.len() <= UNAUTHENTICATED_MAX {
+        clients.push(TcpStream::connect(address).await.unwrap());
+    }
+    let mut answer = String::new();
+    clients[0].read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("retry-after: 1"), "{answer}");
 }
