@@ -99,6 +99,7 @@ SUITE = {
     "dataflow-cut": Scenario(5, [hindrances.dataflow_cut], load=False),
     "wrong-mtu": Scenario(4, [hindrances.wrong_mtu], load=False),
     "wrong-mtu-cancelled": Scenario(4, [hindrances.wrong_mtu_amid_cancellations], load=False),
+    "wrong-mtu-cancelled-soon": Scenario(4, [hindrances.wrong_mtu_amid_quick_cancellations], load=False),
     "wrong-mtu-dataflow": Scenario(4, [hindrances.wrong_mtu_of_dataflow], load=False),
     "barred-voters": Scenario(7, [hindrances.barred_voters] * 4, load=False),
     "withdrawals": Scenario(3, [hindrances.hail_of_withdrawals], load=False),

@@ -125,6 +125,28 @@ def wrong_mtu_amid_cancellations(t):
     t.progress.export(others)
 
 
+def wrong_mtu_amid_quick_cancellations(t):
+    """A follower receives no large packet, and a client cancels each run after a second."""
+    victim, name = t.ranked()[-1], f"wide-{len(t.history.events)}"
+    others = t.others(victim)
+    t.progress.status("the earlier run ends", others, lambda status: status["run"] is None)
+    t.progress.save(others, name, data.deep(name, lanes=500))
+    t.strike("wrong MTU amid quick cancellations", victim)
+    large = f"tcp dport {PORT + 1}-{PORT + 9} meta length > 1400"
+    t.network.drop([node.number for node in t.nodes], [victim.number], large)
+    for _ in range(60):
+        run = t.progress.start_run(others, rebuild=False)
+        time.sleep(0.8)
+        report = t.progress.report("the run is reported", others, run, lambda _: True)
+        if is_found := any("cannot reach" in (it.get("ended_by") or "") for it in report["attempts"]):
+            break
+        t.progress.answer("the run is cancelled", others, lambda node: t.client.cancel(node, run))
+    t.require("progress", "runs that are cancelled within a second find a wrong MTU", is_found)
+    t.progress.finish(others, run)
+    t.network.heal()
+    t.progress.export(others)
+
+
 def wrong_mtu_of_dataflow(t):
     """One node's workers receive no large packet. Connections open, and all other ports work."""
     victim, name = t.ranked()[-1], f"wide-{len(t.history.events)}"

@@ -29,8 +29,19 @@ const LARGE_TIME_MAX: Duration = Duration::from_secs(12);
 /// For so long a stall that was found too late for its own attempt counts against a later one.
 const STALL_REMEMBERED: Duration = Duration::from_secs(30);
 
-/// When each peer's last large packet was found to have stalled. A client may cancel every run before that.
-pub(super) type Stalls = Arc<Mutex<BTreeMap<NodeId, Instant>>>;
+/// A link that has stalled twice in a row gets only so long to show that it has been mended.
+const LAST_CHANCE: Duration = Duration::from_millis(250);
+
+/// What outlasts an attempt, since a client may cancel every run before a stall is found.
+pub(super) type Stalls = Arc<Mutex<LargePackets>>;
+
+#[derive(Default)]
+pub(super) struct LargePackets {
+    /// When an attempt last sent some as it began.
+    sent: Option<Instant>,
+    /// When the last one to each peer was found to have stalled, and how long the next may take.
+    stalled: BTreeMap<NodeId, (Instant, Duration)>,
+}
 
 impl Member {
     /// A new process knows no addresses, and must not have to wait for a name server.
@@ -47,10 +58,27 @@ impl Member {
 
     pub(super) async fn watch_links(&self) -> Result<(), Fault> {
         let small = self.check_in_turn(Duration::ZERO, |peer| self.check_link(peer));
-        let large = self.check_in_turn(LARGE_PAUSE, |peer| self.check_large_packets(peer));
+        let large = self.check_in_turn(LARGE_PAUSE, |peer| self.check_large_packets(peer, LARGE_TIME_MAX));
         let suspected =
             try_join_all(self.placement.nodes().into_iter().map(|peer| self.check_earlier_stall(peer)));
-        tokio::try_join!(small, large, suspected).map(drop)
+        tokio::try_join!(small, large, suspected, self.check_at_start()).map(drop)
+    }
+
+    /// Each member begins with those after itself, so that no node is everybody's first.
+    fn others(&self) -> Vec<NodeId> {
+        let mut others = Vec::from_iter(self.placement.nodes().into_iter().filter(|it| *it != self.id));
+        others.sort_by_key(|peer| *peer < self.id);
+        others
+    }
+
+    /// Now and then, large packets are tried without waiting for a round to hang.
+    async fn check_at_start(&self) -> Result<(), Fault> {
+        if self.stalls.lock().sent.is_none_or(|at| at.elapsed() >= LARGE_TIME_MAX) {
+            self.stalls.lock().sent = Some(Instant::now());
+            let peers = self.others().into_iter().take(CHECKS_AT_ONCE);
+            try_join_all(peers.map(|peer| self.check_large_packets(peer, LARGE_TIME_MAX))).await?;
+        }
+        Ok(())
     }
 
     async fn check_in_turn<F: Future<Output = Result<(), Fault>>>(
@@ -58,10 +86,7 @@ impl Member {
         pause: Duration,
         check: impl Fn(NodeId) -> F,
     ) -> Result<(), Fault> {
-        // Each member begins with those after itself, so that no node is everybody's first.
-        let mut others = Vec::from_iter(self.placement.nodes().into_iter().filter(|it| *it != self.id));
-        others.sort_by_key(|peer| *peer < self.id);
-        for peers in others.chunks(CHECKS_AT_ONCE).cycle() {
+        for peers in self.others().chunks(CHECKS_AT_ONCE).cycle() {
             sleep(QUIET_MAX / 2).await;
             if self.pace.lock().since.elapsed() >= QUIET_MAX {
                 try_join_all(peers.iter().map(|peer| check(*peer))).await?;
@@ -72,30 +97,27 @@ impl Member {
     }
 
     /// Any failure but a stall is left to the other check. This one goes on after the attempt has ended.
-    async fn check_large_packets(&self, peer: NodeId) -> Result<(), Fault> {
+    async fn check_large_packets(&self, peer: NodeId, time_max: Duration) -> Result<(), Fault> {
         let (network, to, stalls) = (self.node.network.clone(), self.addressee(peer), self.stalls.clone());
+        let next_time_max = if time_max > CHECK_TIME_MAX { CHECK_TIME_MAX } else { LAST_CHANCE };
         let check = tokio::spawn(async move {
-            match network.call(&to, &Ping(vec![0; LARGE_BYTES]), LARGE_TIME_MAX).await {
-                Err(PeerError::TimedOut) => {
-                    stalls.lock().insert(peer, Instant::now());
-                    Err(Fault::Unreachable(peer))
-                }
-                _ => Ok(()),
+            if let Err(PeerError::TimedOut) = network.call(&to, &Ping(vec![0; LARGE_BYTES]), time_max).await {
+                stalls.lock().stalled.insert(peer, (Instant::now(), next_time_max));
+                return Err(Fault::Unreachable(peer));
             }
+            stalls.lock().stalled.remove(&peer);
+            Ok(())
         });
         check.await.unwrap_or(Ok(()))
     }
 
     /// A link that has stalled lately gets less time.
     async fn check_earlier_stall(&self, peer: NodeId) -> Result<(), Fault> {
-        if self.stalls.lock().get(&peer).is_some_and(|at| at.elapsed() < STALL_REMEMBERED) {
-            let (to, ping) = (self.addressee(peer), Ping(vec![0; LARGE_BYTES]));
-            if let Err(PeerError::TimedOut) = self.node.network.call(&to, &ping, CHECK_TIME_MAX).await {
-                return Err(Fault::Unreachable(peer));
-            }
-            self.stalls.lock().remove(&peer);
+        let stall = self.stalls.lock().stalled.get(&peer).copied();
+        match stall.filter(|(at, _)| at.elapsed() < STALL_REMEMBERED) {
+            Some((_, time_max)) => self.check_large_packets(peer, time_max).await,
+            None => Ok(()),
         }
-        Ok(())
     }
 
     async fn check_link(&self, peer: NodeId) -> Result<(), Fault> {
