@@ -13,6 +13,9 @@ use super::tables::{self, LineWriter};
 use super::{Audit, Findings, PROBLEMS_MAX};
 use crate::sources::line_hash;
 
+/// So many triples of a chunk are looked for together, as each time costs a call to every machine.
+const SOUGHT_AT_ONCE: usize = 1 << 17;
+
 /// Subject, predicate, object and graph.
 type Quad = [Id; 4];
 
@@ -112,22 +115,30 @@ impl Audit<'_> {
         mut later: impl Iterator<Item = Result<Chunk, Error>>,
     ) -> Result<Findings, Error> {
         let added = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
-        let mut unseen = Vec::from_iter(added.flat_map(|(operation, (_, graph, triples))| {
-            triples.iter().map(move |&triple| Addition { operation, graph, triple })
-        }));
-        let mut findings = Findings { asserted: unseen.len() as u64, ..Findings::default() };
+        let mut added = added
+            .flat_map(|(operation, (_, graph, triples))| {
+                triples.iter().map(move |&triple| Addition { operation, graph, triple })
+            })
+            .peekable();
+        let (mut findings, mut unseen) = (Findings::default(), Vec::new());
         let hashes = Vec::from_iter(chunk.terms.iter().map(term_hash));
         let hash = |term: u32| hashes[term as usize];
         let hashed = |it: &Addition| (it.graph.map(hash), line_hash(it.triple.map(hash)));
-        let owners = Vec::from_iter(chunk.terms.iter().map(|term| self.closure.layout().partition_of(term)));
-        // A quad lies with its subject or, if that is a hub, with its object.
-        for end in [0, 2] {
-            let lines = unseen.iter().map(|addition| {
-                let (graph, line) = hashed(addition);
-                (owners[addition.triple[end] as usize], quad_hash(graph, line))
-            });
-            unseen =
-                tables::unseen(self.peers, lines)?.into_iter().map(|position| unseen[position]).collect();
+        let owners =
+            Vec::from_iter(chunk.terms.iter().map(|term| self.closure.layout().partition_of(term) as u16));
+        while added.peek().is_some() {
+            let mut sought = Vec::from_iter(added.by_ref().take(SOUGHT_AT_ONCE));
+            findings.asserted += sought.len() as u64;
+            // A quad lies with its subject or, if that is a hub, with its object.
+            for end in [0, 2] {
+                let lines = sought.iter().map(|addition| {
+                    let (graph, line) = hashed(addition);
+                    (owners[addition.triple[end] as usize].into(), quad_hash(graph, line))
+                });
+                sought =
+                    tables::unseen(self.peers, lines)?.into_iter().map(|position| sought[position]).collect();
+            }
+            unseen.extend(sought);
         }
         let excuse = |unseen: &mut Vec<Addition>, other: &Chunk, is_own: bool| {
             let removals = removals(other);
