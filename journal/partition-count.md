@@ -33,4 +33,4 @@ those rules than 512 do. When 512 are too few, the count jumps to 8 million trip
   relations would then depend on the layout. The run fails only if a *predicate* of those relations is first numbered after
   16 million other terms of its partition, and that partition is not among the first 512. The 48 cores of the design stay under the cap.
 - **A closure that grows by nights keeps its first count.** If it meets a cap, its run fails and says to rebuild, which now helps without
-  more workers. We did not make that rebuild automatic, since it would take the place of a night without warning.
+  more workers. We did not make that rebuild automatic, since it would take the place of a night without warning. [It now is](bugs/partitions-filled-by-nights.md).

@@ -256,6 +256,9 @@ pub enum Command {
     /// Applies commands in turn for the price of one commit, until one is refused. It yields what the last that was accepted does,
     /// and is refused only if the first is. Each must be safe to apply late.
     InTurn(Vec<Command>),
+
+    /// A partition is full of terms. Ends the attempt, and has the next one build from the batches, in at least twice as many partitions.
+    DoublePartitions { term: u64, attempt: JobId },
 }
 
 impl Command {
@@ -266,6 +269,7 @@ impl Command {
             | Self::NextChangeset { term, .. }
             | Self::Checkpoint { term, .. }
             | Self::TurnToRebuild { term, .. }
+            | Self::DoublePartitions { term, .. }
             | Self::EndAttempt { term, .. }
             | Self::Publish { term, .. }
             | Self::FailRun { term, .. }

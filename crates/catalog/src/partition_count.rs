@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::nodes::PARTITIONS_PER_WORKER;
 use crate::refusal::require;
-use crate::{Catalog, NodeId, Refusal};
+use crate::{Catalog, JobId, NodeId, Refusal, Slot};
 
 /// The most partitions that ids have room for.
 pub const PARTITIONS_MAX: usize = 4096;
@@ -24,7 +24,21 @@ impl Catalog {
         let chunks = self.batches.values().filter(|it| it.withdrawn.is_none()).flat_map(|it| &it.chunks);
         // Sealed batches are not at hand, but they are in the latest version, which has about two facts for a triple.
         let triples = chunks.map(|chunk| chunk.triples).sum::<u64>().max(self.latest().triples / 2);
-        self.partitions.unwrap_or_else(|| partitions_for(workers, triples))
+        let runs = Slot::ALL.into_iter().filter_map(|slot| self.run(slot));
+        let chosen = self.partitions.unwrap_or_else(|| partitions_for(workers, triples));
+        runs.map(|run| run.partitions_min).fold(chosen, usize::max)
+    }
+
+    pub(crate) fn double_partitions(&mut self, attempt: JobId) -> Result<(), Refusal> {
+        let (slot, _) = self.open_attempt(attempt)?;
+        let count = (2 * self.checkpointed(slot).partitions.len()).min(PARTITIONS_MAX);
+        self.run_mut(slot).partitions_min = count;
+        self.end_attempt(
+            slot,
+            &format!("a partition had too many terms, so the closure is rebuilt in {count} or more"),
+        );
+        self.go_back_to(slot, None);
+        Ok(())
     }
 
     pub(crate) fn set_partitions(&mut self, count: usize) -> Result<(), Refusal> {

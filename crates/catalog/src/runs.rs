@@ -47,6 +47,9 @@ pub struct Run {
     /// While its own closure is whole and it waits for datasets: the lines of the canonical form. That keeps the log sealed.
     #[serde(default)]
     pub(crate) finished: Option<u64>,
+    /// Half as many have proved too few for its terms.
+    #[serde(default)]
+    pub(crate) partitions_min: usize,
 }
 
 /// What the engine must know of a closure, to take it from its rules to others.
@@ -95,6 +98,7 @@ impl Run {
             earlier_rules: None,
             rebuilds_datasets: false,
             finished: None,
+            partitions_min: 0,
         }
     }
 }

@@ -361,6 +361,7 @@ impl Catalog {
             }
             C::Checkpoint { attempt, checkpoint, .. } => self.checkpoint(*attempt, checkpoint)?,
             C::TurnToRebuild { attempt, .. } => self.turn_to_rebuild(*attempt)?,
+            C::DoublePartitions { attempt, .. } => self.double_partitions(*attempt)?,
             C::LiftGuard { guard } => self.lift_guard(*guard),
             C::EndAttempt { attempt, reason, .. } => self.give_up(*attempt, reason)?,
             C::InTurn(commands) => {

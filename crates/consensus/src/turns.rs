@@ -149,6 +149,7 @@ impl Ordering {
             | C::Checkpoint { .. }
             | C::InTurn(_)
             | C::TurnToRebuild { .. }
+            | C::DoublePartitions { .. }
             | C::LiftGuard { .. }
             | C::EndAttempt { .. }
             | C::Publish { .. }

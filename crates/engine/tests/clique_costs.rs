@@ -52,14 +52,19 @@ fn a_comparison_of_the_two_records_makes_no_pairs() {
     for test in ["math:lessThan", "math:notLessThan", "math:notEqualTo", "tessera:differentValue"] {
         check_equation(&format!("{KEY} ?x :serial ?a . ?y :serial ?b . ?a {test} ?b"));
     }
-    check_equation(&format!("{KEY} ?x :sample [ :day ?a ] . ?y :sample [ :day ?b ] . ?a math:greaterThan ?b"));
+    check_equation(&format!(
+        "{KEY} ?x :sample [ :day ?a ] . ?y :sample [ :day ?b ] . ?a math:greaterThan ?b"
+    ));
     check_equation("?x :id ?k . ?y :id ?l . ?k math:equalTo ?l");
-    check_equation("?x :id ?k ; :serial ?a . ?y :id ?l ; :serial ?b . ?k math:equalTo ?l . ?a math:lessThan ?b");
+    check_equation(
+        "?x :id ?k ; :serial ?a . ?y :id ?l ; :serial ?b . ?k math:equalTo ?l . ?a math:lessThan ?b",
+    );
 }
 
 #[test]
 fn a_conclusion_that_only_leads_to_equality_makes_no_pairs() {
-    let (tested, ordered) = ("?k string:startsWith 'K'", "?x :serial ?a . ?y :serial ?b . ?a math:lessThan ?b");
+    let (tested, ordered) =
+        ("?k string:startsWith 'K'", "?x :serial ?a . ?y :serial ?b . ?a math:lessThan ?b");
     for (test, relation, condition) in [
         (tested, "helper:match", ""),
         (ordered, "helper:match", ""),
@@ -82,6 +87,10 @@ fn a_chain_that_concludes_equality_makes_no_pairs() {
             None => format!("<x:{link}> "),
         }));
         check("owl-rl", "", &format!("owl:sameAs owl:propertyChainAxiom ({links}) ."));
-        check("owl-rl", "", &format!("[] rdfs:subPropertyOf owl:sameAs ; owl:propertyChainAxiom ({links}) ."));
+        check(
+            "owl-rl",
+            "",
+            &format!("[] rdfs:subPropertyOf owl:sameAs ; owl:propertyChainAxiom ({links}) ."),
+        );
     }
 }

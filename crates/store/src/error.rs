@@ -50,6 +50,19 @@ impl Error {
     }
 }
 
+/// A partition has more terms than ids have room for. Among more partitions they may fit.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("a partition has too many terms")]
+pub struct PartitionFull;
+
+impl PartitionFull {
+    /// Abandons the work in hand, by unwinding.
+    #[cold]
+    pub fn raise(self) -> ! {
+        panic::resume_unwind(Box::new(self))
+    }
+}
+
 /// Runs `work`, which reads segments, and reports a block that it could not read.
 pub fn guarded<T>(work: impl FnOnce() -> T) -> Result<T, Error> {
     panic::catch_unwind(AssertUnwindSafe(work)).map_err(|payload| match payload.downcast::<Error>() {

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tessera_rdf::Kind;
 
+use crate::PartitionFull;
+
 const PARTITION_BITS: u32 = 12;
 const SEQUENCE_BITS: u32 = 27;
 /// How many terms a partition can have.
@@ -142,10 +144,9 @@ impl Id {
     /// The predicate under which [`Id::ASSERTED_RELATION`] repeats the triples of this one.
     pub fn asserted(self) -> Self {
         let predicate = Self::helper_of(Self::ASSERTED_RELATION, self);
-        assert!(
-            predicate.0 < Self::ALIAS_OF.0 - 1,
-            "a partition has too many terms for rules that read tessera:asserted: rebuild with more partitions"
-        );
+        if predicate.0 >= Self::ALIAS_OF.0 - 1 {
+            PartitionFull.raise();
+        }
         predicate
     }
 
@@ -178,7 +179,9 @@ impl Id {
     /// The id of the term at `sequence` in the dictionary of `partition`.
     #[inline]
     pub fn new(kind: Kind, partition: usize, sequence: u32) -> Self {
-        assert!(sequence < TERMS_MAX, "a partition is full of terms: rebuild with more partitions");
+        if sequence >= TERMS_MAX {
+            PartitionFull.raise();
+        }
         debug_assert!(partition < PARTITIONS_MAX);
         Self((kind as u64) << KIND_SHIFT | u64::from(sequence) << PARTITION_BITS | partition as u64)
     }

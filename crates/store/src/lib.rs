@@ -40,7 +40,7 @@ pub use cache::{cached_bytes, set_cache_room};
 pub use derived::Derived;
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};
-pub use error::{Error, guarded};
+pub use error::{Error, PartitionFull, guarded};
 pub use header::{Header, UpperPhase, UpperPosition, UpperProgress};
 pub use id::{Id, PARTITIONS_MAX, TERMS_MAX};
 pub use layout::Layout;

@@ -51,6 +51,7 @@ impl AvoidedNodes {
             }
             Fault::Lacks(_)
             | Fault::NeedsRebuild
+            | Fault::PartitionFull
             | Fault::Stopped(_)
             | Fault::OverLimit(_)
             | Fault::BadRules(_) => {}

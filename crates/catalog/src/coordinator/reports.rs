@@ -97,6 +97,7 @@ pub enum Fault {
     OverLimit(String),
     /// The rules cannot be read. An earlier release may have accepted them.
     BadRules(String),
+    PartitionFull,
 }
 
 impl Fault {
@@ -109,6 +110,7 @@ impl Fault {
             Self::BadRules(why) => {
                 Some(format!("{why}\nMend the rules, and give them to `tessera admin rules`"))
             }
+            Self::PartitionFull => Some("the closure has more terms than the most partitions can hold. Withdraw some batches, and purge".to_owned()),
             _ => None,
         }
     }
@@ -124,6 +126,7 @@ impl Fault {
             Self::NeedsRebuild => {
                 "found that a rebuild is cheaper than the deletion, or is due after an upgrade".to_owned()
             }
+            Self::PartitionFull => "has a partition with too many terms".to_owned(),
             Self::Stopped(why) | Self::OverLimit(why) | Self::BadRules(why) => format!("stopped: {why}"),
         };
         format!("{} {what}", catalog.name(member))

@@ -225,6 +225,11 @@ impl AttemptTracker {
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(Command::TurnToRebuild { term, attempt }));
         }
+        if self.faults.iter().any(|(_, fault)| *fault == Fault::PartitionFull)
+            && catalog.checkpointed(self.slot).partitions.len() < crate::PARTITIONS_MAX
+        {
+            return Ok(Step::Propose(Command::DoublePartitions { term, attempt }));
+        }
         if let Some(reason) = self.faults.iter().find_map(|(_, fault)| fault.as_end_of_run()) {
             let run = catalog.run(self.slot).expect("an attempt has a run").id;
             return Ok(Step::Propose(Command::FailRun { term, run, reason, at_ms: observed.at_ms }));

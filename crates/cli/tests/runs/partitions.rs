@@ -1,6 +1,7 @@
 //! An operator may choose the number of partitions.
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 
 use tessera_store::Segment;
@@ -42,4 +43,30 @@ fn a_closure_gets_the_partitions_that_init_asks_for() {
     site.run(true);
     site.assert_exact(2, 1);
     await_partitions(1 + 21);
+}
+
+#[test]
+fn a_closure_that_outgrows_its_partitions_is_rebuilt_in_more() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    (0..3).for_each(|node| {
+        cluster.start_node(node, &[("TESSERA_FAILPOINTS", "partitions-hold-4096-terms=sleep:0")])
+    });
+    cluster.tessera(&["init", "--nodes", "3", "--partitions", "3"]);
+    cluster.wait_ready();
+    let site = Site::of(cluster);
+    let things =
+        |numbers: Range<u32>| String::from_iter(numbers.map(|n| format!("<x:s{n}> <x:p> <x:o{n}> .\n")));
+    site.save("first", things(0..3000).as_bytes());
+    site.run(false);
+    site.save("second", things(3000..9000).as_bytes());
+    site.run(false);
+    site.assert_exact(2, 2);
+
+    let third = things(9000..15_000);
+    std::fs::write(site.copy_of("third"), &third).unwrap();
+    site.ask("PUT", "/batches/third?draft=night", third.as_bytes());
+    site.tessera(&["draft", "publish", "night"]);
+    site.assert_exact(3, 3);
+    site.run(true);
+    site.assert_exact(4, 3);
 }

@@ -80,6 +80,9 @@ pub enum Error {
     /// A rule has met a literal that is too costly to compute with. Trying again will not help.
     #[error(transparent)]
     OverLimit(tessera_expression::OverLimit),
+    /// Only a closure with more partitions can hold the terms.
+    #[error(transparent)]
+    PartitionFull(tessera_store::PartitionFull),
     /// A link to another process broke, or a check inside the engine failed.
     #[error("a worker stopped: {0}")]
     Stopped(String),

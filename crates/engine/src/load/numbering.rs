@@ -185,6 +185,9 @@ fn number_terms(place: usize, terms: &DistinctTerms, store: &mut Store) -> Vec<N
         }
     };
     let numbered = terms.kinds().zip(&known).map(number).collect();
+    if sequences.start > 4096 && tessera_failpoints::is_armed("partitions-hold-4096-terms") {
+        tessera_store::PartitionFull.raise();
+    }
     let (is_new, compress) =
         (|position: usize| known[position].is_none(), store.execution.tuning.compress_terms);
     let mut dictionary = Dictionary::of_listed(stored.term_count(), terms, is_new, compress);

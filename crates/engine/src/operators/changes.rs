@@ -74,10 +74,9 @@ pub(super) fn keep_changes(candidates: &mut Tuples, stored: &OwnedPartition, sta
 /// Drops those of the `candidates` for the upper layer that the lower one has.
 pub(super) fn drop_lower_facts(candidates: &mut Tuples, stored: &OwnedPartition, counts: &Cardinalities) {
     let lower_base = |base: Entry| {
-        assert!(
-            base.predicate() != Id::BEYOND_UPPER,
-            "a partition has too many terms for a rule to conclude this predicate: rebuild with more partitions"
-        );
+        if base.predicate() == Id::BEYOND_UPPER {
+            tessera_store::PartitionFull.raise();
+        }
         Some(base.under(base.predicate().beneath().filter(|&it| counts.get(it).all() > 0)?))
     };
     let mut lower = Tuples::default();

@@ -155,7 +155,9 @@ pub(crate) fn combine<P>(layout: &RowLayout, messages: &mut [Rows<P>]) -> (Vec<u
         // Every partition keeps the same row for a key, so that row's term gets linked to the matches of all partitions.
         let (key, mut before) = (0..layout.registers.len() - last, None);
         let kept = cells.chunks_exact(width(layout)).filter(|&row| {
-            before.replace(row).is_none_or(|before| key.clone().any(|at| column(before, at) != column(row, at)))
+            before
+                .replace(row)
+                .is_none_or(|before| key.clone().any(|at| column(before, at) != column(row, at)))
         });
         cells = kept.flatten().copied().collect();
     }

@@ -265,6 +265,8 @@ fn cause(payload: Box<dyn Any + Send>) -> Option<Error> {
         return None;
     } else if let Some(limit) = payload.downcast_ref::<tessera_expression::OverLimit>() {
         return Some(Error::OverLimit(limit.clone()));
+    } else if let Some(&full) = payload.downcast_ref() {
+        return Some(Error::PartitionFull(full));
     }
     Some(match payload.downcast::<tessera_store::Error>() {
         Ok(error) => Error::Store(*error),

@@ -180,6 +180,7 @@ fn reason(spec: AttemptSpec, parent: &Parent) -> Result<(), Fault> {
         match error {
             tessera_engine::Error::Store(error) => fault_of_files(spec.member(), &file_error(&store, &error)),
             tessera_engine::Error::NeedsRebuild => Fault::NeedsRebuild,
+            tessera_engine::Error::PartitionFull(_) => Fault::PartitionFull,
             tessera_engine::Error::OverLimit(limit) => Fault::OverLimit(limit.to_string()),
             other => Fault::Stopped(other.to_string()),
         }

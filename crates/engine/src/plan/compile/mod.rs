@@ -11,7 +11,8 @@ pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
     rewrite::{
-        bundle, double_paths, gather, gather_until, keep_one_row_per_key, meet_by_shared_key, merge_rows, take_older, take_sets, unite_rows,
+        bundle, double_paths, gather, gather_until, keep_one_row_per_key, meet_by_shared_key, merge_rows,
+        take_older, take_sets, unite_rows,
     },
 };
 use super::{

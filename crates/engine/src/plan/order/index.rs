@@ -93,7 +93,9 @@ impl Search<'_> {
         let (instance, template) = (self.instance, &self.instance.template);
         let (mut atoms, mut variables) = (Vec::<Access>::new(), vec![centre]);
         let end = if let Shape::ValuesLast { leading } = template.shape { leading } else { usize::MAX };
-        for &atom in self.atoms_left.iter().filter(|&&it| it < end && template.data[it].registers().contains(&centre)) {
+        for &atom in
+            self.atoms_left.iter().filter(|&&it| it < end && template.data[it].registers().contains(&centre))
+        {
             let order =
                 if template.data[atom].subject == centre { Order::BySubject } else { Order::ByObject };
             let other = template.data[atom].ends(order)[1];

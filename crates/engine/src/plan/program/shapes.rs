@@ -106,7 +106,10 @@ impl Program {
             let [heads, body] = [&template.head, &template.data].map(|it| Vec::from_iter(template.links(it)));
             for row in table {
                 for head in &heads {
-                    sources.entry(head.relation(row)).or_default().extend(body.iter().map(|it| it.relation(row)));
+                    sources
+                        .entry(head.relation(row))
+                        .or_default()
+                        .extend(body.iter().map(|it| it.relation(row)));
                 }
             }
         }

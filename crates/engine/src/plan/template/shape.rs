@@ -183,7 +183,9 @@ impl Template {
     /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
     pub fn leading_atoms(&self) -> usize {
         match self.shape {
-            Shape::SharedKey { second_from: leading, .. } | Shape::Star { leading, .. } | Shape::ValuesLast { leading } => leading,
+            Shape::SharedKey { second_from: leading, .. }
+            | Shape::Star { leading, .. }
+            | Shape::ValuesLast { leading } => leading,
             _ => self.data.len(),
         }
     }

@@ -61,9 +61,16 @@ impl Template {
                 last.push(data.remove(only));
             }
         }
-        let (shape, tail) = (Shape::ValuesLast { leading: data.len() }, vec![vec![Operator::Absent(self.head[0])]]);
+        let (shape, tail) =
+            (Shape::ValuesLast { leading: data.len() }, vec![vec![Operator::Absent(self.head[0])]]);
         let finds_pair = ends.iter().all(|end| data.iter().any(|atom| atom.registers().contains(end)));
-        (finds_pair && !last.is_empty()).then(|| Self { data: [data, last].concat(), shape, tail, ranges: Vec::new(), ..self.clone() })
+        (finds_pair && !last.is_empty()).then(|| Self {
+            data: [data, last].concat(),
+            shape,
+            tail,
+            ranges: Vec::new(),
+            ..self.clone()
+        })
     }
 
     fn star(&self, first: Register, second: Register) -> Self {
@@ -82,7 +89,9 @@ impl Template {
             for (atom, own) in self.data.iter().zip(&mut distances) {
                 if *own == usize::MAX && atom.registers().iter().any(|it| before.contains(it)) {
                     *own = distance;
-                    reached.extend(atom.registers().into_iter().filter(|&it| it != avoided && !self.is_in_table(it)));
+                    reached.extend(
+                        atom.registers().into_iter().filter(|&it| it != avoided && !self.is_in_table(it)),
+                    );
                 }
             }
         }
