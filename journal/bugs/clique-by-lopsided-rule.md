@@ -11,7 +11,7 @@ merges each key's second terms, and the rule itself then finds one pair for each
 
 A rule whose predicate comes from the schema is on trial only while some row makes that `owl:sameAs`. Otherwise every property chain of `owl-rl` would be joined twice.
 
-**Left open.** A rule that lists the pairs under another predicate, which only then implies `owl:sameAs`, still stores them. An independent test of the fix found that, and three more forms: `known_issues/engine-clique-still-costs-its-square.py`.
+**Left open.** A rule that lists the pairs under another predicate, which only then implies `owl:sameAs`, still stores them. An independent test of the fix found that, and three more forms, all [mended since](clique-by-any-rule.md).
 
 **Tests.** `engine/tests/clique_costs.rs` counts derivations over two nights: 1 to 2 million for 2,000 members before, and under 100,000 now. `a_rule_that_equates_and_waits_misses_nothing` checks first runs, resumed ones and deletions.
 

@@ -1,0 +1,19 @@
+# A clique cost its square under four more forms of rule
+
+**Found by** an independent test of [the last fix](clique-by-lopsided-rule.md). 1,500 records with one key stored one or two million pairs, if the rule compared the two records, concluded a subproperty
+of `owl:sameAs`, or tested the key and concluded a helper relation. So did a property chain of four links.
+
+**Cause.** There were two kinds of star, for helper relations and for `owl:sameAs`, and each had its own list of forms.
+
+**Fix.** One kind replaces both (`engine/plan/template/star`).
+- Any rule that pairs two terms has two stars, one from each end. A star's rows meet before every look-up, and of those that would look up the same, one goes on. A value that is only compared by `<`, `!=` or the like is no part of that key.
+- A rule is on trial if other rules may derive `owl:sameAs` from its links, in any number of steps (`update_leading_to_equality`).
+- A star may search an index. Before, that of a rule which joins by `math:equalTo` compared every value with every other.
+
+**What failed.** With that alone, the rule that compares the records still took 2.5 million derivations for 2,000 members: the merged term has all their values, and each was compared with each.
+So after a wait, such a rule first finds the pair, and compares nothing if that is stored. It now takes 20,000. The first version of this was wrong for a rule with no atom but those of the two values,
+and derived a triple from unbound variables. The random histories caught that.
+
+**Tests.** `engine/tests/clique_costs.rs` counts derivations and work for 26 forms. Three of its four tests fail without the fix, with 4 million derivations or more. `a_rule_that_equates_and_waits_misses_nothing` has six more rules.
+
+**Cost.** More rules are joined twice in a round that brings them many triples, the first time only up to the limit. Those of the built-in sets are affected only by a property chain that leads to `owl:sameAs`, or to the first property of a key.
