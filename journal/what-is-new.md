@@ -5,7 +5,7 @@ So it let new faults through, and its verdict on a merge depended on which membe
 
 **Violations.** A result is known by its constraint, target, focus node, path and value, and by the language, the other value or the whole solution that it came from. Each old result excuses one.
 To count alone would let a draft mend one and bring another. Messages are no part of it, since they follow from the solution.
-A solution with a count is thus [new whenever that differs](bugs/drafts-gate-refuses-partial-mend.md).
+A count or a sum is [new only if it moves away from its limit](bugs/drafts-gate-refuses-partial-mend.md).
 
 | a fault of a clique is old if | |
 |---|---|

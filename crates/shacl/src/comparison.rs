@@ -1,7 +1,8 @@
 //! Finds the violations that an earlier version lacks. Each of that version's results excuses one of the same [identity](Identity).
 //!
 //! Where equal terms count once, a result is old only if the earlier version had it for all that its terms were merged from. So neither
-//! a further name for a node, nor the parting of two that both were at fault, brings a new one. Nor does a new label for a blank node.
+//! a further name for a node, nor the parting of two that both were at fault, brings a new one. Nor does a new label for a blank node,
+//! or a count or sum that has come nearer to its limit.
 
 use std::collections::BTreeMap;
 
@@ -30,22 +31,37 @@ impl Validation<'_> {
             let targets = distinct(results.iter().flat_map(|it| &names[&*it.target]).cloned());
             let scopes = Vec::from_iter((!targets.is_empty()).then_some(Scope::Terms(targets)));
             earlier.results_in(scopes, &mut |old| {
-                let (old, mut seen) = (old.iter().map(ValidationResult::identity).counts(), BTreeMap::new());
+                let old = old.iter().into_group_map_by(|it| it.identity());
+                let mut unused = BTreeMap::new();
                 let new = results.iter().filter(|&result| {
-                    let identity: Identity = result.identity();
-                    let nth = *seen.entry(identity.clone()).and_modify(|count| *count += 1).or_insert(1);
-                    let (constraint, terms) = identity;
+                    let identity @ (constraint, terms): &Identity = &result.identity();
                     let own = distinct(terms.iter().copied());
                     let choices = own.iter().map(|term| names[term].iter().map(String::as_str));
-                    choices.multi_cartesian_product().any(|chosen| {
+                    choices.multi_cartesian_product().enumerate().any(|(choice, chosen)| {
                         let renamed = terms.iter().map(|term| chosen[own.partition_point(|it| it < term)]);
-                        old.get(&(constraint, renamed.collect())) < Some(&nth)
+                        let all = || old.get(&(*constraint, renamed.collect())).cloned().unwrap_or_default();
+                        !take_excuse(unused.entry((identity.clone(), choice)).or_insert_with(all), result)
                     })
                 });
                 take(new.cloned().collect())
             })
         })
     }
+}
+
+/// Takes the nearest of the `old` results that is at least as bad as `result`, and says whether there was one.
+fn take_excuse(old: &mut Vec<&ValidationResult>, result: &ValidationResult) -> bool {
+    let progress = |(at, old): (usize, &&ValidationResult)| {
+        let each = result
+            .amounts
+            .iter()
+            .zip_longest(&old.amounts)
+            .map(|pair| pair.both().and_then(|(now, before)| now.progress_from(before)));
+        Some((at, each.sum::<Option<f64>>()?))
+    };
+    let nearest = || Some(old.iter().enumerate().filter_map(progress).min_by(|a, b| a.1.total_cmp(&b.1))?.0);
+    let found = old.iter().rposition(|it| it.amounts == result.amounts).or_else(nearest);
+    found.map(|at| old.swap_remove(at)).is_some()
 }
 
 /// One or more for each of `texts`. A text that is no resource of both versions stands for itself.

@@ -20,6 +20,6 @@ mod targets;
 mod validation;
 
 pub use job::{Job, Output};
-pub use report::{Origin, ReportWriter, Summary, ValidationResult};
+pub use report::{Amount, Origin, ReportWriter, Summary, ValidationResult};
 pub use shapes::{Shapes, ShapesError};
 pub use validation::{Threads, Validation, Workers};

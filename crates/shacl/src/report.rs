@@ -38,6 +38,8 @@ pub struct ValidationResult {
     /// Tells apart the results of one constraint and value: the repeated language, the value that it was compared with, or each variable
     /// of a query's solution and its value.
     pub details: Vec<String>,
+    /// The counts and sums of a query's solution, which are not among the details.
+    pub amounts: Vec<Amount>,
     pub messages: Vec<String>,
     /// Where the triples at fault come from. An inferred triple has no origin.
     pub origins: Vec<Origin>,
@@ -45,6 +47,24 @@ pub struct ValidationResult {
 
 /// The constraint of a result, and its terms, of which the first is its target.
 pub(crate) type Identity<'a> = ((&'a str, usize), Vec<&'a str>);
+
+/// A count or a sum that a constraint tests, and the limits that it is tested against. Each is the bits of a double.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Amount {
+    number: u64,
+    limits: Vec<u64>,
+    /// Whether it is the result's `sh:value`.
+    is_value: bool,
+}
+
+impl Amount {
+    /// How far it has come from an `earlier` one towards a limit. `None` if it has gone elsewhere.
+    pub(crate) fn progress_from(&self, earlier: &Self) -> Option<f64> {
+        let [now, before] = [self, earlier].map(|it| f64::from_bits(it.number));
+        let is_on_the_way = |limit: f64| (limit.min(before)..=limit.max(before)).contains(&now);
+        self.limits.iter().copied().map(f64::from_bits).any(is_on_the_way).then(|| (now - before).abs())
+    }
+}
 
 /// A graph that holds a triple at fault.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +85,8 @@ impl ValidationResult {
 
     /// What makes it the same result in two versions.
     pub(crate) fn identity(&self) -> Identity<'_> {
-        let terms = [&self.target, &self.focus_node].into_iter().chain(&self.value).chain(&self.details);
+        let value = self.value.iter().filter(|_| self.amounts.iter().all(|it| !it.is_value));
+        let terms = [&self.target, &self.focus_node].into_iter().chain(value).chain(&self.details);
         ((&self.source_shape, self.constraint), terms.chain(&self.path).map(String::as_str).collect())
     }
 
@@ -152,6 +173,7 @@ fn describe_one(
         source_constraint: None,
         constraint: finding.constraint,
         details: finding.other.map(detail).into_iter().collect(),
+        amounts: Vec::new(),
         messages: shape.messages.iter().map(Literal::to_string).collect(),
         origins,
     };
@@ -160,11 +182,19 @@ fn describe_one(
         result.value = value.map(Term::to_string);
         result.path =
             bound(solution, "path").filter(|it| it.is_named_node()).map(Term::to_string).or(result.path);
-        result.details = solution
-            .iter()
-            .filter(|(variable, _)| !sparql.query.draws(variable))
-            .flat_map(|(variable, term)| [variable.to_string(), term.to_string()])
-            .collect();
+        for (variable, term) in solution.iter().filter(|(variable, _)| !sparql.query.draws(variable)) {
+            let number = if let Term::Literal(it) = term { it.value().parse::<f64>().ok() } else { None };
+            match number
+                .filter(|it| it.is_finite())
+                .map(|it| (it.to_bits(), sparql.query.limits_of(variable)))
+            {
+                Some((number, limits)) if !limits.is_empty() => {
+                    let limits = limits.into_iter().map(f64::to_bits).collect();
+                    result.amounts.push(Amount { number, limits, is_value: variable.as_str() == "value" });
+                }
+                _ => result.details.extend([variable.to_string(), term.to_string()]),
+            }
+        }
         result.severity = sparql.severity.clone().unwrap_or(result.severity);
         result.source_constraint = sparql.source.clone();
         // The more particular message wins: that of a `sh:sparql` over the shape's, and the shape's over that of a component.

@@ -199,3 +199,26 @@ fn the_fault_of_a_blank_node_stays_old_under_a_new_label() {
         assert!(site.refusal_of("night").is_some(), "{shapes:?}: the old node is still at fault");
     }
 }
+
+#[test]
+fn a_count_that_comes_nearer_to_its_limit_is_no_new_violation() {
+    let site = Site::start(1);
+    site.update("", "INSERT DATA { :tube :donor 1, 2, 3 ; :most 1 ; :least 6 }");
+    let (fewer, more) = ("DELETE DATA { :tube :donor 3 }", "INSERT DATA { :tube :donor 3, 4 }");
+    // (what is selected, the condition, whether fewer are better)
+    for (selected, condition, is_too_many) in [
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) > 1)", true),
+        ("COUNT(?d) AS ?value", "HAVING(COUNT(?d) != 6)", false),
+        ("SUM(?d) AS ?n", "HAVING(!(SUM(?d) <= ?most))", true),
+        ("COUNT(*) AS ?n", "HAVING(?least > COUNT(*))", false),
+        ("COUNT(?d) AS ?n", "", true),
+    ] {
+        let pattern = "$this <x:donor> ?d ; <x:most> ?most ; <x:least> ?least";
+        let query =
+            format!("SELECT $this ({selected}) {{ {pattern} }} GROUP BY $this ?most ?least {condition}");
+        site.set_shapes("", &format!(":S sh:targetNode :tube ; sh:sparql [ sh:select '{query}' ] ."));
+        let (better, worse) = if is_too_many { (fewer, more) } else { (more, fewer) };
+        assert_eq!([site.refuses(worse), site.refuses(better)], [true, false], "{query}");
+        site.update("", "DELETE DATA { :tube :donor 4 }; INSERT DATA { :tube :donor 3 }");
+    }
+}

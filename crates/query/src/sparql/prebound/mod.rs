@@ -4,6 +4,7 @@
 //! joined in their place. Every solution then carries its row, so solutions of different rows never meet, and one evaluation serves all.
 //! Only a `LIMIT` or an `OFFSET` would count across rows, so such a query is given one row at a time.
 
+mod amounts;
 mod reads;
 
 use std::mem::take;
