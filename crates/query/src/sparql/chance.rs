@@ -39,7 +39,7 @@ fn date_time(time: SystemTime) -> Literal {
 #[derive(Default)]
 struct Chance {
     drawn: IndexMap<Variable, Expression>,
-    /// Those, and all others that go into them.
+    /// Those, and all others that go into them, or tell which solutions share a value.
     involved: IndexSet<Variable>,
 }
 
@@ -63,8 +63,15 @@ impl Chance {
     /// Takes out each `BIND` of such a variable.
     fn take_from(pattern: &mut GraphPattern) -> Option<Self> {
         let mut chance = Self::default();
-        for part in parts_mut(pattern).0 {
-            let Self { drawn, involved } = Self::take_from(part)?;
+        let joins = !matches!(pattern, GraphPattern::Union { .. } | GraphPattern::Minus { .. });
+        let parts = parts_mut(pattern).0;
+        let joins = joins && parts.len() > 1;
+        for part in parts {
+            let Self { drawn, mut involved } = Self::take_from(part)?;
+            // A join may give one value to several solutions. The solution for which it was drawn tells which those are.
+            if joins && !drawn.is_empty() {
+                part.on_in_scope_variable(|variable| _ = involved.insert(variable.clone()));
+            }
             drawn.iter().all(|(variable, how)| chance.draws(variable, how)).then_some(())?;
             chance.involved.extend(involved);
         }
