@@ -52,9 +52,15 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
         });
         ensure(is_true, "reported", || format!("the report of dataset {name} is untrue"))?;
         if latest > before.latest().version && dataset.has_failed_in(latest) {
-            let last_run = before.datasets[name].last_run.as_ref().map(|(_, report)| &report.state);
+            // An earlier failure is an excuse only while its batches and rules stay the same.
+            let own_run = before.datasets[name].last_run.as_ref().filter(|(_, it)| it.version == latest);
+            let last_run = own_run.map(|(_, report)| &report.state);
+            let earlier = held_by(state, before.latest().version);
+            let is_its_own = |batch: &String| definition.graphs.covers(&graph_of(batch));
+            let has_news = held_by(state, latest).symmetric_difference(&earlier).any(is_its_own)
+                || (definition.rules.is_none() && now.latest().rules != before.latest().rules);
             let has_failed = matches!(last_run, Some(RunState::Failed(_) | RunState::Runaway(_)))
-                || before.datasets[name].failure().is_some();
+                || (before.datasets[name].failure().is_some() && !has_news);
             let is_right = has_failed && now.closure_in(latest, Some(name)).is_err();
             ensure(is_right, "copies", || format!("version {latest} takes dataset {name} for failed"))?;
         } else if latest > before.latest().version {
