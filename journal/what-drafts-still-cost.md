@@ -1,6 +1,6 @@
 # Four known issues that stay
 
-Each costs time or a longer diff, and none gives a wrong answer. These designs were thought through, and none was built.
+Each costs time or a longer diff, and none gives a wrong answer. These designs were thought through, and none was built. The first two were [mended later, in another way](bugs/drafts-writes-wait-for-a-whole-run.md).
 
 **Writes wait for a draft with an update that reads.** A later try could skip the update if `Influence` showed that the new live batches cannot reach it. That needs the closure which the update read, and a draft keeps only its last two.
 The draft's last closure would do if it had every fact of that one. It does not after a deletion, or under a `NOT`, and most updates delete. To note the draft's own later batches as changes is sound, but then a `DELETE WHERE` reaches itself.

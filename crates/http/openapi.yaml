@@ -287,6 +287,15 @@ paths:
         "409": { $ref: "#/components/responses/Problem", description: "The version would have a new contradiction or violation, an update would have another effect, a withdrawn batch has been purged, or the draft's run has failed." }
         "412": { $ref: "#/components/responses/Changed" }
         default: { $ref: "#/components/responses/Problem" }
+    delete:
+      x-confined: [graphs]
+      summary: Stop the publication of a draft, and cancel its runs
+      security: [token: [write]]
+      parameters: [$ref: "#/components/parameters/DraftId"]
+      responses:
+        "200": { $ref: "#/components/responses/Draft" }
+        "404": { $ref: "#/components/responses/NoDraft" }
+        default: { $ref: "#/components/responses/Problem" }
 
   /tags:
     get:

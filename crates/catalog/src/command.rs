@@ -157,6 +157,10 @@ pub enum Command {
     /// Makes the latest version the base of a draft, whose next run takes in only the live changes if it can. If not, the
     /// draft loses its closure, and the next one will be able to.
     CatchUpDraft { draft: String },
+    /// Cancels the runs of the draft with this name and id, and every publication of it that has begun.
+    CancelDraft { draft: String, id: u64, at_ms: u64 },
+    /// Opens the scratch draft of a part of a draft, or brings it to the draft's base and changes.
+    OpenDraftPart { draft: String, part: crate::DraftPart },
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
     /// If the draft changes datasets, it only starts the [`Outcome::Run`] that publishes the draft once they are ready.
     /// The version and the one before it stay for `kept_ms`, so that there is time to tag it and to see what it changed.

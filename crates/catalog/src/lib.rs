@@ -78,7 +78,7 @@ pub use checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use command::{Command, Outcome};
 pub use datasets::{Dataset, DatasetDefinition};
 pub use drafts::{
-    AwaitedInDraft, BackedUpChange, Draft, DraftBatchKey, DraftChange, DraftContents, DraftRecord,
+    AwaitedInDraft, BackedUpChange, Draft, DraftBatchKey, DraftChange, DraftContents, DraftPart, DraftRecord,
     DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
 };
 pub use edition::EDITION;

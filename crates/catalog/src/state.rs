@@ -207,6 +207,7 @@ impl Catalog {
             | C::SetRulesInDraft { .. }
             | C::StartDraftRun { .. }
             | C::CatchUpDraft { .. }
+            | C::OpenDraftPart { .. }
             | C::PublishDraft { .. }
             | C::PassDatasets { .. }
             | C::DiscardDraft { .. }
@@ -309,6 +310,8 @@ impl Catalog {
             C::StartDraftRun { draft, rebase, changes, at_ms } => {
                 return self.start_draft_run(draft, (*rebase, *changes), *at_ms).map(Outcome::Run);
             }
+            C::OpenDraftPart { draft, part } => self.open_draft_part(draft, part)?,
+            C::CancelDraft { draft, id, at_ms } => self.cancel_draft(draft, *id, *at_ms)?,
             C::CatchUpDraft { draft } => self.catch_up_draft(draft)?,
             C::PassDatasets { checker, at_ms } => return self.pass_datasets(*checker, *at_ms),
             C::PublishDraft { job, checker, draft, preview, kept_ms, at_ms } => {

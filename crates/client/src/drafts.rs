@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use reqwest::Method;
-use reqwest::header::IF_MATCH;
-use tessera_api::{Draft, Version};
+use reqwest::header::{HeaderMap, HeaderName, IF_MATCH};
+use tessera_api::{Draft, REQUEST_HEADER, Version};
 
 use crate::{Client, Error};
 
@@ -50,12 +50,20 @@ impl Client {
 
     /// Publishes a draft, unless anything has changed since the version `if_match`. It names the draft's id, so a retry is safe.
     pub fn publish_draft(&self, draft: &Draft, if_match: Option<u64>, force: bool) -> Result<Version, Error> {
+        let number =
+            HeaderMap::from_iter([(HeaderName::from_static(REQUEST_HEADER), fastrand::u64(..).into())]);
         self.call(Method::POST, &["drafts", &draft.draft, "publish"], |request| {
+            let request = request.headers(number.clone());
             let request = request.query(&[("id", &draft.id)]).query(&[("force", force.then_some(true))]);
             if_match
                 .into_iter()
                 .fold(request, |request, version| request.header(IF_MATCH, format!("\"{version}\"")))
         })
+    }
+
+    /// Cancels the runs of a draft, and every publication of it that has begun.
+    pub fn cancel_draft(&self, draft: &Draft) -> Result<Draft, Error> {
+        self.call(Method::DELETE, &["drafts", &draft.draft, "publish"], |it| it.query(&[("id", &draft.id)]))
     }
 
     /// Discards a draft. It is a 404 if the draft has gone meanwhile, perhaps by a try whose answer was lost.

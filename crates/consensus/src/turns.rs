@@ -106,6 +106,7 @@ impl Ordering {
             | C::Purge { .. }
             | C::Restore { .. }
             | C::CancelRun { .. }
+            | C::CancelDraft { .. }
             | C::SetRules { .. }
             | C::SetCopies { .. }
             | C::KeepVersions { .. }
@@ -131,6 +132,7 @@ impl Ordering {
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::Close { .. }
             | C::OpenScratchDraft { .. }
+            | C::OpenDraftPart { .. }
             | C::PassDatasets { .. }
             | C::NoteArchive { .. }
             | C::RestorePart { .. }
@@ -187,6 +189,7 @@ pub fn is_an_operators(command: &Command) -> bool {
             | C::Withdraw { .. }
             | C::StartRun { .. }
             | C::CancelRun { .. }
+            | C::CancelDraft { .. }
             | C::SaveInDraft { .. }
             | C::WithdrawInDraft { .. }
             | C::CreateDraft { .. }

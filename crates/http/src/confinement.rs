@@ -10,6 +10,7 @@ use tessera_rdf::{Action, Chunk, ChunkBuilder, UNNAMED_GRAPH};
 use tessera_read::VersionReader;
 
 use crate::sequences::Sequences;
+use crate::update_steps::Circumstances;
 use crate::{Caller, Role};
 
 /// Stands in a list for a batch that the caller does not know.
@@ -133,7 +134,12 @@ impl Caller {
 
 /// Turns each deletion from every graph into deletions from the graphs that hold its triple, as `reader` sees them. So it
 /// reaches no graph that is hidden from the caller, and is refused if it reaches another's. It blocks.
-pub(crate) fn name_graphs(reader: &VersionReader, idle: Option<&str>, chunk: &Chunk) -> Result<Chunk, Error> {
+pub(crate) fn name_graphs(
+    reader: &VersionReader,
+    circumstances: &Circumstances,
+    chunk: &Chunk,
+) -> Result<Chunk, Error> {
+    let (idle, only) = (circumstances.idle_graph.as_deref(), circumstances.only_graphs.as_ref());
     let mut named = ChunkBuilder::default();
     for (action, graph, triples) in chunk.changes() {
         let triples = Vec::from_iter(triples.iter().map(|it| it.map(|at| chunk.terms.get(at as usize))));
@@ -143,6 +149,9 @@ pub(crate) fn name_graphs(reader: &VersionReader, idle: Option<&str>, chunk: &Ch
                 triples.iter().for_each(|it| named.push(action, chunk.graph(graph), *it))
             }
             Action::DeleteEverywhere => reader.for_graphs_holding(&triples, |triple, mut graphs| {
+                graphs.retain(|it| {
+                    only.is_none_or(|only| only.covers(it.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH)))
+                });
                 graphs.extend(idle.filter(|_| graphs.is_empty()).map(|it| Some(it.to_owned())));
                 for graph in graphs {
                     named.push(

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Batch, Catalog, Command, Draft, DraftChange, DraftUpdate, JobId, Purpose, Refusal, RulesId, ToDraft,
-    scratch_draft,
+    Batch, Catalog, Command, Draft, DraftChange, DraftPart, DraftUpdate, JobId, Purpose, Refusal, RulesId,
+    RunState, ToDraft, scratch_draft,
 };
 use tessera_failpoints::failpoint;
 use tessera_ingest::DescribeUpdate;
-use tessera_node::now_ms;
+use tessera_node::{Error, now_ms};
 use tessera_query::sparql::Outline;
 use tessera_read::{Digests, UpdateRequest, VersionReader};
 use tokio::time::timeout;
@@ -22,6 +22,7 @@ use crate::{Problem, Role};
 
 /// What the catalog keeps of a change that empties graphs, and does not read.
 pub(crate) const ONLY_EMPTIES: &str = "null";
+const KEPT_CLOSURES_MAX: usize = 64;
 const SEND_AGAIN: &str = "Withdraw that batch from the draft, and send the update again";
 
 /// What it takes to evaluate an update again as it was evaluated in its draft. The catalog keeps it as JSON.
@@ -57,13 +58,15 @@ impl KeptUpdate {
     }
 }
 
-pub(crate) fn has_update_that_reads(draft: &Draft) -> bool {
-    draft.changes.values().any(|change| match &**change {
+/// Whether the closures that its updates read are too many to be kept from one try to the next.
+pub(crate) fn has_many_updates(draft: &Draft) -> bool {
+    let reading = draft.changes.values().filter(|change| match &***change {
         DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => {
             kept != ONLY_EMPTIES
         }
         _ => false,
-    })
+    });
+    reading.count() > KEPT_CLOSURES_MAX
 }
 
 /// So many changes of a draft are known to share no blank node with the live batches up to this version.
@@ -82,6 +85,49 @@ impl Publication<'_> {
             )));
         }
         checked.0 = Some((draft.changes.len(), catalog.latest().version));
+        Ok(())
+    }
+
+    async fn closure_of(&self, part: DraftPart) -> Result<Arc<VersionReader>, Error> {
+        let name = part.name_in(self.name);
+        let opened = async {
+            self.node.propose(Command::OpenDraftPart { draft: self.name.to_owned(), part }).await?;
+            self.reads.queries.closure_after(&name, None).await
+        };
+        opened.await.map_err(|error| match error {
+            Error::Refused(Refusal::UnknownDraft(_) | Refusal::UnknownDataset(_) | Refusal::Outdated) => {
+                Error::unavailable("the draft's base or a dataset has changed during its checks")
+            }
+            other => other,
+        })
+    }
+
+    /// The closure that the change at this `position` reads.
+    async fn closure_before(&self, position: usize) -> Result<Arc<VersionReader>, Error> {
+        let catalog = self.node.consensus.local();
+        let draft = catalog.draft(self.name)?;
+        match position > 0 && draft.can_catch_up() && !has_many_updates(draft) {
+            true => self.closure_of(DraftPart::First(position)).await,
+            false => self.reads.queries.closure_after(self.name, Some(position)).await,
+        }
+    }
+
+    /// Has the datasets that the draft changes take it in, beside the live runs.
+    pub async fn run_datasets(&self, catalog: &Catalog) -> Result<(), Problem> {
+        for name in catalog.datasets_changed_by(catalog.draft(self.name)?) {
+            let part = DraftPart::Dataset(name.clone());
+            let Err(error) = self.closure_of(part.clone()).await else { continue };
+            let now = self.node.consensus.local();
+            let last_run = now.draft(&part.name_in(self.name)).ok().and_then(|it| it.reports.values().last());
+            let has_failed =
+                last_run.is_some_and(|it| matches!(it.state, RunState::Failed(_) | RunState::Runaway(_)));
+            match error {
+                // It is no worse off than before.
+                _ if has_failed && catalog.datasets[name].failure().is_some() => {}
+                Error::Conflict(why) => return Err(self.refusal(&why)),
+                other => return Err(other.into()),
+            }
+        }
         Ok(())
     }
 
@@ -157,10 +203,17 @@ impl Publication<'_> {
                     _ => None,
                 }));
             // It may be meant to save a part of them.
-            if !gone.is_empty()
-                && self.if_match.is_none()
-                && let Some(kept) = KeptUpdate::of(update)?
-            {
+            if gone.is_empty() || self.if_match.is_some() {
+                continue;
+            }
+            if update.request.is_none() {
+                return Err(self.refusal(&format!(
+                    "a purge has erased the text of its update {id}, which may have read a batch that the draft has since withdrawn, such as {}. \
+                     Look at `tessera diff --draft`, and publish with --if-match {}",
+                    gone[0], catalog.latest().version
+                )));
+            }
+            if let Some(kept) = KeptUpdate::of(update)? {
                 self.check_without(&gone, position, (id, record), &kept).await?;
             }
         }
@@ -196,10 +249,7 @@ impl Publication<'_> {
             )));
         }
         let Some(kept) = KeptUpdate::of(update)? else { return Ok(()) };
-        match self
-            .try_on(reads.queries.closure_after(name, Some(position)).await?, (id, record), &kept)
-            .await?
-        {
+        match self.try_on(self.closure_before(position).await?, (id, record), &kept).await? {
             Effect::Same => Ok(()),
             Effect::LeftToChance => cannot_tell("chance decides the solutions"),
             Effect::Other => Err(self.refusal(&format!("{other_effect}. {SEND_AGAIN}"))),
@@ -214,7 +264,7 @@ impl Publication<'_> {
         (id, record): (&str, &Batch),
         kept: &KeptUpdate,
     ) -> Result<(), Problem> {
-        let before = self.reads.queries.closure_after(self.name, Some(position)).await?;
+        let before = self.closure_before(position).await?;
         let job = self.node.consensus.open(Purpose::Read(before.version)).await?;
         self.node.propose(Command::OpenScratchDraft { job: job.id() }).await?;
         let name = scratch_draft(job.id());

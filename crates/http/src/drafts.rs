@@ -16,8 +16,9 @@ use tessera_node::{Node, now_ms};
 use tessera_read::{Reads, until_ended};
 
 use crate::if_match::if_match;
+use crate::in_draft::request_number;
 use crate::publication::Publication;
-use crate::publishers::{Asked, Publishers};
+use crate::publishers::{Asked, Occasion, Publishers};
 use crate::status::{names, record};
 use crate::{Caller, InDraft, Problem, Role};
 
@@ -28,7 +29,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/drafts", get(list))
         .route("/drafts/{name}", get(look_up).put(create).delete(discard))
-        .route("/drafts/{name}/publish", post(publish))
+        .route("/drafts/{name}/publish", post(publish).delete(cancel))
 }
 
 async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::Draft>>, Problem> {
@@ -83,7 +84,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
         changes: draft.changes.values().map(change).collect(),
         run: closure.and_then(|number| Some(catalog.previews.get(&number)?.run)),
         triples: closure.and_then(|number| Some(catalog.version(number)?.triples)),
-        running: draft.running().collect(),
+        running: catalog.runs_of_draft(name),
     }
 }
 
@@ -114,6 +115,19 @@ async fn discard(
     Ok(Json(described))
 }
 
+async fn cancel(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(draft): Path<String>,
+    Query(options): Query<DiscardOptions>,
+) -> Result<Json<api::Draft>, Problem> {
+    let catalog = node.catalog().await?;
+    let id = id_of(&catalog, &draft, options.id)?;
+    caller.check_draft(&node, &catalog, &draft).await?;
+    node.propose(Command::CancelDraft { draft: draft.clone(), id, at_ms: now_ms() }).await?;
+    look_up(State(node), Path(draft)).await
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PublishOptions {
@@ -136,6 +150,7 @@ async fn publish(
     let published = async {
         let catalog = node.catalog().await?;
         let id = *id.insert(id_of(&catalog, &name, id)?);
+        let cancellations = catalog.draft(&name)?.cancellations;
         // Whoever joins a publication must be allowed to begin it.
         let own = Publication {
             node: &node,
@@ -144,25 +159,29 @@ async fn publish(
             caller: &caller,
             name: &name,
             id,
+            cancellations,
             if_match,
             force,
         };
         own.check_records(&catalog)?;
         caller.check_draft(&node, &catalog, &name).await?;
         let (changes, token) = (catalog.draft(&name)?.changes.len(), caller.token());
+        let occasion = Occasion::new(&catalog, request_number(&headers)?);
         drop(catalog);
         let (name, caller) = (name.clone(), caller.clone());
         let begin = move |is_waiting| {
             async move {
                 let (node, reads, uploads, caller, name) =
                     (&*uploads.node, &*reads, &uploads, &caller, &*name);
-                Publication { node, reads, uploads, caller, name, id, if_match, force }
+                Publication { node, reads, uploads, caller, name, id, cancellations, if_match, force }
                     .carry_out(is_waiting)
                     .await
             }
             .boxed()
         };
-        publishers.join(Asked { draft: id, changes, if_match, force, token }, begin).await
+        publishers
+            .join(Asked { draft: id, changes, cancellations, if_match, force, token }, occasion, begin)
+            .await
     };
     let version = match published.await {
         Ok(version) => version,

@@ -36,13 +36,7 @@ impl InDraft {
         }
         let mut sender = Caller::of(head).sender();
         sender.truncate(sender.floor_char_boundary(OWNER_BYTES_MAX));
-        let number = |value: &axum::http::HeaderValue| value.to_str().ok()?.parse().ok();
-        let invalid = || Problem::bad_request("Tessera-Request must be a number of up to 64 bits");
-        let request = head
-            .headers
-            .get(tessera_api::REQUEST_HEADER)
-            .map(|it| number(it).ok_or_else(invalid))
-            .transpose()?;
+        let request = request_number(&head.headers)?;
         self.0 = Some(ToDraft { name: name.to_owned(), sender, at_ms: now_ms(), if_closure: None, request });
         Ok(())
     }
@@ -76,6 +70,13 @@ impl<S: Sync> FromRequestParts<S> for InDraft {
     fn from_request_parts(head: &mut Parts, _: &S) -> impl Future<Output = Result<Self, Self::Rejection>> {
         std::future::ready(Ok(Self::of(head)))
     }
+}
+
+/// The number that a client sends with all tries of one command.
+pub(crate) fn request_number(headers: &axum::http::HeaderMap) -> Result<Option<u64>, Problem> {
+    let number = |value: &axum::http::HeaderValue| value.to_str().ok()?.parse().ok();
+    let invalid = || Problem::bad_request("Tessera-Request must be a number of up to 64 bits");
+    headers.get(tessera_api::REQUEST_HEADER).map(|it| number(it).ok_or_else(invalid)).transpose()
 }
 
 pub(crate) fn check_name(kind: &str, name: &str) -> Result<(), Problem> {

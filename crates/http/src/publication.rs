@@ -16,7 +16,7 @@ use tessera_node::{Error, Node, now_ms};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
-use crate::draft_checks::{Checked, has_update_that_reads};
+use crate::draft_checks::{Checked, has_many_updates};
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -50,6 +50,8 @@ pub(crate) struct Publication<'a> {
     pub caller: &'a Arc<Caller>,
     pub name: &'a str,
     pub id: u64,
+    /// How many the draft had had when the request came.
+    pub cancellations: u64,
     pub if_match: Option<u64>,
     pub force: bool,
 }
@@ -76,10 +78,12 @@ impl Publication<'_> {
 
     async fn keep_trying(&self, tries: &mut Tries, may_publish: MayPublish<'_>) -> Result<u64, Problem> {
         for count in 1..=TRIES_MAX {
+            self.check_not_cancelled()?;
             if tries.job.is_none() {
                 self.finish_own_run().await?;
             }
             self.finish_live_work().await?;
+            self.check_not_cancelled()?;
             let (started, catalog) = (Instant::now(), self.node.consensus.local());
             let draft = catalog.draft(self.name)?;
             if draft.changes.is_empty() {
@@ -88,8 +92,8 @@ impl Publication<'_> {
             tries.catches_up |= draft.is_slow(QUICK);
             let was_run =
                 draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
-            // To try an update again takes the closure of the changes before it, so no try would be any quicker.
-            let free_max = if !self.force && has_update_that_reads(draft) { 1 } else { FREE_TRIES_MAX };
+            // Each try would make all the closures that they read again, so none would be any quicker.
+            let free_max = if !self.force && has_many_updates(draft) { 1 } else { FREE_TRIES_MAX };
             drop(catalog);
             if let Some(version) = self.try_once(tries, may_publish).await? {
                 return Ok(version);
@@ -108,6 +112,11 @@ impl Publication<'_> {
         Err(Problem::retry("the draft keeps changing"))
     }
 
+    fn check_not_cancelled(&self) -> Result<(), Problem> {
+        let is_cancelled = self.node.consensus.local().draft(self.name)?.cancellations > self.cancellations;
+        if is_cancelled { Err(self.refusal("its publication was cancelled")) } else { Ok(()) }
+    }
+
     /// To move the base would send a run that is under way back to its start.
     async fn finish_own_run(&self) -> Result<(), Error> {
         if self.node.catalog().await?.draft(self.name)?.running().next().is_some() {
@@ -115,6 +124,15 @@ impl Publication<'_> {
                 .versions
                 .open(Wanted { draft: Some(self.name.to_owned()), ..Wanted::default() })
                 .await?;
+        }
+        for run in self.node.consensus.local().runs_of_draft(self.name) {
+            if until_ended(self.node, run)
+                .await?
+                .report(run)
+                .is_some_and(|it| it.state == RunState::Cancelled)
+            {
+                return Err(Error::Conflict(format!("run {run}, of draft {}, was cancelled", self.name)));
+            }
         }
         Ok(())
     }
@@ -195,6 +213,7 @@ impl Publication<'_> {
         if !objections.is_empty() {
             return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
         }
+        Box::pin(self.run_datasets(&catalog)).await?;
         if !may_publish(checked.changes.len()) {
             return Err(Problem::retry("the draft has changed since its publication was asked for"));
         }

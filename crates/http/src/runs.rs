@@ -174,7 +174,8 @@ async fn report(
         keeping.map(|node| catalog.why_unerased(*node)).or(archive).or(zone).or_else(lost_input);
     let dataset = catalog.dataset_in(Slot::Live).filter(|_| is_running(&catalog)).map(|it| it.name.clone());
     let dataset = dataset.or_else(|| catalog.dataset_of_run(run).cloned());
-    let draft = catalog.draft_of_run(run).map(|(name, _)| name.clone());
+    let dataset = dataset.or_else(|| catalog.draft_of_run(run)?.1.dataset().cloned());
+    let draft = catalog.draft_of_run(run).map(|(name, it)| it.whole().unwrap_or(name).clone());
     Ok(Json(api::Run { draft, dataset, unfinished_purge, waiting_for, no_changes_because, ..described }))
 }
 

@@ -42,7 +42,10 @@ pub(crate) async fn cluster(
     if caller.datasets.is_some() || reading.dataset.is_some() {
         let own = reading.dataset.as_ref().and_then(|_| record_for(&reading, &catalog, None).ok());
         let Json(Version { triples, rules, .. }) = own.unwrap_or_default();
-        return Ok(Json(Status { version: catalog.latest().version, triples, rules, ..Status::default() }));
+        let failure = reading.dataset.as_ref().and_then(|name| catalog.dataset(name).ok()?.failure());
+        let (version, failed_datasets) =
+            (catalog.latest().version, failure.iter().map(Refusal::to_string).collect());
+        return Ok(Json(Status { version, triples, rules, failed_datasets, ..Status::default() }));
     }
     Ok(Json(describe(&node, &catalog)))
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
-use tessera_api::{Batch, BatchKind};
+use tessera_api::{BATCH_HEADER, Batch, BatchKind};
 use tessera_catalog::{Protection, Purpose, Refusal, ToDraft};
 use tessera_consensus::{OpenJob, guarded};
 use tessera_failpoints::planted;
@@ -66,6 +66,8 @@ struct Update<'a> {
     outline: Outline,
     /// The graphs that its deletions from every graph must not reach.
     protection: Arc<Protection>,
+    /// The graphs of its dataset, if that has failed. It is then evaluated on the closure of all graphs.
+    failed_graphs: Option<tessera_api::GraphPatterns>,
 }
 
 pub(crate) async fn update(
@@ -84,11 +86,24 @@ pub(crate) async fn update(
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
     // With both a draft and a dataset, this fails.
     let draft = write.draft.name().filter(|_| write.dataset.is_some()).map(str::to_owned);
-    let reader =
-        Arc::new(reads.versions.open(Wanted { version: None, draft, dataset: write.dataset.clone() }).await?);
+    let (reader, failure) =
+        match reads.versions.open(Wanted { version: None, draft, dataset: write.dataset.clone() }).await {
+            Err(Error::Refused(why @ Refusal::DatasetFailed { .. })) => {
+                (reads.versions.open(None).await, Some(why))
+            }
+            opened => (opened, None),
+        };
+    let reader = Arc::new(reader?);
     let _stop = reader.stop_on_drop();
     let sender = Caller::of(head).principal();
     let mut outline = reads.queries.outline(reader.clone(), request.clone(), &sender).await?;
+    // One that reads nothing may mend its dataset.
+    let failed_graphs = match failure.zip(write.dataset.as_ref()) {
+        Some((why, _)) if outline.reads.is_some() => return Err(why.into()),
+        Some((_, name)) => Some(node.consensus.local().dataset(name)?.definition.graphs.clone()),
+        None => None,
+    };
+    let is_fixed = outline.reads.is_none();
     let may_delete_anywhere =
         outline.kind == BatchKind::Patch && !deletes_only_unnamed && write.draft.0.is_none();
     let protection =
@@ -106,8 +121,19 @@ pub(crate) async fn update(
     }
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let guard = same_protection(may_delete_anywhere.then(|| protection.clone()));
-    let update = Update { node, reads, updates, write: &write, request, outline, protection };
-    let batch = if let Some(read) = &update.outline.reads {
+    let update = Update { node, reads, updates, write: &write, request, outline, protection, failed_graphs };
+    // The guards have decided whether a deletion is known by its text or by its rows, and may have been others at its first try.
+    let first = match is_fixed
+        && update.outline.kind == BatchKind::Patch
+        && head.headers.contains_key(BATCH_HEADER)
+    {
+        true => node.catalog_with_batch(&write.id).await?.batches.get(&write.id).cloned(),
+        false => None,
+    };
+    let nothing = Footprint::default();
+    let read =
+        first.map_or(update.outline.reads.as_ref(), |it| it.source.traces.request.as_ref().map(|_| &nothing));
+    let batch = if let Some(read) = read {
         drop(reader);
         TakenRoom::make_lasting(head).await?;
         guarded(guard, update.save_once(read)).await?
@@ -131,6 +157,7 @@ impl Update<'_> {
         let Self { reads, request, outline, write: WriteRequest { uploads, caller, id, .. }, .. } = self;
         let circumstances = &Circumstances {
             now_ms: now_ms(),
+            only_graphs: self.failed_graphs.clone(),
             names_graphs: outline.deletes_everywhere && caller.is_confined(),
             idle_graph: caller.idle_graph(&self.node.consensus.local().protection).map(str::to_owned),
         };
@@ -247,7 +274,7 @@ impl Update<'_> {
             let reader = Arc::new(self.reads.versions.open_dataset_in(
                 &catalog,
                 tessera_read::find_version(&catalog, None)?.version,
-                self.write.dataset.as_deref(),
+                self.write.dataset.as_deref().filter(|_| self.failed_graphs.is_none()),
             )?);
             if !self.reads.queries.may_have_changed(&catalog, &reader.name, read).await {
                 let mut new = self.batch();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, GraphPatterns};
 use tessera_catalog::{Command, Purpose, Refusal, ToDraft, scratch_draft};
 use tessera_failpoints::failpoint;
 use tessera_ingest::{NewBatch, Uploads};
@@ -28,6 +28,9 @@ pub(crate) struct Circumstances {
     /// Whether its deletions from every graph are to [name their graphs](name_graphs).
     pub names_graphs: bool,
     pub idle_graph: Option<String>,
+    /// The graphs of its dataset, if that has no closure, so that the one of all graphs stands in. A draft has no dataset.
+    #[serde(skip)]
+    pub only_graphs: Option<GraphPatterns>,
 }
 
 /// An update that is to become the batch `id`.
@@ -98,7 +101,7 @@ impl Evaluation<'_> {
     }
 
     async fn step(&self, number: usize, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
-        let Circumstances { now_ms, names_graphs, idle_graph } = self.circumstances.clone();
+        let circumstances @ Circumstances { now_ms, names_graphs, .. } = self.circumstances.clone();
         let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
         let now = UNIX_EPOCH + Duration::from_millis(now_ms);
         let (made, is_last) = (self.digests.made(), number + 1 == self.outline.steps);
@@ -106,7 +109,7 @@ impl Evaluation<'_> {
         let (request, digests) = (self.request.clone(), self.digests.clone());
         let chunks = self.reads.queries.changes(reader.clone(), (request, step), sender, digests).await?;
         Ok(if names_graphs {
-            Box::new(chunks.map(move |it| name_graphs(&reader, idle_graph.as_deref(), &it?)))
+            Box::new(chunks.map(move |it| name_graphs(&reader, &circumstances, &it?)))
         } else {
             chunks
         })

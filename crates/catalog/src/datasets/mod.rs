@@ -161,10 +161,13 @@ impl Catalog {
         })
     }
 
-    /// A `NOT` of the cluster's rules would mean something else where facts are hidden.
     pub(crate) fn rules_of_dataset(&self, dataset: &Dataset) -> Rules {
-        let of_draft =
-            self.waiting_draft().and_then(|draft| draft.contents().rules.map(crate::edition::renewed));
+        self.rules_in(dataset, self.waiting_draft())
+    }
+
+    /// Those that it has once a `draft` is published. A `NOT` of the cluster's rules would mean something else where facts are hidden.
+    pub(crate) fn rules_in(&self, dataset: &Dataset, draft: Option<&crate::Draft>) -> Rules {
+        let of_draft = draft.and_then(|draft| draft.contents().rules.map(crate::edition::renewed));
         let next = of_draft.as_ref().unwrap_or(&self.main.rules);
         let lower = || Arc::new(next.iter().filter(|file| !file.is_upper()).cloned().collect());
         match &dataset.rules {

@@ -79,6 +79,48 @@ impl Catalog {
             || last.files.rules != self.rules_of_dataset(dataset)
     }
 
+    /// The datasets of the latest version that a draft may change.
+    pub fn datasets_changed_by(&self, draft: &crate::Draft) -> Vec<&String> {
+        let contents = draft.contents();
+        let is_changed = |dataset: &Dataset| {
+            let (graphs, last) =
+                (&dataset.definition.graphs, dataset.latest().and_then(|it| self.previews.get(&it)));
+            let adds = |(id, batch): &(&String, &Arc<Batch>)| {
+                let misses = last.is_some_and(|it| batch.misses(graphs, it.base));
+                !contents.withdrawn.contains(id) && batch.may_reach(graphs) && !misses
+            };
+            let mut withdrawn = contents.withdrawn.iter().filter_map(|id| self.batches.get(*id));
+            contents.batches.iter().any(adds)
+                || withdrawn.any(|batch| batch.withdrawn.is_none() && batch.may_reach(graphs))
+                || self.rules_in(dataset, Some(draft)) != self.rules_in(dataset, None)
+        };
+        self.datasets.iter().filter(|(_, it)| it.since.is_some() && is_changed(it)).map(|it| it.0).collect()
+    }
+
+    /// Keeps for the next version the closures that have been made for the waiting `draft`.
+    pub(crate) fn stage_parts_of(&mut self, draft: &str) {
+        let made = self
+            .datasets
+            .values()
+            .filter_map(|it| Some((it.clone(), self.dataset_after(draft, it)?.clone())));
+        let mut made = Vec::from_iter(made);
+        if !made.is_empty() {
+            let view = self.with_waiting_draft();
+            made.retain(|(dataset, _)| view.lacks_changes(dataset));
+        }
+        for (dataset, part) in made {
+            let (run, base) = (self.new_run_id(), self.next_version());
+            let Preview { record, files, .. } = part.numbered(self.new_job_id());
+            let report = self.report(part.run).map(|it| Report::clone(it)).unwrap_or_default();
+            let report = Report { state: RunState::Running, version: base, ended_ms: None, ..report };
+            let own = self.dataset_mut(&dataset.definition.name);
+            (own.staged, own.last_run) = (Some(record.version), Some((run, Arc::new(report))));
+            let dataset = Some(dataset.definition.clone());
+            let staged = Preview { dataset, base, run, record, files, ..Preview::default() };
+            self.previews.insert(staged.record.version, Arc::new(staged));
+        }
+    }
+
     /// A dataset that needs a run before the next version can be published.
     pub(crate) fn unready_dataset(&self) -> Option<String> {
         let lacks_copies = |dataset| {

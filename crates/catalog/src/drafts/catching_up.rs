@@ -22,6 +22,11 @@ impl Batch {
 }
 
 impl Draft {
+    /// Whether its closures leave room for later live batches.
+    pub fn can_catch_up(&self) -> bool {
+        self.room > 0
+    }
+
     /// No batch of its base has a higher sequence number.
     pub(super) fn base_through(&self) -> u64 {
         self.base_sequence - self.room

@@ -7,6 +7,7 @@
 mod catching_up;
 mod history;
 mod merging;
+mod parts;
 mod previews;
 mod publication;
 mod purge;
@@ -23,6 +24,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::DraftRecord;
+pub use self::parts::DraftPart;
 pub use self::previews::{Preview, is_preview};
 pub use self::publication::PublishedDraft;
 pub use self::purge::DraftBatchKey;
@@ -60,6 +62,9 @@ pub struct Draft {
     /// The live rules when its own were last set, which those are meant to replace.
     #[serde(default)]
     pub replaced_rules: Option<RulesId>,
+    /// How often its runs and publications have been [cancelled](crate::Command::CancelDraft).
+    #[serde(default)]
+    pub cancellations: u64,
     /// The [requests](ToDraft::request) that have changed it.
     #[serde(default)]
     requests: imbl::OrdSet<u64>,
@@ -227,7 +232,10 @@ impl Catalog {
 
     /// The batches of all drafts.
     pub fn draft_batches(&self) -> impl Iterator<Item = (&String, &Arc<Batch>)> {
-        self.drafts.values().flat_map(|draft| draft.contents().batches)
+        self.drafts.values().flat_map(|draft| draft.own_changes()).filter_map(|change| match change {
+            DraftChange::Batch { id, record, .. } => Some((id, record)),
+            _ => None,
+        })
     }
 
     pub(crate) fn save_in_draft(
@@ -322,13 +330,13 @@ impl Catalog {
     }
 
     fn requests_bytes(&self) -> usize {
-        let bytes = |change: &Arc<DraftChange>| match &**change {
+        let bytes = |change: &DraftChange| match change {
             DraftChange::Batch { update: Some(DraftUpdate { request: Some(request), .. }), .. } => {
                 request.len()
             }
             _ => 0,
         };
-        self.drafts.values().flat_map(|draft| draft.changes.values()).map(bytes).sum()
+        self.drafts.values().flat_map(|draft| draft.own_changes()).map(bytes).sum()
     }
 
     fn check_restored(&self, name: &str) -> Result<(), Refusal> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Batch, Catalog, ClosureFiles, DatasetDefinition, Draft, JobId, Purpose, Slot, Version};
 
 /// The ids of jobs are below this, and so are the numbers of versions.
-pub(super) const FIRST_NUMBER: u64 = 1 << 63;
+const FIRST_NUMBER: u64 = 1 << 63;
 
 /// The closure of a draft's base and its first so many changes, or else that of a dataset. It never changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,13 @@ pub struct Preview {
     /// It lists no batches.
     pub(crate) record: Version,
     pub(crate) files: Arc<ClosureFiles>,
+}
+
+impl Preview {
+    /// A copy, under the number that an unused `id` gives.
+    pub(crate) fn numbered(&self, id: JobId) -> Self {
+        Self { record: Version { version: FIRST_NUMBER + id.0, ..self.record.clone() }, ..self.clone() }
+    }
 }
 
 /// Whether the number of a closure is that of a preview, and not of a version.
@@ -89,7 +96,7 @@ impl Catalog {
             None => self
                 .previews
                 .iter()
-                .find(|(_, it)| it.run == run && it.dataset.is_none())
+                .find(|(_, it)| it.run == run && it.dataset.is_none() && !super::is_scratch_draft(&it.draft))
                 .map(|(number, _)| *number),
         }
     }

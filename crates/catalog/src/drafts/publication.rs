@@ -3,7 +3,8 @@
 //! Invariant: that closure is the draft's on the latest version, with no live change waiting. So it is the very closure that a
 //! live run would have made, and what was checked in it holds for the version.
 //!
-//! If the draft changes datasets, a live run first has their closures made, with the log sealed. That run has no closure of its own, and the
+//! If the draft changes datasets, their closures are those of its [parts](super::parts). A live run makes any that is missing or short of copies, with the log sealed.
+//! That run has no closure of its own, and the
 //! draft stays a draft until the command that records the version. So however else the run ends, nothing has become live.
 
 use std::borrow::Cow;
@@ -134,6 +135,7 @@ impl Catalog {
         let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
         let run = self.add_report(report);
         self.main.run = Some(Run::new(run));
+        self.stage_parts_of(&published.name);
         let Some(version) = self.advance_publication(at_ms) else { return Ok(Outcome::Run(run)) };
         job.into_iter().for_each(|job| self.close(job));
         Ok(Outcome::Version(version))

@@ -105,10 +105,11 @@ impl Catalog {
         crate::coordinator::input_out_of_reach(self, Side)
     }
 
-    /// Whether that run needs a batch of which no copy is left.
+    /// Whether that run needs a batch of which no copy is left. A node that is taken for gone may only be paused.
     pub(crate) fn lacks_input_for_good(&self) -> bool {
-        let is_lost =
-            |id: &String| self.input(Side, id).1.iter().any(|chunk| self.is_any_lost(&[chunk.file]));
+        let is_lost = |id: &String| {
+            self.input(Side, id).1.iter().any(|chunk| self.files[&chunk.file].holders.is_empty())
+        };
         self.input_of(Side).batches.iter().any(is_lost)
     }
 
@@ -145,6 +146,20 @@ impl Catalog {
         for paused in Vec::from_iter(own.filter_map(|it| it.paused.take())) {
             self.drop_closure(paused.run.closure);
         }
+    }
+
+    pub(crate) fn cancel_draft(&mut self, name: &str, id: u64, at_ms: u64) -> Result<(), Refusal> {
+        if self.listed_draft(name)?.id != id {
+            return Err(Refusal::UnknownDraft(name.to_owned()));
+        }
+        let live = self.main.run.as_ref().filter(|_| self.waiting_draft().is_some_and(|it| it.id == id));
+        for run in live.map(|it| it.id).into_iter().chain(self.runs_of_draft(name)) {
+            self.cancel_run(run, at_ms)?;
+        }
+        self.draft_mut(name).cancellations += 1;
+        // So a publication that has been proposed already is checked again.
+        self.access_changes += 1;
+        Ok(())
     }
 
     pub(crate) fn cancel_waiting_run(&mut self, run: u64, at_ms: u64) {

@@ -131,7 +131,10 @@ impl Catalog {
                 && !is_recut(&it.files)
         });
         let (last, base) = (usable.max_by_key(|it| (it.changes, it.base)), draft.base);
-        let last = last.map(|it| match it.base == base {
+        // A dataset's closure may be that of several versions.
+        let of_dataset = self.dataset_of_running_draft().and_then(|it| self.previews.get(&it.closure));
+        let changed_in = of_dataset.map_or(base, |it| it.base);
+        let last = last.map(|it| match (changed_in..=base).contains(&it.base) {
             true => it.files.clone(),
             false => Arc::new(ClosureFiles { lineage: it.record.version, ..ClosureFiles::clone(&it.files) }),
         });

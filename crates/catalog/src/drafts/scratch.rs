@@ -8,23 +8,23 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::previews::FIRST_NUMBER;
 use super::{DRAFTS_MAX, Draft, DraftChange, Preview};
-use crate::{Catalog, DatasetDefinition, JobId, Purpose, Refusal, Rules, Version};
+use crate::{Catalog, DatasetDefinition, JobId, Purpose, Refusal, Rules};
 
 /// No client can name a draft that begins with this.
-const MARK: char = '~';
+pub(super) const MARK: char = '~';
 
 /// What a scratch draft began with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Scratch {
-    job: JobId,
-    base: u64,
+    /// A [part](super::parts) of another draft has none.
+    pub job: Option<JobId>,
+    pub base: u64,
     /// The draft whose first so many changes it has, unless that number is 0.
-    parent: String,
-    inherited: usize,
+    pub parent: String,
+    pub inherited: usize,
     #[serde(default)]
-    dataset: Option<ScratchDataset>,
+    pub dataset: Option<ScratchDataset>,
 }
 
 /// The dataset whose graphs are all that a scratch draft has.
@@ -88,23 +88,29 @@ impl Catalog {
         let id = self.new_job_id().0;
         let (parent, inherited) =
             preview.as_ref().map(|it| (it.draft.clone(), it.changes)).unwrap_or_default();
-        let scratch = Some(Scratch { job, base, parent, inherited, dataset });
+        let scratch = Some(Scratch { job: Some(job), base, parent, inherited, dataset });
         let mut draft =
             Draft { id, base, base_sequence: self.last_published_sequence(), scratch, ..Draft::default() };
         if let Some(preview) = preview {
             let is_current = |it: &&Draft| self.closure_of_draft(it, Some(inherited)) == Some(read);
             let parent = self.draft(&preview.draft).ok().filter(is_current).ok_or(Refusal::Changed(base))?;
             parent.changes.values().take(inherited).for_each(|change| draft.push_shared(change.clone()));
-            let number = FIRST_NUMBER + id;
-            (draft.base_sequence, draft.room, draft.preview) =
-                (preview.base_sequence, parent.room, Some(number));
-            let record = Version { version: number, ..preview.record.clone() };
-            let copy =
-                Preview { draft: name.clone(), draft_id: id, run: 0, record, ..Preview::clone(&preview) };
-            self.previews.insert(number, Arc::new(copy));
+            (draft.base_sequence, draft.room) = (preview.base_sequence, parent.room);
+            self.copy_preview(&preview, &name, &mut draft);
         }
         self.drafts.insert(name, Arc::new(draft));
         Ok(())
+    }
+
+    /// Makes a copy of `preview` the first closure of the new `draft` of this `name`.
+    pub(super) fn copy_preview(&mut self, preview: &Preview, name: &str, draft: &mut Draft) {
+        let copy = Preview {
+            draft: name.to_owned(),
+            draft_id: draft.id,
+            run: 0,
+            ..preview.numbered(JobId(draft.id))
+        };
+        self.previews.insert(*draft.preview.insert(copy.record.version), Arc::new(copy));
     }
 
     /// The dataset of the run in the side slot, if it has one.
@@ -117,7 +123,12 @@ impl Catalog {
             let Some(Scratch { job, base, parent, inherited, dataset }) = &draft.scratch else { continue };
             let theirs = self.drafts.get(parent).into_iter().flat_map(|it| it.changes.values());
             let shared = draft.changes.values().zip(theirs).take_while(|(own, theirs)| own == theirs).count();
-            if !self.jobs.contains_key(job)
+            let is_needed = match job {
+                Some(job) => self.jobs.contains_key(job),
+                None if self.is_restoring() || self.has_lost_history() => false,
+                None => self.drafts.get(parent).is_some_and(|whole| whole.can_lead(draft)),
+            };
+            if !is_needed
                 || self.purge.is_some()
                 || draft.base != *base
                 || shared < *inherited

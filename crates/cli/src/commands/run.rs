@@ -35,7 +35,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let run = match named {
             Some(run) => run,
             None if let Some(name) = client.draft() => {
-                *client.find_draft(name)?.running.first().context("no run of that draft is in progress")?
+                let draft = client.find_draft(name)?;
+                client.cancel_draft(&draft)?;
+                let Some(&run) = draft.running.first() else {
+                    eprintln!("Draft {name} has no run. If it was being published, that has been stopped.");
+                    return Ok(());
+                };
+                run
             }
             None => client.status()?.run.context("no run is in progress")?,
         };

@@ -31,9 +31,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// The status for a person.
 pub fn describe(status: &Status) -> String {
     let Status { version, pending_batches, pending_withdrawals, batch_copies, segment_copies, .. } = status;
+    let failed = String::from_iter(status.failed_datasets.iter().map(|why| format!("\n\nWARNING: {why}")));
     if status.nodes.is_empty() {
         return format!(
-            "version  {version}\nThe token is confined to datasets, and is told no more about the cluster."
+            "version  {version}\nThe token is confined to datasets, and is told no more about the cluster.{failed}"
         );
     }
     let run = status.run.map_or("none in progress".into(), |run| format!("{run} is in progress"));
@@ -71,7 +72,7 @@ pub fn describe(status: &Status) -> String {
     let lost = status.lost_batches.as_ref().map(|lost| format!("\n\nNO NODE HAS {lost}."));
     lines.join("\n")
         + &status.archive.as_ref().map(archive).unwrap_or_default()
-        + &String::from_iter(status.failed_datasets.iter().map(|why| format!("\n\nWARNING: {why}")))
+        + &failed
         + &lost.unwrap_or_default()
         + &purge
         + &contradictions.unwrap_or_default()

@@ -8,6 +8,7 @@ mod gate;
 mod histories;
 mod isolation;
 mod keeping;
+mod live_writes;
 mod nights;
 mod protection;
 mod publishing;

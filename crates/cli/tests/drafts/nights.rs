@@ -185,8 +185,17 @@ fn a_closure_that_was_made_for_a_look_outlasts_an_edit_and_a_crash() {
 
 #[test]
 fn a_run_waits_for_the_holders_of_its_batch_and_lets_other_drafts_go_first() {
+    check_waiting_for_holders(false);
+}
+
+#[test]
+fn a_run_waits_even_for_holders_that_are_taken_for_gone() {
+    check_waiting_for_holders(true);
+}
+
+fn check_waiting_for_holders(until_gone: bool) {
     let mut site = Site(Cluster::stopped(TESSERA, 5));
-    site.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    site.environment.push(("TESSERA_GONE_AFTER".into(), if until_gone { "3s" } else { "1h" }.into()));
     site.start_all();
     site.init();
     site.ok("admin copies --batch 2", "");
@@ -201,6 +210,9 @@ fn a_run_waits_for_the_holders_of_its_batch_and_lets_other_drafts_go_first() {
     let ask = |method, path: &str, body| {
         tessera_testkit::cluster::retried(|| site.send(asked, method, path, "text/turtle", body))
     };
+    wait_until("they are taken for gone", || {
+        !until_gone || ask("GET", "/status", "").text.matches(r#""gone":true"#).count() == 2
+    });
     let run = format!("/runs/{}", ask("POST", "/runs?draft=night", "").json()["run"]);
     assert!(ask("PUT", "/batches/b?draft=other", "<x:b> <x:is> <x:here> .").status < 300);
     assert!(ask("GET", "/versions/latest/triples?draft=other", "").text.contains("<x:b>"));

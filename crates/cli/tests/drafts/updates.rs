@@ -247,16 +247,54 @@ fn deleting_a_graph_of_the_store_takes_no_later_live_edit_with_it() {
 #[test]
 fn an_update_is_not_published_unasked_without_a_batch_that_it_has_read() {
     let site = Site::start(1);
-    for (id, place) in [("own", "--draft edit"), ("live", "")] {
+    for (id, place) in [("purged", "--draft edit"), ("own", "--draft edit"), ("live", "")] {
         site.update(&format!("--id {id} {place}"), &format!("INSERT DATA {{ :{id} :consent true }}"));
         site.update(
             "--draft edit",
             "INSERT DATA { :a :p 1 }; INSERT { ?s a :Released } WHERE { ?s :consent true }",
         );
         site.ok("withdraw --draft edit", id);
+        if id == "purged" {
+            site.ok("admin purge", "");
+        }
         let reviewed = format!("--if-match {}", site.latest());
         assert!(site.fails("draft publish edit", "").contains(&reviewed));
         site.ok(&format!("draft publish edit {reviewed}"), "");
     }
-    assert_eq!(site.select("", "?x a :Released"), "live own");
+    assert_eq!(site.select("", "?x a :Released"), "live own purged");
+}
+
+#[test]
+fn a_value_that_is_drawn_for_several_solutions_is_published_only_for_the_same_ones() {
+    let site = Site::start(1);
+    for drawing in
+        ["?donor a :Donor BIND(BNODE() AS ?new)", "{ SELECT ?donor (UUID() AS ?new) { ?donor a :Donor } }"]
+    {
+        for (donor, is_stale) in [("bob", true), ("ann", false)] {
+            let others = ":ann a :Donor . :bob a :Donor . :s1 :from :ann . :s3 :from :bob";
+            site.update("", &format!("DROP ALL; INSERT DATA {{ {others} . :s2 :from :ann }}"));
+            site.update(
+                "--draft edit",
+                &format!("INSERT {{ ?s :alias ?new }} WHERE {{ {drawing} ?s :from ?donor }}"),
+            );
+            site.update(
+                "",
+                &format!("DELETE DATA {{ :s2 :from :ann }}; INSERT DATA {{ :s2 :from :{donor} }}"),
+            );
+            assert_eq!(site.refusal_of("edit").is_some(), is_stale, "{drawing}");
+        }
+    }
+}
+
+#[test]
+fn a_deletion_is_a_retry_whatever_has_been_protected_since() {
+    let site = Site::start(1);
+    for (id, protect) in [("before", "admin protect"), ("after", "admin protect --remove")] {
+        site.update(&format!("--id {id}"), "DELETE DATA { :a :p 1 }");
+        site.update("", "INSERT DATA { :a :p 1 }");
+        site.ok(protect, "x:unrelated");
+        site.update(&format!("--id {id}"), "DELETE DATA { :a :p 1 }");
+        assert!(site.fails(&format!("update --id {id}"), "DELETE DATA { <x:a> <x:p> 2 }").contains("409"));
+        assert_eq!(site.select("", "?x :p 1"), "a");
+    }
 }

@@ -59,7 +59,7 @@ impl Door {
             | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
             ("GET", ["metrics" | "tags" | "lost-tags" | "drafts"])
             | ("GET" | "PUT" | "DELETE", ["drafts", _])
-            | ("POST", ["drafts", _, "publish"]) => Shows::Everything,
+            | ("POST" | "DELETE", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,
         };
         Some(Self { role, shows, dataset: InDataset::of(&head.extensions).map(str::to_owned) })

@@ -171,9 +171,13 @@ impl Batches {
         draft: &Option<String>,
     ) -> Result<BTreeSet<String>, Error> {
         let datasets = self.versions.node.catalog().await?.datasets.clone();
-        let datasets = datasets
-            .into_iter()
-            .filter(|(_, it)| draft.is_none() && it.since.is_some() && it.rules.is_some());
+        let gives_aliases = |rules: &tessera_catalog::Rules| {
+            tessera_rules::RuleSet::parse(rules).map_or(true, |rules| rules.equality)
+        };
+        let datasets = datasets.into_iter().filter(|(_, it)| {
+            let matters = |rules| it.failure().is_none() || gives_aliases(rules);
+            draft.is_none() && it.since.is_some() && it.rules.as_ref().is_some_and(matters)
+        });
         let closures = Vec::from_iter(datasets.map(|(name, _)| Some(name)).chain([None]));
         let (mut known, mut unchanged) = (BTreeSet::new(), 0);
         for dataset in closures.iter().cycle().cloned() {

@@ -138,7 +138,9 @@ fn check_succeeded(catalog: &Catalog, name: &str, run: u64) -> Result<(), Error>
         Some(RunState::Cancelled) => "was cancelled".to_owned(),
         _ => return Ok(()),
     };
-    let problem = format!("run {run}, of draft {name}, {why}");
+    let draft = catalog.draft(name)?;
+    let place = draft.dataset().map(|it| format!(" in dataset {it}")).unwrap_or_default();
+    let problem = format!("run {run}, of draft {}{place}, {why}", draft.whole().map_or(name, |it| it));
     // A client that retried would start the same run again, which is of use only if nodes come back.
     let is_any_away = catalog.nodes.values().any(|node| node.health == Health::Down);
     Err(if is_any_away || catalog.under_replicated() > 0 {

@@ -1,6 +1,8 @@
 //! A dataset whose run fails, and what is said of datasets.
 
-use crate::Site;
+use tessera_testkit::cluster::Cluster;
+
+use crate::{PREFIXES, Site, TESSERA};
 
 const RULES: &str = "{ ?filter :pattern ?pattern . ?thing :name ?name . ?name <http://www.w3.org/2000/10/swap/string#matches> ?pattern }
     => { ?filter :finds ?thing } .";
@@ -80,4 +82,35 @@ fn a_draft_that_mends_a_dataset_brings_no_contradiction_into_it() {
     assert!(site.fails("draft publish d", "").contains("into dataset study"));
     site.update("--draft sound", &format!("DELETE {TOO_LARGE}"));
     site.ok("draft publish sound", "");
+}
+
+#[test]
+fn a_confined_writer_mends_her_dataset_and_others_are_erased_meanwhile() {
+    let mut site = Site(Cluster::stopped(TESSERA, 1));
+    let secret = site.file("secret", "");
+    site.environment.push(("TESSERA_SECRET_FILE".into(), secret));
+    let [admin, ann] =
+        ["admin", "write --name ann --dataset study"].map(|it| site.ok(&format!("token --role {it}"), ""));
+    site.environment.push(("TESSERA_TOKEN".into(), admin.trim().to_owned()));
+    site.start_all();
+    site.ok("init --nodes 1", "");
+    site.ok("dataset create study --graphs x:study --rules", &site.file("filters.n3", RULES));
+    let bad = ":bad :pattern '(.{1000}){1000}'";
+    site.update(
+        "",
+        &format!("INSERT DATA {{ GRAPH :study {{ :thing :name 'kinase' }} GRAPH :hidden {{ {bad} }} }}"),
+    );
+    let as_ann = |words: &[&str]| {
+        let output = site.command(words).env("TESSERA_TOKEN", ann.trim()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for mend in [format!("DELETE {TOO_LARGE}"), format!("DELETE DATA {{ {bad} }}")] {
+        site.update("", &format!("INSERT {TOO_LARGE}; INSERT DATA {{ :ben :bed 1 }}"));
+        assert!(as_ann(&["status"]).contains("until it is mended"));
+        site.ok("erase --yes <x:ben>", "");
+        as_ann(&["update", &format!("{PREFIXES}{mend}")]);
+        assert_eq!(site.select("--dataset study", "?x :name []"), "thing");
+        assert_eq!(site.select("", "GRAPH ?x { :bad ?p ?o }"), "hidden");
+    }
 }

@@ -25,7 +25,7 @@ impl Site {
         self.ok(&format!("ingest --id {id} --graph x:g {options}"), &file);
     }
 
-    /// The report of a dataset's run for `version`, once that has begun.
+    /// The report of a dataset's run for `version`, or in a draft on that base, once that has begun.
     fn run_of(&self, dataset: &str, version: u64) -> Value {
         let find = || {
             let mut reports = (1..30).map(|run| self.ask("GET", &format!("/runs/{run}"), "", "").json());
@@ -44,7 +44,7 @@ impl Site {
     fn begin_to_publish(&self) -> Child {
         let mut command = self.command(&["draft", "publish", "night", "--force"]);
         let publisher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        self.run_of("two", 2);
+        self.run_of("two", 1);
         publisher
     }
 }
@@ -59,7 +59,7 @@ fn a_draft_stays_a_draft_until_its_datasets_are_ready() {
 
     let publisher = site.begin_to_publish();
     assert_eq!(site.json("GET", "/batches"), batches);
-    site.json("DELETE", &format!("/runs/{}", site.json("GET", "/status")["run"]));
+    site.ok("run --cancel --draft night", "");
     let said = String::from_utf8(publisher.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("draft night was not published"), "{said}");
     site.ok("run", "");
