@@ -102,18 +102,6 @@ impl ArchiveState {
 }
 
 impl Catalog {
-    /// Whether backups of the two catalogs would be alike. It costs little if one has come from the other.
-    pub fn has_same_history(&self, other: &Self) -> bool {
-        self.batches == other.batches
-            && self.main.versions == other.main.versions
-            && self.main.rules == other.main.rules
-            && self.ledger == other.ledger
-            && self.settings == other.settings
-            && self.lost == other.lost
-            && (self.shapes.number, self.drafts_ended) == (other.shapes.number, other.drafts_ended)
-            && other.draft_records_since(self).is_empty()
-    }
-
     /// The archive, if it may still have what the purge of `version` has erased.
     pub fn unerased_archive(&self, version: u64) -> Option<&ArchiveState> {
         self.archive.as_deref().filter(|state| state.erased < version)
@@ -144,7 +132,9 @@ impl Catalog {
         self.follow_archive();
         self.claim_archive_again(ArchiveClaim::Refused);
         if let Some(state) = &mut self.archive {
-            Arc::make_mut(state).mark = mark;
+            let state = Arc::make_mut(state);
+            state.mark = mark;
+            state.backup.take_if(|_| state.is_awaited);
         }
         Ok(())
     }

@@ -133,10 +133,18 @@ impl Catalog {
             DraftChange::Withdrawal(id) => Some((it.record.id, id)),
             _ => None,
         }));
+        // Release 0.4 gave no links. But a backup of just one history shows how far that was the cluster's.
+        let is_one_history = matches!(&old.draft_ids[..], [only] if only.cluster == Some(self.cluster));
+        let identity = |it: &Batch| (it.content_hash, it.sequence, it.source.saved_ms);
+        let shared = old.batches.iter().filter(|(id, theirs)| {
+            is_one_history && self.saved_or_awaited(id).is_some_and(|ours| identity(ours) == identity(theirs))
+        });
+        let shared = shared.map(|(_, it)| it.sequence).max().unwrap_or(0);
         for theirs in old.drafts.iter().filter(|it| self.lacks(&it.record.event())) {
             let Some((lost, batch)) = theirs.record.change.as_batch() else { continue };
             let after = theirs.record.link.and_then(|link| forks.get(&link.after));
-            let by = erasure_after(after.copied().unwrap_or(0)).filter(|_| !batch.source.traces.is_erasure);
+            let by =
+                erasure_after(after.copied().unwrap_or(shared)).filter(|_| !batch.source.traces.is_erasure);
             // A blocked term keeps a draft from being published.
             if by.is_some() && !withdrawn.contains(&(theirs.record.id, lost)) {
                 give_up(lost, by)?;

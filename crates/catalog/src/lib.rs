@@ -27,6 +27,7 @@ mod edition;
 mod files;
 mod fork;
 mod ids;
+mod inventory;
 mod jobs;
 mod ledger;
 mod loading;

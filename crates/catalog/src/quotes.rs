@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessera_api::{Part, Source};
+use tessera_api::{Part, Source, Traces};
 
 use crate::change_log::ChangeLog;
 use crate::{Batch, Catalog, Report, RunState};
@@ -26,13 +26,24 @@ impl Batch {
 
     /// Only those imports stay that name a graph that `is_on_record`. They are the ones by which a later release knows what to empty.
     pub fn erase_source(&mut self, is_on_record: impl Fn(&String) -> bool) {
-        // A namespace may spell out a term that is being erased.
-        self.source.prefixes.0.clear();
-        self.source.traces.reach = None;
-        self.source.imports.retain(&is_on_record);
+        self.erase_quotes(&is_on_record);
         if self.source.graph.as_ref().is_some_and(|iri| !is_on_record(iri)) {
             self.source.graph = Some(ERASED_GRAPH.to_owned());
         }
+    }
+
+    /// The same, but its own graph stays. Every field is named, so that a new one does not compile until it is erased or known to quote no term.
+    #[rustfmt::skip]
+    pub(crate) fn erase_quotes(&mut self, is_on_record: impl Fn(&String) -> bool) {
+        let Self {
+            source, content_hash: _, chunks: _, sequence: _, version: _, withdrawn: _, purged: _, replaces: _, refilled: _, uploaded_by: _, link: _,
+        } = self;
+        let Source { prefixes, imports, traces, graph: _, kind: _, sender: _, saved_ms: _, delivery: _ } = source;
+        let Traces { reach, request: _, keyed_hash: _, is_erasure: _, blocked_digest: _, transfer: _ } = traces;
+        // A namespace may spell out a term that is being erased.
+        prefixes.0.clear();
+        *reach = None;
+        imports.retain(is_on_record);
     }
 }
 
@@ -44,11 +55,10 @@ impl Catalog {
         self.erase_quotes_in_drafts();
         let erased = |id: &String, batch: &Batch| {
             let now = purged.saved_or_awaited(id).filter(|it| it.content_hash == batch.content_hash);
-            let graph = now.unwrap_or(batch).source.graph.clone();
-            let imports = now.map(|it| it.source.imports.clone()).unwrap_or_default();
-            let mut source = Source { graph, imports, prefixes: Default::default(), ..batch.source.clone() };
-            source.traces.reach = None;
-            Batch { source, ..batch.clone() }
+            let mut erased = batch.clone();
+            erased.source.graph.clone_from(&now.unwrap_or(batch).source.graph);
+            erased.erase_quotes(|iri| now.is_some_and(|it| it.source.imports.contains(iri)));
+            erased
         };
         self.batches = self.batches.iter().map(|(id, it)| (id.clone(), Arc::new(erased(id, it)))).collect();
         if let Some(restore) = &mut self.restore {

@@ -22,6 +22,9 @@ pub struct Refilled {
     pub rows_hash: [u8; 32],
     /// Versions before this one have other labels.
     pub labels_from: u64,
+    /// How many rows those were. A purge may since have left fewer.
+    #[serde(default)]
+    pub triples: u64,
 }
 
 impl Batch {
@@ -102,10 +105,16 @@ impl Catalog {
         (old, new): (&[Chunk], &[NewChunk]),
         (rows_hash, is_relabelled): ([u8; 32], bool),
     ) -> Result<(), Refusal> {
+        let triples = new.iter().map(|chunk| chunk.triples).sum();
         let has_it =
             |(_, draft): &(String, Arc<crate::Draft>)| draft.batch(id).is_some_and(|it| it.chunks == old);
         if let Some((name, _)) = self.drafts.clone().into_iter().find(has_it) {
-            return self.refill_in_draft(&name, (job, id), new, Refilled { rows_hash, labels_from: 0 });
+            return self.refill_in_draft(
+                &name,
+                (job, id),
+                new,
+                Refilled { rows_hash, labels_from: 0, triples },
+            );
         }
         let batch = self.batch(id)?.clone();
         if batch.chunks != old {
@@ -142,7 +151,8 @@ impl Catalog {
         self.set_chunks(id, chunks);
         let as_before = batch.refilled.map_or(0, |it| it.labels_from);
         let labels_from = if is_relabelled { self.latest().version + 1 } else { as_before };
-        Arc::make_mut(&mut self.batches[id]).refilled = Some(Box::new(Refilled { rows_hash, labels_from }));
+        Arc::make_mut(&mut self.batches[id]).refilled =
+            Some(Box::new(Refilled { rows_hash, labels_from, triples }));
         Ok(())
     }
 

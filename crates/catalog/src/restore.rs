@@ -143,10 +143,25 @@ impl Catalog {
         if let Some(job) = parts
             && let Purpose::Restore(parts) = &self.finish(job)?.purpose
         {
-            whole.versions.extend(parts.iter().flat_map(|part| part.versions.iter().cloned()));
-            whole.batches.extend(parts.iter().flat_map(|part| part.batches.iter().cloned()));
-            whole.drafts.extend(parts.iter().flat_map(|part| part.drafts.iter().cloned()));
-            whole.other_places.extend(parts.iter().flat_map(|part| part.other_places.iter().cloned()));
+            for part in parts {
+                let History {
+                    versions,
+                    batches,
+                    drafts,
+                    other_places,
+                    // Only the last part has these.
+                    rules: _,
+                    rule_sets: _,
+                    shapes: _,
+                    empty_drafts: _,
+                    draft_ids: _,
+                    withdrawn_and_purged: _,
+                } = &**part;
+                whole.versions.extend_from_slice(versions);
+                whole.batches.extend_from_slice(batches);
+                whole.drafts.extend_from_slice(drafts);
+                whole.other_places.extend_from_slice(other_places);
+            }
         }
         Ok(whole)
     }
@@ -176,7 +191,7 @@ impl Catalog {
             };
             return if begun.last_seen != last_seen {
                 Err(other)
-            } else if begun.backup == backup && !begun.knows_drafts && self.main.run.is_none() {
+            } else if begun.backup == backup && !begun.knows_drafts {
                 self.restore.as_mut().expect("it has begun").knows_drafts = true;
                 self.take_over_drafts(&old);
                 Ok(())
@@ -318,4 +333,16 @@ impl Catalog {
         self.restore = Some(Restore { backup: backup.to_owned(), ..restore });
         self.go_on_with_drafts(old, accept_loss)
     }
+}
+
+#[test]
+fn a_restore_that_release_0_4_began_gets_its_drafts_even_during_its_run() {
+    let mut catalog = Catalog::default();
+    catalog.main.versions.insert(0, Arc::default());
+    catalog.restore = Some(Restore { knows_drafts: false, ..Restore::new("backup", 9) });
+    catalog.start_run(false, 0);
+    let empty_drafts = vec![(ToDraft { name: "night".into(), ..ToDraft::default() }, 7)];
+    let old = History { empty_drafts, ..History::default() };
+    catalog.begin_restore("backup", 9, (old, None), false, Place::Fork).unwrap();
+    assert!(catalog.main.run.is_some() && catalog.drafts.contains_key("night"));
 }

@@ -225,6 +225,11 @@ impl Catalog {
             | C::SetRules { .. }
             | C::PublishDraft { .. }
             | C::PassDatasets { .. }
+            | C::SetTag { .. }
+            | C::CreateDataset { .. }
+            | C::DropDataset { .. }
+            | C::KeepVersions { .. }
+            | C::KeepChanges { .. }
                 if let Err(refusal) = self.check_zones() =>
             {
                 return Err(refusal);

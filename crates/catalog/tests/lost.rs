@@ -323,3 +323,26 @@ fn a_batch_of_release_0_4_is_missed_although_its_draft_has_ended() {
     });
     assert_eq!(is_missed, [false, true]);
 }
+
+#[test]
+fn a_lost_batch_in_a_draft_of_release_0_4_is_held_only_against_patches_since_the_fork() {
+    use tessera_catalog::{BackedUpChange, DraftChange, DraftIds, DraftRecord, ToDraft};
+    let is_taken = ["a patch!", "a"].map(|backup| {
+        let (mut catalog, mut command) = (alarmed("a patch!"), restore(backup, 2, false));
+        let Restore { history, .. } = &mut command else { unreachable!() };
+        let record = DraftRecord {
+            draft: ToDraft { name: "night".into(), ..ToDraft::default() },
+            id: 500,
+            position: 0,
+            link: None,
+            replaced_rules: None,
+            change: DraftChange::Batch { id: "b".into(), record: Default::default(), update: None }.into(),
+            labels: Vec::new(),
+        };
+        history.drafts = vec![BackedUpChange { record, key: "key".into(), chunks: 0 }];
+        history.draft_ids =
+            vec![DraftIds { cluster: Some(catalog.cluster), open: [500].into(), unknown: Vec::new() }];
+        catalog.apply(&command).is_ok()
+    });
+    assert_eq!(is_taken, [true, false]);
+}

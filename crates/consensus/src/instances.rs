@@ -27,12 +27,12 @@ impl Consensus {
     pub async fn erase_logs(&self, version: u64) -> Result<(), Error> {
         let (mut kept, instance) = (self.0.logs.lock().await, self.instance());
         if let Some(instance) = &instance {
-            if instance.log.snapshot().is_none_or(|snapshot| snapshot.catalog.last_purge.version < version) {
+            if instance.log.snapshot().is_none_or(|snapshot| !snapshot.catalog.is_rid_of(version)) {
                 return Err(Error::unavailable("this node's log has not reached the purge"));
             }
             instance.log.flush().await?;
         }
-        if let Some(earlier) = kept.earlier.as_mut().filter(|it| it.catalog.last_purge.version < version) {
+        if let Some(earlier) = kept.earlier.as_mut().filter(|it| !it.catalog.is_rid_of(version)) {
             Arc::make_mut(&mut earlier.catalog).erase_terms(&self.local());
         }
         let (dir, live) = (self.0.config.dir.clone(), instance.map(|instance| instance.log.path.clone()));

@@ -63,15 +63,12 @@ pub(crate) fn describe_version(
     rules: &Rules,
     before: &mut Option<RulesId>,
 ) -> api::PastVersion {
-    let rules = (before.replace(record.rules) != Some(record.rules)).then(|| rule_sets(rules));
-    api::PastVersion {
-        version: record.version,
-        rules,
-        triples: record.triples,
-        published_ms: record.published_ms,
-        from_draft: record.draft.as_deref().map(Into::into),
-        batches: None,
-    }
+    // The lists follow from the records of batches, and the stamp is its own history's.
+    let Version { version, rules: id, triples, published_ms, ref draft, batches: _, withdrawn: _, stamp: _ } =
+        *record;
+    let rules = (before.replace(id) != Some(id)).then(|| rule_sets(rules));
+    let from_draft = draft.as_deref().map(Into::into);
+    api::PastVersion { version, rules, triples, published_ms, from_draft, batches: None }
 }
 
 /// Adds the changes of rules, the purges and the settings, with the rules that are `known`.
@@ -119,17 +116,33 @@ pub fn older_setting(pattern: &str) -> api::Setting {
 
 /// The record of a batch as a backup has it.
 pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
+    // Every field is named, here and in `record_of`, so that a new one cannot be forgotten.
+    let Batch {
+        content_hash,
+        ref chunks,
+        sequence,
+        link,
+        ref source,
+        version,
+        withdrawn,
+        purged,
+        // These tell of the cluster's own files.
+        replaces: _,
+        refilled: _,
+        uploaded_by: _,
+    } = *batch;
+    let (batch, chunks, checksums, source) = (id.to_owned(), chunks.len(), Vec::new(), source.clone());
     api::PastBatch {
-        batch: id.to_owned(),
-        content_hash: batch.content_hash,
-        chunks: batch.chunks.len(),
-        checksums: Vec::new(),
-        sequence: batch.sequence,
-        link: batch.link,
-        source: batch.source.clone(),
-        version: batch.version,
-        withdrawn: batch.withdrawn,
-        purged: batch.purged,
+        batch,
+        content_hash,
+        chunks,
+        checksums,
+        sequence,
+        link,
+        source,
+        version,
+        withdrawn,
+        purged,
     }
 }
 
@@ -203,8 +216,26 @@ fn last_part<T>(records: &mut Vec<T>) -> Vec<T> {
 /// A backup's records as the catalog has them, but for its shapes, which this crate cannot read.
 pub fn records_of(history: api::History) -> Result<History, Error> {
     let draft_ids = drafts::ids_in(&history);
+    let api::History {
+        rules: next_rules,
+        rule_changes,
+        versions: past_versions,
+        batches,
+        drafts,
+        other_places,
+        withdrawn_and_purged,
+        // `ids_in` and `changes_of` take these.
+        draft_ids: _,
+        cluster: _,
+        purges: _,
+        settings: _,
+        protected: _,
+        shapes: _,
+        // It only orders backups.
+        revision: _,
+    } = history;
     let (mut rule_sets, mut rules, mut versions) = (Vec::new(), RulesId::default(), Vec::new());
-    for past in history.versions {
+    for past in past_versions {
         if let Some(changed) = past.rules.or_else(|| versions.is_empty().then(Vec::new)).map(rule_files) {
             rules = RulesId::of(&changed);
             rule_sets.push(changed);
@@ -219,16 +250,15 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
             ..Version::default()
         });
     }
-    rule_sets.extend(history.rule_changes.into_iter().filter_map(|change| change.rules).map(rule_files));
-    let batches = history.batches.into_iter().map(|past| {
+    rule_sets.extend(rule_changes.into_iter().filter_map(|change| change.rules).map(rule_files));
+    let batches = batches.into_iter().map(|past| {
         super::check_id(&past.batch)?;
         Ok((past.batch.clone(), record_of(past)?))
     });
     let batches = batches.collect::<Result<_, Error>>()?;
-    let empty = history.drafts.iter().filter(|it| it.changes.is_empty());
+    let empty = drafts.iter().filter(|it| it.changes.is_empty());
     let empty_drafts = empty.map(|it| (drafts::name_of(it), it.id)).collect();
-    let (rules, drafts) = (rule_files(history.rules), drafts::changes_in(history.drafts)?);
-    let api::History { other_places, withdrawn_and_purged, .. } = history;
+    let (rules, drafts) = (rule_files(next_rules), drafts::changes_in(drafts)?);
     Ok(History {
         shapes: Default::default(),
         rules,
@@ -245,7 +275,18 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
 
 /// One of them, without its chunks.
 pub(crate) fn record_of(past: api::PastBatch) -> Result<Batch, Error> {
-    let api::PastBatch { content_hash, sequence, link, source, version, withdrawn, purged, .. } = past;
+    let api::PastBatch {
+        content_hash,
+        sequence,
+        link,
+        source,
+        version,
+        withdrawn,
+        purged,
+        batch: _,
+        chunks: _,
+        checksums: _,
+    } = past;
     let source = record::restored(source)?;
     Ok(Batch { content_hash, sequence, link, source, version, withdrawn, purged, ..Batch::default() })
 }

@@ -117,10 +117,13 @@ impl Uploads {
         if !(is_as_sent || goes_by_size) || sent.triples() != triples {
             return Err(Refusal::Conflict(id.to_owned()).into());
         }
-        // A backup may be from before an earlier refill.
+        // A backup may be from before an earlier refill, unless it has what a later purge has left.
         let may_differ = origin == Origin::Resend || saved.replaces.is_some();
-        let is_relabelled =
-            has_own_labels && saved.refilled.as_ref().map_or(may_differ, |it| it.rows_hash != rows_hash);
+        let is_relabelled = has_own_labels
+            && saved
+                .refilled
+                .as_ref()
+                .map_or(may_differ, |it| it.rows_hash != rows_hash && it.triples <= triples);
         if is_relabelled {
             self.check_may_relabel(id, state.draft.as_deref()).await?;
         }

@@ -166,6 +166,7 @@ impl Leader {
         if state.is_awaited {
             // Clients need not wait for the claim.
             if self.claim() != ArchiveClaim::Refused {
+                self.check_not_older(archive, state.backup.as_deref()).await?;
                 self.compare(archive, memory).await?;
             }
             self.note(ArchiveNote::GoOn).await?;
@@ -192,6 +193,19 @@ impl Leader {
             return refilled.and(Err(error));
         }
         Ok(refilled.and(self.untidy.lock().clone().map_or(Ok(()), |why| Err(anyhow::anyhow!(why)))))
+    }
+
+    /// A place that lacks the backup which the catalog has `noted` may lack later ones too, as while it is being copied back.
+    async fn check_not_older(&self, archive: &Arc<Archive>, noted: Option<&str>) -> anyhow::Result<()> {
+        let Some(noted) = noted else { return Ok(()) };
+        let (last, has_pages) =
+            archive.with(|it| Ok((it.backups()?.pop(), !it.list("pages")?.is_empty()))).await?;
+        ensure!(
+            has_pages && last.and_then(|name| Place::of(&name)) >= Place::of(noted),
+            "backup {noted} is missing there. Put it back, or go on with what is there by `tessera admin archive {}`",
+            self.place
+        );
+        Ok(())
     }
 
     /// Raises the alarm if the last backup is another leader's, and has something that the catalog lacks.

@@ -207,19 +207,22 @@ impl<'a> Merge<'a> {
     /// Awaits what a lost purge has left of the batches that both sides have. Returns what the backup lacks of that.
     fn take_purged(&mut self, old: &History) -> Vec<Event> {
         let (lost_purge, mut missing) = (self.catalog.lost_purge(), Vec::new());
+        // A batch without a link may have got another id, as a twin.
+        let identity = |link: Option<Link>, id: &str, batch: &Batch| {
+            link.map(|it| it.id)
+                .ok_or_else(|| (renamed(Batch::first_id(id).unwrap_or(id), 0, 0), batch.source.saved_ms))
+        };
         let mut theirs = HashMap::new();
         for change in &old.drafts {
             let found = change.record.change.as_batch();
             theirs.extend(found.map(|(id, batch)| {
-                ((change.record.id, change.record.link.map(|it| it.id).ok_or(id.clone())), (change, batch))
+                ((change.record.id, identity(change.record.link, id, batch)), (change, batch))
             }));
         }
         for planned in &mut self.drafts {
             for own in &mut planned.changes {
                 let Some((id, ours)) = own.change.as_batch() else { continue };
-                let Some(&(change, batch)) =
-                    theirs.get(&(planned.id, own.link.map(|it| it.id).ok_or(id.clone())))
-                else {
+                let Some(&(change, batch)) = theirs.get(&(planned.id, identity(own.link, id, ours))) else {
                     let version =
                         lost_purge.filter(|_| is_common(self.sides.iter().flatten().copied(), own.link));
                     missing.extend(version.map(|version| Event::Rewritten { batch: id.clone(), version }));

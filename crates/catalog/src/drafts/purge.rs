@@ -33,9 +33,7 @@ impl Draft {
         let graphs = Vec::from_iter(batches.iter().filter_map(|(_, batch)| batch.source.graph.as_ref()));
         for (id, _) in &batches {
             let (batch, update) = self.batch_mut(id);
-            batch.source.prefixes.0.clear();
-            batch.source.traces.reach = None;
-            batch.source.imports.retain(|iri| graphs.contains(&iri));
+            batch.erase_quotes(|iri| graphs.contains(&iri));
             update.iter_mut().for_each(|update| update.request = None);
         }
         self.reports.retain(|_, report| report.state == RunState::Running);

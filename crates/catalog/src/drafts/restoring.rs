@@ -110,6 +110,11 @@ impl Catalog {
         self.restored().is_some()
     }
 
+    /// Whether this catalog quotes nothing that the purge of `version` has erased. A restore that repeats a purge gets to the drafts last.
+    pub fn is_rid_of(&self, version: u64) -> bool {
+        self.last_purge.version >= version + u64::from(self.awaits_drafts())
+    }
+
     /// The batch that a backup has under this name, if it has yet to be sent.
     pub fn awaited_in_draft(&self, key: &str) -> Option<&AwaitedInDraft> {
         self.restored()?.awaited.get(key)

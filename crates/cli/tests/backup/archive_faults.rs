@@ -65,7 +65,7 @@ fn sealed_records_that_no_disk_has_are_refilled() {
     assert_eq!(cluster.tessera(&["verify", "--fingerprint-only"]), before);
 }
 
-fn wait_for_refusal(cluster: &Cluster, reason: &str) {
+pub fn wait_for_refusal(cluster: &Cluster, reason: &str) {
     wait_until(reason, || {
         let answer = cluster.get(0, "/versions/latest");
         assert_ne!(answer.status, 200, "{}", answer.text);
@@ -95,6 +95,45 @@ fn a_restart_waits_for_an_archive_that_it_cannot_read_until_an_operator_decides(
             cluster.wait_ready();
         }
     }
+}
+
+#[test]
+fn a_restart_waits_for_an_archive_that_is_still_being_copied_back() {
+    let (mut cluster, place) = archiving(1);
+    let [manifests, away] = ["/manifests", "-away"].map(|end| format!("{place}{end}"));
+    catch_up(&cluster);
+    cluster.copy_disks(&[0]);
+    catch_up(&cluster);
+    cluster.kill(0);
+    fs::rename(&manifests, &away).unwrap();
+    cluster.start_on_copied_disks(&[0]);
+    wait_for_refusal(&cluster, "is missing there");
+    fs::rename(away, manifests).unwrap();
+    wait_for_refusal(&cluster, "tessera restore");
+}
+
+#[test]
+fn a_replacement_is_refilled_again_after_a_purge_has_cut_it() {
+    let (mut cluster, _) = archiving(1);
+    let lose_all_files = |cluster: &mut Cluster| {
+        catch_up(cluster);
+        cluster.kill(0);
+        cluster.files(0).iter().for_each(|file| fs::remove_file(file).unwrap());
+        let refills = |it: &Cluster| it.log(0).matches("could not be read batch=\"release\"").count();
+        let before = refills(cluster);
+        cluster.start_all();
+        wait_until("it is refilled", || {
+            assert!(!cluster.log(0).contains("would relabel"));
+            refills(cluster) > before
+        });
+        cluster.tessera(&["run", "--rebuild"]);
+    };
+    save(&cluster, "release?replace=true&graph=a:g", format!("{FACTS}<a:ada> <a:q> <a:o> .\n"));
+    lose_all_files(&mut cluster);
+    cluster.tessera(&["update", "DELETE DATA { <a:ada> <a:q> <a:o> }"]);
+    cluster.tessera(&["admin", "purge"]);
+    cluster.tessera(&["update", "INSERT { GRAPH <a:g> { ?b <a:q> 1 } } WHERE { <a:x> <a:p> ?b }"]);
+    lose_all_files(&mut cluster);
 }
 
 /// A link in each node's own folder stands for its mount.

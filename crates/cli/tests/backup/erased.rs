@@ -59,3 +59,23 @@ fn a_chunk_that_reaches_the_archive_after_the_purge_is_deleted_again() {
     fs::write(&chunk, content).unwrap();
     wait_until("the late chunk is gone", || !chunk.exists());
 }
+
+#[test]
+fn a_purge_that_comes_back_from_the_archive_erases_the_text_of_a_drafts_update() {
+    let (mut cluster, place) = crate::archive::archiving(1);
+    save(&cluster, "people", "<x:bob> <x:gave> <x:vial> .\n");
+    cluster.tessera(&["run"]);
+    let update = "INSERT { ?it a <x:Sample> } WHERE { ?who <x:gave> ?it FILTER(?who != <x:lovelace>) }";
+    cluster.tessera(&["update", "--draft", "edit", update]);
+    cluster.copy_disks(&[0]);
+    cluster.tessera(&["admin", "purge"]);
+    cluster.start_on_copied_disks(&[0]);
+    crate::archive_faults::wait_for_refusal(&cluster, "tessera restore");
+    let is_quoted = || {
+        let mut files = crate::files(cluster.data(0).join("catalog")).into_iter().flat_map(fs::read);
+        files.any(|bytes| bytes.windows(8).any(|word| word == b"lovelace"))
+    };
+    assert!(is_quoted());
+    cluster.tessera(&["restore", &place, "--last-seen", "9"]);
+    wait_until("no file of the catalog has the term", || !is_quoted());
+}

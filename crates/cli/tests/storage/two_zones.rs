@@ -12,6 +12,7 @@ fn nothing_is_acknowledged_or_published_in_one_of_two_zones_until_the_other_is_d
     }
     cluster.init();
     save_batches(&cluster, "both", 2);
+    cluster.tessera(&["run"]);
     cluster.tessera(&["withdraw", "both-1"]);
     (3..5).for_each(|node| cluster.kill(node));
     wait_until("the zone is waited for", || {
@@ -20,6 +21,8 @@ fn nothing_is_acknowledged_or_published_in_one_of_two_zones_until_the_other_is_d
         assert!(answers.iter().all(|it| matches!(it.status, 0 | 503)), "{answers:?}");
         answers.iter().all(|it| it.text.contains("zone b"))
     });
+    let tagging = cluster.command(&["tag", "cited", "--patience", "1"]).output().unwrap();
+    assert!(!tagging.status.success(), "{tagging:?}");
     let run = retried(|| cluster.send(0, "POST", "/runs", "", "")).json()["run"].clone();
     assert!(retried(|| cluster.get(0, &format!("/runs/{run}"))).text.contains("zone b"));
 

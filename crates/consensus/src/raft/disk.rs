@@ -141,7 +141,7 @@ fn parse(body: &[u8]) -> io::Result<Vec<Write>> {
 pub fn starts_after_purge(path: &Path, version: u64) -> bool {
     let records = read(path).ok().and_then(Option::<Vec<_>>::from_iter).unwrap_or_default();
     let writes = records.first().and_then(|it| parse(&it.body).ok()).unwrap_or_default();
-    matches!(writes.first(), Some(Write::Replace { snapshot: Some(it), .. }) if it.catalog.last_purge.version >= version)
+    matches!(writes.first(), Some(Write::Replace { snapshot: Some(it), .. }) if it.catalog.is_rid_of(version))
 }
 
 /// The state after every entry in the file, committed or not. `None` if the instance never had any.

@@ -70,7 +70,9 @@ impl RaftStateMachine<Types> for Machine {
             // their place before anyone hears of the purge, so that no new instance is sent them either.
             let now = &applied.replica.catalog;
             let is_late = quotes_terms && now.revision == before.revision && now.last_purge.version > 0;
-            if now.last_purge != before.last_purge || is_late {
+            let has_drafts_back =
+                now.last_purge.version > 0 && before.awaits_drafts() && !now.awaits_drafts();
+            if now.last_purge != before.last_purge || has_drafts_back || is_late {
                 // Waiting for the write would let the leader's disk hold up every read and change in the cluster.
                 // A node waits for it before it says that it has erased, and the next write tells of a failure.
                 drop(self.log.save_snapshot(applied.replica.clone()));
