@@ -19,3 +19,19 @@ The archive is one, and a restart now [waits for it](bugs/a-timer-stood-in-for-t
 What is on no disk cannot be computed. What could be done was to look harder before saying so: in [damaged packs and the files from before a seal](lost-packs.md),
 in [the archive for sealed records](bugs/sealed-records-were-not-refilled.md), and [again later for a tag](bugs/a-tag-went-with-one-bad-reading.md).
 An earlier version could in principle be computed again from its batches, unless a purge or an upgrade has come since. That was not built.
+
+## The archive trails
+To close those seconds, each write would have to wait for the archive. A place that hangs would then stop all writes, and trouble with the archive must only make it fall behind.
+To wait only while the archive is well would promise nothing, since the same fire may take its link first.
+
+## A salvage of old disks alone
+The disks are those of a cluster that was lost before the withdrawal came, and that cluster's batches must be salvaged. Any witness is used: one newer disk, the archive, or a later backup in the same place.
+`restore` warns if `--last-seen` is above the salvage's last version.
+
+## Chunks of an upload that the old catalog knew
+A node that has lost its records raises the alarm for chunks whose upload the catalog never opened. It could do so too for uploads that were open at a recovery.
+But every power cut during an upload leaves such chunks, byte for byte. With one damaged disk, the cluster would then stop until an operator accepts a loss that never was. That is within the promises, and the loss is not.
+
+## Clocks between the sides of a fork
+For rules, a change that the cluster has made since the fork wins, whatever the clocks say. For settings that would trade one wrong case for another: the side that is restored may be the later one,
+as when a group that went on from old disks gives way, and right clocks order both cases. Two changes that knew nothing of each other have no other order.

@@ -79,8 +79,8 @@ impl Archive {
         Self::open_with(location, create, Calls::Unlimited)
     }
 
-    /// The same for a node, which nobody is there to interrupt. A bucket has its own time limits.
-    pub(crate) fn open_unattended(location: &str, create: bool) -> anyhow::Result<Self> {
+    /// The same, but a call that hangs in a folder is given up. A bucket has its own time limits.
+    pub fn open_unattended(location: &str, create: bool) -> anyhow::Result<Self> {
         Self::open_with(
             location,
             create,

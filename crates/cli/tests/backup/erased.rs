@@ -79,3 +79,19 @@ fn a_purge_that_comes_back_from_the_archive_erases_the_text_of_a_drafts_update()
     cluster.tessera(&["restore", &place, "--last-seen", "9"]);
     wait_until("no file of the catalog has the term", || !is_quoted());
 }
+
+#[test]
+fn a_salvage_of_old_disks_is_refused_if_their_archive_has_a_later_withdrawal() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let [place, to, old, new] = ["archive", "salvaged", "node-0.old", "node-0"]
+        .map(|it| cluster.directory().join(it).display().to_string());
+    save(&cluster, "person", "<x:ada> <x:diagnosis> \"rare\" .\n");
+    cluster.tessera(&["admin", "archive", &place]);
+    cluster.copy_disks(&[0]);
+    cluster.tessera(&["withdraw", "person"]);
+    cluster.tessera(&["admin", "purge"]);
+    cluster.kill(0);
+    crate::refused(&cluster, &["salvage", &old, "--to", &to], 1, "the withdrawal of batch person");
+    cluster.tessera(&["salvage", &old, "--partial", "--to", &to]);
+    cluster.tessera(&["salvage", &old, &new, "--to", &to]);
+}

@@ -78,6 +78,21 @@ fn nothing_is_missing_if_all_its_nodes_were_killed() {
 }
 
 #[test]
+fn a_draft_that_went_live_too_and_was_purged_comes_back_onto_its_old_disks() {
+    let mut cluster = unpacked_from("0.4", "stale", 1);
+    let [place, file] = ["archive", "late.ttl"].map(|name| old(&cluster, name));
+    start(&mut cluster);
+    cluster.tessera(&["admin", "archive", &place]);
+    cluster.copy_disks(&[0]);
+    fs::write(&file, "PREFIX : <http://example.org/> :s9 a :Blood ; :donor :cy .").unwrap();
+    cluster.tessera(&["ingest", &file, "--id", "late"]);
+    cluster.tessera(&["admin", "purge"]);
+    cluster.start_on_copied_disks(&[0]);
+    crate::archive_faults::wait_for_refusal(&cluster, "tessera restore");
+    cluster.tessera(&["restore", &place, "--last-seen", "9"]);
+}
+
+#[test]
 fn whatever_makes_the_first_version_builds_on_neither_the_old_closure_nor_the_old_rules() {
     let deletion = format!("DELETE {{ ?sample ?p ?c }} WHERE {{ ?sample ?p ?c . ?c a {LAPSED} }}");
     let in_steps = format!("INSERT DATA {{ <a:s> <a:p> <a:o> }}; {deletion}");

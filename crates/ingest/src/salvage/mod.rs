@@ -16,14 +16,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tessera_api as api;
-use tessera_catalog::{Batch, Event, Label, RuleSets, Rules, RulesId, StandingShapes, Version};
+use tessera_catalog::{
+    Batch, Event, Label, RuleSets, Rules, RulesId, StandingShapes, Version, last_settings,
+};
 use tessera_consensus::history;
 use tessera_consensus::history::Item;
 use tessera_consensus::recovery::{Epoch, Rank};
 
 pub use self::chunks::Copied;
 pub use self::gaps::Gap;
-use crate::backup::{describe_changes, describe_history};
+use crate::backup::{describe_batch, describe_changes, describe_history};
 
 /// What some data directories of one cluster know.
 #[derive(Default)]
@@ -156,6 +158,19 @@ impl Disks {
     /// The ids of all batches that were saved.
     pub fn batches(&self) -> Vec<String> {
         self.batches.keys().cloned().collect()
+    }
+
+    /// The latest record of a batch.
+    pub fn record(&self, id: &str) -> Option<api::PastBatch> {
+        Some(describe_batch(id, &latest(self.batches.get(id)?)))
+    }
+
+    /// The place of their cluster's archive. Disks of release 0.4 do not tell it from that of a cluster which theirs was restored from.
+    pub fn archives(&self) -> Vec<String> {
+        let settings = last_settings(self.changes.iter().filter_map(Event::setting));
+        let archives = settings.values().filter(|it| it.kind == api::SettingKind::Archive);
+        let is_own = |name: &str| self.drafts.ids.iter().all(|ids| ids.may_be_of(name.parse().ok()));
+        archives.filter(|it| is_own(&it.name)).filter_map(|it| it.value.clone()).collect()
     }
 
     /// The highest version that these disks know to have been published.

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use tessera_backup::{Archive, Manifest, Place};
 use tessera_ingest::salvage::Disks;
 
-use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, last_sound, open_to_write};
+use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, lacks_purge, last_sound, open_to_write};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -33,6 +33,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
     check_not_purged_there(&disks, &archive, &progress)?;
+    for (place, change) in
+        disks.archives().into_iter().filter_map(|it| Some((it.clone(), undone_in(&it, &disks)?)))
+    {
+        progress.line(format!("the archive {place} has {change}, which these directories lack"));
+        anyhow::ensure!(
+            args.partial,
+            "restore from that archive, or say --partial to bring back what it has taken out"
+        );
+    }
 
     let (batches, copied) = (disks.batches(), Mutex::new(BTreeMap::new()));
     in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
@@ -101,6 +110,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     progress.line(format!("salvaged {count} of {} batches{doubt}", batches.len()));
     progress.line(format!("restore them with a --last-seen of at least {}", disks.last_version()));
     print(name)
+}
+
+/// A withdrawal or a purge that a salvage would undo, if the cluster's archive is at hand and shows one.
+fn undone_in(place: &str, disks: &Disks) -> Option<String> {
+    // Nobody has asked for this bucket, so no keys are looked for.
+    if place.contains("://") && std::env::var_os("AWS_ACCESS_KEY_ID").is_none() {
+        return None;
+    }
+    let archive = Archive::open_unattended(place, false).ok()?;
+    let (_, last) = archive.last_sound(&archive.backups().ok()?, |_| {}).ok()??;
+    last.history.batches.iter().find_map(|archived| {
+        let found = disks.record(&archived.batch).filter(|it| it.content_hash == archived.content_hash)?;
+        match archived.withdrawn.is_some() && found.withdrawn.is_none() {
+            true => Some(format!("the withdrawal of batch {}", found.batch)),
+            false => lacks_purge(archived, &found).then(|| format!("a purge of batch {}", found.batch)),
+        }
+    })
 }
 
 /// Refuses before any chunk is written, since those of old disks would put erased triples back beside a purged backup.
