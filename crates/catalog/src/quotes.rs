@@ -39,7 +39,9 @@ impl Batch {
             source, content_hash: _, chunks: _, sequence: _, version: _, withdrawn: _, purged: _, replaces: _, refilled: _, uploaded_by: _, link: _,
         } = self;
         let Source { prefixes, imports, traces, graph: _, kind: _, sender: _, saved_ms: _, delivery: _ } = source;
-        let Traces { reach, request: _, keyed_hash: _, is_erasure: _, blocked_digest: _, transfer: _ } = traces;
+        let Traces {
+            reach, request: _, keyed_hash: _, is_erasure: _, blocked_digest: _, transfer: _, numbers_by_graph: _, drafted_after: _,
+        } = traces;
         // A namespace may spell out a term that is being erased.
         prefixes.0.clear();
         *reach = None;
