@@ -38,6 +38,5 @@ and it is sent before anything shows whether the job's second file has changed. 
 - **A pipe whose writer dies at the end of a line.** The reader gets the same bytes and the same end of file as from a writer that has finished. The writer is the shell's child, so only the shell learns its status, and N-Triples has no
   closing mark. The same holds for a plain file that was cut there. A compressed file has such a mark, and the tenth catches the worst cuts. Over HTTP a cut body is noticed by its framing, and a short one is what its sender asked for.
 - **Whether an import that is not found matters.** Nothing is fetched, and most published ontologies import something that is not beside them, so refusing would refuse ordinary files. It is listed on each run, and it empties nothing.
-- **A forged repeat of a batch that 0.2 purged.** Looked at again, with the result in [bugs/colliding-terms.md](bugs/colliding-terms.md): the two inputs agree in all that is stored, so any answer that refuses one refuses the true retry too.
 
 A replacement whose blank nodes do not fit in memory still gets new ones. Pairing them on disk needs connected components and a join out of core, for both releases. That has not been tried.

@@ -39,12 +39,13 @@ with 200 for the forgery without the one for a new keyed hash, and with 409 with
 that it has read have the batch's old hash, so a true retry is not refused. A batch that cannot be read is passed over, since erasing must not wait for it.
 The test is `a_repeat_of_a_batch_of_0_2_is_compared_in_the_rows_that_this_release_has_erased`. It costs a new command, and the purge one more reading of those batches, withdrawn ones included.
 
-**What remains** is the script in `known_issues/`: a forged repeat of a batch of 0.2 that differs only in rows that 0.2 itself has erased, or that are lost. A replacement with blank nodes gets no keyed hash,
+**What remained** in 0.4 was a forged repeat of a batch of 0.2 that differs only in rows that 0.2 itself has erased, or that are lost. A replacement with blank nodes gets no keyed hash,
 so there it may differ in any erased rows, or in which blank nodes are linked to each other. Of the erased rows and of the labels only the XXH3 hash was kept. For the rows, nothing can tell the forgery from a retry. For the links, that is to decide whether
 two graphs are isomorphic, in bounded memory and for input that an adversary chooses.
 
-The only way left is to refuse the true retry as well, and that is worse. A client that gets 409 saves its file under a new id, as `ingest --replace` does unasked, and so brings back
-what the purge erased. That would befall honest users, while the forger only keeps out content of their own making.
+The only way left is to refuse the true retry as well, and that is now done, since a refusal is better than a silent loss. It replaces the comparison of what a purge has left, and its test.
+A client that gets 409 may save its file under a new id, and so bring back what was erased. The message warns of that, and `ingest --replace` does so unasked only if nothing has undone the old batch.
+A file that 0.3 or 0.4 has sent again is compared with that repeat. The test is `a_repeat_of_a_batch_of_0_2_is_refused_if_some_of_it_cannot_be_compared`.
 
 **XXH3 is still trusted** here, and does no harm:
 - The scope of a batch's blank nodes. Two ids with one hash share their blank nodes, which a writer can have anyway by `again` or by naming stored nodes in a patch,

@@ -295,8 +295,12 @@ impl Catalog {
             }
             C::Withdraw { batch, along, if_match } => {
                 let version = self.withdraw(batch, *if_match)?;
-                let last =
-                    along.iter().try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
+                // A draft may have published one since the node looked.
+                let twins = self.open_twins(batch);
+                let last = along
+                    .iter()
+                    .chain(&twins)
+                    .try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
                 return last.map(Outcome::Version);
             }
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,

@@ -994,3 +994,14 @@ fn an_update_that_was_tested_before_a_refill_is_refused_if_that_has_changed_labe
         assert_eq!(refusal, is_relabelled.then_some(Refusal::Changed(1)));
     }
 }
+
+#[test]
+fn a_withdrawal_takes_a_twin_that_its_node_did_not_know_of() {
+    let mut catalog = running();
+    for (job, id, content) in [(1, "a-again-1-1", 0), (2, "a-again-2-1", 2)] {
+        let upload = Upload { content_hash: [content; 32], ..Upload::default() }.into();
+        catalog.apply(&SaveBatch { job: JobId(job), batch: id.into(), upload }).unwrap();
+    }
+    catalog.apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None }).unwrap();
+    assert!(catalog.live_batches().eq(["a-again-2-1"]));
+}

@@ -43,6 +43,7 @@ mod status;
 mod store;
 mod tags;
 mod turn;
+mod twins;
 mod unread;
 mod update;
 mod update_steps;

@@ -11,13 +11,14 @@ use axum::{Extension, Json};
 use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{BatchKind, Holdings, Part, Source, leaves_a_tenth};
-use tessera_catalog::{Batch, Catalog, Command, Refusal, ToDraft};
+use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_ingest::{Condition, SizeTest, Uploads};
-use tessera_node::{Error, now_ms};
+use tessera_node::Error;
 use tessera_rdf::{Scope, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::{Prospect, Reads};
 
 use crate::publication::Publication;
+use crate::twins::{is_idle_twin, withdraw_all};
 use crate::{Caller, InDraft, Problem};
 
 /// A graph, after all the batches that a caller's next one would follow.
@@ -166,7 +167,7 @@ impl Publication<'_> {
             if batch.withdrawn.is_some() {
                 continue;
             }
-            let mut goes = self.is_idle_twin(catalog, id, batch).await?;
+            let mut goes = is_idle_twin(self.node, self.name, catalog, id, batch).await?;
             if !goes
                 && part != Part::Own
                 && let Some((other, _)) = batches.by_hand(&self.before(catalog, batch)).await?
@@ -206,22 +207,7 @@ impl Publication<'_> {
             self.check_passed_over_imports(catalog, &staying).await?;
             self.check_tenths(catalog, &staying).await?;
         }
-        let Some(batch) = going.pop_first() else { return Ok(false) };
-        let draft = ToDraft {
-            name: self.name.to_owned(),
-            sender: draft.owner.clone(),
-            at_ms: now_ms(),
-            if_closure: None,
-            request: None,
-        };
-        let command = Command::WithdrawInDraft {
-            draft,
-            batch,
-            along: going.into_iter().collect(),
-            if_id: Some(self.id),
-        };
-        self.node.propose_for_batches(command).await?;
-        Ok(true)
+        withdraw_all(self.node, (self.name, draft), going).await.map_err(Problem::from)
     }
 
     fn before<'a>(&'a self, catalog: &'a Arc<Catalog>, batch: &'a Batch) -> Prospect<'a> {
@@ -231,24 +217,6 @@ impl Publication<'_> {
             graph: batch.source.graph.as_deref(),
             before: batch.sequence,
             only: None,
-        }
-    }
-
-    /// Whether the draft's batch `id` has gone live in another way, and so is not to take effect again.
-    async fn is_idle_twin(&self, catalog: &Arc<Catalog>, id: &str, batch: &Batch) -> Result<bool, Error> {
-        let Some(first_id) = Batch::first_id(id) else { return Ok(false) };
-        let (draft, catalog) =
-            (catalog.draft(self.name)?, self.node.with_batch(catalog.clone(), first_id).await?);
-        let first = catalog.batches.get(first_id).filter(|first| batch.is_twin_of(id, (first_id, first)));
-        let Some(first) = first else { return Ok(false) };
-        match first.withdrawn {
-            None => Ok(!draft.may_undo_before(id)),
-            // To take a batch out of one draft says nothing about another.
-            Some(version) if version == first.version => {
-                let catalog = self.node.with_version(catalog.clone(), version).await?;
-                Ok(catalog.version(version).is_none_or(|it| it.draft.is_none()))
-            }
-            Some(_) => Ok(true),
         }
     }
 

@@ -49,7 +49,7 @@ async fn start(
         }
         None => start_run(&node, rebuild).await?,
         Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
-        Some(name) => tessera_read::start_draft_run(&node, name, true, None).await?,
+        Some(name) => crate::twins::run_on_latest(&node, name).await?,
     };
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run })))
 }

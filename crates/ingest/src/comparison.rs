@@ -2,13 +2,14 @@
 //!
 //! That hash has no key, so other content can be made to have it. So a batch's record also has a hash under a key that no
 //! sender knows. Where it lacks one with the upload's key, the saved chunks are read: for a batch of 0.2, and one that was
-//! saved while the upload came. If a purge has rewritten those, the rows that are left must be among those that were sent.
-//! A replacement was saved with other labels than it was sent with, so each of its blank nodes must have a match with the same rows.
+//! saved while the upload came. A replacement was saved with other labels than it was sent with, so each of its blank nodes
+//! must have a match with the same rows. The upload is refused if that leaves a doubt: a purge has taken rows out, or blank nodes are linked.
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -37,23 +38,9 @@ enum Labels {
     AsSaved,
 }
 
-/// What is compared one by one in a repeat of a batch of 0.2, since the sum of its rows cannot tell.
-#[derive(Clone, Copy, PartialEq)]
-enum Detail {
-    /// A purge has cut it down.
-    Rows,
-    /// It is a whole replacement.
-    BlankNodes,
-}
-
-impl Detail {
-    fn needed_for(saved: &Batch) -> Option<Self> {
-        match (saved.source.traces.keyed_hash, has_all_rows(saved)) {
-            (Some(_), _) => None,
-            (None, false) => Some(Self::Rows),
-            (None, true) => (saved.source.kind == BatchKind::Replace).then_some(Self::BlankNodes),
-        }
-    }
+/// Whether the blank nodes of a repeat are compared one by one, as in a replacement of 0.2.
+fn are_nodes_compared(saved: &Batch) -> bool {
+    saved.source.traces.keyed_hash.is_none() && saved.source.kind == BatchKind::Replace
 }
 
 /// Whether the chunks of a batch hold all that it was sent with.
@@ -94,11 +81,8 @@ impl RowHasher {
     }
 
     /// The keys and values for the [`Sums`] of a chunk whose `rows` are these, with the labels as saved.
-    fn entries(self, detail: Detail, chunk: &Chunk, rows: &[u64]) -> Vec<[u64; 2]> {
+    fn entries(self, chunk: &Chunk, rows: &[u64]) -> Vec<[u64; 2]> {
         let triples = rows.iter().copied().filter(|row| row & CLEARS == 0);
-        if detail == Detail::Rows {
-            return triples.map(|row| [row, 0]).collect();
-        }
         let node = |term| (Kind::of(term) == Kind::Blank).then(|| self.hash(term));
         let (nodes, mut entries) = (Vec::from_iter(chunk.terms.iter().map(node)), Vec::new());
         for (row, triple) in triples.zip(chunk.changes().flat_map(|(.., triples)| triples)) {
@@ -110,22 +94,12 @@ impl RowHasher {
         entries
     }
 
-    fn agree(self, detail: Detail, sent: &Sums, saved: &Sums) -> io::Result<bool> {
-        if detail == Detail::BlankNodes {
-            let add = |total: u64, sum: u64| total.wrapping_add(self.hash(&sum.to_le_bytes()));
-            let total = |sums: &Sums| {
-                (0..PARTS)
-                    .try_fold(0, |total, part| sums.part(part).map(|it| it.into_values().fold(total, add)))
-            };
-            return Ok(total(sent)? == total(saved)?);
-        }
-        for part in 0..PARTS {
-            let sent = sent.part(part)?;
-            if !saved.part(part)?.keys().all(|row| sent.contains_key(row)) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    fn agree(self, sent: &Sums, saved: &Sums) -> io::Result<bool> {
+        let add = |total: u64, sum: u64| total.wrapping_add(self.hash(&sum.to_le_bytes()));
+        let total = |sums: &Sums| {
+            (0..PARTS).try_fold(0, |total, part| sums.part(part).map(|it| it.into_values().fold(total, add)))
+        };
+        Ok(total(sent)? == total(saved)?)
     }
 
     fn sum(self, rows: &[u64]) -> KeyedSum {
@@ -164,7 +138,10 @@ fn reduced(number: u128) -> u64 {
 /// What is noted of the rows of an upload, for its record, and in case that it turns out to be a repeat.
 pub(crate) struct SentRows {
     hasher: RowHasher,
-    detail: Option<(Detail, Arc<Mutex<Sums>>)>,
+    /// What it says of each blank node, if those are compared.
+    nodes: Option<Arc<Mutex<Sums>>>,
+    /// Whether any two of those are linked.
+    has_links: AtomicBool,
     /// Of a replacement, with the labels as saved.
     relabelled: Mutex<KeyedSum>,
     /// Set once all have come.
@@ -177,10 +154,11 @@ impl SentRows {
         let recorded = saved.and_then(|saved| saved.source.traces.keyed_hash);
         let random = || u128::from(RandomState::new().hash_one(()));
         let key = recorded.map_or_else(|| random() << 64 | random(), |it| u128::from_le_bytes(it.key));
-        let detail = saved.and_then(Detail::needed_for).map(|it| (it, Arc::new(Sums::new(scratch).into())));
+        let nodes = saved.is_some_and(are_nodes_compared).then(|| Arc::new(Sums::new(scratch).into()));
         Self {
             hasher: RowHasher { key, kind },
-            detail,
+            nodes,
+            has_links: AtomicBool::new(false),
             relabelled: KeyedSum::EMPTY.into(),
             whole: Mutex::default(),
         }
@@ -196,8 +174,11 @@ impl SentRows {
             let (sum, mut relabelled) = (hasher.sum(&rows), self.relabelled.lock());
             *relabelled = relabelled.followed_by(sum);
         }
-        if let Some((detail, sums)) = &self.detail {
-            let entries = hasher.entries(*detail, chunk, &rows);
+        if let Some(sums) = &self.nodes {
+            let is_link =
+                |[subject, _, object]: [&[u8]; 3]| [subject, object].map(Kind::of) == [Kind::Blank; 2];
+            self.has_links.fetch_or(chunk.iter().any(is_link), Relaxed);
+            let entries = hasher.entries(chunk, &rows);
             sums.lock().add(entries).map_err(cannot_compare)?;
         }
         Ok(sum)
@@ -242,27 +223,30 @@ impl Uploads {
                     "a batch with this id has just been saved or purged: send it again",
                 ));
             }
+            None if !has_all_rows || sent.has_links.load(Relaxed) => {
+                return Err(Error::Conflict("nothing was saved: release 0.2 saved a batch with this id, and kept too little of it to tell whether this is the same. \
+                     If it is, do not send it again. If not, give it a new id".into()));
+            }
             _ => {}
         }
-        if sent.detail.as_ref().map(|(detail, _)| *detail) != Detail::needed_for(saved) {
+        if sent.nodes.is_some() != are_nodes_compared(saved) {
             return Err(Error::unavailable("the batch has just been purged or restored: send it again"));
         }
         let scratch = &self.node.config.data;
-        let detail =
-            sent.detail.as_ref().map(|(detail, _)| (*detail, Arc::new(Mutex::new(Sums::new(scratch)))));
+        let nodes = sent.nodes.as_ref().map(|_| Arc::new(Mutex::new(Sums::new(scratch))));
         let saved_sum = futures::stream::iter(saved.chunks.clone())
-            .map(|chunk| self.note_saved(chunk, hasher, detail.clone()))
+            .map(|chunk| self.note_saved(chunk, hasher, nodes.clone()))
             .buffered(CHUNKS_AT_ONCE)
             .try_fold(KeyedSum::EMPTY, async |sum, later| Ok(sum.followed_by(later)))
             .await?;
-        if has_all_rows && saved_sum.sum != sum {
+        if saved_sum.sum != sum {
             return Ok(false);
         }
-        let Some(((detail, sent), (_, saved))) = sent.detail.clone().zip(detail) else { return Ok(true) };
+        let Some((sent, saved)) = sent.nodes.clone().zip(nodes) else { return Ok(true) };
         let core = self.cores.clone().acquire_owned().await.map_err(Error::internal)?;
         let agree = move || {
             let _core = core;
-            hasher.agree(detail, &sent.lock(), &saved.lock()).map_err(cannot_compare)
+            hasher.agree(&sent.lock(), &saved.lock()).map_err(cannot_compare)
         };
         spawn_blocking(agree).await.map_err(Error::internal)?
     }
@@ -271,7 +255,7 @@ impl Uploads {
         &self,
         stored: tessera_catalog::Chunk,
         hasher: RowHasher,
-        detail: Option<(Detail, Arc<Mutex<Sums>>)>,
+        nodes: Option<Arc<Mutex<Sums>>>,
     ) -> Result<KeyedSum, Error> {
         // A task of its own, so that it never holds its turns while it waits to be polled.
         let (node, pieces, cores) = (self.node.clone(), self.pieces.clone(), self.cores.clone());
@@ -283,8 +267,8 @@ impl Uploads {
                 let _core = core;
                 let chunk = Chunk::decode(&bytes).map_err(Error::internal)?;
                 let rows = hasher.rows(&chunk, Labels::AsSaved);
-                if let Some((detail, sums)) = detail {
-                    let entries = hasher.entries(detail, &chunk, &rows);
+                if let Some(sums) = nodes {
+                    let entries = hasher.entries(&chunk, &rows);
                     sums.lock().add(entries).map_err(cannot_compare)?;
                 }
                 Ok(hasher.sum(&rows))

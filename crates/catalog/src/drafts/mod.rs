@@ -308,7 +308,8 @@ impl Catalog {
         if self.draft(&to.name).is_ok_and(|draft| draft.contents().withdrawn.contains(id)) {
             return Ok(());
         }
-        if batch.purged.is_some() && batch.withdrawn.is_none() {
+        let is_own_twin = batch.is_in_draft() && Batch::first_id(id).is_some();
+        if batch.purged.is_some() && batch.withdrawn.is_none() && !is_own_twin {
             return Err(Refusal::Purged(id.clone()));
         }
         if self.purge.is_some() {

@@ -5,7 +5,7 @@
 use tessera_api::BatchKind;
 
 use super::{Draft, renamed};
-use crate::Batch;
+use crate::{Batch, Catalog};
 
 impl Batch {
     /// The id that the batch `id` was sent under, if it may be a twin.
@@ -19,6 +19,17 @@ impl Batch {
     pub fn is_twin_of(&self, id: &str, (first_id, first): (&str, &Self)) -> bool {
         self.content_hash == first.content_hash
             && Self::first_id(id).is_some_and(|start| renamed(start, 0, 0) == renamed(first_id, 0, 0))
+    }
+}
+
+impl Catalog {
+    /// The twins of the batch `id` that drafts have published, and whose records are open.
+    pub(crate) fn open_twins(&self, id: &str) -> Vec<String> {
+        let (any, Some(first)) = (renamed(id, 0, 0), self.batches.get(id)) else { return Vec::new() };
+        let start = any.trim_end_matches("0-0");
+        let alike = self.batches.range(start.to_owned()..).take_while(|(other, _)| other.starts_with(start));
+        let twins = alike.filter(|(other, it)| it.purged.is_none() && it.is_twin_of(other, (id, first)));
+        twins.map(|(other, _)| other.clone()).collect()
     }
 }
 

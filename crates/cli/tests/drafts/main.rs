@@ -19,6 +19,7 @@ mod restores;
 mod settings;
 mod steps;
 mod tags;
+mod twins;
 mod updates;
 
 use std::collections::BTreeSet;

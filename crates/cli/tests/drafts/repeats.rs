@@ -147,3 +147,23 @@ fn the_name_and_the_time_that_gzip_notes_are_no_change() {
         site.update("", "DELETE DATA { :ann :is :here }");
     }
 }
+
+#[test]
+fn once_a_repeat_is_withdrawn_the_file_stands_as_it_did_before() {
+    let site = Site::start(1);
+    let [first, second] =
+        ["first", "second"].map(|it| site.file(&format!("{it}.ttl"), &format!(":{it} :is :here .")));
+    let repeat_and_withdraw = || {
+        let saved = site.ok(&format!("{REPLACE} --again --json"), &first);
+        site.ok("withdraw", saved.parse::<serde_json::Value>().unwrap()["batch"].as_str().unwrap());
+    };
+    site.ok(REPLACE, &first);
+    site.update("", "INSERT DATA { GRAPH :lab { :edit :is :here } }");
+    repeat_and_withdraw();
+    site.ok(REPLACE, &first);
+    assert_eq!(site.in_the_lab(), "edit first");
+    [&second, &first, &second].iter().for_each(|file| drop(site.ok(REPLACE, file)));
+    repeat_and_withdraw();
+    assert!(site.fails(REPLACE, &first).contains("withdrawn"));
+    assert_eq!(site.in_the_lab(), "second");
+}

@@ -99,11 +99,12 @@ fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge
         let repeats = || [&terms[1], &terms[0]].map(|term| statuses(&cluster, term));
         assert_eq!(repeats(), [[409; 3], [200; 3]]);
         erase(&cluster, "<x:gone>");
-        assert_eq!(repeats(), [[409; 3], [200; 3]]);
+        // A purge cannot make up for the keyed hash of a replacement that has blank nodes.
+        assert_eq!(repeats(), [[409; 3], [200, 200, if is_old { 409 } else { 200 }]]);
         if is_old {
             // As if the purge had been one of 0.2 too.
             let cluster = as_of_0_2(cluster);
-            assert_eq!([&terms[1], &terms[0]].map(|term| statuses(&cluster, term)), [[409; 3], [200; 3]]);
+            assert_eq!([&terms[1], &terms[0]].map(|term| statuses(&cluster, term)), [[409; 3]; 2]);
         }
     }
 }
@@ -159,25 +160,13 @@ fn a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again() {
             erasing.is_finished()
         });
     });
-    for (socket, mut answers) in uploads {
+    for ((socket, mut answers), status) in
+        uploads.into_iter().zip(["503 Service Unavailable", "409 Conflict"])
+    {
         [&forged, ""].into_iter().for_each(|text| send(&socket, text));
-        assert_eq!(answers.next().unwrap(), "HTTP/1.1 503 Service Unavailable");
+        assert_eq!(answers.next().unwrap(), format!("HTTP/1.1 {status}"));
     }
-    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 2], [200; 2]]);
-}
-
-#[test]
-fn what_a_purge_has_left_of_a_batch_of_0_2_is_compared_whatever_the_memory() {
-    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
-    let many = String::from_iter((0..200_000).map(|n| format!("<x:{}> <x:p> <x:{}> .\n", n / 500, n % 500)));
-    let text = |which: usize| format!("{many}{} <x:p> <x:o> .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
-    let status = |cluster: &Cluster, which| put(cluster, "large", "application/n-triples", &text(which));
-    assert_eq!(status(&cluster, 0), 201);
-    erase(&cluster, "<x:gone>");
-    let mut cluster = as_of_0_2(cluster);
-    cluster.kill(0);
-    cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);
-    assert_eq!([1, 0].map(|which| status(&cluster, which)), [409, 200]);
+    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 2], [200, 409]]);
 }
 
 #[test]
@@ -279,4 +268,27 @@ fn looking_up_colliding_terms_takes_no_memory_by_the_square_of_their_number() {
     assert_eq!(answer.json()["results"]["bindings"][0]["n"]["value"], "2000");
     let grown = (cluster.peak_memory_bytes(0) - before) >> 20;
     assert!(grown < 100, "{grown} MiB");
+}
+
+#[test]
+fn a_repeat_of_a_batch_of_0_2_is_refused_if_some_of_it_cannot_be_compared() {
+    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
+    let texts = Vec::from_iter(terms.iter().map(|term| format!("{term} <x:p> <x:gone> .\n")));
+    let id = format!("a.nt-{:016x}", xxh3_64(format!("replace <x:g>{}", texts[0]).as_bytes()));
+    let statuses = |cluster: &Cluster, which: usize| {
+        let erased = put(cluster, &format!("{id}?replace=true&graph=x:g"), "text/turtle", &texts[which]);
+        [erased, put(cluster, "linked?replace=true&graph=x:h", "text/turtle", "[] <x:p> [] .")]
+    };
+    assert_eq!(statuses(&cluster, 0), [201; 2]);
+    erase(&cluster, "<x:gone>");
+    let cluster = as_of_0_2(cluster);
+    assert_eq!(statuses(&cluster, 1), [409; 2]);
+    // That answer must not make the command bring back what was erased.
+    let path = cluster.directory().join("a.nt");
+    fs::write(&path, &texts[0]).unwrap();
+    let refused = cluster.command(&["ingest", "--replace", "--graph=x:g"]).arg(path).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&refused.stderr).contains("--again") && !refused.status.success(),
+        "{refused:?}"
+    );
 }

@@ -430,3 +430,18 @@ fn withdrawing_a_release_takes_its_imports_along_although_their_records_do_not_n
     old.tessera(&["withdraw", "bad"]);
     assert_eq!(published(&old), "good units-b upper-a");
 }
+
+#[test]
+fn again_replaces_what_an_earlier_release_has_made_of_the_same_file() {
+    let [first, scene] = [Scene::new(), Scene::new()];
+    [&first, &scene].iter().for_each(|it| it.write("a.ttl", &here("right")));
+    let output = first.command("a.ttl --graph=e:g --replace --json").output().unwrap();
+    let saved: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    scene.put(
+        &format!("/batches/{}?graph=e:g&replace=true", saved["batch"].as_str().unwrap()),
+        "text/turtle",
+        &here("misread"),
+    );
+    assert_eq!([0; 2].map(|_| scene.ingest("a.ttl --graph=e:g --replace --again")), [(0, 1), (0, 0)]);
+    assert_eq!(published(&scene.0), "right");
+}

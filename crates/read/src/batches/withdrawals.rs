@@ -37,7 +37,10 @@ impl Batches {
         let (mut pages, mut going) = (self.versions.node.pages(view.clone(), batch.sequence), Vec::new());
         while let Some(mut page) = pages.next().await? {
             page.retain(|(other, it)| {
-                it.withdrawn.is_none() && it.purged.is_none() && it.is_twin_of(other, (id, batch))
+                // One that a purge has made final has the withdrawal refused, unless that is the way out for a lost batch.
+                it.withdrawn.is_none()
+                    && (it.purged.is_none() || !view.is_batch_lost(batch))
+                    && it.is_twin_of(other, (id, batch))
             });
             going.extend(page.into_iter().map(|(twin, _)| twin));
         }

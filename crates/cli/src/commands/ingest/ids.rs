@@ -5,6 +5,7 @@
 
 use anyhow::Context;
 use tessera_api::{Batch, ListedBatch, Part};
+use tessera_client::Target;
 use tessera_rdf::means_unnamed_graph;
 
 use super::digest::Digests;
@@ -31,14 +32,21 @@ impl Ingest {
             // Only the cluster can tell whether an id of the user's was saved with this content.
             return Ok(Choice::Send(id.clone()));
         }
-        let (mut ids, mut last) = (self.possible_ids(upload)?, None);
+        let (mut ids, mut saved) = (self.possible_ids(upload)?, Vec::new());
         let unused = loop {
             let id = ids.next().expect("derived ids have no end");
             let Some(batch) = self.client.batch(&id)? else { break id };
-            last = Some(batch);
+            saved.push(batch);
         };
+        // Without a repeat that has been withdrawn, the file stands as it did before.
+        let (mut last, mut taken_back) = (saved.pop(), None);
+        while let Some(batch) = last.as_ref().filter(|_| !upload.is_import && !saved.is_empty())
+            && self.client.withdrawal(&batch.batch)?.is_some()
+        {
+            taken_back = taken_back.or(std::mem::replace(&mut last, saved.pop()));
+        }
         Ok(match last {
-            Some(batch) if !self.is_due_again(upload, &batch)? => Choice::InForce(batch),
+            Some(batch) if !self.is_due_again(upload, &batch, taken_back.as_ref())? => Choice::InForce(batch),
             _ => Choice::Send(unused),
         })
     }
@@ -99,7 +107,7 @@ impl Ingest {
             let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
             if used.contains(&id_of_0_3) {
                 id = id_of_0_3;
-            } else if used.contains(&id_of_0_2) && self.was_saved_by_0_2(upload, &id_of_0_2)? {
+            } else if used.contains(&id_of_0_2) && self.was_saved_by_0_2(upload, &id_of_0_2, &used)? {
                 id = id_of_0_2;
             }
         }
@@ -119,18 +127,25 @@ impl Ingest {
         Ok(last.filter(|it| it.source.part(&it.batch.batch) == Part::Own))
     }
 
-    /// Only the cluster can tell, by comparing the file with the batch.
-    fn was_saved_by_0_2(&self, upload: &Upload, id: &str) -> anyhow::Result<bool> {
-        let is_same = self.filtering_of(upload, id)?.is_some();
-        // It may be the same file, which 0.2 read otherwise. An addition would then double its blank nodes.
-        if !is_same && !self.args.replace {
-            let name = upload.path.display();
-            return Err(bad_input(format!(
-                "{name} has the name and hash of batch {id}, but other triples: release 0.2 read it otherwise, or it was made to. \
-                 Give it an --id, and withdraw that batch if it is of this file"
-            )));
+    /// Only the cluster can tell, by comparing the file with a batch. It can do that best for a repeat, which a later release may have saved.
+    fn was_saved_by_0_2(&self, upload: &Upload, id: &str, used: &[String]) -> anyhow::Result<bool> {
+        let repeat =
+            (2..u64::MAX).map(|count| format!("{id}-{count}")).take_while(|it| used.contains(it)).last();
+        let again = Some(id).filter(|_| repeat.is_some() && !self.args.replace);
+        let last = repeat.as_deref().unwrap_or(id);
+        if self.filtering_of(upload, Target { again, ..self.target(upload, last) })?.is_some() {
+            return Ok(true);
         }
-        Ok(is_same)
+        // It may be the same file. As a new batch it would then double its blank nodes, or undo edits and erasures.
+        let advice = match self.args.replace {
+            true if self.args.again || self.client.undone_by(last, 1)?.is_empty() => return Ok(false),
+            true => "To apply it over the edits and erasures since, pass --again",
+            false => "Give it an --id, and withdraw that batch if it is of this file",
+        };
+        Err(bad_input(format!(
+            "{} has the name and hash of batch {id}, but other triples, or release 0.2 has kept too little to tell. {advice}",
+            upload.path.display()
+        )))
     }
 }
 

@@ -193,16 +193,16 @@ impl Ingest {
         let has_lines = self.has_lines(upload)?;
         // Filtering gives blank nodes other labels, so the file must go the way that it first went.
         let first_way = match again.filter(|_| has_lines) {
-            Some(first) => self.filtering_of(upload, first)?,
+            Some(first) => self.filtering_of(upload, self.target(upload, first))?,
             None => None,
         };
         let is_filtered = first_way.unwrap_or(self.args.skip_bad_lines && has_lines);
         self.send_to(Target { again, ..self.target(upload, id) }, upload, is_filtered)
     }
 
-    /// Whether the saved batch `id` has the file without its bad lines, or as it is; unless it has neither.
-    fn filtering_of(&self, upload: &Upload, id: &str) -> anyhow::Result<Option<bool>> {
-        let (target, has_lines) = (self.target(upload, id), self.has_lines(upload)?);
+    /// Whether the saved batch `target` has the file without its bad lines, or as it is; unless it has neither.
+    fn filtering_of(&self, upload: &Upload, target: Target<'_>) -> anyhow::Result<Option<bool>> {
+        let has_lines = self.has_lines(upload)?;
         let is_filtered = self.args.skip_bad_lines && has_lines;
         if is_same_content(self.send_to(target, upload, is_filtered))? {
             return Ok(Some(is_filtered));

@@ -15,8 +15,13 @@ use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 impl Ingest {
-    /// For a file whose last batch is `saved`.
-    pub(super) fn is_due_again(&self, upload: &Upload, saved: &Batch) -> anyhow::Result<bool> {
+    /// For a file whose last batch is `saved`, but for a repeat that was `taken_back`.
+    pub(super) fn is_due_again(
+        &self,
+        upload: &Upload,
+        saved: &Batch,
+        taken_back: Option<&Batch>,
+    ) -> anyhow::Result<bool> {
         let record = self.record_of(&saved.batch)?;
         let (record, name) = (record.context("its batch is no longer listed")?, upload.path.display());
         let is_withdrawn = record.withdrawn.is_some();
@@ -26,7 +31,9 @@ impl Ingest {
         }
         let undoing = self.undoing(upload, &saved.batch)?;
         if undoing.is_empty() && !is_withdrawn {
-            return Ok(false);
+            // An earlier release may have read the file otherwise.
+            let may_differ = self.args.again && self.args.replace && !self.has_lines(upload)?;
+            return Ok(may_differ && self.filtering_of(upload, self.target(upload, &saved.batch))?.is_none());
         }
         let may_be_erased = self.may_have_erased_terms(&record, &undoing)? && self.adds_any(upload)?;
         let risk = format!("{name} was saved before an erasure, and might bring back what that erased");
@@ -37,10 +44,16 @@ impl Ingest {
             }
             return Ok(true);
         }
+        let (earlier, undoing) = undoing
+            .into_iter()
+            .partition(|it| taken_back.is_some_and(|repeat| it.batch.sequence < repeat.sequence));
         let cause = match self.superseding(upload, &record, undoing)? {
             Some(cause) => format!("batch {cause} has taken its place"),
             None if is_withdrawn => "its batch has been withdrawn".to_owned(),
             None => {
+                if let Some((repeat, _)) = taken_back.zip(self.superseding(upload, &record, earlier)?) {
+                    self.check_not_withdrawn(upload, &repeat.batch)?;
+                }
                 self.progress.line(format!(
                     "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
                 ));
