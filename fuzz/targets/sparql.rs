@@ -28,6 +28,8 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         scope: Scope::of_batch("fuzz"),
         has_all_graphs: true,
         now: UNIX_EPOCH,
+        made: Default::default(),
+        is_last: false,
     };
     let _ = update.changes(&step, &CLOSURE, limits, &mut |_| Ok(()));
 });

@@ -14,3 +14,6 @@ These were judged from the code, and left as they are.
 - An edit of a page whose version is gone is not compared with that version. Its triple must still be there, and its preview shows the present state.
 - Stop does not stop an update that has been sent. The page then announces its version, with Undo.
 - A page cannot delete the browser's history, which has the address of each term that was opened.
+
+## After an independent test
+Signing out of one window removed the note, while another window went on storing queries. The note is now written with each of them. Queries that 0.4 has left have none, and go to the first who signs in.

@@ -8,3 +8,5 @@
 This guards against a slip. Only a confined token keeps a writer out of other graphs.
 
 **Test.** `test_a_dataset_changes_only_its_own_graphs`.
+
+**After an independent test.** The first check missed quads sent with a graph, deletions from every graph and `CLEAR`, and refused a TriG file of the dataset's own graphs. All four are in the test now.

@@ -8,3 +8,5 @@
 A stack in proportion to the query would need no list of operators, but a plain `VALUES` of 1 MiB would then reserve gigabytes.
 
 **Tests.** `hostile::every_query_ends_in_an_answer_or_a_reason`, which overflowed its stack without the fix, and `test_no_query_is_deeper_than_the_stack`.
+
+**After an independent test.** Half a million objects of one path still overflowed the stack, as nested joins. Commas, semicolons and dots now count too.

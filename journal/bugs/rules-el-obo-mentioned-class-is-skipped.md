@@ -8,3 +8,5 @@
 A fix in the rules would have reached stored files too. But "is no datatype" is a negation, which they cannot say, so a file that 0.4 has read gains the class with its next release.
 
 **Test.** `obo::the_target_of_a_relation_without_a_stanza_is_a_class`.
+
+**Cost.** As with every mended reader, such a file now gives other triples. So an independent test got 409 for the `PUT` of one that 0.4 had saved under the same id. `ingest` passes it over as before.

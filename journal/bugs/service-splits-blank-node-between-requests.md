@@ -17,3 +17,6 @@ Variables that only the `SERVICE` mentions do not count, so a path through a res
 **Cost.** A query that selects blank nodes for over 200 rows of a very large endpoint is now refused.
 
 **Test.** `service::a_blank_node_of_a_service_is_one_node_for_all_rows`.
+
+**After an independent test.** Two visits that look alike, each with two samples, got 424, since ties were broken by the samples' labels. The node that is in more rows now decides first.
+The pairing is still a heuristic, which may refuse a sound query but cannot answer wrongly. A pattern with both blank nodes and `NOW()` gives two different answers, and is refused.

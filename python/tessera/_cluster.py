@@ -20,8 +20,9 @@ from ._closure import Closure, Data, Path, as_files, to_text
 from ._native import Error, InputError
 
 _UNNAMED = "urn:tessera:unnamed"
-# A row of an RDF Patch. It captures the graph.
-_ROW = re.compile(r'[AD] \S+ \S+ (?:".*"\S*|\S+)(?: <?([^\s>]+)>?)? \.')
+# A row of `tessera batches BATCH`. It captures the graph, or that it is any, or the graph that is cleared.
+_ROW = re.compile(r'(?:[AD] \S+ \S+ (?:".*"\S*|\S+)(?: <?([^\s>]+)>?)? \.( #.*)?|# clears (?:the .*|<?(.*?)>?))\n')
+_QUADS = re.compile(r"\.(nq|trig|jsonld)(\.\w+)?$", re.IGNORECASE)
 
 
 def connect(
@@ -302,19 +303,24 @@ class Dataset(Cluster):
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, if they have changed only its graphs, and returns once a version lacks them."""
         for record in map(json.loads, self._lines("batches", "--json")):
-            if record["batch"] not in batches:
-                continue
-            graphs = {record["graph"]}
-            if record["kind"] == "patch" or not record["graph"]:
-                rows = map(_ROW.fullmatch, self._lines("batches", "--", record["batch"]))
-                graphs = {row[1] or record["graph"] for row in rows if row}
-            self._require_own(graphs)
+            if record["batch"] in batches:
+                self._require_own([record["graph"]] if record["kind"] == "replace" else self._graphs_of(record))
         super().withdraw(*batches)
 
     def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
-        if files:
+        if graph or not all(map(_QUADS.search, files)):
             self._require_own([graph])
         super()._ingest(files, graph, imports, options)
+
+    def _graphs_of(self, record: dict[str, Any]) -> set[str | None]:
+        """Reads the batch a row at a time, since it may be large. A deletion from every graph gives `*`."""
+        command = [_executable(), "batches", "--", record["batch"]]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, env=os.environ | self._environment) as shown:
+            rows = (_ROW.fullmatch(line.decode()) for line in shown.stdout or ())
+            graphs = {"*" if row[2] else row[1] or row[3] or record["graph"] for row in rows if row}
+        if shown.returncode != 0:
+            raise Error(f"cannot tell which graphs the batch {record['batch']} has changed")
+        return graphs
 
     def _require_own(self, graphs: Iterable[str | None]) -> None:
         listed = map(json.loads, self._lines("dataset", "list", "--json"))

@@ -58,14 +58,21 @@ def test_a_dataset_changes_only_its_own_graphs(url, tmp_path):
     (file := tmp_path / "more.nt").write_text('<x:vial> <x:note> "more" .\n')
     for name in ("lab", "ward"):
         live.update(f"INSERT DATA {{ GRAPH <x:{name}> {{ <x:s> <x:note> '{name} <x:lab> .' }} }}", batch=name)
+    (quads := tmp_path / "more.trig").write_text('<x:ward> { <x:bed> <x:note> "more" }')
+    live.command("ingest", str(quads), "--id=quads", "--graph=x:lab")
+    live.update("DELETE DATA { <x:bed> <x:note> 'more' }", batch="everywhere")
+    live.update("CLEAR GRAPH <x:ward>; INSERT DATA { GRAPH <x:lab> { <x:s> <x:p> 1 } }", batch="clear")
     lab, before = live.create_dataset("lab", "x:lab*"), notes(live)
-    for method, *arguments in [("withdraw", "lab", "ward"), ("replace", "x:ward", file), ("extend", file)]:
+    withdrawals = [("withdraw", "lab", batch) for batch in ("ward", "quads", "everywhere", "clear")]
+    for method, *arguments in [*withdrawals, ("replace", "x:ward", file), ("extend", file)]:
         with pytest.raises(tessera.InputError, match="is not in"):
             getattr(lab, method)(*arguments)
     assert notes(live) == before
     lab.extend(file, graph="x:lab/2")
     lab.withdraw("lab")
-    assert notes(lab) == {"more"}
+    quads.write_text('<x:lab> { <x:tube> <x:note> "quad" }')
+    lab.extend(quads)
+    assert notes(lab) == {"more", "quad"}
 
 
 def test_data_that_is_sent_again_doubles_no_blank_node(closure, tmp_path):

@@ -8,16 +8,20 @@ export const datasets = { all: undefined, shown: undefined };
 /** The dataset that the sender of a link was looking at. */
 export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
 
-/** Drops the queries that somebody else has left in this browser. Tokens without a name are told apart by their rights. */
-function becomeHolder(caller) {
-  const holder = JSON.stringify(caller.name ?? caller);
+/** Who is signed in at this window. Tokens without a name are told apart by their rights. */
+let holder;
+
+/** Drops the queries that somebody else has left in this browser, and notes whose the next ones are. */
+export function claimStorage() {
+  if (!holder) return;
   if ((localStorage.getItem("holder") ?? holder) !== holder) localStorage.clear();
   localStorage.setItem("holder", holder);
 }
 
 export async function learnDatasets(options) {
   const caller = await get("whoami", options);
-  if (sessionStorage.getItem("token")) becomeHolder(caller);
+  if (sessionStorage.getItem("token")) holder = JSON.stringify(caller.name ?? caller);
+  claimStorage();
   datasets.all = caller.datasets;
   if (datasets.all?.includes(linkedDataset())) sessionStorage.setItem("dataset", linkedDataset());
   datasets.shown = datasets.all?.find((name) => name === sessionStorage.getItem("dataset")) ?? datasets.all?.[0];

@@ -248,7 +248,8 @@ fn a_service_within_exists_is_refused_if_it_would_miss_the_tested_row() {
 #[test]
 fn a_blank_node_of_a_service_is_one_node_for_all_rows() {
     let far = Cluster::start(BINARY, 1);
-    let site = |n| format!("<e:d{n}> <e:site> _:site{} ; <e:visit> [], [] . ", n % 2);
+    let visit = "[ <e:sample> [ a <e:Blood> ], [ a <e:Urine> ] ]";
+    let site = |n| format!("<e:d{n}> <e:site> _:site{} ; <e:visit> {visit}, {visit} . ", n % 2);
     publish(&far, "far", &String::from_iter((0..1000).map(site)));
     let url = far.url(0, "/sparql");
     let near = allowing(&url, 1);
@@ -262,6 +263,11 @@ fn a_blank_node_of_a_service_is_one_node_for_all_rows() {
         (
             "(COUNT(DISTINCT ?s) AS ?n) (COUNT(DISTINCT ?v) AS ?m) { ?d a :Donor SERVICE @ { ?d :site ?s ; :visit ?v } }",
             "2\t1800",
+        ),
+        (
+            "(COUNT(DISTINCT ?a) AS ?n) (COUNT(DISTINCT ?v) AS ?m) \
+             { ?d a :Donor SERVICE @ { ?a a ?kind . ?v :sample ?a . ?d :visit ?v } } GROUP BY ?kind",
+            "1800\t1800 1800\t1800",
         ),
     ];
     for (query, expected) in cases {

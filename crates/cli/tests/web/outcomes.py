@@ -183,6 +183,7 @@ def signing_out_leaves_nothing(page):
 def queries_are_kept_only_for_their_writer(page):
     for token, is_kept in [("WRITER", True), ("READER", False)]:
         sign_in(page, "WRITER", URL + "#query")
+        page.evaluate("localStorage.clear()")  # as signing out of another window does
         ask(page, 'SELECT ("measles" AS ?it) {}')
         expect(page.get_by_text("This answer is of version")).to_be_visible()
         page.context.set_extra_http_headers({})

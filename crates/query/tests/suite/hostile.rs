@@ -38,6 +38,7 @@ fn ask_all() {
         (filter(format!("1{}", "+1".repeat(500_000))), "nests too deeply"),
         (filter(format!("{}1", "!".repeat(1_000_000))), "nests too deeply"),
         (format!("ASK {{ ?s a{} ?o }}", "/a".repeat(500_000)), "nests too deeply"),
+        (format!("ASK {{ ?s a* 1{} }}", ",1".repeat(500_000)), "nests too deeply"),
         (format!("ASK {{ VALUES ?x {{ {} }} }}", "-1 ".repeat(60_000)), "true"),
         (filter(nested("(", "1", " IN (true, 1, 2))", 50)), "true"),
         (filter(format!("'{}' != '#'", "(".repeat(1000))), "true"),

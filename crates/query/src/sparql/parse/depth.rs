@@ -24,6 +24,8 @@ pub(super) fn check_depth(query: &str) -> Result<()> {
             }
             (TokenKind::Symbol, ")" | "]" | "}") => depth = open.pop().map_or(0, |(_, before)| before),
             (TokenKind::Symbol, "+" | "-" | "*" | "/" | "|" | "&" | "!") => depth += 1,
+            // Each pattern with a path nests one more join.
+            (TokenKind::Symbol, "," | ";" | ".") if !in_parentheses => depth += 1,
             (TokenKind::Number, number) if in_parentheses && number.starts_with(['+', '-']) => depth += 1,
             (TokenKind::Word, word) => depth += word.matches('-').count(),
             _ => {}

@@ -1,6 +1,6 @@
 //! Tells which blank nodes of two answers are the same, since a label means something only within one answer.
 
-use std::hash::BuildHasher;
+use std::{cmp::Reverse, hash::BuildHasher};
 
 use hashbrown::{DefaultHashBuilder, HashMap};
 
@@ -54,6 +54,13 @@ fn in_order<'r>(rows: &[&'r Row], columns: &[Var], hasher: &DefaultHashBuilder) 
         }
         colours = next;
     }
-    rows.sort_by_cached_key(|row| (looks(row, &colours), row.clone()));
+    let mut uses = HashMap::<&Value, usize>::new();
+    rows.iter().flatten().for_each(|&value| *uses.entry(value).or_default() += 1);
+    rows.sort_by_cached_key(|row| {
+        // A node decides before those that hang from it.
+        let mut labels = row.clone();
+        labels.sort_by_key(|value| Reverse(uses[value]));
+        (looks(row, &colours), labels)
+    });
     rows.concat()
 }
