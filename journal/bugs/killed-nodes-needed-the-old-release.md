@@ -9,6 +9,6 @@ That replaces the code that kept such a directory in format 14 while the node ca
 
 To replay with today's state machine and check against the history files was rejected: a command that is now refused shifts the ids of all later jobs, which name files.
 
-**Test.** `nothing_is_missing_if_all_its_nodes_were_killed`.
+**Test.** `nothing_is_missing_if_all_its_nodes_were_killed`. Once, 85 directories on which 0.4 had been killed amid restores, drafts and purges were folded both by 0.4 and by the copy. They agreed in their revisions, and in their counts of jobs, batches and runs.
 
 **Cost.** Some 7,000 frozen lines, which depend on no other crate and so compile beside the rest. They can go with format 14.

@@ -95,3 +95,19 @@ fn a_salvage_of_old_disks_is_refused_if_their_archive_has_a_later_withdrawal() {
     cluster.tessera(&["salvage", &old, "--partial", "--to", &to]);
     cluster.tessera(&["salvage", &old, &new, "--to", &to]);
 }
+
+#[test]
+fn so_it_is_if_a_draft_has_been_discarded_and_purged_since() {
+    let (mut cluster, place) = crate::archive::archiving(1);
+    save(&cluster, "person?draft=night", "<x:ada> <x:diagnosis> \"rare\" .\n");
+    cluster.copy_disks(&[0]);
+    cluster.tessera(&["draft", "discard", "night"]);
+    cluster.tessera(&["admin", "purge"]);
+    let old = cluster.data(0).with_extension("old").display().to_string();
+    crate::refused(
+        &cluster,
+        &["salvage", &old, "--to", &format!("{place}-salvaged")],
+        1,
+        "the purge of version",
+    );
+}

@@ -25,7 +25,7 @@ use tessera_consensus::recovery::{Epoch, Rank};
 
 pub use self::chunks::Copied;
 pub use self::gaps::Gap;
-use crate::backup::{describe_batch, describe_changes, describe_history};
+use crate::backup::{changes_of, describe_changes, describe_history};
 
 /// What some data directories of one cluster know.
 #[derive(Default)]
@@ -160,9 +160,18 @@ impl Disks {
         self.batches.keys().cloned().collect()
     }
 
-    /// The latest record of a batch.
-    pub fn record(&self, id: &str) -> Option<api::PastBatch> {
-        Some(describe_batch(id, &latest(self.batches.get(id)?)))
+    /// A withdrawal or a purge that a `later` history has, and of which these disks know nothing.
+    pub fn would_undo(&self, later: &api::History) -> Option<String> {
+        let drafted = self.drafted_uploads();
+        let is_in_force = |it: &&api::PastBatch| match self.batches.get(&it.batch).map(latest) {
+            Some(found) => found.content_hash == it.content_hash && found.withdrawn.is_none(),
+            None => drafted.contains(&(it.content_hash, it.source.saved_ms)),
+        };
+        let withdrawn = later.batches.iter().filter(|it| it.withdrawn.is_some()).find(is_in_force);
+        withdrawn.map(|it| format!("the withdrawal of batch {}", it.batch)).or_else(|| {
+            let is_unknown = |it: &Event| matches!(it, Event::Purged { .. }) && !self.changes.contains(it);
+            changes_of(later).into_iter().find(is_unknown).map(|purge| purge.to_string())
+        })
     }
 
     /// The place of their cluster's archive. Disks of release 0.4 do not tell it from that of a cluster which theirs was restored from.

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use tessera_backup::{Archive, Manifest, Place};
 use tessera_ingest::salvage::Disks;
 
-use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, lacks_purge, last_sound, open_to_write};
+use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, last_sound, open_to_write};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -120,13 +120,7 @@ fn undone_in(place: &str, disks: &Disks) -> Option<String> {
     }
     let archive = Archive::open_unattended(place, false).ok()?;
     let (_, last) = archive.last_sound(&archive.backups().ok()?, |_| {}).ok()??;
-    last.history.batches.iter().find_map(|archived| {
-        let found = disks.record(&archived.batch).filter(|it| it.content_hash == archived.content_hash)?;
-        match archived.withdrawn.is_some() && found.withdrawn.is_none() {
-            true => Some(format!("the withdrawal of batch {}", found.batch)),
-            false => lacks_purge(archived, &found).then(|| format!("a purge of batch {}", found.batch)),
-        }
-    })
+    disks.would_undo(&last.history)
 }
 
 /// Refuses before any chunk is written, since those of old disks would put erased triples back beside a purged backup.
