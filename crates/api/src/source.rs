@@ -27,6 +27,11 @@ pub struct Source {
 }
 
 impl Source {
+    /// Whether the batch `id` is the patch of an erasure, as far as a list of batches tells.
+    pub fn is_erasure(&self, id: &str) -> bool {
+        self.kind == BatchKind::Patch && id.starts_with(crate::ERASURE_PREFIX)
+    }
+
     /// The name of its sender's token.
     pub fn token_name(&self) -> Option<&str> {
         Some(self.sender.rsplit_once(" at ")?.0)
@@ -62,8 +67,10 @@ pub struct Transfer {
     pub copied: Vec<u64>,
     /// Those that it leaves empty.
     pub emptied: Vec<u64>,
-    /// Whether it empties all graphs, or all named ones.
-    pub empties_all: bool,
+    /// Those that it empties, and then adds to.
+    pub refilled: Vec<u64>,
+    /// Whether it empties all named graphs.
+    pub empties_named: bool,
 }
 
 impl Transfer {

@@ -377,13 +377,18 @@ async fn undone_by(
     }
     let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
     let viewer = caller.clone();
+    let name = caller.token().0;
+    let view = move |listed: ListedBatch| {
+        let is_erasure = listed.source.is_erasure(&listed.batch.batch);
+        let mut shown = caller.view_of(listed, &sequences);
+        // Otherwise its sender would bring back what was erased.
+        if is_erasure && shown.batch.batch.is_empty() {
+            (shown.batch.batch, shown.source.kind) = (tessera_api::ERASURE_PREFIX.into(), BatchKind::Patch);
+        }
+        shown
+    };
     let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
-    let list = reads
-        .batches
-        .undoing(catalog, (&id, caller.token().0.as_deref()), limit, is_known, move |it| {
-            caller.view_of(it, &sequences)
-        })
-        .await?;
+    let list = reads.batches.undoing(catalog, (&id, name.as_deref()), limit, is_known, view).await?;
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
 }
 

@@ -58,7 +58,10 @@ pub(crate) fn shortened_sender(sender: &str) -> String {
 pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
     source.graph.as_deref().map_or(Ok(()), check_graph)?;
     source.traces.request.take_if(|digest| digest.len() > DIGEST_BYTES_MAX);
-    source.traces.transfer.take_if(|it| it.copied.len().max(it.emptied.len()) > Transfer::GRAPHS_MAX);
+    source
+        .traces
+        .transfer
+        .take_if(|it| it.copied.len().max(it.emptied.len()).max(it.refilled.len()) > Transfer::GRAPHS_MAX);
     source.traces.reach.take_if(|reach| crate::reach::is_too_large(reach));
     source.delivery.iter_mut().for_each(|it| drop(it.release.take_if(|id| crate::check_id(id).is_err())));
     let (mut seen, mut bytes) = (HashSet::new(), 0);

@@ -174,8 +174,9 @@ impl Batch {
             .chain(traces.reach.iter().flat_map(|it| it.texts()));
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
         let transfer = traces.transfer.as_deref();
-        let transfer =
-            transfer.map_or(0, |it| size_of_val(it) + size_of_val(&*it.copied) + size_of_val(&*it.emptied));
+        let transfer = transfer.map_or(0, |it| {
+            size_of_val(it) + size_of::<u64>() * (it.copied.len() + it.emptied.len() + it.refilled.len())
+        });
         size_of::<Self>()
             + texts_bytes(texts)
             + transfer

@@ -139,18 +139,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         save_erasure(client, &patch_of(found))?;
     }
     let progress = Progress::start();
-    // `ingest` knows an erasure by its patch, so there is one even if only old batches have the terms.
-    let leave_a_record = || {
-        if found.quads.is_empty() {
-            save_erasure(&client, "")?;
-            super::run::publish(&client, false, &progress, |_| {})?;
-        }
-        anyhow::Ok(())
-    };
     let deleted = super::run::publish(&client, false, &progress, |_| {})?;
+    // `ingest` knows an erasure by its patch, so there is one even if only old batches have the terms.
+    // It gets no version of its own before the purge, since that would cut off the followers.
+    if found.quads.is_empty() {
+        save_erasure(&client, "")?;
+    }
     let look_again = |client| mentions(client, &terms, Some(Unclear::Keep));
     if args.no_purge {
-        leave_a_record()?;
         let mut is_gone = look_again(&client)?.quads.is_empty();
         for (draft, _) in &in_drafts {
             // Its base still has the triples.
@@ -170,8 +166,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    // One more version before the purge would cut off the followers.
-    leave_a_record()?;
     let left = look_again(&client)?;
     _ = fs::remove_file(note);
     check_erased(&left, &progress)?;

@@ -365,3 +365,30 @@ fn a_release_is_not_published_with_the_import_of_another() {
     site.ok("draft publish two", "");
     assert_eq!(site.here(), "a3 deep good");
 }
+
+#[test]
+fn what_another_ontology_once_imported_neither_keeps_an_import_nor_its_edition() {
+    let site = Site::with_imports();
+    let night = |of_a| {
+        site.ontology("a", "a", of_a, "");
+        site.ontology("b", "b", "upper", "");
+        site.here()
+    };
+    night("upper");
+    site.file("upper.ttl", ":bad :is :here .");
+    assert_eq!(night("upper"), "a b bad");
+    site.upper("upper");
+    assert_eq!(night(""), "a b deep upper");
+}
+
+#[test]
+fn an_import_goes_back_although_the_withdrawn_release_had_emptied_it_for_a_while() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "deep", "");
+    site.file("upper.ttl", ":upper :is :here .");
+    site.ontology("a", "a2", "upper", "");
+    site.upper("upper");
+    site.file("deep.ttl", ":bad :is :here .");
+    site.ok("withdraw", &site.ontology("a", "a2", "upper", ""));
+    assert_eq!(site.here(), "a1 deep");
+}

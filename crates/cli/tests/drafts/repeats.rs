@@ -10,6 +10,19 @@ use crate::{Site, TESSERA};
 const REPLACE: &str = "ingest --replace --graph x:lab";
 
 impl Site {
+    /// Commands have the token of a job, unless they get the option for that of a curator.
+    fn with_a_job() -> (Self, String) {
+        let mut site = Self(Cluster::stopped(TESSERA, 1));
+        let secret = site.file("secret", "");
+        site.environment.push(("TESSERA_SECRET_FILE".into(), secret));
+        let [job, curator] =
+            ["job", "curator"].map(|name| site.ok("token --role admin --name", name).trim().to_owned());
+        site.environment.push(("TESSERA_TOKEN".into(), job));
+        site.start_all();
+        site.ok("init --nodes 1", "");
+        (site, format!("--token {curator}"))
+    }
+
     fn in_the_lab(&self) -> String {
         self.ok("run", "");
         self.select("", "GRAPH :lab { ?x :is :here }")
@@ -71,15 +84,8 @@ fn a_job_that_passes_a_file_through_a_staging_graph_works_on_a_quiet_night() {
 
 #[test]
 fn a_graph_that_the_job_has_emptied_is_filled_again_and_one_that_a_curator_has_emptied_is_not() {
-    let mut site = Site(Cluster::stopped(TESSERA, 1));
-    let secret = site.file("secret", "");
-    site.environment.push(("TESSERA_SECRET_FILE".into(), secret));
-    let [job, curator] =
-        ["job", "curator"].map(|name| site.ok("token --role admin --name", name).trim().to_owned());
-    site.environment.push(("TESSERA_TOKEN".into(), job));
-    site.start_all();
-    site.ok("init --nodes 1", "");
-    let (file, curator) = (site.file("lab.ttl", ":ann :is :here ."), format!("--token {curator}"));
+    let (site, curator) = Site::with_a_job();
+    let file = site.file("lab.ttl", ":ann :is :here .");
     for (sender, update, expected) in [
         ("", "DROP GRAPH :lab", "ann"),
         ("", "DROP ALL", "ann"),
@@ -137,7 +143,7 @@ fn a_source_of_two_files_is_delivered_whole_if_only_one_has_changed() {
 #[test]
 fn the_name_and_the_time_that_gzip_notes_are_no_change() {
     let site = Site::start(1);
-    for (day, expected) in [(1, "ann"), (2, "")] {
+    for (day, expected) in [(9, "ann"), (10, "")] {
         let path = site.directory().join(format!("lab-{day}.nt.gz"));
         let header = flate2::GzBuilder::new().mtime(day).filename(format!("lab-{day}.nt"));
         let mut file = header.write(File::create(&path).unwrap(), flate2::Compression::fast());
@@ -166,4 +172,77 @@ fn once_a_repeat_is_withdrawn_the_file_stands_as_it_did_before() {
     repeat_and_withdraw();
     assert!(site.fails(REPLACE, &first).contains("withdrawn"));
     assert_eq!(site.in_the_lab(), "second");
+}
+
+#[test]
+fn an_added_file_comes_back_however_the_job_has_reset_its_graph() {
+    let (site, curator) = Site::with_a_job();
+    let file = site.file("codes.ttl", ":code :is :here . :wrong :is :here .");
+    for (updates, expected) in [
+        (&["DROP GRAPH :lab"; 2][..], "code wrong"),
+        (&["DELETE WHERE { GRAPH ?g { ?s ?p ?o } }"], "code wrong"),
+        (&["DELETE WHERE { ?s ?p ?o }"], "code wrong"),
+        (&["INSERT DATA { GRAPH :new { :a :is 1 } }", "MOVE :new TO :lab"], "code wrong"),
+        (
+            &[
+                "INSERT DATA { GRAPH :no { :wrong :is :here } }",
+                "DELETE { GRAPH :lab { ?s ?p ?o } } WHERE { GRAPH :no { ?s ?p ?o } }",
+            ],
+            "code",
+        ),
+    ] {
+        site.ok("ingest --graph x:lab", &file);
+        updates.iter().for_each(|update| drop(site.update("", update)));
+        site.ok("ingest --graph x:lab", &file);
+        assert_eq!(site.in_the_lab(), expected, "{updates:?}");
+    }
+
+    let dump = site.file("dump.trig", ":lab { :ann :is :here } :meta { :dump :is 1 }");
+    site.ok("ingest", &dump);
+    site.update("", "DROP GRAPH :meta");
+    site.update(&curator, "DELETE DATA { :ann :is :here }");
+    site.ok("ingest", &dump);
+    assert_eq!(site.in_the_lab(), "code");
+
+    for name in ["old", "new"] {
+        site.ok(REPLACE, &file);
+        site.ok(
+            &format!("ingest --graph x:lab --id {name}"),
+            &site.file("two.ttl", &format!(":{name} :is :here .")),
+        );
+    }
+    assert_eq!(site.in_the_lab(), "code new wrong");
+}
+
+#[test]
+fn an_erasure_is_seen_behind_a_replacement_under_another_name_and_from_a_dataset() {
+    let (site, _) = Site::with_a_job();
+    site.ok("dataset create lab --graphs x:lab", "");
+    let token = site.ok("token --role write --name confined --dataset lab", "");
+    for (name, option) in [("ann", String::new()), ("ben", format!("--token {token}"))] {
+        let [replace, add] = [REPLACE, "ingest --graph x:lab"].map(|it| format!("{it} {option}"));
+        let [monday, tuesday, added] =
+            ["1", "2", "added"].map(|it| site.file(&format!("{it}.ttl"), &format!(":{name} :is :here .")));
+        [(&replace, &monday), (&replace, &tuesday), (&add, &added)]
+            .iter()
+            .for_each(|it| drop(site.ok(it.0, it.1)));
+        site.ok(&format!("erase --yes --no-purge <x:{name}>"), "");
+        site.ok(&replace, &site.file("3.ttl", &format!(":tube :is {} .", option.len())));
+        assert!(
+            [(&add, &added), (&replace, &tuesday)]
+                .iter()
+                .all(|it| site.fails(it.0, it.1).contains("erasure"))
+        );
+    }
+}
+
+#[test]
+fn an_erasure_that_is_interrupted_stops_going_back_too() {
+    let site = Site::start(1);
+    let files =
+        ["ann", "tube"].map(|it| site.file(&format!("{}.ttl", it.len()), &format!(":{it} :is :here .")));
+    files.iter().for_each(|file| drop(site.ok(REPLACE, file)));
+    let mut erase = site.command(&["erase", "--yes", "<x:ann>"]);
+    assert!(!erase.env("TESSERA_FAILPOINTS", "erase-after-purge=crash").output().unwrap().status.success());
+    assert!(site.fails(REPLACE, &files[0]).contains("erasure"));
 }

@@ -120,7 +120,7 @@ impl Update<'_> {
         let has_chance = operations.iter().any(
             |it| matches!(it, Operation::DeleteInsert { pattern, .. } if Subtree::Pattern(pattern).is_volatile()),
         );
-        let transfer = super::whole_graphs::transfer_of(&operations);
+        let transfer = super::whole_graphs::transfer_of(self, &operations);
         Ok(Outline { transfer, kind, graph, reads, deletes_everywhere, clears, has_chance, steps })
     }
 

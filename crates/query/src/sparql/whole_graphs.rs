@@ -3,46 +3,46 @@
 use indexmap::IndexSet;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphPattern, GraphTarget};
-use spargebra::term::{GraphName, GraphNamePattern, NamedNodePattern};
+use spargebra::term::{GraphName, GraphNamePattern, NamedNodePattern, TriplePattern};
 use tessera_api::Transfer;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
 use super::algebra::{Subtree, in_scope};
+use super::update::Update;
 
 /// `None` if it does neither.
-pub(super) fn transfer_of(operations: &[&Operation]) -> Option<Box<Transfer>> {
-    let (mut copied, mut emptied, mut empties_all) = (IndexSet::new(), IndexSet::new(), false);
+pub(super) fn transfer_of(update: Update, operations: &[&Operation]) -> Option<Box<Transfer>> {
+    let (mut copied, mut emptied, mut empties_named) = (IndexSet::new(), IndexSet::new(), false);
+    let (mut refilled, unnamed) = (IndexSet::new(), graph_hash(UNNAMED_GRAPH));
     for operation in operations {
         let mut filled = IndexSet::new();
+        match emptied_by(update, operation) {
+            Some(GraphTarget::NamedNode(iri)) => _ = emptied.insert(graph_hash(iri.as_str())),
+            Some(GraphTarget::DefaultGraph) => _ = emptied.insert(unnamed),
+            Some(GraphTarget::AllGraphs) => (_, empties_named) = (emptied.insert(unnamed), true),
+            Some(GraphTarget::NamedGraphs) => empties_named = true,
+            None => {}
+        }
         match operation {
-            Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => match graph {
-                GraphTarget::NamedNode(iri) => _ = emptied.insert(graph_hash(iri.as_str())),
-                GraphTarget::DefaultGraph => _ = emptied.insert(graph_hash(UNNAMED_GRAPH)),
-                GraphTarget::AllGraphs | GraphTarget::NamedGraphs => empties_all = true,
-            },
             Operation::InsertData { data } => filled.extend(data.iter().map(|quad| match &quad.graph_name {
                 GraphName::NamedNode(iri) => graph_hash(iri.as_str()),
                 GraphName::DefaultGraph => graph_hash(UNNAMED_GRAPH),
             })),
-            Operation::DeleteInsert { delete, insert, using, pattern } => {
+            Operation::DeleteInsert { insert, using, pattern, .. } => {
                 filled.extend(insert.iter().filter_map(|quad| hash_of(&quad.graph_name)));
                 let read = using.iter().flat_map(|it| &it.default).map(|iri| graph_hash(iri.as_str()));
                 copied.extend(
                     read.chain(named_in(pattern)).filter(|it| !insert.is_empty() && !filled.contains(it)),
                 );
-                if let [only] = &delete[..]
-                    && matches!(only.predicate, NamedNodePattern::Variable(_))
-                    && matches_everything(pattern)
-                {
-                    emptied.extend(hash_of(&only.graph_name));
-                }
             }
             _ => {}
         }
-        filled.iter().for_each(|graph| _ = emptied.swap_remove(graph));
+        refilled.extend(filled.into_iter().filter(|graph| emptied.swap_remove(graph)));
     }
-    let [copied, emptied] = [copied, emptied].map(|it| it.into_iter().take(Transfer::GRAPHS_MAX).collect());
-    Some(Box::new(Transfer { copied, emptied, empties_all })).filter(|it| **it != Transfer::default())
+    let [copied, emptied, refilled] =
+        [copied, emptied, refilled].map(|it| it.into_iter().take(Transfer::GRAPHS_MAX).collect());
+    Some(Box::new(Transfer { copied, emptied, refilled, empties_named }))
+        .filter(|it| **it != Transfer::default())
 }
 
 fn hash_of(graph: &GraphNamePattern) -> Option<u64> {
@@ -62,11 +62,36 @@ fn named_in(pattern: &GraphPattern) -> impl Iterator<Item = u64> {
     })
 }
 
-/// Whether it is `?s ?p ?o`, perhaps in a `GRAPH`.
-fn matches_everything(pattern: &GraphPattern) -> bool {
-    match pattern {
-        GraphPattern::Graph { inner, .. } => matches_everything(inner),
-        GraphPattern::Bgp { patterns } => patterns.len() == 1 && in_scope(pattern).len() == 3,
-        _ => false,
+/// Besides `CLEAR` and `DROP`, it knows the deletion of `?s ?p ?o` from the graphs in which that is matched.
+fn emptied_by(update: Update, operation: &Operation) -> Option<GraphTarget> {
+    let (quad, using, pattern) = match operation {
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => return Some(graph.clone()),
+        Operation::DeleteInsert { delete, using, pattern, .. } if delete.len() == 1 => {
+            (delete[0].clone(), using, &**pattern)
+        }
+        _ => return None,
+    };
+    let (read, inner) = match pattern {
+        GraphPattern::Graph { name, inner } => (Some(GraphNamePattern::from(name.clone())), &**inner),
+        other => (None, other),
+    };
+    let triple =
+        TriplePattern { subject: quad.subject.into(), predicate: quad.predicate, object: quad.object.into() };
+    (*inner == GraphPattern::Bgp { patterns: vec![triple] } && in_scope(inner).len() == 3).then_some(())?;
+    match (quad.graph_name, read, using.clone().or(update.dataset.given())) {
+        (GraphNamePattern::NamedNode(iri), None, using) => {
+            using.is_none_or(|it| it.default.contains(&iri)).then(|| iri.into())
+        }
+        (GraphNamePattern::NamedNode(iri), Some(GraphNamePattern::NamedNode(read)), None) => {
+            (iri == read).then(|| iri.into())
+        }
+        (name @ GraphNamePattern::Variable(_), Some(read), None) => {
+            (name == read).then_some(GraphTarget::NamedGraphs)
+        }
+        (GraphNamePattern::DefaultGraph, None, None) if update.deletes_only_unnamed => {
+            Some(GraphTarget::DefaultGraph)
+        }
+        (GraphNamePattern::DefaultGraph, None, None) => Some(GraphTarget::AllGraphs),
+        _ => None,
     }
 }

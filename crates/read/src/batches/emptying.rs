@@ -3,7 +3,9 @@
 //! A job is known by its token. Where there are no tokens, a graph counts only if it is emptied in the job's draft, or was
 //! copied elsewhere first, as a staging graph is.
 
-use tessera_api::BatchKind;
+use std::collections::BTreeSet;
+
+use tessera_api::{BatchKind, Transfer};
 use tessera_catalog::Batch;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
@@ -12,8 +14,10 @@ pub(super) struct Emptying<'a> {
     file: &'a Batch,
     /// The name of the token that is to send it now.
     asker: Option<&'a str>,
-    /// Its graphs, and whether each has been copied from.
+    /// Those of its graphs that the job has not emptied, and whether each has been copied from.
     graphs: Vec<(u64, bool)>,
+    /// The batches by which it has emptied the others.
+    emptiers: Vec<String>,
 }
 
 impl<'a> Emptying<'a> {
@@ -22,32 +26,51 @@ impl<'a> Emptying<'a> {
             Some(reach) => Vec::from_iter(reach.graphs.0.iter().map(String::as_str)),
             None => vec![graph_of(file)],
         };
-        Self { file, asker, graphs: graphs.into_iter().map(|iri| (graph_hash(iri), false)).collect() }
+        let graphs = graphs.into_iter().map(|iri| (graph_hash(iri), false)).collect();
+        Self { file, asker, graphs, emptiers: Vec::new() }
     }
 
     /// To be called for each later batch in turn.
-    pub fn is_done_by(&mut self, other: &Batch, is_in_draft: bool) -> bool {
+    pub fn follow(&mut self, id: &str, other: &Batch, is_in_draft: bool) {
         let name = other.source.token_name();
         if other.withdrawn.is_some() || ![self.file.source.token_name(), self.asker].contains(&name) {
-            return false;
+            return;
         }
-        let transfer = other.source.traces.transfer.as_deref();
-        let is_empty = other.source.kind == BatchKind::Replace && other.triples() == 0;
-        let empties = |(graph, is_copied): &mut (u64, bool)| {
-            *is_copied |= transfer.is_some_and(|it| it.copied.contains(graph));
-            let is_emptied = transfer.is_some_and(|it| it.empties_all || it.emptied.contains(graph))
-                || (is_empty && graph_hash(graph_of(other)) == *graph);
-            is_emptied && (*is_copied || is_in_draft || name.is_some())
-        };
-        self.graphs.iter_mut().any(empties) || self.looks_moved_by_0_4(other)
+        let (none, is_moved, before) =
+            (Transfer::default(), self.looks_moved_by_0_4(other), self.graphs.len());
+        let Transfer { copied, emptied, refilled, empties_named } =
+            other.source.traces.transfer.as_deref().unwrap_or(&none);
+        let is_of_job = is_in_draft || name.is_some();
+        self.graphs.retain_mut(|(graph, is_copied)| {
+            *is_copied |= copied.contains(graph);
+            let is_replaced =
+                other.source.kind == BatchKind::Replace && graph_hash(graph_of(other)) == *graph;
+            let is_emptied = emptied.contains(graph)
+                || (*empties_named && *graph != graph_hash(UNNAMED_GRAPH))
+                || (is_replaced && other.triples() == 0);
+            // An added file follows each new content of its graph, unless that may be an edited copy of the old.
+            let is_refilled = self.file.source.kind != BatchKind::Replace
+                && (is_replaced || refilled.contains(graph))
+                && (is_of_job || !(copied.is_empty() || *is_copied));
+            !(is_moved || is_refilled || (is_emptied && (is_of_job || *is_copied)))
+        });
+        self.emptiers.extend((self.graphs.len() < before).then(|| id.to_owned()));
     }
 
-    /// Its records show only an update that has two rows for each of the file's, in its graph and in one other.
+    /// The batch that makes the file due, given all that are `undoing` it if those are known. If any of its graphs is left, that must have no edits.
+    pub fn cause(mut self, undoing: Option<&BTreeSet<String>>) -> Option<String> {
+        let is_unedited = undoing.is_some_and(|all| all.iter().all(|id| self.emptiers.contains(id)));
+        self.emptiers
+            .pop()
+            .filter(|_| undoing.is_none_or(|all| !all.is_empty()) && (self.graphs.is_empty() || is_unedited))
+    }
+
+    /// Its records show only an update that has two rows or more for each of the file's, in its graph and in one other.
     fn looks_moved_by_0_4(&self, other: &Batch) -> bool {
         let traces = &other.source.traces;
         let reach = traces.reach.as_ref().filter(|it| it.removes_from.is_none() && traces.request.is_some());
         reach.is_some_and(|it| it.graphs.0.len() == 2 && it.graphs.covers(graph_of(self.file)))
-            && other.triples() == 2 * self.file.triples()
+            && other.triples() >= 2 * self.file.triples()
     }
 }
 

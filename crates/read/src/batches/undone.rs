@@ -40,14 +40,12 @@ impl Batches {
         let batch = self.versions.node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
         let (since, mut later) = (batch.sequence, Vec::new());
         let mut pages = self.versions.node.pages(catalog.clone(), since);
-        let (mut emptying, mut emptier) = (Emptying::after(&batch, asker), None);
+        let mut emptying = Emptying::after(&batch, asker);
         let is_in_draft = |id: &str| catalog.drafts.values().any(|draft| draft.batch(id).is_some());
         while later.len() <= LATER_BATCHES_MAX
             && let Some(page) = pages.next().await?
         {
-            emptier = emptier.or_else(|| {
-                Some(page.iter().find(|it| emptying.is_done_by(&it.1, is_in_draft(&it.0)))?.0.clone())
-            });
+            page.iter().for_each(|(id, other)| emptying.follow(id, other, is_in_draft(id)));
             later.extend(page.into_iter().filter(|(_, other)| may_undo(other, &batch)));
         }
         let others = Vec::from_iter(later.iter().map(|(_, other)| other.as_ref()));
@@ -55,10 +53,22 @@ impl Batches {
         // A purge that has taken rows out of it has not recorded which.
         if (1..=LATER_BATCHES_MAX).contains(&others.len()) && !batch.has_lost_triples() {
             let _permit = self.versions.admission.export().await?;
-            let positions = undoing(&self.versions.node, &batch, &others).await?;
+            let mut positions = undoing(&self.versions.node, &batch, &others).await?;
+            // Only the last removal of a triple is found, and an erasure deletes only what is asserted. So it counts if anything was undone by then.
+            if let Some(all) = positions.as_mut().filter(|all| !all.is_empty())
+                && let Some(last) = later.iter().rposition(|(id, it)| it.source.is_erasure(id))
+                && !all.contains(&(last as u32))
+                && undoing(&self.versions.node, &batch, &others[..=last])
+                    .await?
+                    .is_none_or(|it| !it.is_empty())
+            {
+                all.insert(last as u32);
+            }
             found = positions
                 .map(|all| BTreeSet::from_iter(all.into_iter().map(|it| later[it as usize].0.clone())));
         }
+        let emptier = emptying.cause(found.as_ref());
+        found.iter_mut().for_each(|all| all.extend(emptier.clone()));
         drop(others);
         drop(later);
         let wanted = move |id: &str, other: &Batch| {

@@ -95,7 +95,16 @@ impl Batches {
         let others = self.releases(view, |id| stay(id) && !is_one(id)).await?;
         let drafted = Vec::from_iter(outside(view).flatten());
         let can_go_back = |import: &Batch| {
-            others.get(&import.source.graph).and_then(|it| it.last()).is_some_and(|it| it.1.triples() > 0)
+            // What its own release has emptied comes back with the same withdrawal.
+            let goes_too = |(id, it): &&(String, Arc<Batch>)| {
+                it.source.part(id) == Part::Dropped
+                    && it.purged.is_none()
+                    && it.source.release().is_some_and(|id| import.source.release() == Some(id))
+            };
+            others
+                .get(&import.source.graph)
+                .and_then(|all| all.iter().rfind(|it| !goes_too(it)))
+                .is_some_and(|it| it.1.triples() > 0)
         };
         let counts =
             |id: &str, it: &Batch| stay(id) && !view.is_batch_lost(it) && !(is_one(id) && can_go_back(it));

@@ -50,22 +50,28 @@ impl<'a> Digests<'a> {
     /// The hash of each part of the file: first without what gzip has noted of the day, and then with that, as release 0.4 took it.
     pub fn contents(&self) -> anyhow::Result<[Vec<blake3::Hash>; 2]> {
         let file = File::open(&self.upload.path)?;
+        let whole = self.parts_from(&file, 0)?;
+        Ok([
+            gzip_header_bytes(&file)?
+                .map_or_else(|| Ok(whole.clone()), |start| self.parts_from(&file, start))?,
+            whole,
+        ])
+    }
+
+    fn parts_from(&self, file: &File, start: u64) -> anyhow::Result<Vec<blake3::Hash>> {
         let bytes = file.metadata()?.len();
-        let undated = undated_hash(&file, bytes.min(PART_BYTES));
         let parts =
-            Vec::from_iter((0..bytes.div_ceil(PART_BYTES)).map(|it| (it * PART_BYTES, OnceLock::new())));
+            Vec::from_iter((start..bytes).step_by(PART_BYTES as usize).map(|it| (it, OnceLock::new())));
         let hashed = in_parallel(&parts, std::thread::available_parallelism()?.get(), |(start, hash)| {
             let mut hasher = blake3::Hasher::new();
-            read(&file, *start..bytes.min(start + PART_BYTES), |block| _ = hasher.update(block))?;
+            read(file, *start..bytes.min(start + PART_BYTES), |block| _ = hasher.update(block))?;
             hash.get_or_init(|| hasher.finalize());
             Ok(())
         });
         // A change explains a failed read.
-        self.upload.stamp.check(&file)?;
+        self.upload.stamp.check(file)?;
         hashed?;
-        let whole =
-            Vec::from_iter(parts.into_iter().map(|(_, hash)| hash.into_inner().expect("no part has failed")));
-        Ok([undated?.map_or_else(|| whole.clone(), |first| [&[first], &whole[1..]].concat()), whole])
+        Ok(parts.into_iter().map(|(_, hash)| hash.into_inner().expect("no part has failed")).collect())
     }
 
     /// It ends in the BLAKE3 hash of those of the purpose and of the `content`.
@@ -113,20 +119,17 @@ pub fn first_derived_id(id: &str) -> Option<&str> {
     [id, id.rsplit_once('-')?.0].into_iter().find(is_first)
 }
 
-/// If the file is in gzip's format, the hash of its first so many `bytes` with zeros for the time and the name in its header.
-fn undated_hash(file: &File, bytes: u64) -> io::Result<Option<blake3::Hash>> {
-    const HAS_ONLY_NAME: u8 = 8;
-    let mut start = vec![0; bytes.min(4096) as usize];
+/// The length of the header, if the file is in gzip's format, and that has no more than a time and a name.
+fn gzip_header_bytes(file: &File) -> io::Result<Option<u64>> {
+    let mut start = vec![0; file.metadata()?.len().min(4096) as usize];
     file.read_exact_at(&mut start, 0)?;
-    let [0x1f, 0x8b, 8, flags, _, _, _, _, _, _, rest @ ..] = &mut start[..] else { return Ok(None) };
-    if *flags == HAS_ONLY_NAME {
-        rest.iter_mut().take_while(|byte| **byte != 0).for_each(|byte| *byte = 0);
-    }
-    start[4..8].fill(0);
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&start);
-    read(file, start.len() as u64..bytes, |block| _ = hasher.update(block))?;
-    Ok(Some(hasher.finalize()))
+    Ok(match start.split_first_chunk::<10>() {
+        Some(([0x1f, 0x8b, 8, 0, ..], _)) => Some(10),
+        Some(([0x1f, 0x8b, 8, 8, ..], name)) => {
+            name.iter().position(|byte| *byte == 0).map(|end| 11 + end as u64)
+        }
+        _ => None,
+    })
 }
 
 fn read(file: &File, offsets: Range<u64>, mut take: impl FnMut(&[u8])) -> io::Result<()> {

@@ -60,6 +60,14 @@ fn with_their_imports<'a>(mut unread: Vec<&'a String>, records: &[&'a ListedBatc
     graphs
 }
 
+/// Whether the latest release of a `graph` has this `import`, directly or not.
+pub(super) fn still_imports(replacements: &[ListedBatch], graph: Option<&str>, import: &Upload) -> bool {
+    let latest = latest(replacements);
+    let direct = latest.get(&graph).iter().flat_map(|it| &it.source.imports).collect();
+    let all = with_their_imports(direct, &Vec::from_iter(latest.values().copied()));
+    import.graph.as_ref().is_some_and(|iri| all.contains(iri))
+}
+
 /// The graphs that some release of the graph of `file` has imported, that no graph's latest release imports, directly or not,
 /// and that nobody has replaced by hand. Each comes with the batch that filled it. Until `file` is saved, this
 /// is what it would drop.
@@ -74,8 +82,15 @@ pub(super) fn dropped_imports<'a>(
     // The file's own record may be from when its imports had others.
     let in_force =
         in_force.filter(|it| !file.derived_id.get().is_some_and(|id| it.batch.batch.starts_with(id)));
+    // A record also lists what its imports imported at the time. Whether it needs those itself is for the cluster to say.
+    let nested = replacements.iter().filter(|it| is_saved && is_import(it)).flat_map(|it| &it.source.imports);
+    let nested = BTreeSet::from_iter(nested);
     // An import whose file was not found is still an import.
-    let roots = in_force.flat_map(|it| &it.source.imports).chain(&file.missing_imports).collect();
+    let roots = in_force
+        .flat_map(|it| &it.source.imports)
+        .filter(|iri| !nested.contains(iri))
+        .chain(&file.missing_imports)
+        .collect();
     let mut wanted = with_their_imports(roots, &Vec::from_iter(latest.values().copied()));
     wanted.extend(&file.imports);
     // What a new one of those imports is not known, so it may be any import of the releases that did not have it.

@@ -101,7 +101,7 @@ impl Ingest {
             )
         };
         let mut id = digests.id(&contents[0], &upload.imports);
-        if let Some(same) = self.file_in_force(upload)?.iter().chain(&listed).find_map(first_id_if_same) {
+        if let Some(same) = self.releases_of_graph(upload)?.iter().chain(&listed).find_map(first_id_if_same) {
             id = same;
         } else if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
             let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
@@ -114,17 +114,18 @@ impl Ingest {
         Ok(upload.derived_id.get_or_init(|| id))
     }
 
-    /// A source may put the date into the name of a file that has not changed. So a replacement is compared with this one, whatever its name.
-    fn file_in_force(&self, upload: &Upload) -> anyhow::Result<Option<ListedBatch>> {
+    /// A source may put the date into the name of a file that has not changed. So a replacement is compared with these, the latest first.
+    fn releases_of_graph(&self, upload: &Upload) -> anyhow::Result<Vec<ListedBatch>> {
         let mut files =
             if self.args.replace && !upload.is_import { self.client.replacements()? } else { Vec::new() };
         files.retain(|it| {
             it.source.graph.as_deref() == upload.named_graph()
                 && it.withdrawn.is_none()
                 && it.source.is_replacing_file(&it.batch.batch)
+                && it.source.part(&it.batch.batch) == Part::Own
         });
-        let last = files.into_iter().max_by_key(|it| it.batch.sequence);
-        Ok(last.filter(|it| it.source.part(&it.batch.batch) == Part::Own))
+        files.sort_by_key(|it| std::cmp::Reverse(it.batch.sequence));
+        Ok(files)
     }
 
     /// Only the cluster can tell, by comparing the file with a batch. It can do that best for a repeat, which a later release may have saved.

@@ -11,6 +11,7 @@ use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part};
 use tessera_rdf::{Action, BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
 
 use super::digest::first_derived_id;
+use super::dropped::still_imports;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
@@ -73,18 +74,15 @@ impl Ingest {
         Ok(self.client.batches_beginning(id)?.into_iter().find(|it| it.batch.batch == id))
     }
 
-    /// An erasure deletes only what is asserted. So one that came when some of the file's `own` batch was undone tells nothing by its rows.
+    /// The cluster lists an erasure among the batches `undoing` the file's `own` if it may concern that. Any may concern a withdrawn one.
     fn may_have_erased_terms(&self, own: &ListedBatch, undoing: &[ListedBatch]) -> anyhow::Result<bool> {
         // A token that is confined to datasets is not told which batches those are.
         let is_unsure = own.withdrawn.is_some() || undoing.iter().any(|it| it.batch.batch.is_empty());
         if (is_unsure && own.purged.is_some()) || undoing.iter().any(is_erasure) {
             return Ok(true);
         }
-        let erasures = self.client.batches_beginning(ERASURE_PREFIX)?.into_iter().filter(is_erasure);
-        Ok(erasures.map(|it| it.batch).max_by_key(|it| it.sequence).is_some_and(|last| {
-            last.sequence > own.batch.sequence
-                && (own.withdrawn.is_some() || undoing.iter().any(|it| it.batch.sequence < last.sequence))
-        }))
+        let is_later = |it: &ListedBatch| is_erasure(it) && it.batch.sequence > own.batch.sequence;
+        Ok(own.withdrawn.is_some() && self.client.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later))
     }
 
     /// A patch that only deletes can bring nothing back.
@@ -145,7 +143,9 @@ impl Ingest {
             let import = last.filter(|it| it.source.part(&it.batch.batch) == Part::Import);
             let graph_of = |id| anyhow::Ok(self.record_of(id)?.map(|it| it.source.graph));
             if let Some(other) = import.and_then(|it| it.source.release())
-                && graph_of(other)? != graph_of(release)?
+                && let Some(graph) = graph_of(other)?
+                && Some(&graph) != graph_of(release)?.as_ref()
+                && still_imports(&self.client.replacements()?, graph.as_deref(), upload)
             {
                 undoing.clear();
             }
@@ -170,8 +170,11 @@ impl Ingest {
     /// Whether all that is `undoing` the replacement `own` is files that the same job has added, and that nobody has edited.
     fn are_own_additions(&self, own: &ListedBatch, undoing: &[ListedBatch]) -> anyhow::Result<bool> {
         let name = own.source.token_name();
-        let is_added = |it: &ListedBatch| it.source.kind == BatchKind::Add && it.source.token_name() == name;
-        let files = undoing.iter().map(|it| first_derived_id(&it.batch.batch).filter(|_| is_added(it)));
+        let files = undoing.iter().map(|ListedBatch { batch: Batch { batch: id, .. }, source, .. }| {
+            let is_upload = name.is_some() && source.graph.is_some() && !id.starts_with("update-");
+            let first = first_derived_id(id).or(is_upload.then_some(id));
+            first.filter(|_| source.kind == BatchKind::Add && source.token_name() == name)
+        });
         let files = files.collect::<Option<Vec<_>>>().unwrap_or_default();
         if own.source.kind != BatchKind::Replace
             || own.source.part(&own.batch.batch) != Part::Own
@@ -223,5 +226,5 @@ impl Ingest {
 }
 
 fn is_erasure(ListedBatch { batch, source, .. }: &ListedBatch) -> bool {
-    source.kind == BatchKind::Patch && batch.batch.starts_with(ERASURE_PREFIX)
+    source.is_erasure(&batch.batch)
 }
