@@ -15,7 +15,7 @@ Patches were held back, but nothing else was, and followers got a fixed pause.
 **Fix.** Both are now enforced.
 - Rules and withdrawals of published batches wait for the purge, as patches do (`check_no_purge`). If the run before it ends without the version that followers need, the purge ends too, and says so.
   The catalog itself now decides whether that run is needed. Before, the node did, and missed a deletion that came at the same moment.
-- Each node notes how far its followers have read, and at what pace (`node/followers`). The purge waits for those that are behind and not overdue.
+- Each node notes its requests for changes (`node/followers`). From those of all nodes the purge learns how far the followers have read, and at what pace. It waits for those that are behind and not overdue.
 - `.srl` rules now get a [stand-in](../erasure-and-followers.md) too. We had feared that it keeps a conclusion which an addition takes away.
   It does, but all of it follows from batches that remain, so it holds nothing that was withdrawn, deleted or replaced.
 
@@ -25,6 +25,7 @@ Patches were held back, but nothing else was, and followers got a fixed pause.
 |---|---|
 | Repeat a cancelled run | It would have a higher number than the purge that follows it, and the reports go by that order. It also overrules whoever cancelled. |
 | Publish waiting deletions first on every cluster | A large deletion would cost two rebuilds where nobody follows. |
+| Let each node judge its own followers | Built first. A client that asks the nodes by turns looks slow to each, and is never seen to leave. With three nodes and pauses of at most 7 s, three purges took 54, 93 and over 120 s. |
 | Wait for everybody who has asked for changes | One `tessera diff` by a curator would hold up an erasure for ten minutes. |
 
 **What cannot be mended.** A follower that asks only after the purge cannot be given a deletion from before it. Two clusters that differ only in the erased triple must keep the same files, and would have to send different patches.

@@ -79,7 +79,11 @@ async fn changes(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
-    let following = since.filter(|_| reading.draft.name().is_none()).map(|since| {
+    let is_latest =
+        version == "latest" || version.parse().is_ok_and(|it| !node.consensus.local().is_superseded(it));
+    let may_follow =
+        (options.wait.is_some() || (is_latest && options.at.is_none())) && reading.draft.name().is_none();
+    let following = since.filter(|_| may_follow).map(|since| {
         let sender = format!("{} {:?} {:?}", caller.sender(), reading.dataset, options.form);
         node.followers.note(sender, since, options.wait.is_some())
     });

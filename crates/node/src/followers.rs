@@ -1,9 +1,10 @@
 //! Who follows the changes, and how far they have read, so that a purge can let them read a deletion before it erases that.
 //!
-//! No follower is registered. A node takes a client for one if it waits for changes, or asks again from where it was left.
-//! It is expected back only at the pace that it has shown, so one that has stopped holds up no purge for long.
+//! No follower is registered. Each node notes its recent requests for changes, and a purge puts those of all nodes together.
+//! A sender is a follower if it waits for changes, or has asked again from where an answer left it. It is expected back only at the pace
+//! that it has shown, so one that has stopped holds up no purge for long.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,111 +15,95 @@ use tessera_peer::{Call, Network};
 
 use crate::Node;
 
-/// A follower that has not asked for this long is forgotten, and no purge waits longer.
+/// A request is forgotten after this long, and no purge waits longer.
 const PAUSE_MAX: Duration = Duration::from_secs(600);
 /// What even the quickest follower is given to ask again.
 const PAUSE_MIN: Duration = Duration::from_secs(5);
 /// Each return earns a follower this much more, so that a person who has asked twice delays little.
-const PAUSE_PER_RETURN: Duration = Duration::from_secs(60);
-const PLACES_PER_SENDER_MAX: usize = 64;
+const PAUSE_PER_RETURN: Duration = Duration::from_secs(180);
+/// Beyond this, the busiest sender's oldest request is forgotten.
+const REQUESTS_MAX: usize = 8192;
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// What one node knows of followers.
+/// The requests for changes that one node has had lately.
 #[derive(Default)]
-pub struct Followers(Mutex<Known>);
+pub struct Followers(Mutex<Noted>);
 
 #[derive(Default)]
-struct Known {
-    /// Those between two requests, by their senders.
-    pausing: HashMap<String, Vec<Place>>,
-    /// Those that are being answered.
-    reading: Vec<Place>,
+struct Noted {
+    by_sender: HashMap<Sender, BTreeMap<u64, Request<Instant>>>,
+    last_number: u64,
 }
 
-/// How far one client has read.
-#[derive(Clone, Copy, PartialEq)]
-struct Place {
-    version: u64,
-    answered_at: Instant,
-    waits: bool,
-    returns: u32,
-    longest_pause: Duration,
-    /// Several clients that poll with one token look like one. So the version that it had before counts until this time.
-    shared: Option<(u64, Instant)>,
+/// A name, and whether the requests wait for a later version. Several clients may share one.
+type Sender = (String, bool);
+
+/// Between nodes, its times are how long ago.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Request<Time> {
+    since: u64,
+    reached: u64,
+    began: Time,
+    ended: Option<Time>,
 }
 
 /// A request for changes that is being answered.
 pub struct Following {
     followers: Arc<Followers>,
-    sender: String,
-    place: Place,
+    sender: Sender,
+    number: u64,
     reached: Option<u64>,
 }
 
-/// Whether the node has any follower, or with `before`, one that it expects to read on to that version.
 #[derive(Serialize, Deserialize)]
-struct HasFollowers {
-    before: Option<u64>,
-}
+struct ListRequests;
 
-impl Call for HasFollowers {
-    const NAME: &'static str = "read.has_followers";
-    type Reply = bool;
-}
-
-impl Place {
-    fn follows(&self) -> bool {
-        self.waits || self.returns > 0
-    }
-
-    fn expected_until(&self) -> Instant {
-        self.answered_at + PAUSE_MIN + (2 * self.longest_pause).min(PAUSE_PER_RETURN * self.returns)
-    }
+impl Call for ListRequests {
+    const NAME: &'static str = "followers.list_requests";
+    type Reply = Vec<(Sender, Vec<Request<Duration>>)>;
 }
 
 impl Followers {
     pub(crate) fn start(network: &Network) -> Arc<Self> {
         let followers = Arc::<Self>::default();
         let asked = followers.clone();
-        network.handle(move |HasFollowers { before }| std::future::ready(asked.has(before, Instant::now())));
+        network.handle(move |ListRequests| std::future::ready(asked.list()));
         followers
     }
 
     /// Notes a request for the changes `since` a version, which `waits` for a later one or not.
-    pub fn note(self: &Arc<Self>, sender: String, since: u64, waits: bool) -> Following {
-        let (mut known, now) = (self.0.lock(), Instant::now());
-        known.pausing.retain(|_, places| {
-            places.retain(|it| now < it.answered_at + PAUSE_MAX);
-            !places.is_empty()
-        });
-        let earlier = known.pausing.get_mut(&sender).and_then(|places| {
-            let fitting =
-                places.iter().enumerate().filter(|(_, it)| it.version <= since && it.waits == waits);
-            Some(places.remove(fitting.max_by_key(|(_, it)| it.version)?.0))
-        });
-        let place = Place {
-            version: since,
-            answered_at: now,
-            waits,
-            returns: earlier.map_or(0, |it| it.returns.saturating_add(1)),
-            longest_pause: earlier.map_or(Duration::ZERO, |it| it.longest_pause.max(now - it.answered_at)),
-            shared: earlier.and_then(|it| it.shared),
-        };
-        known.reading.push(place);
-        Following { followers: self.clone(), sender, place, reached: Some(since) }
+    pub fn note(self: &Arc<Self>, name: String, since: u64, waits: bool) -> Following {
+        let (Noted { by_sender, last_number }, sender) = (&mut *self.0.lock(), (name, waits));
+        by_sender.retain(|_, requests| requests.values().rev().any(is_recent));
+        if by_sender.values().map(BTreeMap::len).sum::<usize>() >= REQUESTS_MAX {
+            by_sender.values_mut().max_by_key(|it| it.len()).and_then(BTreeMap::pop_first);
+        }
+        *last_number += 1;
+        let request = Request { since, reached: since, began: Instant::now(), ended: None };
+        by_sender.entry(sender.clone()).or_default().insert(*last_number, request);
+        Following { followers: self.clone(), sender, number: *last_number, reached: Some(since) }
     }
 
-    fn has(&self, before: Option<u64>, now: Instant) -> bool {
-        let known = self.0.lock();
-        let pausing = known.pausing.values().flatten().filter(|it| now < it.answered_at + PAUSE_MAX);
-        let pausing = pausing.map(|it| (it, now < it.expected_until()));
-        pausing.chain(known.reading.iter().map(|it| (it, true))).any(|(place, is_expected)| {
-            let shared = place.shared.filter(|(_, until)| now < *until).map(|(version, _)| version);
-            let oldest = shared.or(is_expected.then_some(place.version));
-            place.follows() && before.is_none_or(|version| oldest.is_some_and(|it| it < version))
-        })
+    fn list(&self) -> <ListRequests as Call>::Reply {
+        let (noted, now) = (self.0.lock(), Instant::now());
+        let aged = |&Request { since, reached, began, ended }: &Request<Instant>| Request {
+            since,
+            reached,
+            began: now - began,
+            ended: ended.map(|at| now - at),
+        };
+        let senders = noted.by_sender.iter();
+        senders
+            .map(|(sender, all)| {
+                (sender.clone(), all.values().filter(|it| is_recent(it)).map(aged).collect())
+            })
+            .collect()
     }
+}
+
+fn is_recent(request: &Request<Instant>) -> bool {
+    request.ended.is_none_or(|at| at.elapsed() < PAUSE_MAX)
 }
 
 impl Following {
@@ -135,30 +120,49 @@ impl Following {
 
 impl Drop for Following {
     fn drop(&mut self) {
-        let (mut known, before) = (self.followers.0.lock(), self.place);
-        if let Some(position) = known.reading.iter().position(|it| *it == before) {
-            known.reading.swap_remove(position);
+        if let Some(requests) = self.followers.0.lock().by_sender.get_mut(&self.sender)
+            && let Some((request, reached)) = requests.remove(&self.number).zip(self.reached)
+        {
+            requests.insert(self.number, Request { reached, ended: Some(Instant::now()), ..request });
         }
-        let Some(version) = self.reached else { return };
-        let has_left = !before.waits && before.follows() && version > before.version;
-        let shared = has_left.then(|| (before.version, before.expected_until())).or(before.shared);
-        let places = known.pausing.entry(std::mem::take(&mut self.sender)).or_default();
-        places.push(Place { version, answered_at: Instant::now(), shared, ..before });
-        places.drain(..places.len().saturating_sub(PLACES_PER_SENDER_MAX));
     }
 }
 
+/// `None` unless the sender of these `requests` follows. Otherwise the oldest version from which it is expected to go on, or `u64::MAX`.
+fn expected_from(waits: bool, mut requests: Vec<Request<Duration>>) -> Option<u64> {
+    requests.sort_by_key(|it| std::cmp::Reverse(it.began));
+    // For each version, how many clients were left there, and how long ago the last.
+    let mut left_at = BTreeMap::<u64, (u32, Duration)>::new();
+    let (mut returns, mut longest_pause) = (0, Duration::ZERO);
+    for &Request { since, reached, began, ended } in &requests {
+        if let Some((clients @ 1.., age)) = left_at.get_mut(&since) {
+            (*clients, returns) = (*clients - 1, returns + 1);
+            longest_pause = longest_pause.max(age.saturating_sub(began));
+        }
+        if let Some(ended) = ended {
+            let (clients, age) = left_at.entry(reached).or_insert((0, ended));
+            (*clients, *age) = (*clients + 1, ended.min(*age));
+        }
+    }
+    let patience = PAUSE_MIN + (2 * longest_pause).min(PAUSE_PER_RETURN * returns);
+    // Clients that poll by turns look like one, so their count proves nothing.
+    let pausing =
+        left_at.into_iter().filter(|(_, (clients, age))| (*clients > 0 || !waits) && *age < patience);
+    let reading = requests.iter().filter(|it| it.ended.is_none()).map(|it| it.since);
+    (waits || returns > 0)
+        .then(|| pausing.map(|(version, _)| version).chain(reading).min().unwrap_or(u64::MAX))
+}
+
 impl Node {
-    /// Whether any node that answers has lately had a follower.
+    /// Whether the nodes that answer have lately had a follower.
     pub async fn is_followed(&self) -> bool {
-        self.ask_all(&HasFollowers { before: None }).await
+        self.followers_expected_from().await.is_some()
     }
 
     /// Waits until the followers have read `version`, or are overdue.
     pub async fn wait_for_followers(&self, version: u64) {
-        let (question, started) = (HasFollowers { before: Some(version) }, Instant::now());
-        let mut has_said_so = false;
-        while self.ask_all(&question).await {
+        let (started, mut has_said_so) = (Instant::now(), false);
+        while self.followers_expected_from().await.is_some_and(|oldest| oldest < version) {
             if started.elapsed() > PAUSE_MAX {
                 return tracing::warn!(version, "the purge goes on, although a follower is still behind");
             } else if !std::mem::replace(&mut has_said_so, true) {
@@ -168,32 +172,43 @@ impl Node {
         }
     }
 
-    async fn ask_all(&self, question: &HasFollowers) -> bool {
+    async fn followers_expected_from(&self) -> Option<u64> {
         let catalog = self.consensus.local();
         let replies = catalog.nodes.keys().filter(|id| catalog.is_up(**id)).map(async |id| {
             let to = tessera_consensus::addressee(&catalog, *id);
-            self.network.call(&to, question, CALL_TIME_MAX).await.unwrap_or(false)
+            self.network.call(&to, &ListRequests, CALL_TIME_MAX).await.unwrap_or_default()
         });
-        join_all(replies).await.contains(&true)
+        let mut by_sender = HashMap::<_, Vec<_>>::new();
+        for (sender, requests) in join_all(replies).await.into_iter().flatten() {
+            by_sender.entry(sender).or_default().extend(requests);
+        }
+        by_sender.into_iter().filter_map(|((_, waits), requests)| expected_from(waits, requests)).min()
     }
 }
 
 #[test]
-fn only_a_follower_that_is_behind_and_not_overdue_is_waited_for() {
-    let followers = Arc::<Followers>::default();
-    let (start, ask) = (Instant::now(), |since, waits| followers.note("index".into(), since, waits));
-    let late = start + PAUSE_MAX / 2;
-    ask(1, false).reach(2);
-    ask(1, false).reach(2);
-    ask(1, true).forget();
-    assert!(!followers.has(None, start), "nobody has gone on from an answer");
-
-    let reading = ask(2, true);
-    assert!(followers.has(Some(3), late) && !followers.has(Some(2), start));
-    reading.reach(3);
-    assert!(!followers.has(Some(3), start) && followers.has(Some(4), start));
-    assert!(!followers.has(Some(4), late) && followers.has(None, late));
-
-    ask(2, false).reach(3);
-    assert!(followers.has(Some(3), start) && !followers.has(Some(3), late), "another may poll beside it");
+fn a_follower_is_expected_back_at_the_pace_that_it_has_shown() {
+    const NOT_EXPECTED: Option<u64> = Some(u64::MAX);
+    // (case, whether it waits, its requests as [since, reached, seconds ago], from where it is expected)
+    let cases: [(_, _, &[[u64; 3]], _); 8] = [
+        ("one question twice", false, &[[1, 2, 9], [1, 2, 1]], None),
+        ("a poller", false, &[[1, 2, 70], [2, 2, 40]], Some(2)),
+        ("one that has stopped", false, &[[1, 2, 100], [2, 2, 70]], NOT_EXPECTED),
+        ("one beside which another may poll", false, &[[2, 2, 30], [2, 3, 1]], Some(2)),
+        ("a person", false, &[[1, 2, 590], [2, 3, 200]], NOT_EXPECTED),
+        ("one that waits", true, &[[1, 2, 2], [2, 3, 1]], Some(3)),
+        ("two, of which one is behind", true, &[[1, 2, 2], [1, 2, 2], [2, 3, 1]], Some(2)),
+        ("one that was killed", true, &[[1, 2, 7], [2, 2, 7]], NOT_EXPECTED),
+    ];
+    for (case, waits, requests, expected) in cases {
+        let requests = requests.iter().map(|&[since, reached, seconds]| {
+            let began = Duration::from_secs(seconds);
+            Request { since, reached, began, ended: Some(began) }
+        });
+        assert_eq!(expected_from(waits, requests.collect()), expected, "{case}");
+    }
+    assert_eq!(
+        expected_from(true, vec![Request { since: 1, reached: 1, began: PAUSE_MAX, ended: None }]),
+        Some(1)
+    );
 }

@@ -207,8 +207,8 @@ fn a_purge_lets_a_follower_that_polls_read_a_deletion_that_was_waiting() {
     let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
     let is_done = || retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published";
     wait_until("the purge waits", || {
-        // It keeps its pace, and learns of no version.
-        cluster.get(0, "/versions/1/changes?since=1");
+        // This one learns of no version, and so keeps the purge waiting however slow the machine is.
+        cluster.get(0, "/versions/1/changes?since=1&wait=0");
         cluster.log(0).contains("the purge waits for followers") || is_done()
     });
     assert!(poll(1).text.contains("D <x:bob> <x:gave> <x:s2> ."));
