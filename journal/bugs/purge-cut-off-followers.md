@@ -16,8 +16,13 @@ Patches were held back, but nothing else was, and followers got a fixed pause.
 - Rules and withdrawals of published batches wait for the purge, as patches do (`check_no_purge`). If the run before it ends without the version that followers need, the purge ends too, and says so.
   The catalog itself now decides whether that run is needed. Before, the node did, and missed a deletion that came at the same moment.
 - Each node notes its requests for changes (`node/followers`). From those of all nodes the purge learns how far the followers have read, and at what pace. It waits for those that are behind and not overdue.
-- `.srl` rules now get a [stand-in](../erasure-and-followers.md) too. We had feared that it keeps a conclusion which an addition takes away.
-  It does, but all of it follows from batches that remain, so it holds nothing that was withdrawn, deleted or replaced.
+- `.srl` rules now get a [stand-in](../erasure-and-followers.md) too, if anybody follows and all additions are later than the purge. It keeps a conclusion that such an addition takes away, as it would if the addition had come a moment after the purge.
+
+An independent test of the first fix found four faults, which are mended:
+- Additions from before the purge got a stand-in too, so what an opt-out had taken away was still served.
+- A request with `wait` and without `since` no longer counted.
+- A node that paused or restarted during the wait took its followers with it. The leader now keeps each process's last answer.
+- A cap of a minute for each request gave up slow pollers early.
 
 **Not chosen.**
 
@@ -30,6 +35,7 @@ Patches were held back, but nothing else was, and followers got a fixed pause.
 
 **What cannot be mended.** A follower that asks only after the purge cannot be given a deletion from before it. Two clusters that differ only in the erased triple must keep the same files, and would have to send different patches.
 That is `known_issues/purge-followers-get-410`. A follower also gets 410 if the cluster is upgraded in the middle of a purge, or a lost batch is then refilled under other labels, since the version before can no longer be rebuilt.
+Two pollers under one name that stay at one version look like one, so the slower may be given up (`purge-cuts-off-slower-of-two-pollers`). A node that restarts before the purge has forgotten its pollers until they have asked twice again.
 
 **Tests.** `followers_go_on_across_a_purge_whose_additions_take_conclusions_away`, `a_purge_lets_a_follower_that_polls_read_a_deletion_that_was_waiting`,
 `nothing_is_taken_from_the_version_before_a_purge` and `a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers`.

@@ -36,6 +36,9 @@ pub struct Purge {
     /// The latest version when it was accepted, if it has let the changes that were waiting go first for the sake of followers.
     #[serde(default)]
     pub found: Option<u64>,
+    /// Whether anybody was following the changes then.
+    #[serde(default)]
+    pub is_followed: bool,
 }
 
 /// What a purge has made of the sealed records.
@@ -167,7 +170,8 @@ impl Catalog {
         }
         self.make_sealed_final();
         let (volumes, sealed_graphs) = Default::default();
-        self.purge = Some(Purge { run, through, rewritten: None, volumes, sealed_graphs, found });
+        self.purge =
+            Some(Purge { run, through, rewritten: None, volumes, sealed_graphs, found, is_followed });
         self.accept_purge_of_drafts();
         Ok(run)
     }

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use tessera_api::{BatchKind, Reach};
+use tessera_rules::RuleFile;
 
 use crate::Slot::Live;
 use crate::{
@@ -60,7 +61,7 @@ impl Catalog {
         self.previews.iter().find(|(_, preview)| is_it(preview)).map(|(number, _)| *number)
     }
 
-    /// Whether the next version's closure of a `dataset`, or else of all graphs, is of all the latest one's asserted triples, under the same rules.
+    /// Whether the next version's closure of a `dataset`, or else of all graphs, lacks nothing of the latest one that a purge must erase.
     /// A dataset's reader sees the outcome, so that does not go by the kind of a batch, which may have rows for other graphs.
     fn next_only_adds(&self, dataset: Option<&Arc<DatasetDefinition>>) -> bool {
         let latest = self.latest();
@@ -88,7 +89,14 @@ impl Catalog {
                 batch.may_reach(graphs) && !batch.misses(graphs, last.base)
             });
         }
-        pending.iter().all(|(batch, only_adds)| *only_adds && batch.version > latest.version)
+        // Under such rules an addition may take a conclusion away. That must be erased, unless the addition is later than the purge.
+        let is_later = |batch: &Batch| {
+            self.purge.as_ref().is_some_and(|it| it.is_followed && batch.sequence > it.through)
+        };
+        let may_retract =
+            rules.iter().any(RuleFile::is_upper) && !pending.iter().all(|(batch, _)| is_later(batch));
+        !may_retract
+            && pending.iter().all(|(batch, only_adds)| *only_adds && batch.version > latest.version)
             && rules == *last_rules
             && !self.is_rebuild_due()
             && !self.is_restoring()

@@ -83,10 +83,13 @@ async fn changes(
         version == "latest" || version.parse().is_ok_and(|it| !node.consensus.local().is_superseded(it));
     let may_follow =
         (options.wait.is_some() || (is_latest && options.at.is_none())) && reading.draft.name().is_none();
-    let following = since.filter(|_| may_follow).map(|since| {
-        let sender = format!("{} {:?} {:?}", caller.sender(), reading.dataset, options.form);
-        node.followers.note(sender, since, options.wait.is_some())
-    });
+    let following = since
+        .or_else(|| version.parse::<u64>().ok()?.checked_sub(1).filter(|_| options.wait.is_some()))
+        .filter(|_| may_follow)
+        .map(|since| {
+            let sender = format!("{} {:?} {:?}", caller.sender(), reading.dataset, options.form);
+            node.followers.note(sender, since, options.wait.is_some())
+        });
     if let Some(seconds) = options.wait {
         let after = since.map(|it| it.saturating_add(1));
         let published = wait_for(&node, after.max(version.parse().ok()).unwrap_or(0), seconds);

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tessera_catalog::Holder;
 use tessera_peer::{Call, Network};
 
 use crate::Node;
@@ -19,10 +20,10 @@ use crate::Node;
 const PAUSE_MAX: Duration = Duration::from_secs(600);
 /// What even the quickest follower is given to ask again.
 const PAUSE_MIN: Duration = Duration::from_secs(5);
-/// Each return earns a follower this much more, so that a person who has asked twice delays little.
-const PAUSE_PER_RETURN: Duration = Duration::from_secs(180);
 /// Beyond this, the busiest sender's oldest request is forgotten.
 const REQUESTS_MAX: usize = 8192;
+/// How long a client whose node has fallen silent may take to turn to another.
+const FAILOVER_TIME: Duration = Duration::from_secs(30);
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -144,7 +145,7 @@ fn expected_from(waits: bool, mut requests: Vec<Request<Duration>>) -> Option<u6
             (*clients, *age) = (*clients + 1, ended.min(*age));
         }
     }
-    let patience = PAUSE_MIN + (2 * longest_pause).min(PAUSE_PER_RETURN * returns);
+    let patience = PAUSE_MIN + 2 * longest_pause;
     // Clients that poll by turns look like one, so their count proves nothing.
     let pausing =
         left_at.into_iter().filter(|(_, (clients, age))| (*clients > 0 || !waits) && *age < patience);
@@ -153,16 +154,54 @@ fn expected_from(waits: bool, mut requests: Vec<Request<Duration>>) -> Option<u6
         .then(|| pausing.map(|(version, _)| version).chain(reading).min().unwrap_or(u64::MAX))
 }
 
+/// What each process last answered, and when. A node that pauses or restarts does not take its followers with it.
+#[derive(Default)]
+struct Answers(HashMap<Option<Holder>, (Instant, <ListRequests as Call>::Reply)>);
+
+impl Answers {
+    /// Says whether every node that is up has answered.
+    async fn renew(&mut self, node: &Node) -> bool {
+        let catalog = node.consensus.local();
+        let replies = catalog.nodes.keys().filter(|id| catalog.is_up(**id)).map(async |id| {
+            let to = tessera_consensus::addressee(&catalog, *id);
+            let reply = node.network.call(&to, &ListRequests, CALL_TIME_MAX).await.ok()?;
+            Some((catalog.holder(*id), (Instant::now(), reply)))
+        });
+        let replies = join_all(replies).await;
+        let is_whole = replies.iter().all(Option::is_some);
+        self.0.extend(replies.into_iter().flatten());
+        is_whole
+    }
+
+    /// The least of [`expected_from`] over all senders.
+    fn oldest_expected(&self) -> Option<u64> {
+        let mut by_sender = HashMap::<_, Vec<_>>::new();
+        for (at, reply) in self.0.values() {
+            let age = at.elapsed();
+            let aged = |it: &Request<Duration>| Request {
+                began: it.began.saturating_add(age),
+                ended: it.ended.map(|ago| ago.saturating_add(age)).or(age.checked_sub(FAILOVER_TIME)),
+                ..*it
+            };
+            for (sender, requests) in reply {
+                by_sender.entry(sender).or_default().extend(requests.iter().map(aged));
+            }
+        }
+        by_sender.into_iter().filter_map(|((_, waits), requests)| expected_from(*waits, requests)).min()
+    }
+}
+
 impl Node {
-    /// Whether the nodes that answer have lately had a follower.
+    /// Whether a node that is up has lately had a follower, or does not say.
     pub async fn is_followed(&self) -> bool {
-        self.followers_expected_from().await.is_some()
+        let mut answers = Answers::default();
+        !answers.renew(self).await || answers.oldest_expected().is_some()
     }
 
     /// Waits until the followers have read `version`, or are overdue.
     pub async fn wait_for_followers(&self, version: u64) {
-        let (started, mut has_said_so) = (Instant::now(), false);
-        while self.followers_expected_from().await.is_some_and(|oldest| oldest < version) {
+        let (started, mut answers, mut has_said_so) = (Instant::now(), Answers::default(), false);
+        while !answers.renew(self).await || answers.oldest_expected().is_some_and(|oldest| oldest < version) {
             if started.elapsed() > PAUSE_MAX {
                 return tracing::warn!(version, "the purge goes on, although a follower is still behind");
             } else if !std::mem::replace(&mut has_said_so, true) {
@@ -170,19 +209,6 @@ impl Node {
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
-    }
-
-    async fn followers_expected_from(&self) -> Option<u64> {
-        let catalog = self.consensus.local();
-        let replies = catalog.nodes.keys().filter(|id| catalog.is_up(**id)).map(async |id| {
-            let to = tessera_consensus::addressee(&catalog, *id);
-            self.network.call(&to, &ListRequests, CALL_TIME_MAX).await.unwrap_or_default()
-        });
-        let mut by_sender = HashMap::<_, Vec<_>>::new();
-        for (sender, requests) in join_all(replies).await.into_iter().flatten() {
-            by_sender.entry(sender).or_default().extend(requests);
-        }
-        by_sender.into_iter().filter_map(|((_, waits), requests)| expected_from(waits, requests)).min()
     }
 }
 
@@ -193,9 +219,9 @@ fn a_follower_is_expected_back_at_the_pace_that_it_has_shown() {
     let cases: [(_, _, &[[u64; 3]], _); 8] = [
         ("one question twice", false, &[[1, 2, 9], [1, 2, 1]], None),
         ("a poller", false, &[[1, 2, 70], [2, 2, 40]], Some(2)),
+        ("a slow one", false, &[[1, 2, 590], [2, 2, 300]], Some(2)),
         ("one that has stopped", false, &[[1, 2, 100], [2, 2, 70]], NOT_EXPECTED),
         ("one beside which another may poll", false, &[[2, 2, 30], [2, 3, 1]], Some(2)),
-        ("a person", false, &[[1, 2, 590], [2, 3, 200]], NOT_EXPECTED),
         ("one that waits", true, &[[1, 2, 2], [2, 3, 1]], Some(3)),
         ("two, of which one is behind", true, &[[1, 2, 2], [1, 2, 2], [2, 3, 1]], Some(2)),
         ("one that was killed", true, &[[1, 2, 7], [2, 2, 7]], NOT_EXPECTED),

@@ -176,22 +176,48 @@ fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
 
 #[test]
 fn followers_go_on_across_a_purge_whose_additions_take_conclusions_away() {
-    let cluster = Cluster::start(BINARY, 1);
+    let mut cluster = Cluster::start(BINARY, 4);
     let rules = cluster.directory().join("open.srl");
-    std::fs::write(&rules, "RULE { ?d <x:is> <x:open> } WHERE { ?d <x:gave> ?s NOT { ?d <x:left> 1 } }")
+    std::fs::write(&rules, "RULE { ?d <x:card> ?c } WHERE { ?d <x:gave> ?s NOT { ?d <x:left> 1 } SET(?c := CONCAT('call ', STR(?s))) }")
         .unwrap();
     let rules = rules.to_str().unwrap();
     cluster.tessera(&["admin", "rules", "owl-horst", rules]);
     cluster.tessera(&["dataset", "create", "donors", "--graphs", "urn:tessera:unnamed", "--rules", rules]);
     cluster.tessera(&["update", DONORS]);
     cluster.tessera(&["erase", "--yes", "--no-purge", "<x:ada>"]);
-    let found = cluster.status(0)["version"].to_string();
-    retried(|| cluster.send(0, "PUT", "/batches/b", "text/turtle", "<x:bob> <x:left> 1 ."));
+    let leave = |cluster: &Cluster, donor| {
+        let text = format!("<x:{donor}> <x:left> 1 .");
+        retried(|| cluster.send(0, "PUT", &format!("/batches/{donor}"), "text/turtle", &text)).json()["version"].as_u64().unwrap()
+    };
+    let found = leave(&cluster, "cy");
     cluster.tessera(&["admin", "purge"]);
-    for options in [&[][..], &["--canonical"], &["--dataset", "donors"]] {
-        let patch = cluster.tessera(&[&["diff", "--since", &found], options].concat());
-        assert!(patch.contains("D <x:bob> <x:is> <x:open> .") && patch.lines().count() == 2, "{patch}");
-    }
+    let erased = retried(|| cluster.get(0, &format!("/versions/latest/changes?since={}", found - 1)));
+    assert_eq!(erased.status, 410, "what an earlier addition has taken away is erased");
+
+    // This request holds the next purge up, even once its node has gone.
+    let (found, node) =
+        (cluster.status(0)["version"].as_u64().unwrap(), if cluster.leader() == 3 { 2 } else { 3 });
+    let mut waiting = std::net::TcpStream::connect(cluster.address(node)).unwrap();
+    let request =
+        format!("GET /versions/99/changes?since={}&wait=600 HTTP/1.1\r\nHost: localhost\r\n\r\n", found - 1);
+    std::io::Write::write_all(&mut waiting, request.as_bytes()).unwrap();
+    let options: [&[&str]; 3] = [&[], &["--canonical"], &["--dataset", "donors"]];
+    let mut followers = options.map(|options| Follower::start(&cluster, options));
+    followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+    wait_until("the purge waits", || {
+        (0..4).any(|it| cluster.log(it).contains("the purge waits for followers"))
+    });
+    assert_eq!(leave(&cluster, "bob"), found + 1);
+    cluster.kill(node);
+    cluster.start_node(node, &[]);
+    cluster.wait_ready();
+    assert_eq!(cluster.status(0)["version"], found);
+    wait_until("the purge has ended", || {
+        retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published"
+    });
+    followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+    assert!(!followers[0].triples.iter().any(|it| it.contains("call")));
     assert!(crate::purge::files_with(&cluster.data(0), "lovelace").is_empty());
 }
 
