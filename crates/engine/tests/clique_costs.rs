@@ -80,6 +80,16 @@ fn a_conclusion_that_only_leads_to_equality_makes_no_pairs() {
 }
 
 #[test]
+fn another_rule_with_the_same_key_makes_no_pairs() {
+    check("owl-horst", &format!("{{ {KEY} }} => {{ ?x = ?y ; :match ?y }} ."), "");
+    check(
+        "owl-horst",
+        &format!("{{ {KEY} }} => {{ ?x :match ?y }} ."),
+        "<x:id> a owl:InverseFunctionalProperty .",
+    );
+}
+
+#[test]
 fn a_chain_that_concludes_equality_makes_no_pairs() {
     for links in ["of ^of", "of ^from ^sample", "sample from ^of", "sample from ^from ^sample"] {
         let links = String::from_iter(links.split(' ').map(|link| match link.strip_prefix('^') {

@@ -169,7 +169,7 @@ impl Program {
                 self.with_fresh_rows.insert(position);
                 shapes_changed |= self.states[position].written.shape != Shape::Plain;
                 copies_changed |= self.with_copies.contains(&position);
-                links_changed |= self.with_links.contains(&position);
+                links_changed |= self.with_links.contains(&position) || self.states[position].written.equates;
             }
         }
         self.with_fresh_rows.retain(|&position| !self.states[position].fresh.is_empty());

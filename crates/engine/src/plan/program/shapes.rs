@@ -39,6 +39,8 @@ pub(super) struct Shapes {
     equating: Vec<Id>,
     /// `sameAs`, and the relations from whose links the rules may derive it, in any number of steps.
     pub leading_to_equality: BTreeSet<Id>,
+    /// Those, and the predicates of the shared keys.
+    pub read_for_equality: BTreeSet<Id>,
 }
 
 /// `target`, its `sources`, theirs, and so on.
@@ -114,6 +116,13 @@ impl Program {
             }
         }
         self.shapes.leading_to_equality = with_sources(self.constants.same_as(), sources);
+        let mut read = self.shapes.leading_to_equality.clone();
+        for TemplateState { template, table, .. } in self.shaped().filter(|it| it.template.equates) {
+            template
+                .links(&template.data)
+                .for_each(|atom| read.extend(table.iter().map(|row| atom.relation(row))));
+        }
+        self.shapes.read_for_equality = read;
     }
 
     /// The other predicates whose triples make their ends equal, and which of those triples the rules have yet to see.

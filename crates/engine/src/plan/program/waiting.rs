@@ -15,7 +15,7 @@ use crate::{
         instance::{Instance, Strategy},
         joins::Task,
         table::{Row, Table},
-        template::{Shape, Template},
+        template::{Predicate, Shape, Template},
     },
     state::{Age, Cardinalities},
 };
@@ -80,9 +80,13 @@ impl Program {
     /// A trial costs a second join, so rows are spared it if their pairs have nothing to do with equality.
     fn rows_on_trial(&self, position: usize) -> impl Iterator<Item = &Row> {
         let state @ TemplateState { written, .. } = &self.states[position];
-        let takes_all = written.shape != Shape::Plain || self.with_pairs_by_key.contains(&position);
+        let is_by_key = self.with_pairs_by_key.contains(&position);
+        let takes_all = written.shape != Shape::Plain || is_by_key && written.head[0].kind != Predicate::Term;
         state.rows_that_may_wait().filter(move |row| {
-            takes_all || self.shapes.leading_to_equality.contains(&written.head[0].relation(row))
+            let mut read = written.links(&written.data).map(|atom| atom.relation(row));
+            takes_all
+                || self.shapes.leading_to_equality.contains(&written.head[0].relation(row))
+                || is_by_key && read.any(|it| self.shapes.read_for_equality.contains(&it))
         })
     }
 

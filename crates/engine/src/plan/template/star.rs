@@ -28,12 +28,11 @@ impl Template {
         (are_apart && self.are_free(&ends)).then_some(ends)
     }
 
-    /// Whether the rule lists in a helper relation the pairs of terms that share a key.
+    /// Whether the rule lists the pairs of terms that share a key.
     pub fn lists_pairs_by_key(&self) -> bool {
         let is_ternary = |atom: &Atom| matches!(atom.kind, Predicate::Argument(_));
         self.paired().is_some_and(|ends| {
-            self.head[0].kind != Predicate::Term
-                && !self.data.iter().any(is_ternary)
+            !self.data.iter().any(is_ternary)
                 && Self { conditions: Vec::new(), ..self.clone() }.shared_key(ends).is_some()
         })
     }
