@@ -18,3 +18,6 @@ mod terminal;
 mod unended;
 pub mod units;
 mod which_version;
+
+// This puts the allocator that build.rs compiles before that crate's own, on the linker's command line.
+use libmimalloc_sys as _;

@@ -212,3 +212,10 @@ fn a_giant_clique_is_exported_and_audited_without_being_held() {
     let peak = site.peak_memory_bytes(0) >> 20;
     assert!(peak < 192, "{peak} MiB");
 }
+
+#[test]
+fn the_allocator_is_built_without_large_pages_whatever_cargo_is_told() {
+    let mut command = std::process::Command::new(crate::TESSERA);
+    let said = command.arg("--version").env("MIMALLOC_VERBOSE", "1").output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("no_large_pages"));
+}
