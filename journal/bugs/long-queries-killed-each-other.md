@@ -8,6 +8,10 @@
 
 **Fix.** A query of over 128 KiB first waits for one of a few places, one for each 64 MiB of that share. Tokens share them fairly. The same load now gets 209 answers, and no refusal.
 
-**Cost.** On a node of 1 GiB a token runs two such queries at once. Others wait for half their time limit, and then get 503. Long updates take no such place.
+**Cost.** On a node of 1 GiB a token runs two such queries at once. Others wait for half their time limit, and then get 503.
 
 **Test.** `long_queries_take_turns_and_do_not_have_each_other_killed`.
+
+## Updates, and shorter queries
+With the same load, 118 of 154 updates of 900 kB were killed, and 42 of 2,700 queries of 120 kB. Updates now wait for those places too, and texts of 32 to 128 KiB for places of 24 MiB.
+Test: `long_updates_do_not_have_each_other_killed_either`.

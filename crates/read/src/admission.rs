@@ -19,9 +19,8 @@ use crate::gate::{Gate, Place, SenderId};
 /// Each has a thread and a sandbox, which mostly wait for the network. A small node has fewer.
 const LOOK_UPS_MAX: usize = 128;
 const LOOK_UP_BYTES: usize = 4 << 20;
-/// A longer text takes far more than that to parse, so it also needs one of a few places of this size.
-const SHORT_TEXT_BYTES_MAX: usize = 128 << 10;
-const LONG_QUERY_BYTES: usize = 64 << 20;
+/// A long text takes far more than that to parse, so it also needs one of a few larger places: (text longer than, size of a place).
+const LONG_TEXTS: [(usize, usize); 2] = [(128 << 10, 64 << 20), (32 << 10, 24 << 20)];
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 /// A heavy query may pass for a look-up, and have its first moments at their priority. A stream of such queries would take every core.
 /// So a sender has no more look-ups at once than would cost this much for each worker, going by its latest ones.
@@ -52,7 +51,7 @@ pub(crate) enum Weight {
 
 pub(crate) struct Admission {
     look_ups: Gate,
-    long_queries: Gate,
+    long_queries: [Gate; LONG_TEXTS.len()],
     heavy_queries: Gate,
     tasks: Gate,
     exports: Gate,
@@ -86,7 +85,7 @@ impl Admission {
         Self {
             look_ups: Gate::new((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX), usize::MAX)
                 .with_budget(LOOK_UP_BUDGET * config.workers as u32),
-            long_queries: Gate::new((share_bytes / LONG_QUERY_BYTES).max(2), usize::MAX),
+            long_queries: LONG_TEXTS.map(|(_, bytes)| Gate::new((share_bytes / bytes).max(2), usize::MAX)),
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
             tasks: Gate::new((share_bytes / TASK_BYTES).min(task_permits(config.workers)), usize::MAX),
             exports: Gate::new(EXPORTS_MAX, usize::MAX),
@@ -118,17 +117,21 @@ impl Admission {
         self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
     }
 
-    /// A short query needs no such place.
+    /// A short query or update needs no such place.
     pub async fn long_query(
         &self,
         sender: SenderId,
         text: &str,
         patience: Duration,
     ) -> Result<Option<Place>, Error> {
-        if text.len() <= SHORT_TEXT_BYTES_MAX {
+        let Some(class) = LONG_TEXTS.iter().position(|&(bytes, _)| text.len() > bytes) else {
             return Ok(None);
-        }
-        self.long_queries.enter(sender, patience).await.map(Some).ok_or_else(|| too_many("long queries"))
+        };
+        self.long_queries[class]
+            .enter(sender, patience)
+            .await
+            .map(Some)
+            .ok_or_else(|| too_many("long queries"))
     }
 
     pub async fn heavy_query(&self, sender: SenderId, patience: Duration) -> Result<Place, Error> {

@@ -120,8 +120,11 @@ impl Queries {
         request: Arc<UpdateRequest>,
         sender: &Principal,
     ) -> Result<Outline, NodeError> {
+        let place =
+            self.versions.admission.long_query(sender.id(), &request.text, request.time_limit / 2).await?;
         let (queries, permit) = (self.clone(), self.versions.admission.look_up(sender.id()).await?);
         let outline = spawn_blocking(move || {
+            let _place = place;
             Supervisor::new(&queries, &reader, permit, request.time_limit)?
                 .run(&OutlineEvaluation(request), Ok)
         });
@@ -137,6 +140,7 @@ impl Queries {
         digests: Digests,
     ) -> Result<Chunks, NodeError> {
         let (id, listed) = (sender.id(), self.running.add(sender, &reader, &request.text));
+        let place = self.versions.admission.long_query(id, &request.text, request.time_limit / 2).await?;
         let (queries, permit) = (self.clone(), self.versions.admission.look_up(id).await?);
         let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
         spawn_blocking(move || {
@@ -148,6 +152,7 @@ impl Queries {
                         .run(&UpdateEvaluation { request, step, grant }, send)
                         .map(|it| digests.push(it))
                 });
+            drop(place);
             failpoint("update-evaluated");
             drop(chunks.blocking_send(listed.finish(outcome).err().map(Err)));
         });
