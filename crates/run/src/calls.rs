@@ -112,7 +112,7 @@ pub fn fault_of_files(holder: NodeId, error: &FileError) -> Fault {
     match error {
         FileError::Missing(_) | FileError::Corrupt(_) => Fault::Lacks(error.to_string()),
         FileError::Peer(_) => Fault::Unreachable(holder),
-        FileError::Full => Fault::Full(holder),
+        FileError::Full | FileError::PurgeDue => Fault::Full(holder),
         FileError::Io(_) => Fault::Disk(holder, error.to_string()),
     }
 }

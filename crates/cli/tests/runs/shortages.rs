@@ -65,6 +65,33 @@ fn updates_that_wait_to_be_evaluated_leave_room_for_queries() {
     site.assert_long_query_is_answered();
 }
 
+/// They cannot be compressed.
+fn rows(count: usize) -> String {
+    let noise = || String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(400));
+    String::from_iter((0..count).map(|n| format!("<x:{n}> <x:p> \"{}\" .\n", noise())))
+}
+
+#[test]
+fn nightly_replacements_stop_while_a_purge_can_still_free_the_disk() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let Some(_disk) = SmallDisk::mount(&cluster.data(0), "96m") else { return };
+    cluster.start_all();
+    cluster.init();
+    let (site, release) = (Site::of(cluster), rows(4000));
+    site.save("first", rows(50_000).as_bytes());
+    site.run(false);
+    let send = |night| site.put_batch(0, &format!("night-{night}?graph=x:lab&replace=true"), &release);
+    let mut night = 0;
+    while send(night).status == 201 {
+        site.run(false);
+        night += 1;
+    }
+    assert!(send(night).text.contains("tessera admin purge"));
+    site.save("edit", b"<x:a> <x:b> <x:c> .");
+    site.await_publication(site.ask("POST", "/admin/purge", &[])["run"].as_u64().unwrap());
+    assert_eq!(send(night).status, 201);
+}
+
 #[test]
 fn a_load_that_has_filled_the_disk_can_be_withdrawn_and_purged() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
@@ -72,10 +99,6 @@ fn a_load_that_has_filled_the_disk_can_be_withdrawn_and_purged() {
     cluster.start_all();
     cluster.init();
     let site = Site::of(cluster);
-    let rows = |count| {
-        let noise = || String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(400));
-        String::from_iter((0..count).map(|n| format!("<x:{n}> <x:p> \"{}\" .\n", noise())))
-    };
     site.save("first", rows(2000).as_bytes());
     site.run(false);
 
@@ -141,6 +164,24 @@ fn long_queries_take_turns_and_do_not_have_each_other_killed() {
     std::thread::scope(|scope| {
         for asking in Vec::from_iter((0..24).map(|_| scope.spawn(ask))) {
             let answer = asking.join().unwrap();
+            assert!(
+                answer.status == 200 || (answer.status == 503 && !answer.text.contains("killed")),
+                "{answer:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn long_updates_do_not_have_each_other_killed_either() {
+    let mut site = Site::start(1);
+    site.restart(|_| vec![("TESSERA_MEMORY", "1GiB")]);
+    let triples = String::from_iter((0..24_000).map(|n| format!("<x:{n}> <x:p> 1 . ")));
+    let update = format!("INSERT DATA {{ {triples} }}");
+    let send = || site.send(0, "POST", "/sparql", "application/sparql-update", &update);
+    std::thread::scope(|scope| {
+        for sending in Vec::from_iter((0..24).map(|_| scope.spawn(send))) {
+            let answer = sending.join().unwrap();
             assert!(
                 answer.status == 200 || (answer.status == 503 && !answer.text.contains("killed")),
                 "{answer:?}"

@@ -18,6 +18,11 @@ pub enum FileError {
     /// There is no room for it.
     #[error("the disk is full")]
     Full,
+    /// It has only the room for a purge left, which would free much.
+    #[error(
+        "the disk is full but for the room that `tessera admin purge` needs to free what was replaced or withdrawn"
+    )]
+    PurgeDue,
     /// The disk failed.
     #[error("disk error: {0}")]
     Io(String),

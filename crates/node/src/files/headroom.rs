@@ -2,7 +2,12 @@
 //!
 //! Only a purge deletes chunks, and it first builds the closure anew beside the old one. So uploads leave room for that. A disk that is
 //! already short of it must still take the next night. There they get a quarter of the room between two versions, down to a tenth of the disk.
+//! They do not while a purge would both free much and still fit, since the last chance of one would pass unnoticed.
 
+use std::cmp::Reverse;
+use std::collections::HashSet;
+
+use tessera_api::BatchKind;
 use tessera_catalog::{Catalog, FileId, Purpose};
 
 use super::{FileError, FileStore};
@@ -13,23 +18,34 @@ const REBUILD_OVER_CLOSURE: u64 = 2;
 const SLACK_BYTES: u64 = 256 << 20;
 /// Such a batch may take half of what is kept, so that edits and erasures go on after a load has been refused.
 const SMALL_BYTES: u64 = 16 << 10;
+/// A purge is worth waiting for if it frees one part in so many of a disk.
+const DISK_PER_FREED: u64 = 20;
 
 /// What uploads have taken of a disk since this node learned of a version.
 pub(super) struct Headroom {
     version: u64,
     closure_bytes: u64,
+    superseded_bytes: u64,
     disk_bytes: u64,
     first_room_bytes: u64,
     taken_bytes: u64,
 }
 
 impl Headroom {
+    fn is_purge_due(&self, room_bytes: u64) -> bool {
+        // Runs and edits may have taken some of the room for it.
+        self.superseded_bytes >= self.disk_bytes / DISK_PER_FREED && room_bytes >= self.closure_bytes / 2 * 3
+    }
+
     fn take(&mut self, bytes: u64, room_bytes: u64) -> bool {
         // The chunks of failed uploads and discarded drafts give their room back.
         self.first_room_bytes = self.first_room_bytes.max(room_bytes);
         let taken = self.taken_bytes.min(self.first_room_bytes - room_bytes) + bytes;
         let for_a_purge = REBUILD_OVER_CLOSURE * self.closure_bytes + SLACK_BYTES.min(self.disk_bytes / 16);
-        let kept = for_a_purge.min((3 * taken).max(self.disk_bytes / 10));
+        let kept = match self.is_purge_due(room_bytes) && bytes > SMALL_BYTES {
+            true => for_a_purge,
+            false => for_a_purge.min((3 * taken).max(self.disk_bytes / 10)),
+        };
         let fits = bytes + if bytes <= SMALL_BYTES { kept / 2 } else { kept } <= room_bytes;
         if fits {
             self.taken_bytes = taken;
@@ -54,11 +70,16 @@ impl FileStore {
         let headroom = headroom.get_or_insert_with(|| Headroom {
             version,
             closure_bytes: closure_bytes_per_node(&catalog),
+            superseded_bytes: superseded_bytes_per_node(&catalog),
             disk_bytes,
             first_room_bytes: room_bytes,
             taken_bytes: 0,
         });
-        if headroom.take(bytes, room_bytes) { Ok(()) } else { Err(FileError::Full) }
+        match headroom.take(bytes, room_bytes) {
+            true => Ok(()),
+            false if headroom.is_purge_due(room_bytes) => Err(FileError::PurgeDue),
+            false => Err(FileError::Full),
+        }
     }
 }
 
@@ -68,6 +89,27 @@ fn closure_bytes_per_node(catalog: &Catalog) -> u64 {
     let bytes =
         segments.filter_map(|id| catalog.files.get(id)).map(|file| file.bytes * file.holders.len() as u64);
     bytes.sum::<u64>() / catalog.nodes.len().max(1) as u64
+}
+
+/// About what a purge would free of the published batches. Of sealed ones it is only known whether a volume has replacements.
+fn superseded_bytes_per_node(catalog: &Catalog) -> u64 {
+    let mut batches =
+        Vec::from_iter(catalog.batches.values().filter(|it| it.version <= catalog.latest().version));
+    batches.sort_by_key(|batch| Reverse(batch.sequence));
+    let mut replaced = HashSet::new();
+    batches.retain(|batch| match batch.source.kind {
+        _ if batch.withdrawn.is_some() => true,
+        BatchKind::Replace => !replaced.insert(batch.source.graph.clone()),
+        BatchKind::Add => batch.source.graph.is_some() && replaced.contains(&batch.source.graph),
+        BatchKind::Patch => batch.purged.is_none(),
+    });
+    let open = batches.iter().flat_map(|batch| &batch.chunks).filter_map(|chunk| {
+        chunk.part.map(|part| part.bytes.into()).or_else(|| Some(catalog.files.get(&chunk.file)?.bytes))
+    });
+    let ledger = &catalog.ledger;
+    let volumes = ledger.volumes.iter().filter(|it| it.has_replacements && it.changed_in > ledger.purged_in);
+    let bytes: u64 = open.chain(volumes.flat_map(|it| &it.chunk_files).map(|label| label.bytes)).sum();
+    bytes * catalog.copies.batch as u64 / catalog.nodes.len().max(1) as u64
 }
 
 #[test]
@@ -80,6 +122,7 @@ fn uploads_leave_room_for_a_purge_or_else_most_of_what_there_is() {
         let mut headroom = Headroom {
             version: 1,
             closure_bytes,
+            superseded_bytes: 0,
             disk_bytes: 1600 << 20,
             first_room_bytes: room_bytes,
             taken_bytes: 0,
