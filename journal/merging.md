@@ -27,7 +27,7 @@ The first was my wrong guess: a night's tiny segments then weigh an eighth of th
 | 46 to 55 | 0.6 s | 2.8 MiB | 702 |
 | 91 to 96 | 0.6 s | 2.8 MiB | 508 |
 
-**Not done.** A merge holds its result in memory. After a rebuild the whole closure is merged and copied once more, and a night that
+**Not done.** After a rebuild the whole closure is merged and copied once more, and a night that
 starts at once reads the unmerged stacks.
 
 ## A test that counted the wrong files

@@ -7,3 +7,6 @@ We guessed that these make the peak, and made all of them 16 times smaller on su
 With `--fingerprint-only` it took 40, so the peak lies in what only a full audit does: checking quads, applying the rules again, proving, and reading the chunks. Each figure is one run.
 
 **Next.** Measure those steps apart. A chunk is decoded whole, and gets several lists with an item for each triple.
+
+**Second attempt.** The node's memory over time shows three peaks. Pages of 131,072 terms or entries take it to 55 MiB, applying the rules again to 100, and checking a chunk to 121. A chunk's triples are now looked for in portions,
+after which the audit takes 95 MiB. To reach 48, owners would need smaller pages, and chunks would have to be decoded in parts. Neither was built.

@@ -18,3 +18,7 @@ Two other ways were worked out, and not built:
 `a_rule_that_lists_pairs_and_waits_misses_nothing` check the closures of first runs, resumed ones and nights with deletions.
 
 **Cost.** With equality on, such a rule is joined twice in a round that brings it over about 180 triples, the first time only up to the limit.
+
+## A second attempt, which failed
+We wrote rules of their own for keys of up to 12 properties. The script's 1,000 donors then took 8,015 derivations. But with a list that loops through three members, they did not end in 25 s, nor did those for up to six or nine.
+It would also only move the limit. The stars do not help, since these things are not equal. A mend needs the engine to make a rule of each list, and so do deletions, proofs and audits.

@@ -30,6 +30,27 @@ That is 47 to 69% of the peak, and the aim was 70%. But each client of that scri
 
 Its nodes share the cores, and 0.4 did not collapse there. So it does not tell the two apart.
 
+## Measured again, with release builds
+The machine was as busy as before. `benchmarks.crowd --seconds 10`, one run each:
+
+| | the leader: 30, 1,000 clients | its survivors: 30, 1,000 | versions under the crowd | killed sandboxes |
+|---|---|---|---|---|
+| 0.4 | 942, 831 | 1,435, 1,495 | 7, 3 | 8, 25 |
+| fixed | 958, 1,113 | 994, 1,864 | 2, 1 | 5, 27 |
+
+So the many killed sandboxes came from the development build. The review's script still gives 39 to 62%, and counting by kind shows why. Its node had one core, and used all of it in every phase:
+
+| good answers a second | 30 clients | 1,000 | 30 again |
+|---|--:|--:|--:|
+| the script: look-ups | 393 | 162 | 289 |
+| the script: heavy queries, each worth some 20 look-ups | 15 | 27 | 12 |
+| the script: updates | 12 | 2 | 8 |
+| only look-ups | 1,041 | 805 | 756 |
+| each request of any kind, at random | 108 | 291 | 108 |
+
+Under the crowd that script gets twice the heavy answers. With a fixed mix, a crowd gets 77% of the peak or more.
+
+The review had also seen a node of 1 GiB reach 1,062 MiB and 844 threads, under 400 replacements with blank nodes and then 400 clients of listings. A like load now takes 447 MiB and 270 threads.
+
 ## Left
-- Runs have a lower priority than look-ups, so under a crowd versions come 5 to 25 times more rarely.
-- Some look-ups are refused only after their sandbox has been killed for lack of memory: 350 among the survivors, and 14 with 0.4. A place counts for 4 MiB. Whether a development build's larger sandboxes explain the difference was not measured.
+Runs have a lower priority than look-ups, so under a crowd versions come up to 30 times more rarely, and no update that reads ended within 12 s.
