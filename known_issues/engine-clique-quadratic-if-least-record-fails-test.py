@@ -14,15 +14,22 @@ from rig import check, file, scene, tessera
 
 PREFIXES = "@prefix : <x:> . @prefix math: <http://www.w3.org/2000/10/swap/math#> ."
 CASES = {
-    "the earlier of two, where some have no number": ("?x :from ?a . ?y :from ?b . ?a math:lessThan ?b", lambda n: "'n/a'"),
+    "the earlier of two, where some have no number": (
+        "?x :from ?a . ?y :from ?b . ?a math:lessThan ?b",
+        lambda n: "'n/a'",
+    ),
 }
 
 
 def work(test, failing, size):
     rules = file("own.n3", f"{PREFIXES} {{ ?x :id ?k . ?y :id ?k . {test} }} => {{ ?x = ?y }} .")
-    start = lambda n: n if CONTROL or n % 2 else failing(n)
-    data = file("in.ttl", PREFIXES + "".join(f":r{n} :id 'K' ; :from {start(n)} ; :to {n + 5000} .\n" for n in range(size)))
-    done = tessera("reason", data, "--rules", "owl-horst", "--rules", rules, "--count", "--canonical", "--workers", 1, "--plan")
+    starts = [n if CONTROL or n % 2 else failing(n) for n in range(size)]
+    data = file(
+        "in.ttl", PREFIXES + "".join(f":r{n} :id 'K' ; :from {starts[n]} ; :to {n + 5000} .\n" for n in range(size))
+    )
+    done = tessera(
+        "reason", data, "--rules", "owl-horst", "--rules", rules, "--count", "--canonical", "--workers", 1, "--plan"
+    )
     found = re.search(r"own.n3:\d+ +[\d,]+ +([\d,]+)", done.stderr)
     scene(done.returncode == 0 and found, done.stderr[-300:])
     return int(found[1].replace(",", ""))

@@ -22,7 +22,9 @@ CASES = {
 def work(test, size):
     rules = file("own.n3", f"{PREFIXES} {{ ?x :id ?k . ?y :id ?k . {test} }} => {{ ?x = ?y }} .")
     data = file("in.ttl", PREFIXES + "".join(f":r{n} :id 'K' ; :from {n} ; :to {n + 5000} .\n" for n in range(size)))
-    done = tessera("reason", data, "--rules", "owl-horst", "--rules", rules, "--count", "--canonical", "--workers", 1, "--plan")
+    done = tessera(
+        "reason", data, "--rules", "owl-horst", "--rules", rules, "--count", "--canonical", "--workers", 1, "--plan"
+    )
     found = re.search(r"own.n3:\d+ +[\d,]+ +([\d,]+)", done.stderr)
     scene(done.returncode == 0 and found, done.stderr[-300:])
     return int(found[1].replace(",", ""))
