@@ -38,7 +38,7 @@ pub struct ValidationResult {
     /// Tells apart the results of one constraint and value: the repeated language, the value that it was compared with, or each variable
     /// of a query's solution and its value.
     pub details: Vec<String>,
-    /// The counts and sums of a query's solution, which are not among the details.
+    /// The counts and sums of a query's solution, of which the details have only the variables.
     pub amounts: Vec<Amount>,
     pub messages: Vec<String>,
     /// Where the triples at fault come from. An inferred triple has no origin.
@@ -48,21 +48,21 @@ pub struct ValidationResult {
 /// The constraint of a result, and its terms, of which the first is its target.
 pub(crate) type Identity<'a> = ((&'a str, usize), Vec<&'a str>);
 
-/// A count or a sum that a constraint tests, and the limits that it is tested against. Each is the bits of a double.
+/// A count or a sum that a constraint tests, and the limit towards which it gets better. Each is the bits of a double.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Amount {
     number: u64,
-    limits: Vec<u64>,
+    limit: u64,
     /// Whether it is the result's `sh:value`.
     is_value: bool,
 }
 
 impl Amount {
-    /// How far it has come from an `earlier` one towards a limit. `None` if it has gone elsewhere.
+    /// How far it has come from an `earlier` one towards its limit. `None` if it has gone elsewhere.
     pub(crate) fn progress_from(&self, earlier: &Self) -> Option<f64> {
         let [now, before] = [self, earlier].map(|it| f64::from_bits(it.number));
-        let is_on_the_way = |limit: f64| (limit.min(before)..=limit.max(before)).contains(&now);
-        self.limits.iter().copied().map(f64::from_bits).any(is_on_the_way).then(|| (now - before).abs())
+        let limit = f64::from_bits(self.limit);
+        (limit.min(before)..=limit.max(before)).contains(&now).then(|| (now - before).abs())
     }
 }
 
@@ -186,13 +186,14 @@ fn describe_one(
             let number = if let Term::Literal(it) = term { it.value().parse::<f64>().ok() } else { None };
             match number
                 .filter(|it| it.is_finite())
-                .map(|it| (it.to_bits(), sparql.query.limits_of(variable)))
+                .and_then(|it| Some([it, sparql.query.limit_of(variable)?]))
             {
-                Some((number, limits)) if !limits.is_empty() => {
-                    let limits = limits.into_iter().map(f64::to_bits).collect();
-                    result.amounts.push(Amount { number, limits, is_value: variable.as_str() == "value" });
+                Some(both) => {
+                    result.details.push(variable.to_string());
+                    let [number, limit] = both.map(f64::to_bits);
+                    result.amounts.push(Amount { number, limit, is_value: variable.as_str() == "value" });
                 }
-                _ => result.details.extend([variable.to_string(), term.to_string()]),
+                None => result.details.extend([variable.to_string(), term.to_string()]),
             }
         }
         result.severity = sparql.severity.clone().unwrap_or(result.severity);

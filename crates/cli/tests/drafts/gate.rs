@@ -205,20 +205,35 @@ fn a_count_that_comes_nearer_to_its_limit_is_no_new_violation() {
     let site = Site::start(1);
     site.update("", "INSERT DATA { :tube :donor 1, 2, 3 ; :most 1 ; :least 6 }");
     let (fewer, more) = ("DELETE DATA { :tube :donor 3 }", "INSERT DATA { :tube :donor 3, 4 }");
-    // (what is selected, the condition, whether fewer are better)
-    for (selected, condition, is_too_many) in [
-        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) > 1)", true),
-        ("COUNT(?d) AS ?value", "HAVING(COUNT(?d) != 6)", false),
-        ("SUM(?d) AS ?n", "HAVING(!(SUM(?d) <= ?most))", true),
-        ("COUNT(*) AS ?n", "HAVING(?least > COUNT(*))", false),
-        ("COUNT(?d) AS ?n", "", true),
+    // (what is selected, the condition, whether fewer and whether more are refused)
+    for (selected, condition, expected) in [
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) > 1)", [false, true]),
+        ("COUNT(?d) AS ?value", "HAVING(COUNT(?d) != 6)", [true, false]),
+        ("SUM(?d) AS ?n", "HAVING(!(SUM(?d) <= ?most))", [false, true]),
+        ("COUNT(*) AS ?n", "HAVING(?least > COUNT(*))", [true, false]),
+        ("COUNT(?d) AS ?n", "", [false, true]),
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) < 0 || COUNT(?d) > ?most)", [true, true]),
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) > 0 && COUNT(?d) * 2 < 10)", [true, true]),
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(DISTINCT ?d) < 5)", [true, true]),
     ] {
         let pattern = "$this <x:donor> ?d ; <x:most> ?most ; <x:least> ?least";
         let query =
             format!("SELECT $this ({selected}) {{ {pattern} }} GROUP BY $this ?most ?least {condition}");
         site.set_shapes("", &format!(":S sh:targetNode :tube ; sh:sparql [ sh:select '{query}' ] ."));
-        let (better, worse) = if is_too_many { (fewer, more) } else { (more, fewer) };
-        assert_eq!([site.refuses(worse), site.refuses(better)], [true, false], "{query}");
-        site.update("", "DELETE DATA { :tube :donor 4 }; INSERT DATA { :tube :donor 3 }");
+        for (edit, is_refused) in [fewer, more].into_iter().zip(expected) {
+            assert_eq!(site.refuses(edit), is_refused, "{query}: {edit}");
+            site.update("", "DELETE DATA { :tube :donor 4 }; INSERT DATA { :tube :donor 3 }");
+        }
     }
+}
+
+#[test]
+fn one_count_excuses_no_other() {
+    let site = Site::start(1);
+    let [refusers, minors] = ["refusers", "minors"]
+        .map(|it| format!("{{ SELECT $this (COUNT(*) AS ?{it}) {{ $this <x:{it}> [] }} GROUP BY $this }}"));
+    let query = format!("SELECT $this ?refusers ?minors {{ {refusers} UNION {minors} }}");
+    site.set_shapes("", &format!(":S sh:targetNode :study ; sh:sparql [ sh:select '{query}' ] ."));
+    site.update("", "INSERT DATA { :study :refusers :ann }");
+    assert!(site.refuses("DELETE DATA { :study :refusers :ann }; INSERT DATA { :study :minors :kim }"));
 }

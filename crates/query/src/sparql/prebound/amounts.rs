@@ -6,34 +6,35 @@ use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, Gra
 use super::{PreboundQuery, Subtree};
 
 impl PreboundQuery {
-    /// The limits that the query tests the count or sum in this variable against. One that comes from the data is infinite, on the
-    /// side where the test fails. There are none for any other variable.
-    pub fn limits_of(&self, name: &Variable) -> Vec<f64> {
-        let (name, mut limits, mut is_tested) = (self.source_of(name), Vec::new(), false);
-        let aggregate = self.parts().find_map(|part| match part {
+    /// The number towards which the count or sum in this variable gets better by every test of the query. It is infinite unless the
+    /// query asks for one exact number. `None` for any other variable, or if the tests disagree or are not understood.
+    pub fn limit_of(&self, name: &Variable) -> Option<f64> {
+        let name = self.source_of(name);
+        let (_, aggregate) = self.parts().find_map(|part| match part {
             Subtree::Pattern(GraphPattern::Group { aggregates, .. }) => {
                 aggregates.iter().find(|it| it.0 == *name)
             }
             _ => None,
-        });
-        let is_count = match aggregate.map(|it| &it.1) {
-            Some(AggregateExpression::FunctionCall { name: AggregateFunction::Sum, .. }) => false,
-            Some(
-                AggregateExpression::FunctionCall { name: AggregateFunction::Count, .. }
-                | AggregateExpression::CountSolutions { .. },
-            ) => true,
-            _ => return limits,
+        })?;
+        let is_count = match aggregate {
+            AggregateExpression::FunctionCall { name: AggregateFunction::Sum, .. } => false,
+            AggregateExpression::FunctionCall { name: AggregateFunction::Count, .. }
+            | AggregateExpression::CountSolutions { .. } => true,
+            AggregateExpression::FunctionCall { .. } => return None,
         };
+        let (mut limits, mut are_groups_tested) = (Vec::new(), false);
         for part in self.parts() {
-            if let Subtree::Pattern(GraphPattern::Filter { expr, .. }) = part {
-                is_tested |=
-                    Subtree::Expression(expr).mentioned().iter().any(|it| self.source_of(it) == name);
-                self.add_limits(name, expr, true, &mut limits);
+            let Subtree::Pattern(GraphPattern::Filter { expr, inner }) = part else { continue };
+            let mut below = Subtree::Pattern(inner).descendants();
+            if below.any(|it| matches!(it.0, Subtree::Pattern(GraphPattern::Group { .. }))) {
+                are_groups_tested = true;
+                self.add_limits(name, expr, true, &mut limits)?;
             }
         }
         // A group ends with its last row.
-        limits.extend((is_count && !is_tested).then_some(0.0));
-        limits
+        limits.extend((is_count && !are_groups_tested).then_some(0.0));
+        limits.dedup();
+        limits.pop().filter(|_| limits.is_empty())
     }
 
     /// The variable of which `name` is only a copy, or else itself.
@@ -49,29 +50,51 @@ impl PreboundQuery {
         })
     }
 
+    /// Whether an `expression` has the variable `name`, or one that is computed from it.
+    fn depends_on(&self, expression: &Expression, name: &Variable) -> bool {
+        let mut used = Vec::from_iter(Subtree::Expression(expression).mentioned());
+        for part in self.parts() {
+            if let Subtree::Pattern(GraphPattern::Extend { variable, expression, .. }) = part
+                && used.contains(&variable)
+            {
+                used.extend(Subtree::Expression(expression).mentioned());
+            }
+        }
+        used.contains(&name)
+    }
+
     /// For a `test` that gives a solution if it comes out as `wanted`.
-    fn add_limits(&self, name: &Variable, test: &Expression, wanted: bool, limits: &mut Vec<f64>) {
+    fn add_limits(
+        &self,
+        name: &Variable,
+        test: &Expression,
+        wanted: bool,
+        limits: &mut Vec<f64>,
+    ) -> Option<()> {
         use Expression::{And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Not, Or};
-        let (more, less, is_ordered) = match test {
+        let (more, less) = match test {
+            _ if !self.depends_on(test, name) => return Some(()),
             Not(inner) => return self.add_limits(name, inner, !wanted, limits),
             And(one, other) | Or(one, other) => {
-                self.add_limits(name, one, wanted, limits);
+                self.add_limits(name, one, wanted, limits)?;
                 return self.add_limits(name, other, wanted, limits);
             }
             Greater(more, less) | GreaterOrEqual(more, less) | Less(less, more) | LessOrEqual(less, more) => {
-                (more, less, true)
+                (more, less)
             }
-            Equal(one, other) if !wanted => (one, other, false),
-            _ => return,
+            Equal(one, other) if !wanted => (one, other),
+            _ => return None,
         };
-        for (own, other, is_too_high) in [(more, less, wanted), (less, more, !wanted)] {
-            if matches!(&**own, Expression::Variable(it) if self.source_of(it) == name) {
-                let far = if is_too_high { f64::NEG_INFINITY } else { f64::INFINITY };
-                limits.extend(match &**other {
-                    Expression::Literal(limit) => limit.value().parse().ok(),
-                    _ => is_ordered.then_some(far),
-                });
-            }
-        }
+        let (own, other, is_too_high) =
+            if self.depends_on(more, name) { (more, less, wanted) } else { (less, more, !wanted) };
+        let is_plain = matches!(&**own, Expression::Variable(it) if self.source_of(it) == name);
+        limits.push(match (test, &**other) {
+            _ if !is_plain || self.depends_on(other, name) => return None,
+            (Equal(..), Expression::Literal(exact)) => exact.value().parse().ok()?,
+            (Equal(..), _) => return None,
+            _ if is_too_high => f64::NEG_INFINITY,
+            _ => f64::INFINITY,
+        });
+        Some(())
     }
 }
