@@ -298,3 +298,24 @@ fn a_deletion_is_a_retry_whatever_has_been_protected_since() {
         assert_eq!(site.select("", "?x :p 1"), "a");
     }
 }
+
+#[test]
+fn an_update_whose_solutions_do_not_show_which_share_a_drawn_value_needs_a_review() {
+    let site = Site::start(1);
+    let arm = |role| format!("{{ {{ ?d a :Donor BIND(UUID() AS ?new) }} ?s {role} ?d }}");
+    for (pattern, edit) in [
+        (
+            "{ ?d a :Donor OPTIONAL { ?d :apartFor ?s } BIND(UUID() AS ?new) } ?s :from ?d".into(),
+            "INSERT DATA { :ann :apartFor :s1, :s2 }",
+        ),
+        (
+            arm(":from") + " UNION " + &arm(":to"),
+            "DELETE DATA { :s2 :from :ann }; INSERT DATA { :s2 :to :ann }",
+        ),
+    ] {
+        site.update("", "DROP ALL; INSERT DATA { :ann a :Donor . :s1 :from :ann . :s2 :from :ann }");
+        site.update("--draft edit", &format!("INSERT {{ ?s :alias ?new }} WHERE {{ {pattern} }}"));
+        site.update("", edit);
+        assert!(site.refusal_of("edit").is_some_and(|it| it.contains("--if-match")), "{pattern}");
+    }
+}

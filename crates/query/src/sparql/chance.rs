@@ -41,14 +41,22 @@ struct Chance {
     drawn: IndexMap<Variable, Expression>,
     /// Those, and all others that go into them, or tell which solutions share a value.
     involved: IndexSet<Variable>,
+    /// Whether a join may give one value to several solutions.
+    is_shared: bool,
+    /// Whether a variable is drawn in several places.
+    is_repeated: bool,
 }
 
 impl Chance {
     /// `None` if chance may also decide which solutions there are, or if the solutions do not show all that is involved.
     fn of(pattern: &GraphPattern) -> Option<Self> {
+        if !Subtree::Pattern(pattern).is_volatile() {
+            return Some(Self::default());
+        }
         let mut rest = pattern.clone();
         let chance = Self::take_from(&mut rest)?;
-        (!chance.reaches(Subtree::Pattern(&rest))).then_some(chance)
+        let is_unclear = chance.is_shared && chance.is_repeated;
+        (!is_unclear && !chance.reaches(Subtree::Pattern(&rest))).then_some(chance)
     }
 
     fn reaches(&self, part: Subtree) -> bool {
@@ -57,6 +65,7 @@ impl Chance {
 
     /// False if the variable is drawn in another way too, since a solution does not show in which.
     fn draws(&mut self, variable: &Variable, how: &Expression) -> bool {
+        self.is_repeated |= self.drawn.contains_key(variable);
         self.drawn.entry(variable.clone()).or_insert_with(|| how.clone()) == how
     }
 
@@ -66,11 +75,16 @@ impl Chance {
         let joins = !matches!(pattern, GraphPattern::Union { .. } | GraphPattern::Minus { .. });
         let parts = parts_mut(pattern).0;
         let joins = joins && parts.len() > 1;
+        let scopes = Vec::from_iter(parts.iter().filter(|_| joins).map(|part| in_scope(part)));
         for part in parts {
-            let Self { drawn, mut involved } = Self::take_from(part)?;
-            // A join may give one value to several solutions. The solution for which it was drawn tells which those are.
+            let Self { drawn, mut involved, is_shared, is_repeated } = Self::take_from(part)?;
+            chance.is_shared |= is_shared || joins && !drawn.is_empty();
+            chance.is_repeated |= is_repeated;
+            // The solution for which a value was drawn tells which ones share it, unless the join binds more of its variables.
             if joins && !drawn.is_empty() {
-                part.on_in_scope_variable(|variable| _ = involved.insert(variable.clone()));
+                let is_joined = |variable: &Variable| scopes.iter().all(|it| it.contains(variable));
+                (!optional_variables(part).iter().any(is_joined)).then_some(())?;
+                involved.extend(in_scope(part));
             }
             drawn.iter().all(|(variable, how)| chance.draws(variable, how)).then_some(())?;
             chance.involved.extend(involved);
@@ -94,6 +108,27 @@ impl Chance {
     }
 }
 
+fn in_scope(pattern: &GraphPattern) -> IndexSet<Variable> {
+    let mut variables = IndexSet::new();
+    pattern.on_in_scope_variable(|variable| _ = variables.insert(variable.clone()));
+    variables
+}
+
+/// Those that an `OPTIONAL`, a `UNION` or an `UNDEF` may leave unbound.
+fn optional_variables(pattern: &GraphPattern) -> Vec<Variable> {
+    let own = |(part, _)| match part {
+        Subtree::Pattern(GraphPattern::LeftJoin { left, right, .. }) => &in_scope(right) - &in_scope(left),
+        Subtree::Pattern(GraphPattern::Union { left, right }) => &in_scope(right) ^ &in_scope(left),
+        Subtree::Pattern(table @ GraphPattern::Values { bindings, .. })
+            if bindings.iter().flatten().any(Option::is_none) =>
+        {
+            in_scope(table)
+        }
+        _ => IndexSet::new(),
+    };
+    Subtree::Pattern(pattern).descendants().flat_map(own).collect()
+}
+
 /// The text of the term that a variable of the `WHERE` is bound to.
 pub(super) type Solution<'a> = &'a dyn Fn(&Variable) -> Option<Vec<u8>>;
 
@@ -102,7 +137,7 @@ pub(super) struct Deciding(Vec<(Variable, bool)>);
 
 impl Deciding {
     pub fn of(template: &[QuadPattern], pattern: &GraphPattern) -> Option<Self> {
-        let Chance { drawn, mut involved } = Chance::of(pattern)?;
+        let Chance { drawn, mut involved, .. } = Chance::of(pattern)?;
         for QuadPattern { subject, predicate, object, graph_name } in template {
             for place in [subject, &predicate.clone().into(), object] {
                 if let TermPattern::Variable(variable) = place {
