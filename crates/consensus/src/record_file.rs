@@ -32,6 +32,9 @@ impl RecordFile {
         let file = disk::watched(|| disk::create(File::options().read(true).truncate(true), &draft))?;
         let mut created = Self { path: path.to_owned(), file, bytes: 0, hash: Xxh3::new() };
         created.append(records).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        if path.file_stem().is_some_and(|name| name == "history") {
+            tessera_failpoints::failpoint("history-before-rename");
+        }
         tessera_failpoints::failpoint("catalog-before-rename");
         disk::watched(|| fs::rename(draft, path))?;
         disk::sync_folder(path.parent().expect("the file is in a directory"))?;

@@ -184,13 +184,14 @@ fn a_crash_at_any_step_of_the_conversion_loses_nothing() {
     // The two files of the identity, the log, the same again for the new group of voters, and the two history files.
     for step in 1..=8 {
         let mut cluster = unpacked("restored", 1);
-        cluster.start_node(0, &[("TESSERA_FAILPOINTS", &format!("catalog-before-rename=crash@{step}"))]);
+        // The history is converted beside the founding, so it is held back until its turn.
+        let failpoints = match step {
+            ..=6 => format!("catalog-before-rename=crash@{step},history-before-rename=sleep:3600000"),
+            _ => format!("history-before-rename=crash@{}", step - 6),
+        };
+        cluster.start_node(0, &[("TESSERA_FAILPOINTS", &failpoints)]);
         assert_eq!(cluster.wait_for_exit(0).code(), None);
-        // The history is converted beside the founding, so either may have the last steps.
-        let log = cluster.log(0);
-        let is_founding = log.contains("founding a new group") && !log.contains("started a Raft instance");
-        let is_under_way = !unconverted(&cluster.data(0)).is_empty() || step > 5 && is_founding;
-        assert!(is_under_way, "step {step} is one of the conversion");
+        assert!(!unconverted(&cluster.data(0)).is_empty(), "step {step} is one of the conversion");
         start(&mut cluster);
         assert_answers(&cluster, answers(&cluster));
         assert_converted(&cluster);
