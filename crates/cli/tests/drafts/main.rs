@@ -9,6 +9,8 @@ mod histories;
 mod isolation;
 mod keeping;
 mod live_writes;
+mod mixed_histories;
+mod mixed_model;
 mod nights;
 mod protection;
 mod publishing;
