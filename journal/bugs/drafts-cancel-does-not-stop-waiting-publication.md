@@ -7,5 +7,6 @@
 **Cause.** A publication had come to outlast its request, and only the cancelling of a run ended it.
 
 **Fix.** The catalog counts a draft's cancellations. A publication that began under a lower count is refused at its place in the log, on whichever node it runs.
+An independent test of that fix found that a cancelled run was a 503 while a node was down, so the command began again by itself. It is now always a 409.
 
 **Test.** `a_publication_is_stopped_even_while_it_has_no_run` in `cli/tests/drafts/live_writes.rs`.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tessera_rules::RuleFile;
 
-use crate::{Catalog, Rules};
+use crate::{Catalog, Report, Rules, RunState};
 
 /// Goes up with each release under which the same batches and rules may give another closure, or that mends a built-in set.
 pub const EDITION: u8 = 3;
@@ -31,6 +31,17 @@ impl Catalog {
     /// Whether the next version must be built from the batches.
     pub(crate) fn is_rebuild_due(&self) -> bool {
         self.main.has_old_labels || self.is_outdated(self.latest().version)
+    }
+
+    /// Whether no change is waiting, but the rebuild after an upgrade has failed. A draft's closure is built from the batches too, and may take its place.
+    pub fn is_only_rebuild_missing(&self) -> bool {
+        let has_failed = |it: &Arc<Report>| {
+            it.version == self.next_version()
+                && matches!(it.state, RunState::Failed(_) | RunState::Runaway(_))
+        };
+        (self.is_outdated(self.latest().version) && self.has_all_changes(self.latest().version))
+            && self.main.rules == renewed(self.rules_of(self.latest()))
+            && self.reports.values().any(has_failed)
     }
 
     /// For voters that have restarted. Throws away the unpublished work of another edition.

@@ -249,6 +249,9 @@ impl Publication<'_> {
             )));
         }
         let Some(kept) = KeptUpdate::of(update)? else { return Ok(()) };
+        if position == 0 && catalog.is_outdated(latest) {
+            return cannot_tell("no run since the upgrade has succeeded in making the input");
+        }
         match self.try_on(self.closure_before(position).await?, (id, record), &kept).await? {
             Effect::Same => Ok(()),
             Effect::LeftToChance => cannot_tell("chance decides the solutions"),

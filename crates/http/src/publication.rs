@@ -63,6 +63,8 @@ impl Publication<'_> {
         let may_publish = |count| count == changes || is_waiting();
         let mut tries = Tries::default();
         let outcome = self.keep_trying(&mut tries, &may_publish).await;
+        // A client that was asked to come back would begin again.
+        let outcome = outcome.map_err(|problem| self.check_not_cancelled().err().unwrap_or(problem));
         if let Some(job) = tries.job {
             job.close().await;
         }
@@ -113,7 +115,12 @@ impl Publication<'_> {
     }
 
     fn check_not_cancelled(&self) -> Result<(), Problem> {
-        let is_cancelled = self.node.consensus.local().draft(self.name)?.cancellations > self.cancellations;
+        let is_cancelled = self
+            .node
+            .consensus
+            .local()
+            .draft(self.name)
+            .is_ok_and(|it| it.cancellations > self.cancellations);
         if is_cancelled { Err(self.refusal("its publication was cancelled")) } else { Ok(()) }
     }
 
@@ -167,7 +174,9 @@ impl Publication<'_> {
     }
 
     async fn finish_live_work(&self) -> Result<(), Error> {
-        publish_waiting(self.node).await?;
+        // The draft may be what mends the data.
+        let may_go_first = || self.node.consensus.local().is_only_rebuild_missing();
+        publish_waiting(self.node).await.or_else(|error| if may_go_first() { Ok(()) } else { Err(error) })?;
         match self.node.consensus.local().main.run.as_ref().map(|run| run.id) {
             Some(run) => until_ended(self.node, run).await.map(drop),
             None => Ok(()),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Dataset;
 use crate::Slot::Live;
-use crate::{Batch, Catalog, Refusal, RulesId, RunState, Slot};
+use crate::{Batch, Catalog, Refusal, Report, RulesId, RunState, Slot};
 
 /// Stands for the closure of a dataset whose run has failed.
 pub(super) const NO_CLOSURE: u64 = u64::MAX;
@@ -78,6 +78,22 @@ impl Catalog {
         for (name, dataset) in &self.datasets.clone() {
             if dataset.is_failing() && dataset.tried.is_some() && self.may_be_mended(dataset) {
                 self.dataset_mut(name).tried = None;
+            }
+        }
+    }
+
+    /// Spares the waiting `draft` a second try of the failed datasets that it has not mended.
+    pub(crate) fn stage_failures_of(&mut self, draft: &str) {
+        for (name, dataset) in self.datasets.clone().iter().filter(|(_, it)| it.is_failing()) {
+            if let Some(last) =
+                self.current_part(draft, dataset).and_then(|it| it.reports.values().last().cloned())
+                && let RunState::Failed(why) | RunState::Runaway(why) = &last.state
+            {
+                let report = Report { version: self.next_version(), ..Report::clone(&last) };
+                let (run, tried) = (self.new_run_id(), self.to_be_tried(dataset));
+                let own = self.dataset_mut(name);
+                (own.staged, own.error) = (Some(NO_CLOSURE), why.clone());
+                (own.tried, own.last_run) = (Some(tried), Some((run, report.into())));
             }
         }
     }

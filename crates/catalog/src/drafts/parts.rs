@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::scratch::{MARK, Scratch, ScratchDataset};
 use super::{DRAFTS_MAX, Draft, Preview};
-use crate::{Catalog, Refusal};
+use crate::{Catalog, Refusal, RunState};
 
 /// Of all drafts together. The rest of the room for scratch drafts is left to updates.
 const PARTS_MAX: usize = DRAFTS_MAX / 2;
@@ -91,6 +91,7 @@ impl Catalog {
             Some(known) => Draft::clone(known),
             None => self.new_part(name, &own_name, dataset.is_none().then_some(inherited))?,
         };
+        own.reports.retain(|_, it| !matches!(it.state, RunState::Failed(_) | RunState::Runaway(_)));
         let has_moved = own.base != whole.base;
         for (_, change) in whole.changes.range(own.changes.len()..inherited) {
             own.push_shared(change.clone());
@@ -124,12 +125,15 @@ impl Catalog {
         Ok(own)
     }
 
-    /// The closure that a `dataset` has after all the changes of the draft `name`, if a run has made it.
-    pub(crate) fn dataset_after(&self, name: &str, dataset: &crate::Dataset) -> Option<&Arc<Preview>> {
+    /// The part of the draft `name` for a `dataset`, if it has that draft's base and all its changes.
+    pub(crate) fn current_part(&self, name: &str, dataset: &crate::Dataset) -> Option<&Draft> {
         let whole = self.draft(name).ok()?;
         let part = self.draft(&DraftPart::Dataset(dataset.definition.name.clone()).name_in(name)).ok()?;
-        let number =
-            self.closure_of_draft(part, Some(whole.changes.len())).filter(|_| part.base == whole.base)?;
-        self.previews.get(&number)
+        ((part.base, part.changes.len()) == (whole.base, whole.changes.len())).then_some(part)
+    }
+
+    /// Its closure, if a run has made that.
+    pub(crate) fn dataset_after(&self, name: &str, dataset: &crate::Dataset) -> Option<&Arc<Preview>> {
+        self.previews.get(&self.closure_of_draft(self.current_part(name, dataset)?, None)?)
     }
 }

@@ -134,8 +134,10 @@ impl Catalog {
         (self.main.next_draft, self.main.next_preview) = (Some(published.clone()), preview);
         let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
         let run = self.add_report(report);
-        self.main.run = Some(Run::new(run));
+        self.renew_rules();
+        self.main.run = Some(Run { rebuilds_datasets: self.is_rebuild_due(), ..Run::new(run) });
         self.stage_parts_of(&published.name);
+        self.stage_failures_of(&published.name);
         let Some(version) = self.advance_publication(at_ms) else { return Ok(Outcome::Run(run)) };
         job.into_iter().for_each(|job| self.close(job));
         Ok(Outcome::Version(version))
@@ -167,7 +169,7 @@ impl Catalog {
         if !published.forced {
             self.check_withdrawals(&published.name)?;
         }
-        let is_quiet = self.purge.is_none() && !self.has_news();
+        let is_quiet = self.purge.is_none() && (!self.has_news() || self.is_only_rebuild_missing());
         let is_current = draft.base == self.latest().version && draft.base_through() == self.last_sequence;
         match is_quiet && is_current && self.closure_of_draft(draft, None) == Some(preview) {
             true => Ok(()),

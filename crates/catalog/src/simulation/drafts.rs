@@ -9,12 +9,14 @@ use tessera_rules::RuleFile;
 use super::node::Process;
 use super::promises::{check_facts, ensure, held_by};
 use super::world::{Broken, State, World};
-use crate::{Catalog, Command, DraftChange, PublishedDraft, Purpose, ToDraft};
+use crate::{Catalog, Command, Draft, DraftChange, DraftPart, PublishedDraft, Purpose, ToDraft};
 
 thread_local! {
     pub static PUBLISHED: Cell<usize> = const { Cell::new(0) };
     /// Of the publications that have waited for datasets: how many were given up, and how many made a version.
     pub static WAITED: Cell<[usize; 2]> = const { Cell::new([0; 2]) };
+    /// How many closures of datasets a publication has taken over from the parts of its draft.
+    pub static TAKEN_OVER: Cell<usize> = const { Cell::new(0) };
     pub static CAUGHT_UP: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -25,11 +27,15 @@ pub fn choose(world: &World) -> Option<ToDraft> {
         .then(|| ToDraft { name: (1 + world.below(3)).to_string(), ..ToDraft::default() })
 }
 
+fn listed(catalog: &Catalog) -> impl Iterator<Item = (&String, &Arc<Draft>)> {
+    catalog.drafts.iter().filter(|(_, draft)| draft.whole().is_none())
+}
+
 impl Process {
     pub async fn curate(self) -> Option<()> {
         let (world, view) = (&self.world, self.world.view(self.me.node));
         let is_slow = world.state().has_slow_curators && world.has_clients();
-        let (name, draft) = world.pick(&view.drafts).filter(|_| !is_slow || world.one_in(10))?;
+        let (name, draft) = world.pick(listed(&view)).filter(|_| !is_slow || world.one_in(10))?;
         let to = ToDraft { name: name.clone(), ..ToDraft::default() };
         let run = |rebase, changes| Command::StartDraftRun { draft: name.clone(), rebase, changes, at_ms: 0 };
         let command = match world.below(16) {
@@ -88,7 +94,7 @@ pub async fn catch_up(world: World) {
     while world.has_clients() {
         world.idle(10).await;
         let catalog = world.catalog();
-        let Some((name, draft)) = world.pick(&catalog.drafts) else { continue };
+        let Some((name, draft)) = world.pick(listed(&catalog)) else { continue };
         let preview = catalog.closure_of_draft(draft, None);
         if let Some(preview) = preview.filter(|_| catalog.has_caught_up(draft)) {
             let draft = PublishedDraft { name: name.clone(), id: draft.id, ..PublishedDraft::default() };
@@ -109,6 +115,22 @@ pub async fn catch_up(world: World) {
         world
             .propose(Command::StartDraftRun { draft: name.clone(), rebase: false, changes: None, at_ms: 0 })
             .await;
+    }
+}
+
+/// Has the parts of drafts run, and so catch up.
+pub async fn run_parts(world: World) {
+    while world.has_clients() {
+        world.idle(5).await;
+        let catalog = world.catalog();
+        let Some((name, draft)) = world.pick(listed(&catalog)) else { continue };
+        let datasets = catalog.datasets_changed_by(draft).into_iter().cloned().map(DraftPart::Dataset);
+        let first = world.one_in(4).then(|| DraftPart::First(1 + world.below(draft.changes.len())));
+        for part in datasets.chain(first) {
+            let draft = part.name_in(name);
+            world.propose(Command::OpenDraftPart { draft: name.clone(), part }).await;
+            world.propose(Command::StartDraftRun { draft, rebase: false, changes: None, at_ms: 0 }).await;
+        }
     }
 }
 
@@ -139,10 +161,18 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
                 DraftChange::Rules(own) => rules = own,
             }
         }
+        if let Some(definition) = draft.dataset().map(|name| &now.datasets[name].definition) {
+            batches.retain(|batch| definition.graphs.covers(&super::datasets::graph_of(batch)));
+            // A part takes the live rules that wait for a run. Those are checked when it is published.
+            rules = &preview.files.rules;
+        }
         check_facts(state, *number, &batches, rules.len())?;
         CAUGHT_UP.set(CAUGHT_UP.get() + usize::from(now.has_caught_up(draft)));
     }
-    for (name, draft) in before.drafts.iter().filter(|(name, _)| !now.drafts.contains_key(*name)) {
+    for (name, draft) in listed(before).filter(|(name, _)| !now.drafts.contains_key(*name)) {
+        let made = before.datasets.values().filter_map(|it| before.dataset_after(name, it));
+        let taken = made.filter(|part| now.latest_closures().any(|it| *it == part.files));
+        TAKEN_OVER.set(TAKEN_OVER.get() + taken.count());
         let own = BTreeSet::from_iter(draft.contents().batches.into_iter().map(|(id, _)| id));
         let is_published = now.latest().version > before.latest().version;
         let is_accounted_for = match command {

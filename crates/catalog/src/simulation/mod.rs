@@ -118,6 +118,20 @@ fn no_order_of_events_with_drafts_that_wait_for_datasets_breaks_a_promise() {
 }
 
 #[test]
+fn no_order_of_events_with_parts_of_drafts_breaks_a_promise() {
+    explore(|seed| {
+        let sim = Sim::with_drafts(seed, seed.is_multiple_of(4), seed % 2 == 1);
+        sim.world.spawn(None, datasets::operate(sim.world.clone()));
+        sim.world.spawn(None, drafts::catch_up(sim.world.clone()));
+        sim.world.spawn(None, drafts::run_parts(sim.world.clone()));
+        sim.world.state().has_slow_curators = !seed.is_multiple_of(3);
+        sim
+    });
+    println!("{} closures of datasets were taken over", drafts::TAKEN_OVER.get());
+    assert!(drafts::TAKEN_OVER.get() >= seeds().count() / 50, "parts must get as far as being published");
+}
+
+#[test]
 fn planted_bugs_of_sealing_are_caught() {
     for bug in ["stale-seal", "unchecked-sealed-id"] {
         PLANTED.set(bug);

@@ -1,5 +1,6 @@
 //! What release 0.4 has left behind opens whole, and nothing is built on its closures. `data-0.4/make.py` tells the stories.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use tessera_testkit::cluster::{Cluster, retried};
@@ -163,4 +164,24 @@ fn its_cliques_of_blank_nodes_keep_their_names_until_a_patch_renames_them() {
         }
         assert_eq!(copy, export());
     }
+}
+
+#[test]
+fn a_draft_mends_the_data_for_which_the_rebuild_fails() {
+    let mut cluster = unpacked_from("0.4", "overlong", 1);
+    start(&mut cluster);
+    let genes =
+        || BTreeSet::from_iter(cluster.tessera(&["export", "--dataset", "genes"]).lines().map(str::to_owned));
+    let before = genes();
+    refused(&cluster, &["run"], 1, "digits");
+    let reading = "DELETE WHERE { GRAPH <x:doses> { <http://example.org/bob> ?p ?o } }";
+    cluster.tessera(&["update", "--draft", "mend", reading]);
+    refused(&cluster, &["draft", "publish", "mend"], 2, "--if-match 1");
+    cluster.tessera(&["draft", "publish", "mend", "--if-match", "1"]);
+    assert_eq!(cluster.tessera(&["export"]).matches("/twice>").count(), 1);
+    assert_eq!(genes(), before);
+    let reports = (1..20).map(|run| cluster.get(0, &format!("/runs/{run}")).json());
+    let mut of_genes = reports.filter(|it| it["dataset"] == "genes" && it["version"] == 2);
+    assert_eq!(of_genes.next().unwrap()["from_batches"], true);
+    cluster.tessera(&["verify"]);
 }

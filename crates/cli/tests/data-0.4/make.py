@@ -20,6 +20,8 @@ third: Any = import_module("make")
 FOURTH_RELEASE, THIRD_RELEASE = third.BINARY, os.path.abspath(sys.argv[3])
 GENES = "http://example.org/genes"
 FILES = {
+    "doses.ttl": f":ann :dose 2 . :bob :dose {'9' * 1200} .",
+    "double.srl": "RULE { ?x :twice ?m } WHERE { ?x :dose ?n SET(?m := 2 * ?n) }",
     "people.ttl": "".join(f"_:a{n} owl:sameAs _:b{n}, _:c{n} ; :number {n} ." for n in range(20)),
     "chain.ttl": """:r owl:propertyChainAxiom (:t :u) ; rdfs:range :Item .
         :A a owl:Class ;
@@ -109,6 +111,16 @@ def cliques(cluster: Any) -> None:
     (cluster.folder / "answers.json").write_text(json.dumps({path: cluster.get(path)}))
 
 
+def overlong(cluster: Any) -> None:
+    """A number that 0.4 has left out of a rule, and for which the rebuild fails. It is in a protected graph."""
+    cluster.run("init", "--nodes", "1", "--rules", "rdfs", "--rules", "double.srl")
+    cluster.run("dataset", "create", "genes", "--graphs", GENES)
+    cluster.ingest("release-1.ttl", "--graph", GENES)
+    cluster.ingest("doses.ttl", "--graph", "x:doses")
+    cluster.run("run")
+    cluster.run("admin", "protect", "x:doses")
+
+
 def main() -> None:
     os.environ["TESSERA_VOLUME_RECORDS"] = "3"
     with tempfile.TemporaryDirectory() as scratch:
@@ -119,6 +131,7 @@ def main() -> None:
             (curated, 3, FOURTH_RELEASE),
             (crashed, 3, FOURTH_RELEASE),
             (cliques, 1, FOURTH_RELEASE),
+            (overlong, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
             third.BINARY = binary

@@ -101,3 +101,21 @@ fn a_publication_is_stopped_even_while_it_has_no_run() {
     assert_eq!(site.latest(), 0);
     site.ok(&publish, "");
 }
+
+#[test]
+fn a_cancelled_publication_is_not_asked_to_come_back_while_a_node_is_down() {
+    let mut site = Site(Cluster::stopped(TESSERA, 4));
+    site.environment.push(("TESSERA_FAILPOINTS".into(), "worker-after-round=sleep:3600000".into()));
+    site.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    site.start_all();
+    site.init();
+    site.update("--draft edit --no-wait", "INSERT DATA { :a :p 1 }");
+    site.kill(3);
+    wait_until("the node is down", || site.ask("GET", "/status", "", "").text.contains(r#""live":false"#));
+    std::thread::scope(|scope| {
+        let publisher = scope.spawn(|| site.fails("draft publish edit", ""));
+        wait_until("the draft has a run", || site.json("GET", "/drafts/edit")["running"][0].is_u64());
+        site.ok("run --cancel --draft edit", "");
+        assert!(publisher.join().unwrap().contains("cancelled"));
+    });
+}

@@ -113,6 +113,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /admin/protected", "", "", 200),
     ("get /drafts/edit", "", "", 200),
     ("get /admin/backup", "", "", 200),
+    ("delete /drafts/edit/publish", "", "", 200),
     ("post /drafts/edit/publish", "", "", 200),
     ("post /drafts/edit/publish", "", "", 404),
     ("put /drafts/other", "", "", 200),

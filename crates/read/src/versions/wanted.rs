@@ -143,7 +143,8 @@ fn check_succeeded(catalog: &Catalog, name: &str, run: u64) -> Result<(), Error>
     let problem = format!("run {run}, of draft {}{place}, {why}", draft.whole().map_or(name, |it| it));
     // A client that retried would start the same run again, which is of use only if nodes come back.
     let is_any_away = catalog.nodes.values().any(|node| node.health == Health::Down);
-    Err(if is_any_away || catalog.under_replicated() > 0 {
+    let is_cancelled = catalog.report(run).is_some_and(|it| it.state == RunState::Cancelled);
+    Err(if !is_cancelled && (is_any_away || catalog.under_replicated() > 0) {
         Error::unavailable(problem)
     } else {
         Error::Conflict(problem)

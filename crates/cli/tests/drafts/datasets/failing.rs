@@ -22,8 +22,15 @@ fn a_dataset_whose_run_fails_holds_up_nothing_and_is_unreadable_until_it_is_mend
         &|| site.update("", "INSERT DATA { GRAPH :ward { :ada :is :admitted } }"),
         &|| site.update("", "INSERT DATA { GRAPH :study { :second :name 'kin' } }"),
         &|| {
-            site.update("--draft d", "INSERT DATA { GRAPH :study { :third :name 'kin' } }")
-                + &site.ok("draft publish d", "")
+            site.update("--draft d", "INSERT DATA { GRAPH :study { :third :name 'kin' } }");
+            let attempts =
+                || (0..3).map(|node| site.log(node).matches("an attempt has started").count()).sum::<usize>();
+            let (before, said) = (attempts(), site.ok("draft publish d", ""));
+            // The dataset has had one run, and no second while live writes waited.
+            let run = site.json("GET", "/status")["last_run"].as_u64().unwrap() + 1;
+            let own = site.json("GET", &format!("/runs/{run}"))["attempts"].as_array().unwrap().len();
+            assert!(attempts() - before <= own);
+            said
         },
         &|| site.ok("run --rebuild", ""),
         &|| site.ok("admin purge", ""),
