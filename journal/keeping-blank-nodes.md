@@ -64,3 +64,5 @@ In a dataset the third graph may be hidden, and to ask would tell of it.
 - What other graphs [once held](bugs/input-withdrawal-merges-blank-nodes.md) now counts too, and [a graph of a dataset](bugs/input-dataset-moves-hidden-fact-to-new-release.md) keeps no node.
 - A release that comes by `COPY`, or by a `MOVE` in a dataset, has the staging graph's nodes.
 - Both releases' triples with blank nodes must fit in memory, as one had to before.
+- `MOVE` keeps nodes from one staging graph night after night, but not from a new one each night, as 0.4 did. Withdrawing Monday's `MOVE` would put its nodes back into Monday's graph, while Tuesday's release has them too.
+  Only a refusal of that withdrawal would make it safe, and a blank node belongs to its file.

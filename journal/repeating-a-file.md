@@ -21,7 +21,7 @@ Each leaves the same rows as something that a curator may do. So a file is now a
 An update's record now says which graphs it copies and which it leaves empty. Two cheaper tests were dropped on paper. "The graph is empty" also holds after a curator has corrected a file's only triple, since an insertion
 that names no graph goes to the unnamed one. The rows of the `MOVE` would tell, but a purge erases them.
 
-**What stays.** Without tokens, `DROP` by a job and by a curator are the same request from the same address, and the edit wins. If both the job and a curator have added to a replaced graph, the replacement cannot take back just one of them,
+**What stays.** Without tokens, `DROP` by a job and by a curator are the same request from the same address, so the file is refused. To refuse whenever nothing of a file is left would stop the night after a curator has corrected a very small one. If both the job and a curator have added to a replaced graph, the replacement cannot take back just one of them,
 and it is sent before anything shows whether the job's second file has changed. **The cost:** a job of "replace and add" sends both files on a quiet night, as in 0.4.
 
 **Smaller decisions**

@@ -97,7 +97,11 @@ fn a_graph_that_the_job_has_emptied_is_filled_again_and_one_that_a_curator_has_e
     ] {
         site.ok(&format!("{REPLACE} --again"), &file);
         site.update(sender, update);
-        site.ok(REPLACE, &file);
+        if sender == curator && update.starts_with("DROP") {
+            assert!(site.fails(REPLACE, &file).contains("has emptied its graph"));
+        } else {
+            site.ok(REPLACE, &file);
+        }
         assert_eq!(site.in_the_lab(), expected, "{update}");
     }
 }

@@ -65,11 +65,12 @@ impl<'a> Emptying<'a> {
             .filter(|_| undoing.is_none_or(|all| !all.is_empty()) && (self.graphs.is_empty() || is_unedited))
     }
 
-    /// Its records show only an update that has two rows or more for each of the file's, in its graph and in one other.
+    /// Its records show only an update that deletes, and has two rows for each of the file's, in its graph and in one other.
     fn looks_moved_by_0_4(&self, other: &Batch) -> bool {
         let traces = &other.source.traces;
-        let reach = traces.reach.as_ref().filter(|it| it.removes_from.is_none() && traces.request.is_some());
+        let reach = traces.reach.as_ref().filter(|_| !traces.numbers_by_graph && traces.request.is_some());
         reach.is_some_and(|it| it.graphs.0.len() == 2 && it.graphs.covers(graph_of(self.file)))
+            && other.source.kind == BatchKind::Patch
             && other.triples() >= 2 * self.file.triples()
     }
 }

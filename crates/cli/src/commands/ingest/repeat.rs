@@ -45,6 +45,16 @@ impl Ingest {
             }
             return Ok(true);
         }
+        // That may have been the job after all, which must not succeed without its file.
+        let is_drop = |it: &&ListedBatch| {
+            (it.source.kind, it.batch.triples) == (BatchKind::Replace, 0)
+                && it.source.graph == record.source.graph
+        };
+        let dropped_by = undoing
+            .iter()
+            .find(is_drop)
+            .filter(|_| !upload.is_import && saved.triples > 0 && record.source.kind != BatchKind::Patch);
+        let dropped_by = dropped_by.map(|it| it.batch.batch.clone());
         let (earlier, undoing) = undoing
             .into_iter()
             .partition(|it| taken_back.is_some_and(|repeat| it.batch.sequence < repeat.sequence));
@@ -54,6 +64,11 @@ impl Ingest {
             None => {
                 if let Some((repeat, _)) = taken_back.zip(self.superseding(upload, &record, earlier)?) {
                     self.check_not_withdrawn(upload, &repeat.batch)?;
+                }
+                if let Some(id) = dropped_by {
+                    return Err(bad_input(format!(
+                        "{name} has not changed, and batch {id} has emptied its graph. To load it anew, pass --again. Otherwise leave it out"
+                    )));
                 }
                 self.progress.line(format!(
                     "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
