@@ -11,6 +11,7 @@
 - A text with only the IRI's last part, or with an erased literal's text, is listed as a warning. The command succeeds, but says "purged".
 
 A name counts only where no letter or digit touches it, so `donor-70` is not taken for `donor-7`.
+An independent test of this fix found that this missed Japanese, which has no spaces, so only letters with case count. It also found that the repeated command, with the longer terms added, took the erased term for a misspelling.
 
 **Not chosen.** To delete such terms would take a note about two people from the other one too. To fail for a last part would fail for ever on a namesake, since a batch's id cannot be changed.
 

@@ -60,6 +60,21 @@ pub fn search(client: &Client, terms: &[String], unclear: Option<Unclear>) -> an
             merge(&mut live.terms, terms.clone());
             merge(&mut live.records, records.clone());
         }
+        // An earlier command may have erased it, and named the longer term that is now given too. So it is no misspelling.
+        let is_spelt_out = |term: &str| {
+            let iri = term.strip_prefix('<').and_then(|it| it.strip_suffix('>'));
+            let has_it = |other: &String| {
+                iri.is_some_and(|iri| {
+                    other
+                        .split(iri)
+                        .skip(1)
+                        .any(|rest| !rest.starts_with(|it: char| it.is_ascii_alphanumeric()))
+                })
+            };
+            terms.iter().any(|other| has_it(other) && !live.unknown.contains(other))
+        };
+        let unknown = live.unknown.iter().filter(|term| !is_spelt_out(term)).cloned().collect();
+        let live = Mentions { unknown, ..live };
         return Ok(Found { live, drafts });
     }
 }

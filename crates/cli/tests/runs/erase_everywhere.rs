@@ -204,6 +204,7 @@ fn a_name_that_stays_inside_a_longer_text_is_not_called_erased() {
         ("donor-3.ttl", "", 0, "the record of batch donor-3.ttl\npurged:"),
         ("e", "<x:n> <x:says> 'call Donor-4' .", 0, "\"call Donor-4\"\npurged:"),
         ("f", "<x:donor-5> <x:says> 'I am x:donor-5' . <x:donor-50> <x:in> 1 .", 0, "erased:"),
+        ("g", "<x:n> <x:says> '検体はx:donor-6のもの' .", 1, "stays in \"検体は"),
     ];
     for (number, (batch, text, code, said)) in cases.into_iter().enumerate() {
         let person = format!("<x:donor-{number}>");
@@ -211,4 +212,5 @@ fn a_name_that_stays_inside_a_longer_text_is_not_called_erased() {
         assert_ends(&cluster, &["--grace", "0s", &person], code, said);
     }
     assert_ends(&cluster, &["<x:donor-0>"], 2, "spelt out in \"see x:donor-0.\"");
+    assert_ends(&cluster, &["--grace", "0s", "<x:donor-0>", "\"see x:donor-0.\""], 0, "erased:");
 }

@@ -56,10 +56,9 @@ impl Spellings {
             let (name, likeness) = &self.names[found.pattern()];
             let (before, after) = (&text[..found.start()], &text[found.end()..]);
             let follows_escape = ["\\n", "\\r", "\\t"].iter().any(|escape| before.ends_with(escape));
-            let is_apart = (follows_escape || !before.ends_with(char::is_alphanumeric))
-                && !after.starts_with(char::is_alphanumeric);
-            let goes_on =
-                after.trim_start_matches(['-', '_', '.', '%', '~', '+']).starts_with(char::is_alphanumeric);
+            let is_apart = (follows_escape || !before.ends_with(is_spaced)) && !after.starts_with(is_spaced);
+            let goes_on = after.trim_start_matches(['-', '_', '.', '%', '~', '+']).starts_with(is_spaced)
+                || (!name.ends_with(is_spaced) && after.starts_with(char::is_alphanumeric));
             is_apart
                 .then(|| if goes_on || text[found.range()] != *name { Likeness::Similar } else { *likeness })
         };
@@ -70,6 +69,11 @@ impl Spellings {
     pub fn in_any<'a>(&self, texts: impl IntoIterator<Item = &'a String>) -> Option<Likeness> {
         texts.into_iter().filter_map(|text| self.in_text(text)).max()
     }
+}
+
+/// Whether it is a digit, or a letter with case. Other scripts, such as Japanese, may put no spaces around a name.
+fn is_spaced(character: char) -> bool {
+    character.is_numeric() || character.is_lowercase() || character.is_uppercase()
 }
 
 impl Places {
