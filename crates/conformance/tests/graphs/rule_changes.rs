@@ -16,6 +16,8 @@ use super::{
     upper, varied, workers,
 };
 
+const FURTHER_SEEDS: Range<u64> = 10_000..10_500;
+
 /// Some of the case's rules, which differ from the `last` ones in a few. Now and then their order changes, and with it the
 /// numbers of their relations.
 fn next_rules(case: &Case, last: &[String], rng: &mut Rng) -> Vec<String> {
@@ -52,7 +54,10 @@ fn check_changing_rules(case: &Case) -> Result<(), String> {
             in_portions(history.changeset(), rng.u64(..))
         }));
         // Without one of the rules of equality, the others are plain rules, which write out all that cliques stood for.
-        let swells = !rules.equality && case.closure().count(Form::Expanded) > 2500;
+        // Only among the further seeds are there nights that would then take an exchange for each of millions of matches.
+        let swells = FURTHER_SEEDS.contains(&case.seed)
+            && !rules.equality
+            && case.closure().count(Form::Expanded) > 2500;
         let draw = |rng: &mut Rng| {
             let setting = cramped(case, workers(rng), rng);
             if swells { for_many_matches(setting) } else { setting }
@@ -106,6 +111,6 @@ fn the_upper_layer_follows_its_rules() {
 #[test]
 #[ignore = "takes minutes"]
 fn hundreds_more() {
-    check_the_lower_layer(10_000..10_500);
-    check_the_upper_layer(10_000..10_500);
+    check_the_lower_layer(FURTHER_SEEDS);
+    check_the_upper_layer(FURTHER_SEEDS);
 }
