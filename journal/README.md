@@ -189,6 +189,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [What the gate takes for new](what-is-new.md)
 - [Losses that no node can notice](what-no-disk-knows.md)
 - [Whose blank node is it?](whose-blank-node.md)
+- [Who may discard a draft](whose-draft.md)
 
 ## The code
 - [The manual: tasks, messages, and tests that keep it true](manual.md)

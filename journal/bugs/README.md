@@ -1,11 +1,23 @@
 # The bugs fixed since 0.2
 
-One file for each cause. The names in backquotes are those of the 169 reproductions from the review of 948f3c0. At 111d3c93, after which the program did not change, all of them pass.
+One file for each cause. The names in backquotes are those of reproductions, from the reviews of 0.2 (948f3c0) and 0.4 (80cea84b) and from independent tests. At 111d3c93, all 169 of the first review pass.
 The bugs that are open were found since, or are what a fix has left. They are in [`known_issues/`](../../known_issues/README.md), and the manual [lists them](../../docs/known-issues.md).
 `consensus-sole-voter-heard-a-leader` passes only because its node now waits for a stopped seed;
 a copy that keeps the seed running fails on 0.2 and passes too.
 
-## What the fixes cost
+## What the fixes since 0.4 cost
+The [changelog](../../CHANGELOG.md) has the costs in availability and format, and each entry has its own. The main job has no cost that three runs can show.
+These are seconds from `tessera bench --triples 50M --nodes 6 --workers 4 --nights 2` on a quiet machine of 32 cores: the median and range of three runs of each commit, in turn. All answers were right.
+That job uses no drafts, imports or gzip, which have gained checks that were not timed.
+
+| | 80cea84b | ad2ddfd6 |
+|---|---|---|
+| ingesting | 1.29 (1.26 to 1.34) | 1.30 (1.29 to 1.31) |
+| the first run | 3.66 (3.64 to 3.77) | 3.64 (3.61 to 3.78) |
+| the first night | 0.64 (0.62 to 0.69) | 0.62 (0.62 to 0.64) |
+| the second night | 0.59 (0.58 to 0.62) | 0.61 (0.61 to 0.65) |
+
+## What the fixes since 0.2 cost
 Each entry has its own cost in availability or format. The largest are that [a restart with a dead voter needs an operator](timers-replaced-voters.md),
 that [a cluster takes only as many batches as its memory allows](catalog-memory.md), and that [after lost history a purge may need an operator](unclaimed-chunks.md).
 

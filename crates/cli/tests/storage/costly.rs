@@ -76,7 +76,7 @@ fn a_query_or_an_update_ends_at_its_limits() {
     let long = "a".repeat(500_000);
     let large = [
         format!("BASE <x:{long}> SELECT * {{}} ORDER BY {}", "IRI(?x)".repeat(20_000)),
-        filter("(".repeat(1_000_000)),
+        format!("INSERT {{}} WHERE {{ FILTER {} }}", "(".repeat(1_000_000)),
         filter(huge_text()),
         format!("ASK {{ ?{long} <x:p> 1{} }}", ",1".repeat(2000)),
         format!(
@@ -98,10 +98,13 @@ fn a_query_or_an_update_ends_at_its_limits() {
         format!("DESCRIBE {}", numbered(100_000, |n| format!("<a:{n}>"))),
         format!("INSERT {{}} WHERE {{ FILTER {} }}", nested("(!", "1", ")", 60)),
     ];
+    let deep = [filter("(".repeat(1_000_000))];
     withstands(|cluster| {
-        for (texts, path, words) in
-            [(&large[..], "/sparql", "of memory"), (&slow[..], "/sparql?timeout=0.3", "took more")]
-        {
+        for (texts, path, words) in [
+            (&deep[..], "/sparql", "nests too deeply"),
+            (&large[..], "/sparql", "of memory"),
+            (&slow[..], "/sparql?timeout=0.3", "took more"),
+        ] {
             for text in texts {
                 let kind = if text.contains("INSERT") { "application/sparql-update" } else { QUERY };
                 assert_refused(text, retried(|| cluster.send(0, "POST", path, kind, text)), 422, words);
