@@ -11,6 +11,9 @@ An objection stays in the catalog, so the copy does not take over when the origi
 Either sign alone was too weak. Copies of virtual machines keep their addresses, and an original that is stopped cannot object. A lease that is written every few seconds would have piled up versions in a bucket, so the holder only reads.
 A copy with the original's addresses that starts while the original is down still gets the archive: that is just a restart.
 
+An independent test found two more cases. An archive of 0.4 has no claim, so a rehearsed upgrade took it; the addresses that the members had before now stand in.
+And a copy that can call the original replaces its nodes as they restart. That is open: it looks just like a node that has moved.
+
 **Test.** `cli/tests/backup/clones.rs`.
 
 **Cost.** After a full stop the first backup comes five seconds later; clients do not wait for that. The leader reads two small files every 1.5 s. A cluster whose addresses and seeds all change needs `admin archive` again.

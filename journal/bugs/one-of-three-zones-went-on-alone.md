@@ -4,7 +4,7 @@
 
 **Cause.** The votes of a zone that seemed down all passed on, three and two. The zone with three then had a quorum by itself.
 
-**Fix.** Of three or more zones, none gets over two votes. The fifth stays in the zone that is down.
+**Fix.** Of three or more zones, none gets over two votes. The fifth stays in the zone that is down. If that has none, as after an override or a removal, there are four: the first mend missed this.
 To confirm each change in two zones, as [with two zones](one-of-two-zones-went-on-alone.md), would have saved the data, but left the other two zones without a quorum.
 
 **Test.** `catalog/tests/zones.rs`. It had asked that all five voters be up during the outage, which was the bug. It now asks for four, and that no zone has three.

@@ -1,6 +1,7 @@
 //! How far the cluster's archive has come. Its place is a standing setting under the cluster's number, so a cluster that is
 //! restored from it does not write there.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -34,6 +35,9 @@ pub struct ArchiveState {
     /// The text of the file that tells the place from others with its path. Release 0.4 did not record it.
     #[serde(default)]
     pub mark: Option<String>,
+    /// Those of the members at the first recovery. They stand in for the claim that release 0.4 did not make.
+    #[serde(default)]
+    pub first_addresses: BTreeSet<String>,
 }
 
 /// Clusters that were started from copies of the same disks have the same archive, and only one of them may write to it.
@@ -117,7 +121,12 @@ impl Catalog {
     }
 
     pub(crate) fn await_archive(&mut self) {
-        self.archive.iter_mut().for_each(|state| Arc::make_mut(state).is_awaited = true);
+        if let Some(state) = self.archive.as_mut().map(Arc::make_mut) {
+            state.is_awaited = true;
+            if state.first_addresses.is_empty() {
+                state.first_addresses = self.nodes.values().map(|it| it.profile.address.clone()).collect();
+            }
+        }
         self.claim_archive_again(ArchiveClaim::Held);
     }
 

@@ -346,3 +346,11 @@ fn a_lost_batch_in_a_draft_of_release_0_4_is_held_only_against_patches_since_the
     });
     assert_eq!(is_taken, [true, false]);
 }
+
+#[test]
+fn a_recovery_notes_from_where_an_archive_of_release_0_4_was_written() {
+    let mut catalog = created();
+    catalog.apply(&SetArchive { place: Some("/archive".into()), mark: None, at_ms: 0 }).unwrap();
+    catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
+    assert_eq!(catalog.archive.unwrap().first_addresses, ["node".to_owned()].into());
+}

@@ -114,6 +114,11 @@ fn no_zone_has_half_the_votes_and_one_that_is_down_loses_them_at_once() {
     let meanwhile = policy::voters(&outage, &policy::voters(&catalog, &none, &none), &none);
     assert_eq!(meanwhile.iter().filter(|node| outage.is_up(**node)).count(), 4, "one more may fail");
     assert_eq!(by_zone(&catalog, &meanwhile), [2, 2, 1], "no zone has a quorum");
+    assert_eq!(
+        by_zone(&catalog, &policy::voters(&outage, &none, &none)),
+        [2, 2],
+        "nor if that one has no vote"
+    );
     let uneven = cluster("aaaabc");
     let three = policy::voters(&uneven, &none, &none);
     assert_eq!(policy::voters(&with_zone(&uneven, "c", Health::Down), &three, &none), three);

@@ -105,14 +105,17 @@ impl Leader {
                 true
             }
             ArchiveClaim::Due => {
-                if let Some(last) = last
-                    .as_ref()
-                    .filter(|it| it.group != group && it.addresses.is_disjoint(&own_addresses(node)))
+                let of_0_4 = node.consensus.local().archive.clone().filter(|it| it.mark.is_none());
+                let earlier = match &last {
+                    Some(last) => (last.group != group).then_some(&last.addresses),
+                    None => of_0_4.as_ref().map(|it| &it.first_addresses),
+                };
+                if let Some(other) =
+                    earlier.filter(|it| it.is_disjoint(&own_addresses(node))).and_then(|it| it.first())
                 {
                     bail!(
-                        "{place} was last written from other addresses, such as {}. If this cluster has moved from there, \
+                        "{place} was last written from other addresses, such as {other}. If this cluster has moved from there, \
                          repeat `tessera admin archive {place}`. If it is a copy, name another place, or --off",
-                        last.addresses.first().map_or("", String::as_str)
                     );
                 }
                 archive.with(move |it| it.set_claim(&own)).await?;

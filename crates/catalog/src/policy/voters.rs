@@ -44,9 +44,12 @@ pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<No
             (false, ..) => {}
         }
     }
-    let lasting = staying.iter().chain(&healthy).chain(&leaving).filter(|id| !catalog.nodes[*id].draining);
-    let zones = BTreeSet::from_iter(lasting.map(|id| catalog.zone(*id)));
-    let per_zone = if zones.len() >= 3 && !zones.contains("") { VOTERS_MAX / 2 } else { VOTERS_MAX };
+    let candidates = staying.iter().chain(&healthy).chain(&leaving);
+    let can_share = BTreeSet::from_iter(candidates.map(|id| catalog.zone(*id))).len() > 1;
+    let zones =
+        BTreeSet::from_iter(catalog.nodes.values().filter(|it| !it.draining).map(|it| &*it.profile.zone));
+    let per_zone =
+        if can_share && zones.len() >= 3 && !zones.contains("") { VOTERS_MAX / 2 } else { VOTERS_MAX };
     let limit = |chosen: &mut Vec<NodeId>| {
         let mut counts = BTreeMap::new();
         chosen.retain(|node| {
