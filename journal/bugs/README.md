@@ -17,6 +17,8 @@ That job uses no drafts, imports or gzip, which have gained checks that were not
 | the first night | 0.64 (0.62 to 0.69) | 0.62 (0.62 to 0.64) |
 | the second night | 0.59 (0.58 to 0.62) | 0.61 (0.61 to 0.65) |
 
+A second measurement, at ff445e94, was disturbed by other work on its host. The first run took 3.77 (3.44 to 5.07) against 3.61 (3.60 to 4.34), and the first night 0.62 (0.59 to 1.51) against 0.61 (0.60 to 0.62).
+
 ## What the fixes since 0.2 cost
 Each entry has its own cost in availability or format. The largest are that [a restart with a dead voter needs an operator](timers-replaced-voters.md),
 that [a cluster takes only as many batches as its memory allows](catalog-memory.md), and that [after lost history a purge may need an operator](unclaimed-chunks.md).

@@ -182,7 +182,7 @@ fn a_predicate_may_have_any_place_in_its_partition() {
 
 /// Of two predicates, one at least lies beyond the first 512 partitions.
 #[test]
-fn a_predicate_that_has_no_place_stops_the_run_with_advice() {
+fn a_predicate_that_has_no_place_asks_for_more_partitions() {
     for file in SHADOWING {
         let input = Mutex::new(Some(statements(":a :p :b ; :q :c .")));
         let input = || Ok(input.lock().unwrap().take());
@@ -193,7 +193,7 @@ fn a_predicate_that_has_no_place_stops_the_run_with_advice() {
             input,
             |_, _, _| (),
         );
-        let error = outcome.expect_err(file.0).to_string();
-        assert!(error.contains("rebuild with more partitions"), "{error}");
+        let error = outcome.expect_err(file.0);
+        assert!(matches!(error, tessera_engine::Error::PartitionFull(_)), "{error}");
     }
 }

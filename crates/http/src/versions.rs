@@ -79,8 +79,13 @@ async fn changes(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
-    let is_latest =
-        version == "latest" || version.parse().is_ok_and(|it| !node.consensus.local().is_superseded(it));
+    // Asking for a version that is yet to come is following only from the one before it.
+    let is_latest = version == "latest"
+        || version.parse().is_ok_and(|number: u64| {
+            let catalog = node.consensus.local();
+            !catalog.is_superseded(number)
+                && (number <= catalog.latest().version || since == Some(number - 1))
+        });
     let may_follow =
         (options.wait.is_some() || (is_latest && options.at.is_none())) && reading.draft.name().is_none();
     let following = since

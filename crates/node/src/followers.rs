@@ -22,6 +22,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(600);
 const PAUSE_MIN: Duration = Duration::from_secs(5);
 /// Beyond this, the busiest sender's oldest request is forgotten.
 const REQUESTS_MAX: usize = 8192;
+/// So many clients may poll by turns under one name. A sender that goes back further in its requests is looking around, and has not paused.
+const TURNS_MAX: usize = 16;
 /// How long a client whose node has fallen silent may take to turn to another.
 const FAILOVER_TIME: Duration = Duration::from_secs(30);
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -132,23 +134,25 @@ impl Drop for Following {
 /// `None` unless the sender of these `requests` follows. Otherwise the oldest version from which it is expected to go on, or `u64::MAX`.
 fn expected_from(waits: bool, mut requests: Vec<Request<Duration>>) -> Option<u64> {
     requests.sort_by_key(|it| std::cmp::Reverse(it.began));
-    // For each version, how many clients were left there, and how long ago the last.
-    let mut left_at = BTreeMap::<u64, (u32, Duration)>::new();
+    // For each version, how many clients were left there, how long ago the last, and by which request.
+    let mut left_at = BTreeMap::<u64, (u32, Duration, usize)>::new();
     let (mut returns, mut longest_pause) = (0, Duration::ZERO);
-    for &Request { since, reached, began, ended } in &requests {
-        if let Some((clients @ 1.., age)) = left_at.get_mut(&since) {
+    for (turn, &Request { since, reached, began, ended }) in requests.iter().enumerate() {
+        if let Some((clients @ 1.., age, left_by)) = left_at.get_mut(&since)
+            && (waits || turn - *left_by <= TURNS_MAX)
+        {
             (*clients, returns) = (*clients - 1, returns + 1);
             longest_pause = longest_pause.max(age.saturating_sub(began));
         }
         if let Some(ended) = ended {
-            let (clients, age) = left_at.entry(reached).or_insert((0, ended));
-            (*clients, *age) = (*clients + 1, ended.min(*age));
+            let (clients, age, left_by) = left_at.entry(reached).or_insert((0, ended, turn));
+            (*clients, *age, *left_by) = (*clients + 1, ended.min(*age), turn);
         }
     }
     let patience = PAUSE_MIN + 2 * longest_pause;
     // Clients that poll by turns look like one, so their count proves nothing.
     let pausing =
-        left_at.into_iter().filter(|(_, (clients, age))| (*clients > 0 || !waits) && *age < patience);
+        left_at.into_iter().filter(|(_, (clients, age, _))| (*clients > 0 || !waits) && *age < patience);
     let reading = requests.iter().filter(|it| it.ended.is_none()).map(|it| it.since);
     (waits || returns > 0)
         .then(|| pausing.map(|(version, _)| version).chain(reading).min().unwrap_or(u64::MAX))
@@ -216,7 +220,10 @@ impl Node {
 fn a_follower_is_expected_back_at_the_pace_that_it_has_shown() {
     const NOT_EXPECTED: Option<u64> = Some(u64::MAX);
     // (case, whether it waits, its requests as [since, reached, seconds ago], from where it is expected)
-    let cases: [(_, _, &[[u64; 3]], _); 8] = [
+    let looking_around = [&[[1, 2, 90], [2, 3, 89]][..], &[[2, 3, 20]; TURNS_MAX], &[[3, 4, 19]]].concat();
+    let looking_around = [&[[0, 1, 91], [0, 1, 91]][..], &looking_around, &[[1, 4, 18]]].concat();
+    let cases: [(_, _, &[[u64; 3]], _); 9] = [
+        ("one that looks further back", false, &looking_around, NOT_EXPECTED),
         ("one question twice", false, &[[1, 2, 9], [1, 2, 1]], None),
         ("a poller", false, &[[1, 2, 70], [2, 2, 40]], Some(2)),
         ("a slow one", false, &[[1, 2, 590], [2, 2, 300]], Some(2)),
