@@ -1,7 +1,7 @@
 //! Who follows the changes, and how far they have read, so that a purge can let them read a deletion before it erases that.
 //!
 //! No follower is registered. Each node notes its recent requests for changes, and a purge puts those of all nodes together.
-//! A sender is a follower if it waits for changes, or has asked again from where an answer left it. It is expected back only at the pace
+//! A sender is a follower if it waits for changes, or nearly always asks again from where an answer left it. It is expected back only at the pace
 //! that it has shown, so one that has stopped holds up no purge for long.
 
 use std::collections::{BTreeMap, HashMap};
@@ -24,6 +24,8 @@ const PAUSE_MIN: Duration = Duration::from_secs(5);
 const REQUESTS_MAX: usize = 8192;
 /// So many clients may poll by turns under one name. A sender that goes back further in its requests is looking around, and has not paused.
 const TURNS_MAX: usize = 16;
+/// Beside a tenth of the others, so many of a poller's requests may begin where no answer has left it.
+const BEGINNINGS_MAX: usize = 4;
 /// How long a client whose node has fallen silent may take to turn to another.
 const FAILOVER_TIME: Duration = Duration::from_secs(30);
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -154,8 +156,9 @@ fn expected_from(waits: bool, mut requests: Vec<Request<Duration>>) -> Option<u6
     let pausing =
         left_at.into_iter().filter(|(_, (clients, age, _))| (*clients > 0 || !waits) && *age < patience);
     let reading = requests.iter().filter(|it| it.ended.is_none()).map(|it| it.since);
-    (waits || returns > 0)
-        .then(|| pausing.map(|(version, _)| version).chain(reading).min().unwrap_or(u64::MAX))
+    // Each client of a follower begins once, and seldom again.
+    let goes_on = returns > 0 && requests.len() - returns <= BEGINNINGS_MAX + returns / 10;
+    (waits || goes_on).then(|| pausing.map(|(version, _)| version).chain(reading).min().unwrap_or(u64::MAX))
 }
 
 /// What each process last answered, and when. A node that pauses or restarts does not take its followers with it.
@@ -220,10 +223,11 @@ impl Node {
 fn a_follower_is_expected_back_at_the_pace_that_it_has_shown() {
     const NOT_EXPECTED: Option<u64> = Some(u64::MAX);
     // (case, whether it waits, its requests as [since, reached, seconds ago], from where it is expected)
-    let looking_around = [&[[1, 2, 90], [2, 3, 89]][..], &[[2, 3, 20]; TURNS_MAX], &[[3, 4, 19]]].concat();
-    let looking_around = [&[[0, 1, 91], [0, 1, 91]][..], &looking_around, &[[1, 4, 18]]].concat();
-    let cases: [(_, _, &[[u64; 3]], _); 9] = [
-        ("one that looks further back", false, &looking_around, NOT_EXPECTED),
+    let looking_around = [&[[0, 1, 91], [1, 2, 20]][..], &[[0, 2, 19]; BEGINNINGS_MAX]].concat();
+    let looking_back = [&[[0, 1, 91], [0, 2, 20]][..], &[[2, 2, 20]; TURNS_MAX], &[[1, 2, 19]]].concat();
+    let cases: [(_, _, &[[u64; 3]], _); 10] = [
+        ("one that looks around", false, &looking_around, None),
+        ("one that looks back once", false, &looking_back, NOT_EXPECTED),
         ("one question twice", false, &[[1, 2, 9], [1, 2, 1]], None),
         ("a poller", false, &[[1, 2, 70], [2, 2, 40]], Some(2)),
         ("a slow one", false, &[[1, 2, 590], [2, 2, 300]], Some(2)),

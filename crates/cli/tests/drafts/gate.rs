@@ -237,3 +237,15 @@ fn one_count_excuses_no_other() {
     site.update("", "INSERT DATA { :study :refusers :ann }");
     assert!(site.refuses("DELETE DATA { :study :refusers :ann }; INSERT DATA { :study :minors :kim }"));
 }
+
+#[test]
+fn a_count_does_not_take_the_limit_of_another_with_its_name() {
+    let site = Site::start(1);
+    let [few, many] = ["< 5", "> 100"].map(|test| {
+        format!("{{ SELECT $this (COUNT(?d) AS ?n) {{ $this <x:donor> ?d }} GROUP BY $this HAVING(COUNT(?d) {test}) }}")
+    });
+    let query = format!("SELECT $this ?n {{ {few} UNION {many} }}");
+    site.set_shapes("", &format!(":S sh:targetNode :pool ; sh:sparql [ sh:select '{query}' ] ."));
+    site.update("", "INSERT DATA { :pool :donor 1, 2, 3, 4 }");
+    assert!(site.refuses("DELETE DATA { :pool :donor 2, 3, 4 }"));
+}

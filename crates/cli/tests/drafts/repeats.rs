@@ -104,6 +104,9 @@ fn a_graph_that_the_job_has_emptied_is_filled_again_and_one_that_a_curator_has_e
         }
         assert_eq!(site.in_the_lab(), expected, "{update}");
     }
+    site.ok("erase --yes --grace 0s <x:ann>", "");
+    site.update(&curator, "DROP GRAPH :lab");
+    assert!(site.fails(REPLACE, &file).contains("erasure"));
 }
 
 #[test]

@@ -66,8 +66,13 @@ impl Ingest {
                     self.check_not_withdrawn(upload, &repeat.batch)?;
                 }
                 if let Some(id) = dropped_by {
+                    let warning = if may_be_erased {
+                        format!(". But {risk}: take that out first")
+                    } else {
+                        String::new()
+                    };
                     return Err(bad_input(format!(
-                        "{name} has not changed, and batch {id} has emptied its graph. To load it anew, pass --again. Otherwise leave it out"
+                        "{name} has not changed, and batch {id} has emptied its graph. To load it anew, pass --again. Otherwise leave it out{warning}"
                     )));
                 }
                 self.progress.line(format!(

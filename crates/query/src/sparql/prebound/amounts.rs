@@ -9,6 +9,13 @@ impl PreboundQuery {
     /// The number towards which the count or sum in this variable gets better by every test of the query. It is infinite unless the
     /// query asks for one exact number. `None` for any other variable, or if the tests disagree or are not understood.
     pub fn limit_of(&self, name: &Variable) -> Option<f64> {
+        // The arms of a union may give one name to different numbers.
+        let is_group = |(part, _)| matches!(part, Subtree::Pattern(GraphPattern::Group { .. }));
+        let mut unions =
+            self.parts().filter(|part| matches!(part, Subtree::Pattern(GraphPattern::Union { .. })));
+        if unions.any(|union| union.descendants().any(is_group)) {
+            return None;
+        }
         let name = self.source_of(name);
         let (_, aggregate) = self.parts().find_map(|part| match part {
             Subtree::Pattern(GraphPattern::Group { aggregates, .. }) => {
