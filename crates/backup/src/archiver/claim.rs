@@ -92,7 +92,8 @@ impl Leader {
         {
             return Ok(());
         }
-        // After the reading, so that a group never objects to its own successor.
+        // After the reading, so that a group never objects to its own successor, nor claims the empty folder below a mount.
+        self.archiver.open(place).await?;
         self.catalog().await?;
         ensure!(node.consensus.group() == group, "the voters have changed");
         let is_held = match state {

@@ -242,6 +242,8 @@ impl Leader {
         catalog.check_serving()?;
         ensure!(!catalog.is_restoring(), Refusal::Restoring);
         let (archiver, place) = (&self.archiver, &self.place);
+        // What has seemed to be missing may have been sought in the empty folder below a mount.
+        archiver.open(place).await?;
         let writer = Writer { archiver, place, archive, catalog: &catalog, known: &mut memory.known };
         let index = writer.write_pages().boxed().await?;
         if index != memory.known.index || memory.is_last_damaged {
