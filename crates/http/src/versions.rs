@@ -79,15 +79,18 @@ async fn changes(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
-    // Asking for a version that is yet to come is following only from the one before it.
-    let is_latest = version == "latest"
-        || version.parse().is_ok_and(|number: u64| {
-            let catalog = node.consensus.local();
+    let is_for_news = match version.parse::<u64>() {
+        _ if options.wait.is_some() => true,
+        _ if options.at.is_some() => false,
+        Err(_) => version == "latest",
+        // Asking for a version that is yet to come is following only from the one before it.
+        Ok(number) => {
+            let catalog = node.catalog().await?;
             !catalog.is_superseded(number)
                 && (number <= catalog.latest().version || since == Some(number - 1))
-        });
-    let may_follow =
-        (options.wait.is_some() || (is_latest && options.at.is_none())) && reading.draft.name().is_none();
+        }
+    };
+    let may_follow = is_for_news && reading.draft.name().is_none();
     let following = since
         .or_else(|| version.parse::<u64>().ok()?.checked_sub(1).filter(|_| options.wait.is_some()))
         .filter(|_| may_follow)
