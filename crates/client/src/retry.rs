@@ -79,12 +79,14 @@ impl Client {
         let mut dead = Vec::new();
         loop {
             let started = Instant::now();
+            // Behind a TCP proxy, a node that was down already breaks the connection too.
+            let was_up = dead.is_empty() || !self.is_dead(node);
             let (cause, pause) = match attempt(node) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Passing { cause, pause }) => (format!("{}: {cause}", self.name(node)), pause),
                 Err(Failure::Broken(cause)) => {
-                    dead.extend(self.is_dead(node).then(|| self.name(node)));
+                    dead.extend((was_up && self.is_dead(node)).then(|| self.name(node)));
                     if dead.len() == DEATHS_MAX {
                         return Err(Error::NodesDied(dead.join(" and ")));
                     }

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -127,10 +127,31 @@ fn a_paused_node_is_left_early_but_only_for_a_quicker_one() {
 
 #[test]
 fn a_request_that_two_nodes_died_of_goes_to_no_third() {
-    let urls = [node(|_| {}), node(|_| {}), node(|socket| answer(socket, 201, BATCH))];
+    let mortal = || {
+        let is_dead = AtomicBool::new(false);
+        node_with_head(move |head, socket| match head[0].starts_with("GET /healthz") {
+            true if !is_dead.load(SeqCst) => answer(socket, 200, ""),
+            _ => is_dead.store(true, SeqCst),
+        })
+    };
+    let urls = [mortal(), mortal(), node(|socket| answer(socket, 201, BATCH))];
     let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
     assert!(matches!(outcome, Err(Error::NodesDied(_))), "{outcome:?}");
     assert!(client(&urls, 0).batch("b").is_ok(), "a call that brings nothing is harmless");
+}
+
+/// A TCP proxy takes the connections for a node that is down, and closes them.
+#[test]
+fn nodes_that_were_down_behind_their_proxies_did_not_die_of_a_request() {
+    let upload = |urls: &[String]| client(urls, 5).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
+    upload(&[node(|_| {}), node(|_| {}), node(|socket| answer(socket, 201, BATCH))]).unwrap();
+    let requests = AtomicUsize::new(0);
+    let restarting = node(move |socket| {
+        if requests.fetch_add(1, SeqCst) > 5 {
+            answer(socket, 201, BATCH);
+        }
+    });
+    upload(&[restarting]).unwrap();
 }
 
 #[test]

@@ -1,0 +1,9 @@
+# Behind a TCP proxy, a node that was down counted as killed by the request
+
+**Found by** the review of 0.4, from the code (lead L13). With one restarting node behind a proxy, an upload ended at once with "A and A died while working on this request". With two nodes down, the third was never asked.
+
+**Cause.** A client stops after two nodes have died of one request, so as not to kill them all. It took a broken connection and a failed probe for a death. A proxy accepts the connection for a node that is down, and then breaks it.
+
+**Fix.** After the first death, the client probes a node before it sends, and counts only one that was up. The cost is one probe for each try after a death.
+
+**Test.** `nodes_that_were_down_behind_their_proxies_did_not_die_of_a_request`. The scripted nodes of `a_request_that_two_nodes_died_of_goes_to_no_third` were dead from the start, and so showed the bug as right. They now live until the request comes.
