@@ -10,4 +10,4 @@ Evaluating arithmetic last was not built. The cost is one check for each group t
 
 **Test.** `cases::a_number_that_is_too_long_to_compute_with_fails_the_run` in the tests of `.srl` rules.
 
-**What it caused.** An independent test showed the needless failure where it hurts: every night had passed, and the rebuild of a purge failed. That is [open](../../known_issues/rules-long-number-fails-only-the-purge.py). The fix stays, since the old bug was silent.
+**What it caused.** An independent test showed the needless failure where it hurts: every night had passed, and the rebuild of a purge failed. That is [mended too](rules-long-number-fails-only-the-purge.md).

@@ -25,6 +25,8 @@ pub struct Formula(pub(crate) Arc<Compiled>, pub(crate) AtLimit);
 pub(crate) enum AtLimit {
     Fails,
     HasNoValue,
+    /// As a test, it keeps the row.
+    Holds,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,7 +86,19 @@ impl Formula {
 
     /// Whether [`holds`](Self::holds) can find some row to be over a limit, other than that on the digits of a number.
     pub fn may_exceed_limits(&self) -> bool {
-        self.1 == AtLimit::Fails && self.0.root.may_exceed_limits()
+        self.1 == AtLimit::Fails && self.0.root.any(FormulaNode::may_exceed_limits)
+    }
+
+    /// Whether [`holds`](Self::holds) can find a number too long to compute with.
+    pub fn may_exceed_digits(&self) -> bool {
+        self.1 == AtLimit::Fails
+            && self.0.root.any(|it| matches!(it, FormulaNode::Call(it, _) if computes(it)))
+    }
+
+    /// The same test, but it keeps a row that is over a limit, for a later test to decide.
+    #[must_use]
+    pub fn deferring_limits(&self) -> Self {
+        Self(self.0.clone(), AtLimit::Holds)
     }
 
     /// The same formula, but a row that is over a limit just has no value. The caller must see to it that no such row is needed.
@@ -138,6 +152,7 @@ impl Formula {
     #[inline]
     pub fn holds(&self, row: &[Option<Value>]) -> Result<bool, OverLimit> {
         match self.0.root.truth(row) {
+            Err(NoValue::OverLimit(_)) if self.1 == AtLimit::Holds => Ok(true),
             Err(NoValue::OverLimit(limit)) => self.at_limit(*limit),
             truth => Ok(matches!(truth, Ok(true))),
         }
@@ -230,19 +245,27 @@ impl FormulaNode {
         }
     }
 
+    /// Whether it or one of its parts passes `test`.
+    fn any(&self, test: fn(&Self) -> bool) -> bool {
+        let any = |nodes: &[Self]| nodes.iter().any(|it| it.any(test));
+        test(self)
+            || match self {
+                Self::Constant(_) | Self::Argument(_) | Self::Bound(_) => false,
+                Self::Regex(_, operands)
+                | Self::Replace(_, operands)
+                | Self::Call(_, operands)
+                | Self::Logical { operands, .. } => any(operands),
+                Self::In(value, list) => value.any(test) || any(list),
+                Self::If(parts) => any(&parts[..]),
+                Self::Coalesce(choices) => any(choices),
+            }
+    }
+
     fn may_exceed_limits(&self) -> bool {
-        let any = |nodes: &[Self]| nodes.iter().any(Self::may_exceed_limits);
         match self {
-            Self::Constant(_) | Self::Argument(_) | Self::Bound(_) => false,
             Self::Replace(..) => true,
-            Self::Regex(_, operands) => {
-                any(operands) || operands[1..].iter().any(|it| it.as_constant().is_none())
-            }
-            Self::Call(_, operands) | Self::Logical { operands, .. } | Self::Coalesce(operands) => {
-                any(operands)
-            }
-            Self::In(value, list) => value.may_exceed_limits() || any(list),
-            Self::If(parts) => any(&parts[..]),
+            Self::Regex(_, operands) => operands[1..].iter().any(|it| it.as_constant().is_none()),
+            _ => false,
         }
     }
 
@@ -270,12 +293,15 @@ impl FormulaNode {
     }
 }
 
+fn computes(function: &Function) -> bool {
+    ["+", "-", "*", "/", "ROUND", "CEIL", "FLOOR", "integer"].contains(&function.name)
+}
+
 /// Why `function` has no value for these `arguments`.
 #[cold]
 fn why_not(function: &Function, arguments: &[Value]) -> NoValue {
     let is_too_long = |it: &Value| matches!(it, Value::Long { numeral, .. } if numeral.is_too_long());
-    let computes = ["+", "-", "*", "/", "ROUND", "CEIL", "FLOOR", "integer"].contains(&function.name);
-    match computes && arguments.iter().all(Value::is_number) && arguments.iter().any(is_too_long) {
+    match computes(function) && arguments.iter().all(Value::is_number) && arguments.iter().any(is_too_long) {
         true => NoValue::OverLimit(OverLimit::Number.into()),
         false => NoValue::Error,
     }

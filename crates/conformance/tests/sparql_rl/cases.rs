@@ -146,6 +146,25 @@ fn a_number_that_is_too_long_to_compute_with_fails_the_run() {
     }
 }
 
+#[test]
+fn a_long_number_that_the_body_does_not_match_fails_no_order_of_joins() {
+    let long = "9".repeat(1200);
+    let many = |triple: &str| String::from_iter((0..300).map(|at| format!(":other{at} {triple} . ")));
+    for (rest, of_key) in [
+        ("?s a :Sample FILTER(?v * ?w > 5)", ""),
+        ("?s a :Sample FILTER(?v * ?w > 5) NOT { ?s a :Key }", "a :Sample, :Key"),
+        ("?s a :Sample ; :year ?y FILTER(?v * ?w > 5) FILTER(?y + 1 > 2000)", "a :Sample ; :year 1"),
+    ] {
+        let text = format!("PREFIX : <x:> RULE {{ ?s :big true }} WHERE {{ ?s :v ?v ; :w ?w . {rest} }}");
+        let rules = RuleSet::parse(&[RuleFile { name: "case.srl".into(), text }]).unwrap();
+        for others in [many("a :Sample ; :year 2020"), many(":v 1 ; :w 2, 3, 4")] {
+            let data = format!(":s a :Sample ; :v 7 ; :w 2 . :key :v {long} ; :w 2 ; {of_key} . {others}");
+            let run = Setting::usual(1).finish(&rules, &Checkpoint::empty(2), &[vec![turtle(&data)]]);
+            run.map(drop).expect(rest);
+        }
+    }
+}
+
 /// Each triple of the head once got a join with all its blank nodes, and planning those took hours.
 #[test]
 fn a_head_may_have_many_blank_nodes() {

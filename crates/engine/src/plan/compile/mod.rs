@@ -4,6 +4,7 @@
 mod analysis;
 mod rewrite;
 
+use tessera_expression::Formula;
 use tessera_rdf::Kind;
 use tessera_store::{Flags, Id};
 
@@ -113,12 +114,21 @@ struct Compiler<'a> {
     tail: Vec<&'a [Operator]>,
 }
 
+fn as_test(operator: &Operator) -> Option<(&Formula, &[Register])> {
+    match operator {
+        Operator::Evaluate(Evaluation { function: Computation::Formula(it), inputs, output: None }) => {
+            Some((it, inputs))
+        }
+        _ => None,
+    }
+}
+
 /// Whether these operators only drop rows, so that the sooner they come the better. One that may stop the run at a limit waits for
 /// all atoms, so that the join order does not decide whether it does.
 fn is_filter(operators: &[Operator]) -> bool {
     let makes_tuple = matches!(operators[0], Operator::MakeTuple { .. });
     let last = operators.last().expect("there are some");
-    let may_stop = matches!(last, Operator::Evaluate(Evaluation { function: Computation::Formula(it), .. }) if it.may_exceed_limits());
+    let may_stop = as_test(last).is_some_and(|(it, _)| it.may_exceed_limits() || it.may_exceed_digits());
     !makes_tuple && !may_stop && !matches!(last, Operator::Reduce(_)) && reads_and_writes(last).1.is_empty()
 }
 
@@ -237,6 +247,11 @@ impl<'a> Compiler<'a> {
                 continue;
             }
             for operator in operators {
+                // A test needs no early copy right before it.
+                if let Some(test) = as_test(operator) {
+                    self.steps
+                        .pop_if(|step| as_test(&step.operator) == Some(test) && test.0.may_exceed_digits());
+                }
                 let (reads, writes) = reads_and_writes(operator);
                 self.bound.extend(writes);
                 let texts = if let Operator::Evaluate(_) = operator { reads } else { Vec::new() };

@@ -234,6 +234,15 @@ impl Lowering {
                 body.ranges.push(Comparison { tests, sides: sides.map(Some), is_in_tail: true });
             }
         }
+        // A test that may stop the run comes last. A copy that cannot drops rows as early as any other test.
+        if output.is_none() && expression.formula.may_exceed_digits() {
+            self.evaluate(
+                Computation::Formula(expression.formula.deferring_limits()),
+                inputs.clone(),
+                None,
+                body,
+            );
+        }
         self.evaluate(Computation::Formula(expression.formula.clone()), inputs, output, body);
     }
 

@@ -1,0 +1,14 @@
+# A long number passed every night, and then failed the purge
+
+**Found by** an independent test of [the fix for long numbers](rules-long-number-drops-the-total.md), with `rules-long-number-fails-only-the-purge`: nobody could be erased, because the input of a published version could not be computed again.
+
+**Cause.** A `FILTER` with arithmetic ran as soon as its variables were bound, and could now fail the run. So the order of joins, and with it the sizes of the relations, decided whether a row that the rest of the body rules out was ever tested.
+
+**Fix.** Such a filter is made twice. The early copy keeps a row that is over the limit, and the real test comes after all atoms and all other tests. Where the two would be neighbours, the copy is left out.
+
+The other choice was to treat arithmetic like a regular expression from the data, which only runs last. That loses the early filtering, and would compute each `NOT` and `GROUP` with arithmetic twice.
+Those are worked out for all values whatever the plan, so they fail alike in a night and in a rebuild, and were left alone.
+
+**Cost.** Only for `.srl` rules whose arithmetic filter comes before another join or test: the rows that pass it are tested once more. No built-in rule set has one. It was not timed.
+
+**Test.** `cases::a_long_number_that_the_body_does_not_match_fails_no_order_of_joins` in the tests of `.srl` rules.
