@@ -278,6 +278,11 @@ def test_a_proof_may_be_deeper_than_the_stack() -> None:
     assert str(proof).splitlines()[-1] == "  " * 2000 + '<e:s> <e:p> "}{" .  # in batch b'
 
 
+def test_a_relative_iri_has_the_base_that_it_has_on_a_cluster() -> None:
+    closure = tessera.reason(turtle(":s :p 1 ."))
+    assert closure.ask('ASK { FILTER(IRI("b") = <http://tessera.invalid/b>) }')
+
+
 def test_no_query_is_deeper_than_the_stack() -> None:
     closure = tessera.reason(turtle(":s :p 1 ."))
     for start, part in [("FILTER(", "("), ("FILTER(1", "+1"), ("", "{"), ("?s a", "[a")]:

@@ -22,9 +22,6 @@ use crate::parameters::{Parameters, header};
 use crate::update::update;
 use crate::{Caller, Problem, Reading};
 
-/// What the relative IRIs of a query or an update are relative to. It is no address, so that all nodes agree on it for good.
-pub(crate) const BASE_IRI: &str = "http://tessera.invalid/";
-
 const DESCRIPTION: &str = r#"@prefix sd: <http://www.w3.org/ns/sparql-service-description#> .
 @prefix formats: <http://www.w3.org/ns/formats/> .
 
@@ -117,7 +114,8 @@ pub(crate) async fn answer(
     if is_known && head.method != Method::POST && !reads.queries.may_vary(&text) {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
-    let (base_iri, dataset, accept) = (BASE_IRI.to_owned(), dataset.clone(), header(head, ACCEPT).to_owned());
+    let (base_iri, dataset, accept) =
+        (tessera_query::BASE_IRI.to_owned(), dataset.clone(), header(head, ACCEPT).to_owned());
     let request = QueryRequest { text, base_iri, view, dataset, plan, accept, time_limit };
     let QueryOutput { media_type, output, rows } =
         reads.queries.answer(reader, request, Caller::of(head).principal()).await?;

@@ -30,7 +30,6 @@ use crate::draft_checks::KeptUpdate;
 use crate::guards::same_protection;
 use crate::parameters::{Parameters, check_conditions};
 use crate::reservation::{WAIT_MAX, wait_for_earlier};
-use crate::sparql::BASE_IRI;
 use crate::update_steps::{Circumstances, Evaluation};
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{Caller, Problem};
@@ -82,7 +81,7 @@ pub(crate) async fn update(
     check_conditions(head)?;
     write.caller.confirm(node).await?;
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
-    let base_iri = BASE_IRI.to_owned();
+    let base_iri = tessera_query::BASE_IRI.to_owned();
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
     // With both a draft and a dataset, this fails.
     let draft = write.draft.name().filter(|_| write.dataset.is_some()).map(str::to_owned);

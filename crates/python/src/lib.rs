@@ -121,7 +121,8 @@ impl PyClosure {
                 }
             };
             let text = &Prefixes::well_known().declare_in(&text);
-            let query = Query { text, base_iri: None, view, dataset: &Dataset::default() };
+            let query =
+                Query { text, base_iri: Some(tessera_query::BASE_IRI), view, dataset: &Dataset::default() };
             let memory_bytes = host::memory_budget_bytes() as usize;
             let choose = |shape: ResultKind| {
                 let is_wanted = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");

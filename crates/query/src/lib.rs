@@ -37,3 +37,6 @@ pub use request::{Reply, Request, counts::Estimate, search::Texts};
 pub use shards::{LocalShards, ServiceCall, Shards, Upstream};
 pub use sparql::service::AnswerHead;
 use tessera_query_error as error;
+
+/// What the relative IRIs of a query or an update are relative to. It is no address, so that all nodes agree on it for good.
+pub const BASE_IRI: &str = "http://tessera.invalid/";

@@ -269,6 +269,9 @@ fn a_blank_node_of_a_service_is_one_node_for_all_rows() {
              { ?d a :Donor SERVICE @ { ?a a ?kind . ?v :sample ?a . ?d :visit ?v } } GROUP BY ?kind",
             "1800\t1800 1800\t1800",
         ),
+        // Two clauses share no blank node, whether or not they are written alike.
+        ("(COUNT(*) AS ?n) { SERVICE @ { :d0 :site ?s } SERVICE @ { :d0 :site ?s . } }", "0"),
+        ("(COUNT(*) AS ?n) { SERVICE @ { :d0 :site ?s } SERVICE @ { :d0 :site ?s } }", "0"),
     ];
     for (query, expected) in cases {
         let query = format!("PREFIX : <e:> SELECT {}", query.replace('@', &format!("<{url}>")));

@@ -289,6 +289,8 @@ fn every_form_of_query_may_have_aggregates() {
     check(&shards, "ASK { ?s :n ?n } GROUP BY ?s OFFSET 2", "false");
     check(&shards, "ask where { ?s :n ?n } having(sum(?n) > 6)", "false");
     check(&shards, "ASK { ?s :none ?n } HAVING(COUNT(*) = 0)", "true");
+    check(&shards, "ASK { ?s :n ?n } HAVING EXISTS { :a :n 1 } (COUNT(*) = 3)", "true");
+    check(&shards, "ASK { ?s :n ?n } HAVING NOT EXISTS { :a :n 1 } (COUNT(*) = 3)", "false");
     check(&shards, "CONSTRUCT { ?s :has :two } { ?s :n ?n } GROUP BY ?s HAVING(COUNT(*) > 1)", "a has two .");
     let first =
         "CONSTRUCT { ?t :is :first } WHERE { ?s :n ?n } GROUP BY (?s AS ?t) ORDER BY COUNT(?n) LIMIT 1";

@@ -38,7 +38,7 @@ impl Compiler<'_> {
                 )));
             }
         };
-        let (pattern, text) = pattern_and_text(inside)?;
+        let (pattern, start, text) = pattern_and_text(inside)?;
         let named =
             in_scope(pattern).into_iter().map(|it| (decode_name(it.as_str()).into(), self.variable(it)));
         let mut columns = Vec::from_iter(named);
@@ -56,6 +56,7 @@ impl Compiler<'_> {
             endpoint,
             silent,
             prologue,
+            start,
             text,
             columns,
             certain,

@@ -70,7 +70,7 @@ pub(super) struct Evaluator<'a> {
     wanted_rows: Cell<usize>,
     tables: Rc<RefCell<JoinTables<'a>>>,
     /// For the pattern of each `SERVICE`, and each endpoint that it was sent to.
-    services: Rc<RefCell<HashMap<(String, String), service::Conversation<'a>>>>,
+    services: Rc<RefCell<HashMap<(usize, String), service::Conversation<'a>>>>,
     /// What a hash join hands to the start of its other side.
     seeds: RefCell<Vec<Row>>,
     /// The row of the innermost [`Step::RowByRow`].

@@ -81,7 +81,7 @@ impl<'a> Evaluator<'a> {
         batch: &[RowsWithValues],
         out: &mut Batcher,
     ) -> Result<()> {
-        let key = (service.text.clone(), request.endpoint().to_owned());
+        let key = (service.start, request.endpoint().to_owned());
         let lists = Vec::from_iter(batch.iter().map(|(values, _)| &values[..]));
         let reply = self.reply(service, request, &lists, self.services.borrow_mut().entry(key).or_default());
         let answer = match reply? {

@@ -93,10 +93,11 @@ fn aliased_keys(query: &str) -> Vec<usize> {
 /// and of its last token, which are to be made a subquery.
 pub(super) fn aggregated_part(query: &str) -> Option<[usize; 2]> {
     let (mut braces, mut parentheses, mut first, mut last, mut has_groups) = (0, 0, None, 0, false);
+    let mut is_past_pattern = false;
     for token in tokens(query).filter(|token| token.kind != TokenKind::Comment) {
         match (token.kind, token.text) {
             (_, "{") => {
-                if (braces, parentheses, has_groups) == (0, 0, false) {
+                if (braces, parentheses, is_past_pattern) == (0, 0, false) {
                     first = Some(token.start);
                 }
                 braces += 1;
@@ -109,6 +110,7 @@ pub(super) fn aggregated_part(query: &str) -> Option<[usize; 2]> {
                     return None;
                 }
                 has_groups |= GROUPING_WORDS.iter().any(|name| word.eq_ignore_ascii_case(name));
+                is_past_pattern |= has_groups || word.eq_ignore_ascii_case("exists");
             }
             _ => {}
         }

@@ -1,7 +1,8 @@
 //! Keeps the text of each `SERVICE`, which is what the other endpoint is sent.
 //!
 //! `spargebra` writes an algebra back with other meanings: `(?a + 1) * 2` loses its parentheses. So that the text survives
-//! parsing, the parser is given `SERVICE <e> { pattern }` as `SERVICE <e> { { pattern } FILTER("{ pattern }") }`.
+//! parsing, the parser is given `SERVICE <e> { pattern }` as `SERVICE <e> { { pattern } FILTER("12{ pattern }") }`.
+//! The number is where the pattern starts, which tells apart two that are written alike.
 
 use spargebra::algebra::{Expression, GraphPattern};
 
@@ -36,7 +37,7 @@ impl Quoter {
             if token.text != "{" || !std::mem::take(&mut self.is_expected) {
                 return None;
             }
-            (self.open_braces, self.text) = (1, "{".into());
+            (self.open_braces, self.text) = (1, format!("{}{{", token.start));
             return Some("{ {".into());
         }
         self.text.extend([&query[copied..token.start], absolute().as_deref().unwrap_or(token.text)]);
@@ -45,10 +46,15 @@ impl Quoter {
     }
 }
 
-/// The pattern that the parser found inside a `SERVICE`, and its text with the braces.
-pub fn pattern_and_text(inside: &GraphPattern) -> Result<(&GraphPattern, &str)> {
+/// The pattern that the parser found inside a `SERVICE`, where it starts, and its text with the braces.
+pub fn pattern_and_text(inside: &GraphPattern) -> Result<(&GraphPattern, usize, &str)> {
     match inside {
-        GraphPattern::Filter { expr: Expression::Literal(text), inner } => Ok((inner, text.value())),
+        GraphPattern::Filter { expr: Expression::Literal(quote), inner }
+            if let Some((start, text)) = quote.value().find('{').map(|at| quote.value().split_at(at))
+                && let Ok(start) = start.parse() =>
+        {
+            Ok((inner, start, text))
+        }
         // The parser also takes keywords that no space parts.
         _ => Err(Error::BadQuery("put a space before and after SERVICE".into())),
     }

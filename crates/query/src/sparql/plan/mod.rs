@@ -345,6 +345,8 @@ pub(super) struct Service {
     pub silent: bool,
     /// The declaration of the query's base, if the pattern needs that.
     pub prologue: String,
+    /// Where the pattern starts in the query.
+    pub start: usize,
     /// With its braces, and without prefixes.
     pub text: String,
     /// The variables that its solutions may bind, by their names.
