@@ -114,7 +114,10 @@ impl Client {
     }
 
     async fn probe(&self, node: usize) -> reqwest::Result<Response> {
-        self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence).send().await
+        let response =
+            self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence).send().await?;
+        self.ever_answered.fetch_or(response.status().is_success(), Relaxed);
+        Ok(response)
     }
 
     /// The outcome of `work`, unless `node` shows no sign of life first.

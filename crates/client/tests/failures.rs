@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use tessera_client::{Client, Error, Form, Settings};
@@ -138,6 +138,26 @@ fn a_request_that_two_nodes_died_of_goes_to_no_third() {
     let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
     assert!(matches!(outcome, Err(Error::NodesDied(_))), "{outcome:?}");
     assert!(client(&urls, 0).batch("b").is_ok(), "a call that brings nothing is harmless");
+}
+
+#[test]
+fn a_cluster_that_fails_during_the_first_wait_gets_the_whole_patience() {
+    let (probes, failed) = (AtomicUsize::new(0), OnceLock::<Instant>::new());
+    let url = node_with_head(move |head, socket| match failed.get() {
+        Some(failed) if failed.elapsed() < Duration::from_secs(12) => {}
+        Some(_) => answer(socket, 200, BATCH),
+        None if head[0].starts_with("GET /healthz") => {
+            answer(socket, 200, "");
+            probes.fetch_add(1, SeqCst);
+        }
+        None => {
+            while probes.load(SeqCst) < 2 {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            failed.get_or_init(Instant::now);
+        }
+    });
+    assert_eq!(client(&[url], 600).batch("b").unwrap().unwrap().version, 7);
 }
 
 /// A TCP proxy takes the connections for a node that is down, and closes them.
