@@ -69,14 +69,13 @@ class Closure(ABC):
         with as_files(shapes) as files:
             return Report(self._validate(files, infer))
 
+    @abstractmethod
     def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True) -> None:
         """Adds `data`, and derives only what is new.
 
         Triples that name no graph go in `graph`. With `imports`, `owl:imports` is followed through local catalogs.
         If it is a folder, imports may lie there too, and not only in or below that of their input.
         """
-        with as_files(data) as files:
-            self._extend(files, None if graph is None else str(graph), imports)
 
     def export(self, path: Path, *, canonical: bool = False) -> None:
         """Writes N-Triples, compressed if `path` ends in .gz, .zst, .bz2 or .xz. The ending of another format is an `InputError`.
@@ -119,18 +118,18 @@ class Closure(ABC):
         """The report as Turtle."""
 
     @abstractmethod
-    def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None: ...
-
-    @abstractmethod
     def _export(self, path: str, canonical: bool) -> None: ...
+
+
+def as_list(data: Data) -> list[Path | rdflib.Graph]:
+    return [data] if isinstance(data, (str, os.PathLike, rdflib.Graph)) else list(data)
 
 
 @contextmanager
 def as_files(data: Data) -> Iterator[list[str]]:
     """The paths of `data`, with rdflib's graphs in temporary files."""
-    items = [data] if isinstance(data, (str, os.PathLike, rdflib.Graph)) else list(data)
     with TemporaryDirectory() as folder:
-        yield [_to_file(item, os.path.join(folder, str(index))) for index, item in enumerate(items)]
+        yield [_to_file(item, os.path.join(folder, str(index))) for index, item in enumerate(as_list(data))]
 
 
 def _to_file(item: Path | rdflib.Graph, folder: str) -> str:

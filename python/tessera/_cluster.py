@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Iterable
 from datetime import datetime
 from functools import cache
+from itertools import groupby
 from tempfile import TemporaryDirectory
 from typing import Any
 
@@ -16,7 +17,7 @@ import pandas
 import rdflib
 
 from ._answers import to_frame
-from ._closure import Closure, Data, Path, as_files, to_text
+from ._closure import Closure, Data, Path, as_files, as_list, to_text
 from ._native import Error, InputError
 
 _UNNAMED = "urn:tessera:unnamed"
@@ -83,17 +84,31 @@ class Cluster(Closure):
         options += _options(if_version=if_version, id=batch, timeout=self._timeout)
         return dict(json.loads(self._change(["update", "-", "--json", *options], sparql).stdout))
 
+    def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True, again: bool = False) -> None:
+        """Adds `data`, as `Closure.extend` does.
+
+        A file that has been saved before, and edited since, is passed over with a warning, unless `again`.
+        An rdflib graph always takes effect.
+        """
+        for is_graph, items in groupby(as_list(data), lambda it: isinstance(it, rdflib.Graph)):
+            with as_files(items) as files:
+                self._ingest(files, None if graph is None else str(graph), imports, _options(again=again or is_graph))
+        self._take_effect()
+
     def replace(
-        self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True, force: bool = False
+        self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True, force: bool = False, again: bool = False
     ) -> None:
         """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI.
 
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
+        `again` is as for `extend`.
         """
+        again = again or isinstance(data, rdflib.Graph)
         with as_files(data) as files:
             if not files:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
-            self._ingest(files, str(graph), imports, _options(replace=True, force=force))
+            self._ingest(files, str(graph), imports, _options(replace=True, force=force, again=again))
+        self._take_effect()
 
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, and returns once a version lacks them."""
@@ -219,15 +234,10 @@ class Cluster(Closure):
             with open(path, encoding="utf-8", newline="\n") as report:
                 return report.read()
 
-    def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
-        self._ingest(files, graph, imports, [])
-
     def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
         trusted = None if isinstance(imports, bool) else os.fspath(imports)
         options = options + _options(graph=graph, no_imports=not imports, imports_from=trusted)
-        if files:
-            self._change(["ingest", *options, *files])
-        self._take_effect()
+        self._change(["ingest", *options, *files])
 
     def _take_effect(self) -> None:
         self.run()
@@ -240,8 +250,8 @@ class Cluster(Closure):
             raise InputError("a published version never changes: connect without `version`")
         done = self._run(arguments, stdin)
         for line in done.stderr.decode().splitlines():
-            if line.startswith(("not found", "left out")):
-                warnings.warn(line, stacklevel=3)
+            if line.startswith(("not found", "left out")) or " has not changed" in line:
+                warnings.warn(line.replace("--again", "again=True"), stacklevel=3)
         return done
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Iterable
 
 from . import _native
-from ._closure import Closure, Data, Path
+from ._closure import Closure, Data, Path, as_files
 from ._cluster import _executable
 from ._report import Report
 
@@ -54,6 +54,10 @@ class _Local(Closure):
 
     def _validate(self, shapes: list[str], infer: bool) -> str:
         return self._native.validate(shapes, infer)
+
+    def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True) -> None:
+        with as_files(data) as files:
+            self._extend(files, None if graph is None else str(graph), imports)
 
     def _extend(self, files: list[str], graph: str | None, imports: bool | Path) -> None:
         trusted = [] if isinstance(imports, bool) else [os.fspath(imports)]

@@ -85,3 +85,30 @@ def test_data_that_is_sent_again_doubles_no_blank_node(closure, tmp_path):
         file.write_text("[] a <x:Tube> .")
     closure.extend(files)
     assert [len(closure.query(f"SELECT * {{ ?it a <x:{kind}> }}")) for kind in ("Sample", "Tube")] == [1, 1]
+
+
+def test_an_rdflib_graph_is_written_whatever_was_sent_before(url):
+    cluster = tessera.connect(url)
+    fact = "<x:ann> <x:consent> <x:withdrawn> ."
+    data = rdflib.Graph().parse(data=f"{fact} [] a <x:Form> .")
+    for graph, write in [
+        ("x:a", lambda: cluster.extend(data, graph="x:a")),
+        ("x:b", lambda: cluster.replace("x:b", data)),
+    ]:
+        write()
+        cluster.update(f"DELETE DATA {{ {fact} }}")
+        write()
+        assert len(cluster.query(f"SELECT * {{ GRAPH <{graph}> {{ ?s ?p ?o }} }}")) == 2
+
+
+def test_an_unchanged_file_is_not_passed_over_in_silence(url, tmp_path):
+    cluster, file = tessera.connect(url), tmp_path / "release.ttl"
+    fact = "<x:sample> <x:in> <x:freezer> ."
+    file.write_text(fact)
+    cluster.replace("x:lab", file)
+    cluster.update(f"DELETE DATA {{ {fact} }}")
+    with pytest.warns(UserWarning, match="again=True"):
+        cluster.replace("x:lab", file)
+    assert not cluster.ask(f"ASK {{ {fact} }}")
+    cluster.replace("x:lab", file, again=True)
+    assert cluster.ask(f"ASK {{ {fact} }}")

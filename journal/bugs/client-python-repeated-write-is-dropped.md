@@ -1,0 +1,9 @@
+# In Python, data that had been sent once before was dropped in silence
+
+**Found by** an independent test of the clients, with `client-python-repeated-write-is-dropped`: add an rdflib graph, delete its triple, add the graph again, and the triple is absent. Release 0.4 added it.
+
+**Cause.** `ingest` now passes over an unchanged file that has been edited since, and says so. Python hid that line. And it gives every rdflib graph to `ingest` as a file of one name.
+
+**Fix.** An rdflib graph is a program's own write, like a `PUT` to `/store`, and always takes effect. It keeps its blank nodes. A path is a source's file, and is passed over with a warning unless `again=True`.
+
+**Tests.** `test_an_rdflib_graph_is_written_whatever_was_sent_before` and `test_an_unchanged_file_is_not_passed_over_in_silence`.
