@@ -102,10 +102,10 @@ export async function select(query, parameters = {}, signal = undefined) {
 export const freshName = (kind) => `${kind}-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
 
 /** Answers once a version holds the update, or failing that, with the batch that is only saved. */
-export async function update(text, parameters = {}) {
+export async function update(text, parameters = {}, { batch = freshName("update"), signal } = {}) {
   // A browser sends a request again by itself if the connection closes. With an id, it takes effect only once.
-  const headers = { "Tessera-Batch": freshName("update") };
-  return (await request("sparql", { method: "POST", headers, body: new URLSearchParams({ update: text, ...parameters }) })).json();
+  const headers = { "Tessera-Batch": batch };
+  return (await request("sparql", { method: "POST", headers, signal, body: new URLSearchParams({ update: text, ...parameters }) })).json();
 }
 
 /** Gives `variable` each of some IRIs and blank nodes. */

@@ -9,6 +9,7 @@ import { prove } from "./proof.js";
 import { suggest, typedTerm } from "./search.js";
 
 const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple's subject meanwhile. Load this page again.";
+const VERSION_GONE = "Nothing was saved, as the version that this page shows is no longer kept. Load this page again.";
 
 export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
 
@@ -153,10 +154,8 @@ async function replace(fact, object, version, parameters) {
   const variables = ["?s", "?p", "?o"];
   const [s, p, o] = fact.map((term, at) => (isBlank(term) ? variables[at] : term));
   const blanks = fact.map((term, at) => (isBlank(term) ? values(variables[at], [term]) : "")).join(" ");
-  const read = (version) => Promise.all([select(stateOf(fact[0]), { ...ASSERTED, version }), object ? prove(fact, version) : { graphs: [] }]);
-  // Of a page whose version is gone, at least the triple must still be there.
-  const fromLatest = async (error) => (error.status === 410 ? read((await get("status")).version) : Promise.reject(error));
-  const [[[state]], { graphs }] = await read(version).catch(fromLatest);
+  const [[[state]], { graphs }] = await Promise.all([select(stateOf(fact[0]), { ...ASSERTED, version }), object ? prove(fact, version) : { graphs: [] }])
+    .catch((error) => Promise.reject(error.status === 410 ? new Error(VERSION_GONE) : error));
   if (object && !graphs?.length) throw new Error("Its proof does not say which graphs hold it. Correct it with an update.");
   const inserted = graphs.map((graph) => (graph ? `GRAPH <${graph}> { ${s} ${p} ${object} }` : `${s} ${p} ${object} .`));
   const unchanged = `${blanks} ${s} ${p} ${o} { ${stateOf(fact[0])} } FILTER(?state = ${state})`;

@@ -1,8 +1,8 @@
 // SPARQL, in YASGUI. Three of its parts are replaced: how a query is sent, how it is shared, and how a term is shown.
 
-import { datasets, declared, linkedDataset, opening, request, update } from "./api.js";
-import { card, failure, html, note } from "./dom.js";
-import { announce } from "./edit.js";
+import { datasets, declared, freshName, get, linkedDataset, opening, request, update } from "./api.js";
+import { card, failure, html, note, tell } from "./dom.js";
+import { announce, batchLink } from "./edit.js";
 import { labelOf, learnNames, nameOf, shorten } from "./names.js";
 import { search } from "./search.js";
 import { contentOf, keepTabs } from "./tabs.js";
@@ -108,7 +108,7 @@ async function send() {
   this.emit("query", body, asking);
   try {
     if (this.getQueryMode() === "update") {
-      const written = await update(this.getValue(), view);
+      const written = await stoppableUpdate(this.getValue(), view, asking.signal);
       announce(written);
       return this.emit("queryResponse", { data: asTable(written), contentType: "application/sparql-results+json", status: 200 }, Date.now() - started);
     }
@@ -124,6 +124,17 @@ async function send() {
     this.emit("queryResponse", { data: text, contentType, status: 200 }, duration);
   } catch (error) {
     if (!asking.signal.aborted) this.emit("queryResponse", { error: { status: error.status ?? 422, text: error.message } }, Date.now() - started);
+  }
+}
+
+/** A node saves nothing for a client that has hung up, but it may have saved the update before that. */
+async function stoppableUpdate(text, view, signal) {
+  const batch = freshName("update");
+  try {
+    return await update(text, view, { batch, signal }).catch((error) => (signal.aborted ? get(`batches/${batch}`) : Promise.reject(error)));
+  } catch (error) {
+    if (signal.aborted) tell("The update was stopped. If it was saved at that very moment, it is the batch ", batchLink(batch), ".");
+    throw error;
   }
 }
 

@@ -77,6 +77,35 @@ def a_refusal_outlasts_its_page(page):
     expect(page.locator("#outcome")).to_contain_text("not today")
 
 
+def a_page_whose_version_is_gone_saves_nothing(page):
+    sign_in(page, "WRITER")
+    shown = sparql(page, update='INSERT DATA { :beaker :note "4500" }')["version"]
+    visit(page, "beaker", shown)
+    press(page, "edit")
+    sparql(page, update='INSERT DATA { :beaker :unit "microlitres" }')
+
+    def lose_version(route):
+        is_gone = f"version={shown}" in (route.request.post_data or "").split("&")
+        route.fulfill(status=410, body="{}") if is_gone else route.continue_()
+
+    page.route("**/sparql", lose_version)
+    page.get_by_label("New value").fill("4.5")
+    press(page, "Correct")
+    expect(page.locator(".editor .failure")).to_contain_text("no longer kept")
+    page.unroute("**/sparql")
+
+
+def stop_stops_an_update(page):
+    sign_in(page, "WRITER", URL + "#query")
+    page.route("**/sparql", lambda route: None if "update=" in route.request.post_data else route.continue_())
+    with page.expect_request(lambda it: "update=" in (it.post_data or "")):
+        ask(page, 'INSERT DATA { <x:stopped> <x:note> "never" }')
+    with page.expect_event("requestfailed"):
+        page.locator(".tabPanel.active .yasqe_queryButton").click()
+    expect(page.locator("#outcome")).to_contain_text("The update was stopped")
+    page.unroute("**/sparql")
+
+
 def undo_leaves_a_later_edit_alone(page):
     correct(page, "donor", '"A"', "B")
     press(page, "Save")
@@ -209,6 +238,8 @@ def a_link_keeps_its_dataset(page):
 STEPS = [
     a_save_outlasts_its_page,
     a_refusal_outlasts_its_page,
+    a_page_whose_version_is_gone_saves_nothing,
+    stop_stops_an_update,
     undo_leaves_a_later_edit_alone,
     save_publishes_nothing_unseen,
     save_sees_a_deletion_from_the_unnamed_graph,
