@@ -211,7 +211,9 @@ impl Consensus {
                 None => None,
             };
             if turn.is_some() && has_client_left() {
-                return Err(Error::unavailable("the client has left"));
+                return Err(Error::unavailable(
+                    "the request has waited so long that its client may have given it up",
+                ));
             }
             let propose = Propose { cluster, proposal: proposal.clone(), turn, clients_turn: clients_turn() };
             if let Some(written) = self.call(&leader.address, propose, PATIENCE).await? {

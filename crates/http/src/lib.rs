@@ -28,6 +28,7 @@ mod in_draft;
 mod metrics;
 mod output;
 mod parameters;
+mod pauses;
 mod problem;
 mod protection;
 mod publication;

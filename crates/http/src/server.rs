@@ -1,7 +1,7 @@
 //! Accepts clients, and bounds what a slow, idle or numerous one can hold on to.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
@@ -28,6 +28,7 @@ use crate::Problem;
 use crate::bad_head::{ClientStream, OpenAnswers};
 use crate::body::{IDLE_TIME_MAX, Paced, STALL_TIME_MAX};
 use crate::connection::{ClientConnection, ConnectionSlots};
+use crate::pauses::{Pauses, may_be_doubled};
 use crate::socket::SharedSocket;
 use crate::unread::Outlet;
 
@@ -53,6 +54,7 @@ pub fn tls_acceptor(files: &TlsFiles) -> anyhow::Result<TlsAcceptor> {
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router, stop: CancellationToken) {
     let (connections, unauthenticated) = (TaskTracker::new(), Unauthenticated::default());
     let (slots, mut accepted_count) = (ConnectionSlots::new(CONNECTIONS_MAX), 0_usize);
+    let pauses = Pauses::watch();
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, from)) => {
@@ -65,8 +67,15 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Rout
                     unauthenticated.enter(from.ip(), move || eviction.cancel()),
                     slots.clone(),
                 );
-                let served =
-                    serve_client(socket, tls.clone(), routes.clone(), client, stop.clone(), crowded_out);
+                let served = serve_client(
+                    socket,
+                    tls.clone(),
+                    routes.clone(),
+                    client,
+                    pauses.clone(),
+                    stop.clone(),
+                    crowded_out,
+                );
                 connections.spawn(closed.run_until_cancelled_owned(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%from, %error, "a client's connection broke");
@@ -98,6 +107,7 @@ async fn serve_client(
     tls: Option<TlsAcceptor>,
     routes: Router,
     client: ClientConnection,
+    pauses: Arc<Pauses>,
     stop: CancellationToken,
     crowded_out: CancellationToken,
 ) -> anyhow::Result<()> {
@@ -110,7 +120,7 @@ async fn serve_client(
     let socket = SharedSocket::new(socket);
     tokio::select! {
         biased;
-        ended = answer_requests(socket.clone(), tls, routes, client, stop, &crowded_out) => ended,
+        ended = answer_requests(socket.clone(), tls, routes, client, pauses, stop, &crowded_out) => ended,
         () = crowded_out.cancelled() => Ok(()),
         () = socket.hang_up() => Ok(()),
     }
@@ -121,6 +131,7 @@ async fn answer_requests(
     tls: Option<TlsAcceptor>,
     routes: Router,
     client: ClientConnection,
+    pauses: Arc<Pauses>,
     stop: CancellationToken,
     crowded_out: &CancellationToken,
 ) -> anyhow::Result<()> {
@@ -140,9 +151,11 @@ async fn answer_requests(
             let _open = &open;
             error
         };
+        let begun = may_be_doubled(&request).then(Instant::now);
         let answer = routes.call(request.map(|body| Paced::wrap(Body::new(body))));
-        let socket = socket.clone();
-        let answer = tessera_consensus::for_client(move || socket.has_hung_up(), answer);
+        let (socket, pauses) = (socket.clone(), pauses.clone());
+        let has_left = move || socket.has_hung_up() || begun.is_some_and(|it| pauses.may_have_held(it));
+        let answer = tessera_consensus::for_client(has_left, answer);
         answer.map_ok(|answer| answer.map(|body| body.map_err(keep_open)))
     });
     let mut connection = hyper::server::conn::http1::Builder::new()

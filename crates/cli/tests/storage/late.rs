@@ -24,6 +24,38 @@ fn a_node_that_wakes_does_not_carry_out_a_purge_whose_client_has_left() {
     }
 }
 
+/// A proxy has sent these to another node meanwhile, and its hanging up has not reached the frozen machine.
+#[test]
+fn a_node_that_wakes_does_not_save_a_write_that_a_proxy_may_have_repeated() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let body = "<x:a> <x:b> <x:c> .";
+    let begin = |start: &str, header: &str| {
+        let mut client = TcpStream::connect(cluster.address(0)).unwrap();
+        let rest =
+            format!("Connection: close\r\nContent-Type: text/turtle\r\nContent-Length: {}", body.len());
+        write!(client, "{start} HTTP/1.1\r\nHost: localhost\r\n{header}{rest}\r\n\r\n").unwrap();
+        client
+    };
+    let open = [
+        begin("PUT /store?graph=x:g", ""),
+        begin("PUT /store?graph=x:h", "Tessera-Batch: named\r\n"),
+        begin("PUT /batches/plain", ""),
+    ];
+    cluster.signal(0, Signal::STOP);
+    wait_until("the node has stopped", || cluster.family(0)[0].is_stopped);
+    let mut clients = Vec::from_iter(open.into_iter().chain([begin("PUT /store?graph=x:i", "")]));
+    clients.iter_mut().for_each(|it| it.write_all(body.as_bytes()).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    cluster.signal(0, Signal::CONT);
+    let statuses = Vec::from_iter(clients.iter().map(|it| io::read_to_string(it).unwrap()[9..12].to_owned()));
+    assert_eq!(statuses, ["503", "201", "201", "503"]);
+    wait_until("a new write is saved", || {
+        let mut client = begin("PUT /store?graph=x:g", "");
+        client.write_all(body.as_bytes()).unwrap();
+        io::read_to_string(client).unwrap().starts_with("HTTP/1.1 201")
+    });
+}
+
 /// The next request, whose body is JSON or empty. It asks the node to close the connection after its answer.
 fn read_request(client: &mut TcpStream) -> Option<String> {
     let mut bytes = Vec::new();
