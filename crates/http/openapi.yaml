@@ -199,6 +199,7 @@ paths:
       description: With nothing waiting, and unless it is a rebuild, the run ends at once as `published` with the version that there is. A token that is confined to datasets knows a run by the number of its version.
       security: [token: [write]]
       parameters:
+        - $ref: "#/components/parameters/LastCancellation"
         - { name: rebuild, in: query, schema: { type: boolean }, description: Start from the saved batches alone. }
       responses:
         "202":
@@ -206,6 +207,15 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [run], properties: { run: { type: integer } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /runs/last-cancellation:
+    get:
+      x-confined: [graphs, datasets]
+      summary: The number of the last cancellation, so that no try of a request undoes a later one
+      responses:
+        "200":
+          description: What to send as Tessera-Last-Cancellation.
+          content: { application/json: { schema: { type: integer } } }
         default: { $ref: "#/components/responses/Problem" }
   /runs/{run}:
     get:
@@ -280,6 +290,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/DraftId"
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/LastCancellation"
         - { name: force, in: query, schema: { type: boolean }, description: "Skips the checks that give 409. It needs the role admin, and the version's record says so." }
       responses:
         "200": { $ref: "#/components/responses/Version" }
@@ -1139,6 +1150,7 @@ components:
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
     Turn: { name: Tessera-Turn, in: header, schema: { type: string }, description: "A new answer of GET /admin/turn. The request gets 503 once an operator's request of a later turn has come, or the leader has changed." }
+    LastCancellation: { name: Tessera-Last-Cancellation, in: header, schema: { type: integer }, description: "What GET /runs/last-cancellation answered before the first try. The request gets 409 rather than start again what has been cancelled since. Purges and updates take it too." }
     IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, by its ETag or as in \"7\", that must lack no batch or withdrawal." }
   headers:
     Batch: { schema: { type: string }, description: The batch that a write became. }

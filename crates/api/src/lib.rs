@@ -52,6 +52,8 @@ pub const BATCH_HEADER: &str = "tessera-batch";
 pub const TURN_HEADER: &str = "tessera-turn";
 /// The header with a random number, which is the same in each try of a change to a draft.
 pub const REQUEST_HEADER: &str = "tessera-request";
+/// The header with which each try of a request says what `GET /runs/last-cancellation` answered before the first.
+pub const CANCELLATION_HEADER: &str = "tessera-last-cancellation";
 /// How the ids of the patches of `tessera erase` begin.
 pub const ERASURE_PREFIX: &str = "erase-";
 /// How the ids begin of the batches in which `tessera ingest --replace` fills the graph of an import.

@@ -22,7 +22,7 @@ impl Catalog {
             // A restore goes without these too, and they quote no data.
             revision: _, term: _, copies: _, nodes: _, next_node: _, removed_disks: _, left_addresses: _, archive: _, edition: _,
             outdated_through: _, files: _, layouts: _, missing_copies: _, broken_versions: _, named_until: _, pending_bytes: _,
-            next_job: _, skipped_jobs: _, effects: _, access_changes: _, last_run: _, draft_changes: _, discarded_requests: _,
+            next_job: _, skipped_jobs: _, effects: _, access_changes: _, last_run: _, draft_changes: _, discarded_requests: _, cancellations: _,
             last_block: _, last_purge_of_drafts: _, restored_drafts: _,
             // Work in progress, which a purge ends or waits for.
             jobs: _, purge: _, draft_purge: _, restore: _, previews: _, side: _, run_queue: _,

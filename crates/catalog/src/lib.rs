@@ -14,6 +14,7 @@
 mod archive;
 mod batches;
 mod branch;
+mod cancellations;
 mod change_log;
 mod changes;
 mod changesets;
@@ -72,6 +73,7 @@ use tessera_failpoints::planted;
 pub use archive::{ArchiveClaim, ArchiveNote, ArchiveState};
 pub use batches::{Batch, Chunk, HeldBatch, NewChunk, Part, Position, Upload, texts_bytes};
 pub use branch::Branch;
+pub use cancellations::Cancellations;
 pub use change_log::{ChangeRoute, ChangeStep, PackedRows, RowsKind, StepRows};
 pub use changes::ChangeOfRules;
 pub use changesets::{Changeset, SealedChanges};

@@ -168,6 +168,8 @@ pub enum Refusal {
     TooManyDrafts(usize),
     #[error("nothing was changed, as draft {0} has been discarded since this request first changed it")]
     Discarded(String),
+    #[error("a run was cancelled after this request began, and the request does not start it again")]
+    Cancelled,
     #[error("all drafts together have at most {0}; publish or discard one first")]
     DraftsFull(String),
     #[error("there is another draft {0}")]
@@ -210,6 +212,7 @@ impl Refusal {
                 | Self::TooManyDatasets(_)
                 | Self::TooManyDrafts(_)
                 | Self::Discarded(_)
+                | Self::Cancelled
                 | Self::DraftsFull(_)
                 | Self::OtherDraft(_)
                 | Self::UnknownTag(_)

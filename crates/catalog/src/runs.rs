@@ -211,6 +211,9 @@ impl Catalog {
     }
 
     pub(crate) fn cancel_run(&mut self, run: u64, at_ms: u64) -> Result<(), Refusal> {
+        if self.report(run).is_some_and(|it| it.state == RunState::Running) {
+            self.note_cancelled_run(run, at_ms);
+        }
         let (report, reason) = (self.report(run).ok_or(Refusal::UnknownRun(run))?, "the run was cancelled");
         match (&report.state, self.slot_of_run(run)) {
             (RunState::Erasing | RunState::Published, _) if self.reports.contains_key(&run) => {

@@ -144,6 +144,9 @@ pub struct Catalog {
     /// How many drafts have been published or discarded.
     #[serde(default)]
     pub drafts_ended: u64,
+    /// What no repeated request may undo.
+    #[serde(default)]
+    pub cancellations: crate::Cancellations,
     /// The last [requests](crate::ToDraft::request) whose changes were discarded with their drafts.
     #[serde(default)]
     pub(crate) discarded_requests: imbl::Vector<u64>,

@@ -9,8 +9,8 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::{
-    BATCH_HEADER, Batch, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted, RunState, Status,
-    TURN_HEADER, Version, Withdrawal, Written,
+    BATCH_HEADER, Batch, CANCELLATION_HEADER, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted,
+    RunState, Status, TURN_HEADER, Version, Withdrawal, Written,
 };
 
 use crate::retry::{Failure, Leaving};
@@ -180,17 +180,29 @@ impl Client {
         self.call(Method::DELETE, &["batches", id], |request| request)
     }
 
+    /// What all tries of a request name, so that none undoes a later cancellation.
+    pub fn last_cancellation(&self) -> Result<u64, Error> {
+        match self.get(&["runs", "last-cancellation"]) {
+            // If it is the token that is refused, the request itself should be, and so be in the audit log.
+            Err(Error::Refused(_)) => Ok(u64::MAX),
+            answer => answer,
+        }
+    }
+
     /// Starts a run, or names the one in progress.
     pub fn start_run(&self, rebuild: bool) -> Result<u64, Error> {
         let parameters = [("rebuild", rebuild.then_some(true))];
-        let started: RunStarted = self.call(Method::POST, &["runs"], |request| request.query(&parameters))?;
+        let seen = self.last_cancellation()?;
+        let started: RunStarted =
+            self.call(Method::POST, &["runs"], |it| it.header(CANCELLATION_HEADER, seen).query(&parameters))?;
         Ok(started.run)
     }
 
     /// Has a purge accepted, and returns its run.
     pub fn start_purge(&self, drop_tags: bool) -> Result<u64, Error> {
+        let seen = self.last_cancellation()?;
         let started: RunStarted = self.call(Method::POST, &["admin", "purge"], |it| {
-            it.query(&[("drop-tags", drop_tags.then_some(true))])
+            it.header(CANCELLATION_HEADER, seen).query(&[("drop-tags", drop_tags.then_some(true))])
         })?;
         Ok(started.run)
     }
@@ -258,8 +270,10 @@ impl Client {
 
     /// Saves `update`. Also says whether a version holds it, which is so unless it was not to wait or its run failed.
     pub fn update(&self, update: &Update) -> Result<(Written, bool), Error> {
+        let seen = self.last_cancellation()?;
         let answer = self.open(Method::POST, &["sparql"], |request| {
-            let request = request.header(BATCH_HEADER, &update.batch).form(update);
+            let request =
+                request.header(CANCELLATION_HEADER, seen).header(BATCH_HEADER, &update.batch).form(update);
             match update.if_match {
                 Some(version) => request.header(IF_MATCH, format!("\"{version}\"")),
                 None => request,

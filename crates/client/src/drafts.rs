@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use reqwest::Method;
 use reqwest::header::{HeaderMap, HeaderName, IF_MATCH};
-use tessera_api::{Draft, REQUEST_HEADER, Version};
+use tessera_api::{CANCELLATION_HEADER, Draft, REQUEST_HEADER, Version};
 
 use crate::{Client, Error};
 
@@ -48,12 +48,18 @@ impl Client {
         self.call(Method::PUT, &["drafts", name], |request| request)
     }
 
-    /// Publishes a draft, unless anything has changed since the version `if_match`. It names the draft's id, so a retry is safe.
-    pub fn publish_draft(&self, draft: &Draft, if_match: Option<u64>, force: bool) -> Result<Version, Error> {
+    /// Publishes a draft, unless anything has changed since the version `if_match`. It names the draft's id, and the [last cancellation](Self::last_cancellation) that was `seen`, so a retry is safe.
+    pub fn publish_draft(
+        &self,
+        draft: &Draft,
+        if_match: Option<u64>,
+        force: bool,
+        seen: u64,
+    ) -> Result<Version, Error> {
         let number =
             HeaderMap::from_iter([(HeaderName::from_static(REQUEST_HEADER), fastrand::u64(..).into())]);
         self.call(Method::POST, &["drafts", &draft.draft, "publish"], |request| {
-            let request = request.headers(number.clone());
+            let request = request.headers(number.clone()).header(CANCELLATION_HEADER, seen);
             let request = request.query(&[("id", &draft.id)]).query(&[("force", force.then_some(true))]);
             if_match
                 .into_iter()

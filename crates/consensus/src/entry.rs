@@ -20,11 +20,20 @@ pub struct Proposal {
     /// The number of the [guards](crate::guards) that it was checked under, if it is a client's.
     #[serde(default)]
     pub access_changes: Option<u64>,
+    /// The last cancellation from before its client's first try.
+    #[serde(default)]
+    pub last_cancellation: Option<u64>,
 }
 
 impl Proposal {
     pub fn new(after: u64, command: Command) -> Self {
-        Self { id: random(), after, command: Arc::new(command), access_changes: None }
+        Self {
+            id: random(),
+            after,
+            command: Arc::new(command),
+            access_changes: None,
+            last_cancellation: None,
+        }
     }
 }
 

@@ -13,7 +13,20 @@ use crate::turns::{Line, Ordering};
 /// Fails if the guards of a catalog forbid a change.
 pub type GuardCheck = Arc<dyn Fn(&Catalog) -> Result<(), Refusal> + Send + Sync>;
 
-tokio::task_local!(static CHECK: GuardCheck);
+tokio::task_local! {
+    static CHECK: GuardCheck;
+    static LAST_CANCELLATION: Option<u64>;
+}
+
+/// Runs `work`, which [undoes no cancellation](Catalog::check_not_cancelled) after the one that its client has `seen`.
+pub fn after_cancellation<F: Future>(seen: Option<u64>, work: F) -> impl Future<Output = F::Output> {
+    LAST_CANCELLATION.scope(seen, work)
+}
+
+/// The one that this task works [after](after_cancellation).
+pub fn last_cancellation() -> Option<u64> {
+    LAST_CANCELLATION.try_get().ok().flatten()
+}
 
 /// Runs `work`, whose changes take effect only if they then pass `check`, and those of any such call around it.
 pub fn guarded<F: Future>(check: GuardCheck, work: F) -> impl Future<Output = F::Output> {

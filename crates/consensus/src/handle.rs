@@ -11,7 +11,7 @@ use crate::Consensus;
 use crate::Error;
 use crate::commit::PATIENCE;
 use crate::entry::Proposal;
-use crate::guards::{is_guarded, these_guards};
+use crate::guards::{is_guarded, last_cancellation, these_guards};
 use crate::heartbeat::Leader;
 use crate::read::{Committed, readable_version};
 use crate::replica::Replica;
@@ -67,8 +67,11 @@ impl Consensus {
         loop {
             self.check_in_touch()?;
             let access_changes = is_guarded(command).then(|| check(self.local())).transpose()?;
-            let proposal =
-                Proposal { access_changes, ..Proposal::new(self.position().index, command.clone()) };
+            let proposal = Proposal {
+                access_changes,
+                last_cancellation: last_cancellation(),
+                ..Proposal::new(self.position().index, command.clone())
+            };
             match self.submit(proposal).await {
                 Err(Error::Refused(Refusal::GuardsChanged)) => {}
                 Err(Error::Refused(it @ Refusal::Sealed)) => self.outwait(it, Catalog::is_sealed).await?,

@@ -60,7 +60,7 @@ pub use calls::addressee;
 pub use config::Config;
 pub use damage::{Damage, ScrubReport, is_passing};
 pub use error::Error;
-pub use guards::{GuardCheck, guarded, these_guards};
+pub use guards::{GuardCheck, after_cancellation, guarded, last_cancellation, these_guards};
 pub use handle::Status;
 pub use jobs::OpenJob;
 pub use state::Consensus;

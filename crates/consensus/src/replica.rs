@@ -143,8 +143,12 @@ impl Replica {
             return None;
         }
         let is_stale = proposal.access_changes.is_some_and(|it| it != self.catalog.access_changes);
-        let verdict =
-            Some(if is_stale { Err(Refusal::GuardsChanged) } else { self.command(&proposal.command) });
+        let is_allowed = match proposal.last_cancellation {
+            _ if is_stale => Err(Refusal::GuardsChanged),
+            Some(seen) => self.catalog.check_not_cancelled(seen, &proposal.command),
+            None => Ok(()),
+        };
+        let verdict = Some(is_allowed.and_then(|()| self.command(&proposal.command)));
         self.verdicts.insert(proposal.id, verdict.clone());
         self.proposals.push_back(proposal.id);
         if self.proposals.len() as u64 > WINDOW

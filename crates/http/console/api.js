@@ -39,7 +39,11 @@ export async function request(path, options = {}) {
 }
 
 export const get = async (path, options) => (await request(path, options)).json();
-export const send = (method, path) => get(path, { method });
+
+/** A browser sends a request again by itself if the connection closes. That must not start again a run that has been cancelled. */
+export async function send(method, path) {
+  return get(path, { method, headers: method === "POST" ? { "Tessera-Last-Cancellation": await get("runs/last-cancellation") } : {} });
+}
 
 /** The parameter that names a version, or a draft if `version` is a name. */
 export const pinned = (version) => (typeof version === "string" ? { draft: version } : { version });

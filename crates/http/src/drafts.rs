@@ -12,11 +12,12 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
 use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal};
+use tessera_consensus::{after_cancellation, last_cancellation};
 use tessera_node::{Node, now_ms};
 use tessera_read::{Reads, until_ended};
 
 use crate::if_match::if_match;
-use crate::in_draft::request_number;
+use crate::in_draft::number_in;
 use crate::publication::Publication;
 use crate::publishers::{Asked, Occasion, Publishers};
 use crate::status::{names, record};
@@ -150,7 +151,7 @@ async fn publish(
     let published = async {
         let catalog = node.catalog().await?;
         let id = *id.insert(id_of(&catalog, &name, id)?);
-        let cancellations = catalog.draft(&name)?.cancellations;
+        let seen = last_cancellation().unwrap_or(catalog.cancellations.last);
         // Whoever joins a publication must be allowed to begin it.
         let own = Publication {
             node: &node,
@@ -159,28 +160,30 @@ async fn publish(
             caller: &caller,
             name: &name,
             id,
-            cancellations,
             if_match,
             force,
         };
         own.check_records(&catalog)?;
         caller.check_draft(&node, &catalog, &name).await?;
         let (changes, token) = (catalog.draft(&name)?.changes.len(), caller.token());
-        let occasion = Occasion::new(&catalog, request_number(&headers)?);
+        let occasion = Occasion::new(&catalog, number_in(&headers, api::REQUEST_HEADER)?);
         drop(catalog);
         let (name, caller) = (name.clone(), caller.clone());
         let begin = move |is_waiting| {
             async move {
                 let (node, reads, uploads, caller, name) =
                     (&*uploads.node, &*reads, &uploads, &caller, &*name);
-                Publication { node, reads, uploads, caller, name, id, cancellations, if_match, force }
-                    .carry_out(is_waiting)
-                    .await
+                let own = Publication { node, reads, uploads, caller, name, id, if_match, force };
+                after_cancellation(Some(seen), own.carry_out(is_waiting)).await
             }
             .boxed()
         };
         publishers
-            .join(Asked { draft: id, changes, cancellations, if_match, force, token }, occasion, begin)
+            .join(
+                Asked { draft: id, changes, last_cancellation: seen, if_match, force, token },
+                occasion,
+                begin,
+            )
             .await
     };
     let version = match published.await {

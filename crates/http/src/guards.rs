@@ -63,15 +63,9 @@ impl Publication<'_> {
     pub async fn propose(&self, catalog: &Catalog, command: Command) -> Result<Outcome, Error> {
         let (rights, blocks, shapes) =
             (self.caller.guard(), self.uploads.same_blocks(catalog), catalog.shapes.number);
-        let (name, cancellations) = (self.name.to_owned(), self.cancellations);
         let check = move |now: &Catalog| {
             rights(now)?;
-            let is_cancelled = now.draft(&name).is_ok_and(|it| it.cancellations > cancellations);
-            if !is_cancelled && blocks(now).is_ok() && now.shapes.number == shapes {
-                Ok(())
-            } else {
-                Err(Refusal::Outdated)
-            }
+            if blocks(now).is_ok() && now.shapes.number == shapes { Ok(()) } else { Err(Refusal::Outdated) }
         };
         guarded(Arc::new(check), self.node.propose(command)).await
     }

@@ -36,7 +36,7 @@ impl InDraft {
         }
         let mut sender = Caller::of(head).sender();
         sender.truncate(sender.floor_char_boundary(OWNER_BYTES_MAX));
-        let request = request_number(&head.headers)?;
+        let request = number_in(&head.headers, tessera_api::REQUEST_HEADER)?;
         self.0 = Some(ToDraft { name: name.to_owned(), sender, at_ms: now_ms(), if_closure: None, request });
         Ok(())
     }
@@ -72,11 +72,11 @@ impl<S: Sync> FromRequestParts<S> for InDraft {
     }
 }
 
-/// The number that a client sends with all tries of one command.
-pub(crate) fn request_number(headers: &axum::http::HeaderMap) -> Result<Option<u64>, Problem> {
+/// A number that a client sends with all tries of one command.
+pub(crate) fn number_in(headers: &axum::http::HeaderMap, name: &str) -> Result<Option<u64>, Problem> {
     let number = |value: &axum::http::HeaderValue| value.to_str().ok()?.parse().ok();
-    let invalid = || Problem::bad_request("Tessera-Request must be a number of up to 64 bits");
-    headers.get(tessera_api::REQUEST_HEADER).map(|it| number(it).ok_or_else(invalid)).transpose()
+    let invalid = || Problem::bad_request(format!("the header {name} must be a number of up to 64 bits"));
+    headers.get(name).map(|it| number(it).ok_or_else(invalid)).transpose()
 }
 
 pub(crate) fn check_name(kind: &str, name: &str) -> Result<(), Problem> {

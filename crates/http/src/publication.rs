@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessera_catalog::{Catalog, Command, JobId, Outcome, PublishedDraft, Purpose, Refusal, RunState};
-use tessera_consensus::OpenJob;
+use tessera_consensus::{OpenJob, last_cancellation};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node, now_ms};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
@@ -50,8 +50,6 @@ pub(crate) struct Publication<'a> {
     pub caller: &'a Arc<Caller>,
     pub name: &'a str,
     pub id: u64,
-    /// How many the draft had had when the request came.
-    pub cancellations: u64,
     pub if_match: Option<u64>,
     pub force: bool,
 }
@@ -115,12 +113,8 @@ impl Publication<'_> {
     }
 
     fn check_not_cancelled(&self) -> Result<(), Problem> {
-        let is_cancelled = self
-            .node
-            .consensus
-            .local()
-            .draft(self.name)
-            .is_ok_and(|it| it.cancellations > self.cancellations);
+        let last = self.node.consensus.local().last_cancellation_of(self.name);
+        let is_cancelled = last_cancellation().is_some_and(|seen| last > seen);
         if is_cancelled { Err(self.refusal("its publication was cancelled")) } else { Ok(()) }
     }
 

@@ -26,7 +26,7 @@ pub(crate) type IsWaiting = Box<dyn Fn() -> bool + Send + Sync>;
 pub(crate) struct Asked {
     pub draft: u64,
     pub changes: usize,
-    pub cancellations: u64,
+    pub last_cancellation: u64,
     pub if_match: Option<u64>,
     pub force: bool,
     /// The name and the end of its token.

@@ -22,7 +22,10 @@ use crate::{Caller, InDraft, Problem, Role};
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/runs", post(start)).route("/runs/{run}", get(report).delete(cancel))
+    Router::new()
+        .route("/runs", post(start))
+        .route("/runs/last-cancellation", get(last_cancellation))
+        .route("/runs/{run}", get(report).delete(cancel))
 }
 
 #[derive(Deserialize)]
@@ -52,6 +55,18 @@ async fn start(
         Some(name) => crate::twins::run_on_latest(&node, name).await?,
     };
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run })))
+}
+
+async fn last_cancellation(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+) -> Result<Json<u64>, Problem> {
+    let numbers = node.consensus.read().await?.cancellations;
+    Ok(Json(if caller.datasets.is_none() && caller.role >= Role::Write {
+        numbers.last
+    } else {
+        numbers.live
+    }))
 }
 
 /// The report of a run. To a caller who may not see them, those of drafts do not exist.

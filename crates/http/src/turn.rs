@@ -1,4 +1,5 @@
 //! The turn that an operator's client takes before each try, so that a try which a proxy delivers late has no effect.
+//! Likewise the last cancellation from before any client's first try, so that no try undoes a later one.
 
 use std::sync::Arc;
 
@@ -8,11 +9,12 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use tessera_api::TURN_HEADER;
-use tessera_consensus::{Turn, in_turn};
+use tessera_api::{CANCELLATION_HEADER, TURN_HEADER};
+use tessera_consensus::{Turn, after_cancellation, in_turn};
 use tessera_node::Node;
 
 use crate::Problem;
+use crate::in_draft::number_in;
 
 pub(crate) async fn take(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {
     let turn = serde_json::to_vec(&node.consensus.take_turn().await?).map_err(Problem::internal)?;
@@ -23,5 +25,6 @@ pub(crate) async fn keep(request: Request, next: Next) -> Result<Response, Probl
     let read = |text| serde_json::from_slice::<Turn>(&BASE64_STANDARD.decode(text).ok()?).ok();
     let invalid = || Problem::bad_request("Tessera-Turn must be an answer of GET /admin/turn");
     let turn = request.headers().get(TURN_HEADER).map(|text| read(text).ok_or_else(invalid)).transpose()?;
-    Ok(in_turn(turn, next.run(request)).await)
+    let seen = number_in(request.headers(), CANCELLATION_HEADER)?;
+    Ok(in_turn(turn, after_cancellation(seen, next.run(request))).await)
 }

@@ -154,7 +154,10 @@ impl Update<'_> {
     /// Evaluates it on the version of `reader`, and saves the changes.
     async fn save(&self, reader: Arc<VersionReader>, mut new: NewBatch) -> Result<Batch, Error> {
         let Self { reads, request, outline, write: WriteRequest { uploads, caller, id, .. }, .. } = self;
+        // The retry of an update that reads nothing is known by its rows.
+        new.numbers_by_graph = !(outline.has_blank_data && uploads.was_numbered_as_a_whole(&new).await?);
         let circumstances = &Circumstances {
+            numbers_by_graph: new.numbers_by_graph,
             now_ms: now_ms(),
             only_graphs: self.failed_graphs.clone(),
             names_graphs: outline.deletes_everywhere && caller.is_confined(),

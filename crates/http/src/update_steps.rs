@@ -27,6 +27,8 @@ pub(crate) struct Circumstances {
     pub now_ms: u64,
     /// Whether its deletions from every graph are to [name their graphs](name_graphs).
     pub names_graphs: bool,
+    #[serde(default)]
+    pub numbers_by_graph: bool,
     pub idle_graph: Option<String>,
     /// The graphs of its dataset, if that has no closure, so that the one of all graphs stands in. A draft has no dataset.
     #[serde(skip)]
@@ -101,11 +103,20 @@ impl Evaluation<'_> {
     }
 
     async fn step(&self, number: usize, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
-        let circumstances @ Circumstances { now_ms, names_graphs, .. } = self.circumstances.clone();
+        let circumstances @ Circumstances { now_ms, names_graphs, numbers_by_graph, .. } =
+            self.circumstances.clone();
         let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
         let now = UNIX_EPOCH + Duration::from_millis(now_ms);
         let (made, is_last) = (self.digests.made(), number + 1 == self.outline.steps);
-        let step = Step { number, scope, has_all_graphs: reader.name.dataset.is_none(), now, made, is_last };
+        let step = Step {
+            number,
+            scope,
+            numbers_by_graph,
+            has_all_graphs: reader.name.dataset.is_none(),
+            now,
+            made,
+            is_last,
+        };
         let (request, digests) = (self.request.clone(), self.digests.clone());
         let chunks = self.reads.queries.changes(reader.clone(), (request, step), sender, digests).await?;
         Ok(if names_graphs {

@@ -110,7 +110,11 @@ impl WriteRequest {
                 ([(BATCH_HEADER, id)], self.respond_from_draft(reads, batch, status).await?).into_response()
             );
         }
-        let is_published = self.wait && publish(&self.uploads.node, batch.version).await?;
+        let is_published = self.wait
+            && match publish(&self.uploads.node, batch.version).await {
+                Err(Error::Refused(Refusal::Cancelled)) => false,
+                outcome => outcome?,
+            };
         let version = is_published.then(|| [(HeaderName::from_static(VERSION_HEADER), batch.version)]);
         let status = if is_published { status } else { StatusCode::ACCEPTED };
         let effect = if is_published && (self.caller.datasets.is_none() || self.dataset.is_some()) {
@@ -150,7 +154,7 @@ impl WriteRequest {
 /// Has a run publish the changes that are only saved, if there are any.
 pub(crate) async fn publish_waiting(node: &Node) -> Result<(), Error> {
     let catalog = node.catalog().await?;
-    if catalog.has_news() && !publish(node, catalog.latest().version + 1).await.map_err(Error::unavailable)? {
+    if catalog.has_news() && !publish(node, catalog.latest().version + 1).await? {
         return Err(Error::unavailable(
             "the request depends on earlier changes, whose run has failed or was cancelled",
         ));
@@ -159,7 +163,7 @@ pub(crate) async fn publish_waiting(node: &Node) -> Result<(), Error> {
 }
 
 /// Has a run publish `version` unless one has, and says whether that succeeded.
-pub(crate) async fn publish(node: &Node, version: u64) -> Result<bool, Problem> {
+async fn publish(node: &Node, version: u64) -> Result<bool, Error> {
     let is_published = |catalog: &Catalog| catalog.latest().version >= version;
     if is_published(&node.consensus.local()) {
         return Ok(true);
@@ -172,7 +176,7 @@ pub(crate) async fn publish(node: &Node, version: u64) -> Result<bool, Problem> 
     while !timeout(CHECK_EVERY, catalogs.wait_for(is_over)).await.is_ok_and(|over| over.is_ok()) {
         // That may take an operator.
         if let Some(lost) = node.catalog().await?.lost_input() {
-            return Err(Problem::retry(format!(
+            return Err(Error::unavailable(format!(
                 "the changes of version {version} are saved, but their run waits for {lost}"
             )));
         }

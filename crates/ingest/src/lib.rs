@@ -211,7 +211,7 @@ impl Uploads {
     }
 
     /// Whether release 0.4 has saved the same file, which must then get the same blank nodes.
-    async fn was_numbered_as_a_whole(&self, new: &NewBatch) -> Result<bool, Error> {
+    pub async fn was_numbered_as_a_whole(&self, new: &NewBatch) -> Result<bool, Error> {
         let id = new.again.as_ref().unwrap_or(&new.id);
         let catalog = self.node.catalog_with_batch(id).await?;
         let in_any_draft = || catalog.drafts.values().find_map(|draft| draft.batch(id));

@@ -51,14 +51,8 @@ impl Validation<'_> {
 
 /// Takes the nearest of the `old` results that is at least as bad as `result`, and says whether there was one.
 fn take_excuse(old: &mut Vec<&ValidationResult>, result: &ValidationResult) -> bool {
-    let progress = |(at, old): (usize, &&ValidationResult)| {
-        let each = result
-            .amounts
-            .iter()
-            .zip_longest(&old.amounts)
-            .map(|pair| pair.both().and_then(|(now, before)| now.progress_from(before)));
-        Some((at, each.sum::<Option<f64>>()?))
-    };
+    let progress =
+        |(at, old): (usize, &&ValidationResult)| Some((at, result.amounts.progress_from(&old.amounts)?));
     let nearest = || Some(old.iter().enumerate().filter_map(progress).min_by(|a, b| a.1.total_cmp(&b.1))?.0);
     let found = old.iter().rposition(|it| it.amounts == result.amounts).or_else(nearest);
     found.map(|at| old.swap_remove(at)).is_some()

@@ -9,6 +9,7 @@
 //!
 //! Each module uses only those before it: `shapes`, `data`, `targets`, `check`, `reach`, `report`, `job`, `validation`.
 
+mod amounts;
 mod check;
 mod comparison;
 mod data;
@@ -19,7 +20,8 @@ mod shapes;
 mod targets;
 mod validation;
 
+pub use amounts::Amounts;
 pub use job::{Job, Output};
-pub use report::{Amount, Origin, ReportWriter, Summary, ValidationResult};
+pub use report::{Origin, ReportWriter, Summary, ValidationResult};
 pub use shapes::{Shapes, ShapesError};
 pub use validation::{Threads, Validation, Workers};

@@ -8,8 +8,9 @@ use oxrdf::{Literal, Term};
 use serde::{Deserialize, Serialize};
 use tessera_expression::Value;
 use tessera_query::Holding;
-use tessera_query::sparql::Solution;
+use tessera_query::sparql::{Solution, is_condition};
 
+use crate::Amounts;
 use crate::check::{Finding, bound};
 use crate::data::{Data, Node, Result, Texts, distinct};
 use crate::shapes::{Constraint, SH};
@@ -39,7 +40,7 @@ pub struct ValidationResult {
     /// of a query's solution and its value.
     pub details: Vec<String>,
     /// The counts and sums of a query's solution, of which the details have only the variables.
-    pub amounts: Vec<Amount>,
+    pub amounts: Amounts,
     pub messages: Vec<String>,
     /// Where the triples at fault come from. An inferred triple has no origin.
     pub origins: Vec<Origin>,
@@ -47,24 +48,6 @@ pub struct ValidationResult {
 
 /// The constraint of a result, and its terms, of which the first is its target.
 pub(crate) type Identity<'a> = ((&'a str, usize), Vec<&'a str>);
-
-/// A count or a sum that a constraint tests, and the limit towards which it gets better. Each is the bits of a double.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Amount {
-    number: u64,
-    limit: u64,
-    /// Whether it is the result's `sh:value`.
-    is_value: bool,
-}
-
-impl Amount {
-    /// How far it has come from an `earlier` one towards its limit. `None` if it has gone elsewhere.
-    pub(crate) fn progress_from(&self, earlier: &Self) -> Option<f64> {
-        let [now, before] = [self, earlier].map(|it| f64::from_bits(it.number));
-        let limit = f64::from_bits(self.limit);
-        (limit.min(before)..=limit.max(before)).contains(&now).then(|| (now - before).abs())
-    }
-}
 
 /// A graph that holds a triple at fault.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,7 +68,7 @@ impl ValidationResult {
 
     /// What makes it the same result in two versions.
     pub(crate) fn identity(&self) -> Identity<'_> {
-        let value = self.value.iter().filter(|_| self.amounts.iter().all(|it| !it.is_value));
+        let value = self.value.iter().filter(|_| !self.amounts.has_value);
         let terms = [&self.target, &self.focus_node].into_iter().chain(value).chain(&self.details);
         ((&self.source_shape, self.constraint), terms.chain(&self.path).map(String::as_str).collect())
     }
@@ -173,7 +156,7 @@ fn describe_one(
         source_constraint: None,
         constraint: finding.constraint,
         details: finding.other.map(detail).into_iter().collect(),
-        amounts: Vec::new(),
+        amounts: Amounts::default(),
         messages: shape.messages.iter().map(Literal::to_string).collect(),
         origins,
     };
@@ -182,20 +165,13 @@ fn describe_one(
         result.value = value.map(Term::to_string);
         result.path =
             bound(solution, "path").filter(|it| it.is_named_node()).map(Term::to_string).or(result.path);
-        for (variable, term) in solution.iter().filter(|(variable, _)| !sparql.query.draws(variable)) {
-            let number = if let Term::Literal(it) = term { it.value().parse::<f64>().ok() } else { None };
-            match number
-                .filter(|it| it.is_finite())
-                .and_then(|it| Some([it, sparql.query.limit_of(variable)?]))
-            {
-                Some(both) => {
-                    result.details.push(variable.to_string());
-                    let [number, limit] = both.map(f64::to_bits);
-                    result.amounts.push(Amount { number, limit, is_value: variable.as_str() == "value" });
-                }
-                None => result.details.extend([variable.to_string(), term.to_string()]),
-            }
+        for (variable, term) in
+            solution.iter().filter(|it| !is_condition(&it.0) && !sparql.query.draws(&it.0))
+        {
+            result.details.push(variable.to_string());
+            result.details.extend(sparql.query.amount(variable).is_none().then(|| term.to_string()));
         }
+        result.amounts = Amounts::of(&sparql.query, solution);
         result.severity = sparql.severity.clone().unwrap_or(result.severity);
         result.source_constraint = sparql.source.clone();
         // The more particular message wins: that of a `sh:sparql` over the shape's, and the shape's over that of a component.

@@ -62,9 +62,9 @@ pub struct Draft {
     /// The live rules when its own were last set, which those are meant to replace.
     #[serde(default)]
     pub replaced_rules: Option<RulesId>,
-    /// How often its runs and publications have been [cancelled](crate::Command::CancelDraft).
+    /// The [number](crate::Cancellations) of the last cancellation of one of its runs, or of its publication.
     #[serde(default)]
-    pub cancellations: u64,
+    pub(crate) last_cancellation: u64,
     /// The [requests](ToDraft::request) that have changed it.
     #[serde(default)]
     requests: imbl::OrdSet<u64>,

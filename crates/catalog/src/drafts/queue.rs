@@ -156,9 +156,7 @@ impl Catalog {
         for run in live.map(|it| it.id).into_iter().chain(self.runs_of_draft(name)) {
             self.cancel_run(run, at_ms)?;
         }
-        self.draft_mut(name).cancellations += 1;
-        // So a publication that has been proposed already is checked again.
-        self.access_changes += 1;
+        self.note_cancelled_draft(name, at_ms);
         Ok(())
     }
 

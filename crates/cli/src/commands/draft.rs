@@ -95,8 +95,9 @@ fn publish(client: &Client, draft: &Draft, if_match: Option<u64>, force: bool) -
         Ok(now) => !now.running.is_empty() || cause.ends_with("504 Gateway Timeout"),
         Err(error) => error.status() == Some(404) && cause.ends_with("504 Gateway Timeout"),
     };
+    let seen = client.last_cancellation()?;
     loop {
-        match client.publish_draft(draft, if_match, force) {
+        match client.publish_draft(draft, if_match, force, seen) {
             Err(Error::Unavailable { cause, .. }) if is_under_way(&cause) => {}
             outcome => return outcome,
         }

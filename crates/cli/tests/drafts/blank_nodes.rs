@@ -86,3 +86,29 @@ fn a_release_that_cannot_read_its_graph_for_now_is_not_saved_with_new_nodes() {
     site.ok("run", "");
     assert_eq!(site.lines("diff").len(), 1);
 }
+
+#[test]
+fn the_labels_that_an_update_gives_in_one_graph_do_not_depend_on_its_other_graphs() {
+    let labels = |hidden: usize| {
+        let site = Site::start(1);
+        let cases = format!("GRAPH :hidden {{ {} }}", "[] a :Case . ".repeat(hidden));
+        let graphs = format!("VALUES ?g {{ {} :study }}", ":hidden ".repeat(hidden));
+        let updates = [
+            format!("INSERT DATA {{ {cases} GRAPH :study {{ [] a :Sum }} }}"),
+            format!(
+                "INSERT DATA {{ {cases} GRAPH :hidden {{ _:b a :Case }} GRAPH :study {{ _:b a :Sum }} }}"
+            ),
+            format!("INSERT DATA {{ {cases} }}; INSERT DATA {{ [] a :Sum }}"),
+            format!(
+                "INSERT {{ GRAPH ?g {{ [] a ?c }} }} WHERE {{ {graphs} BIND(IF(?g = :study, :Sum, :Case) AS ?c) }}"
+            ),
+        ];
+        for (id, update) in updates.iter().enumerate() {
+            site.update(&format!("--id delivery-{id}"), update);
+        }
+        assert_eq!(site.select("", "?x a :Case").split(' ').count(), updates.len() * hidden + 1);
+        assert!(site.select("", "?x a :Case, :Sum").starts_with("_:"));
+        site.select("", "?x a :Sum")
+    };
+    assert_eq!(labels(3), labels(17));
+}

@@ -212,7 +212,8 @@ fn a_count_that_comes_nearer_to_its_limit_is_no_new_violation() {
         ("SUM(?d) AS ?n", "HAVING(!(SUM(?d) <= ?most))", [false, true]),
         ("COUNT(*) AS ?n", "HAVING(?least > COUNT(*))", [true, false]),
         ("COUNT(?d) AS ?n", "", [false, true]),
-        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) < 0 || COUNT(?d) > ?most)", [true, true]),
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) < 0 || COUNT(?d) > ?most)", [false, true]),
+        ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) != ?least)", [true, false]),
         ("COUNT(?d) AS ?n", "HAVING(COUNT(?d) > 0 && COUNT(?d) * 2 < 10)", [true, true]),
         ("COUNT(?d) AS ?n", "HAVING(COUNT(DISTINCT ?d) < 5)", [true, true]),
     ] {

@@ -1,6 +1,7 @@
 //! Drafts on real node processes.
 
 mod blank_nodes;
+mod cancelling;
 mod catching_up;
 mod datasets;
 mod forked_histories;

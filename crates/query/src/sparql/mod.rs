@@ -36,7 +36,7 @@ pub use chance::Made;
 pub use dataset::Dataset;
 pub use evaluate::run_task;
 pub use parse::QUERY_BYTES_MAX;
-pub use prebound::{Chain, PreboundQuery, Solution};
+pub use prebound::{Chain, PreboundQuery, SelectedAmount, Solution, is_condition};
 pub use results::{Format, ResultKind};
 pub use update::{Outline, Step, Update};
 

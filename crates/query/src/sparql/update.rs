@@ -56,6 +56,8 @@ pub struct Outline {
     pub deletes_everywhere: bool,
     /// Whether it may empty a graph.
     pub clears: bool,
+    /// Whether an `INSERT DATA` has a blank node.
+    pub has_blank_data: bool,
     /// Whether it calls `RAND`, `UUID`, `STRUUID` or `BNODE`.
     pub has_chance: bool,
     /// What it does to whole graphs.
@@ -71,6 +73,8 @@ pub struct Step {
     pub number: usize,
     /// That of the batch's new blank nodes.
     pub scope: Scope,
+    /// Whether those are numbered in each graph. Release 0.4 numbered them through the whole step.
+    pub numbers_by_graph: bool,
     /// Whether the closure is that of all graphs, and not that of a dataset.
     pub has_all_graphs: bool,
     /// What `NOW()` gives.
@@ -120,8 +124,23 @@ impl Update<'_> {
         let has_chance = operations.iter().any(
             |it| matches!(it, Operation::DeleteInsert { pattern, .. } if Subtree::Pattern(pattern).is_volatile()),
         );
+        let has_blank =
+            |quad: &spargebra::term::Quad| quad.subject.is_blank_node() || quad.object.is_blank_node();
+        let has_blank_data = operations
+            .iter()
+            .any(|it| matches!(it, Operation::InsertData { data } if data.iter().any(has_blank)));
         let transfer = super::whole_graphs::transfer_of(self, &operations);
-        Ok(Outline { transfer, kind, graph, reads, deletes_everywhere, clears, has_chance, steps })
+        Ok(Outline {
+            transfer,
+            kind,
+            graph,
+            reads,
+            deletes_everywhere,
+            clears,
+            has_blank_data,
+            has_chance,
+            steps,
+        })
     }
 
     /// Hands `take` the chunks of one step. After an error they are no batch.
@@ -145,7 +164,7 @@ impl Update<'_> {
             digest: Some(0),
             deletes_only_unnamed: self.deletes_only_unnamed,
             step: if step == 0 { String::new() } else { format!("s{step}x") },
-            blank_nodes: 0,
+            blank_nodes: Default::default(),
             kept: None,
             chunk: ChunkBuilder::default(),
             take,

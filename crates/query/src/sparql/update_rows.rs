@@ -1,13 +1,16 @@
 //! Turns the operations of an update into rows, in the order in which they take effect.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use hashbrown::HashMap;
+use indexmap::IndexMap;
 use oxrdf::{BlankNode, Term};
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphTarget, QueryDataset};
 use spargebra::term::{GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern};
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, check_terms, to_text};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Step;
 use super::budget::Budget;
@@ -19,11 +22,11 @@ use crate::error::Result;
 use crate::{Closure, Error, View};
 
 const CHUNK_BYTES: usize = 4 << 20;
+/// The series of the blank nodes that are only in the unnamed graph. Up to release 0.4 it was the only one.
+const PLAIN_SERIES: u64 = 1;
 
-/// A new blank node for a template.
-fn numbered_node(scope: &Scope, step: &str, number: u64) -> Vec<u8> {
-    scope.label(format!("{step}{number}").as_bytes())
-}
+/// The text of each blank node of a template.
+type NewNodes<'t> = IndexMap<&'t BlankNode, Vec<u8>>;
 
 /// The batch's own node for one that a query has made, with `BNODE`.
 fn node_of_query(scope: &Scope, step: &str, term: &[u8]) -> Option<Vec<u8>> {
@@ -42,8 +45,8 @@ pub(super) struct BatchBuilder<'a> {
     pub deletes_only_unnamed: bool,
     /// Sets the labels of this step's blank nodes apart.
     pub step: String,
-    /// How many have been made. Numbering them makes a repeated request give the same content.
-    pub blank_nodes: u64,
+    /// How many have been made in each series. Numbering them makes a repeated request give the same content.
+    pub blank_nodes: HashMap<u64, u64>,
     /// During a `MOVE`, the nodes of its target that are added in the place of its source's.
     pub kept: Option<Relabelling>,
     pub chunk: ChunkBuilder,
@@ -133,16 +136,13 @@ impl BatchBuilder<'_> {
             self.flush_if_full()?;
             for _ in 0..if makes_nodes { row.count } else { 1 } {
                 self.budget.tick()?;
-                let nodes_before = self.blank_nodes;
-                self.instantiate(Action::Add, insert, &solution, &mut additions)?;
+                let nodes = self.instantiate(Action::Add, insert, &solution, &mut additions)?;
                 if let Some(((made, hash), deciding)) = self.made.as_mut().zip(hash).zip(deciding) {
                     let (scope, step) = (self.scope, &*self.step);
-                    let nodes = (nodes_before + 1..=self.blank_nodes)
-                        .map(|number| numbered_node(scope, step, number));
                     let drawn = deciding
                         .drawn(&solution)
                         .map(|text| node_of_query(scope, step, &text).unwrap_or(text));
-                    made.note(hash, drawn.chain(nodes));
+                    made.note(hash, drawn.chain(nodes.into_values()));
                 }
                 if additions.bytes() >= CHUNK_BYTES && delete.is_empty() {
                     (self.take)(take(&mut additions).finish())?;
@@ -158,15 +158,40 @@ impl BatchBuilder<'_> {
         waiting.into_iter().try_for_each(&mut self.take)
     }
 
+    /// The new nodes that `template` makes of `solution`. Those that are in the same graphs have a *series* of numbers to themselves, so
+    /// no label tells of nodes that its reader cannot see.
+    fn new_nodes<'t>(&mut self, template: &'t [QuadPattern], solution: Solution) -> NewNodes<'t> {
+        let mut graphs = IndexMap::<_, BTreeSet<u64>>::new();
+        for QuadPattern { subject, object, graph_name, .. } in template {
+            for place in [subject, object] {
+                let TermPattern::BlankNode(node) = place else { continue };
+                let graph = match graph_name {
+                    GraphNamePattern::DefaultGraph => None,
+                    GraphNamePattern::NamedNode(iri) => Some(to_text(iri)),
+                    GraphNamePattern::Variable(variable) => solution(variable),
+                };
+                let hash = graph.filter(|_| self.setting.numbers_by_graph).map(|it| xxh3_64(&it));
+                graphs.entry(node).or_default().insert(hash.unwrap_or(PLAIN_SERIES));
+            }
+        }
+        let label = |(node, graphs): (_, BTreeSet<u64>)| {
+            let (step, series) = (&self.step, graphs.into_iter().fold(0, u64::wrapping_add));
+            let number = self.blank_nodes.entry(series).and_modify(|it| *it += 1).or_insert(1);
+            let series = if series == PLAIN_SERIES { String::new() } else { format!("g{series:x}n") };
+            (node, self.scope.label(format!("{step}{series}{number}").as_bytes()))
+        };
+        graphs.into_iter().map(label).collect()
+    }
+
     /// Puts in `chunk` the quads that `template` makes of `solution`, but for those with a term missing or in the wrong place.
-    fn instantiate(
+    fn instantiate<'t>(
         &mut self,
         action: Action,
-        template: &[QuadPattern],
+        template: &'t [QuadPattern],
         solution: Solution,
         chunk: &mut ChunkBuilder,
-    ) -> Result<()> {
-        let mut nodes = HashMap::<&BlankNode, Vec<u8>>::new();
+    ) -> Result<NewNodes<'t>> {
+        let nodes = self.new_nodes(template, solution);
         let kept = self.kept.as_ref().filter(|_| action == Action::Add);
         let stored = |text: Vec<u8>| {
             let other = node_of_query(self.scope, &self.step, &text);
@@ -177,13 +202,7 @@ impl BatchBuilder<'_> {
                 TermPattern::NamedNode(iri) => Some(to_text(iri)),
                 TermPattern::Literal(literal) => Some(to_text(literal)),
                 TermPattern::Variable(variable) => solution(variable).map(stored),
-                TermPattern::BlankNode(node) => {
-                    let text = nodes.entry(node).or_insert_with(|| {
-                        self.blank_nodes += 1;
-                        numbered_node(self.scope, &self.step, self.blank_nodes)
-                    });
-                    Some(text.clone())
-                }
+                TermPattern::BlankNode(node) => Some(nodes[&node].clone()),
             });
             let iri = |variable| solution(variable).filter(|text| Kind::of(text) == Kind::Iri);
             let predicate = match predicate {
@@ -208,7 +227,7 @@ impl BatchBuilder<'_> {
                 chunk.push(action, graph.as_deref(), [&subject, &predicate, &object]);
             }
         }
-        Ok(())
+        Ok(nodes)
     }
 
     fn clear(&mut self, target: GraphTarget) -> Result<()> {

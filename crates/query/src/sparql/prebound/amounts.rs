@@ -1,107 +1,141 @@
-//! Which way a count or a sum that a query selects must go for its solution to vanish.
+//! Has each solution of a query say which limits its counts and sums, its *amounts*, are beyond.
+//!
+//! Nothing is inferred from the text of a test. Each test of an amount is split at `&&`, `||` and `!` into its *conditions*, and the query
+//! selects one more variable for each. That is bound if the condition holds: to the limit, if the condition compares an amount with one.
 
-use oxrdf::Variable;
+use std::mem::take;
+
+use oxrdf::{Literal, Variable};
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern};
 
-use super::{PreboundQuery, Subtree};
+use super::{Subtree, parts_mut};
 
-impl PreboundQuery {
-    /// The number towards which the count or sum in this variable gets better by every test of the query. It is infinite unless the
-    /// query asks for one exact number. `None` for any other variable, or if the tests disagree or are not understood.
-    pub fn limit_of(&self, name: &Variable) -> Option<f64> {
-        // The arms of a union may give one name to different numbers.
-        let is_group = |(part, _)| matches!(part, Subtree::Pattern(GraphPattern::Group { .. }));
-        let mut unions =
-            self.parts().filter(|part| matches!(part, Subtree::Pattern(GraphPattern::Union { .. })));
-        if unions.any(|union| union.descendants().any(is_group)) {
-            return None;
+/// No query can name a variable that begins with this.
+const MARK: &str = "#";
+
+/// A count or a sum of which the query makes no use but to select it, and to compare it.
+#[derive(Debug)]
+pub struct SelectedAmount {
+    pub(super) names: Vec<Variable>,
+    /// The variables of the conditions that compare it.
+    pub limits: Vec<Variable>,
+    /// Whether it counts rows, and every group of those is a solution.
+    pub is_untested_count: bool,
+}
+
+/// Whether this is the variable of a condition, and none of the query's own.
+pub fn is_condition(variable: &Variable) -> bool {
+    variable.as_str().starts_with(MARK)
+}
+
+/// Gives the amounts of a query. If there are any, its `pattern` comes to select their conditions.
+pub(super) fn select_conditions(pattern: &mut GraphPattern) -> Vec<SelectedAmount> {
+    let mut extended = pattern.clone();
+    let mut amounts = amounts_of(&mut extended, &mut Vec::new());
+    amounts.retain(|it| !it.names.is_empty() && (it.is_untested_count || !it.limits.is_empty()));
+    if !amounts.is_empty() {
+        *pattern = extended;
+    }
+    amounts
+}
+
+fn amounts_of(pattern: &mut GraphPattern, conditions: &mut Vec<Variable>) -> Vec<SelectedAmount> {
+    use GraphPattern::{Extend, Filter, Group, Join, LeftJoin, OrderBy, Project};
+    match pattern {
+        Group { aggregates, .. } => return aggregates.iter().filter_map(SelectedAmount::of).collect(),
+        Extend { .. } | Filter { .. } | Join { .. } | LeftJoin { .. } | OrderBy { .. } | Project { .. } => {}
+        _ => return Vec::new(),
+    }
+    let (first, mut amounts) = (conditions.len(), Vec::new());
+    for own in 0..parts_mut(pattern).0.len() {
+        let mut found = amounts_of(parts_mut(pattern).0.swap_remove(own), conditions);
+        if matches!(pattern, Join { .. } | LeftJoin { .. }) {
+            let mut others = Subtree::Pattern(pattern).children();
+            others.remove(own);
+            found.retain(|it| !others.iter().any(|other| it.is_in(*other)));
         }
-        let name = self.source_of(name);
-        let (_, aggregate) = self.parts().find_map(|part| match part {
-            Subtree::Pattern(GraphPattern::Group { aggregates, .. }) => {
-                aggregates.iter().find(|it| it.0 == *name)
+        amounts.extend(found);
+    }
+    match pattern {
+        Extend { variable, expression: Expression::Variable(source), .. } => {
+            let copied = amounts.iter_mut().filter(|it| it.names.contains(source));
+            copied.for_each(|it| it.names.push(variable.clone()));
+        }
+        Extend { expression, .. } => amounts.retain(|it| !it.is_in(Subtree::Expression(expression))),
+        Project { variables, .. } => {
+            amounts.iter_mut().for_each(|it| it.names.retain(|name| variables.contains(name)));
+            variables.extend_from_slice(&conditions[first..]);
+        }
+        Filter { expr, .. } if !amounts.is_empty() => {
+            for (test, wanted) in split(&expr.clone(), true) {
+                let note = |value: Expression| {
+                    let variable = Variable::new_unchecked(format!("{MARK}{}", conditions.len()));
+                    let unbound = Expression::Variable(Variable::new_unchecked(MARK));
+                    let (yes, no) = if wanted { (value, unbound) } else { (unbound, value) };
+                    let expression = Expression::If(test.clone().into(), yes.into(), no.into());
+                    *pattern = Extend { inner: take(pattern).into(), variable: variable.clone(), expression };
+                    conditions.push(variable.clone());
+                    variable
+                };
+                note_condition(test, &mut amounts, note);
             }
-            _ => None,
-        })?;
-        let is_count = match aggregate {
+        }
+        _ => {}
+    }
+    amounts
+}
+
+/// `note` gives a new variable, which has the given value if the condition holds.
+fn note_condition(
+    test: &Expression,
+    amounts: &mut Vec<SelectedAmount>,
+    mut note: impl FnMut(Expression) -> Variable,
+) {
+    note(Literal::from(true).into());
+    amounts.retain_mut(|amount| {
+        let limit = amount.limit_in(test);
+        amount.is_untested_count = false;
+        amount.limits.extend(limit.cloned().map(&mut note));
+        limit.is_some() || !amount.is_in(Subtree::Expression(test))
+    });
+}
+
+/// The conditions of a `test` that must come out as `wanted`, each with how it must come out to contribute.
+fn split(test: &Expression, wanted: bool) -> Vec<(&Expression, bool)> {
+    match test {
+        Expression::Not(inner) => split(inner, !wanted),
+        Expression::And(one, other) | Expression::Or(one, other) => {
+            [split(one, wanted), split(other, wanted)].concat()
+        }
+        _ => vec![(test, wanted)],
+    }
+}
+
+impl SelectedAmount {
+    fn of((name, aggregate): &(Variable, AggregateExpression)) -> Option<Self> {
+        let is_untested_count = match aggregate {
             AggregateExpression::FunctionCall { name: AggregateFunction::Sum, .. } => false,
             AggregateExpression::FunctionCall { name: AggregateFunction::Count, .. }
             | AggregateExpression::CountSolutions { .. } => true,
             AggregateExpression::FunctionCall { .. } => return None,
         };
-        let (mut limits, mut are_groups_tested) = (Vec::new(), false);
-        for part in self.parts() {
-            let Subtree::Pattern(GraphPattern::Filter { expr, inner }) = part else { continue };
-            let mut below = Subtree::Pattern(inner).descendants();
-            if below.any(|it| matches!(it.0, Subtree::Pattern(GraphPattern::Group { .. }))) {
-                are_groups_tested = true;
-                self.add_limits(name, expr, true, &mut limits)?;
-            }
-        }
-        // A group ends with its last row.
-        limits.extend((is_count && !are_groups_tested).then_some(0.0));
-        limits.dedup();
-        limits.pop().filter(|_| limits.is_empty())
+        Some(Self { names: vec![name.clone()], limits: Vec::new(), is_untested_count })
     }
 
-    /// The variable of which `name` is only a copy, or else itself.
-    fn source_of<'a>(&'a self, name: &'a Variable) -> &'a Variable {
-        // Outer parts come first.
-        self.parts().fold(name, |name, part| match part {
-            Subtree::Pattern(GraphPattern::Extend {
-                variable,
-                expression: Expression::Variable(source),
-                ..
-            }) if variable == name => source,
-            _ => name,
-        })
+    fn is_in(&self, part: Subtree) -> bool {
+        part.mentioned().iter().any(|it| self.names.contains(it))
     }
 
-    /// Whether an `expression` has the variable `name`, or one that is computed from it.
-    fn depends_on(&self, expression: &Expression, name: &Variable) -> bool {
-        let mut used = Vec::from_iter(Subtree::Expression(expression).mentioned());
-        for part in self.parts() {
-            if let Subtree::Pattern(GraphPattern::Extend { variable, expression, .. }) = part
-                && used.contains(&variable)
-            {
-                used.extend(Subtree::Expression(expression).mentioned());
-            }
-        }
-        used.contains(&name)
-    }
-
-    /// For a `test` that gives a solution if it comes out as `wanted`.
-    fn add_limits(
-        &self,
-        name: &Variable,
-        test: &Expression,
-        wanted: bool,
-        limits: &mut Vec<f64>,
-    ) -> Option<()> {
-        use Expression::{And, Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Not, Or};
-        let (more, less) = match test {
-            _ if !self.depends_on(test, name) => return Some(()),
-            Not(inner) => return self.add_limits(name, inner, !wanted, limits),
-            And(one, other) | Or(one, other) => {
-                self.add_limits(name, one, wanted, limits)?;
-                return self.add_limits(name, other, wanted, limits);
-            }
-            Greater(more, less) | GreaterOrEqual(more, less) | Less(less, more) | LessOrEqual(less, more) => {
-                (more, less)
-            }
-            Equal(one, other) if !wanted => (one, other),
-            _ => return None,
+    /// What it is compared with, if that is all that a `test` does with it.
+    fn limit_in<'a>(&self, test: &'a Expression) -> Option<&'a Expression> {
+        use Expression::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual};
+        let (Equal(a, b) | Greater(a, b) | GreaterOrEqual(a, b) | Less(a, b) | LessOrEqual(a, b)) = test
+        else {
+            return None;
         };
-        let (own, other, is_too_high) =
-            if self.depends_on(more, name) { (more, less, wanted) } else { (less, more, !wanted) };
-        let is_plain = matches!(&**own, Expression::Variable(it) if self.source_of(it) == name);
-        limits.push(match (test, &**other) {
-            _ if !is_plain || self.depends_on(other, name) => return None,
-            (Equal(..), Expression::Literal(exact)) => exact.value().parse().ok()?,
-            (Equal(..), _) => return None,
-            _ if is_too_high => f64::NEG_INFINITY,
-            _ => f64::INFINITY,
-        });
-        Some(())
+        [(&**a, &**b), (b, a)].into_iter().find_map(|(own, limit)| {
+            let is_plain = matches!(own, Expression::Variable(name) if self.names.contains(name));
+            (is_plain && !self.is_in(Subtree::Expression(limit))).then_some(limit)
+        })
     }
 }

@@ -9,11 +9,13 @@ mod reads;
 
 use std::mem::take;
 
+use indexmap::IndexMap;
 use oxrdf::{NamedNode, Term, Variable};
 use spargebra::Query;
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::GroundTerm;
 
+pub use self::amounts::{SelectedAmount, is_condition};
 pub use self::reads::Chain;
 use super::algebra::{SEARCH, STORED_BLANK, Subtree, has_predicate};
 use super::budget::{Budget, Limits};
@@ -34,6 +36,7 @@ pub struct PreboundQuery {
     pattern: GraphPattern,
     base_iri: Option<oxiri::Iri<String>>,
     prebound: Vec<Variable>,
+    amounts: Vec<SelectedAmount>,
     /// Whether it is an `ASK`. Its solutions are then the rows for which it is true.
     pub is_ask: bool,
 }
@@ -54,13 +57,24 @@ impl PreboundQuery {
             }
             _ => return refuse("FROM, CONSTRUCT or DESCRIBE"),
         };
-        let mut query = Self { pattern, base_iri, prebound, is_ask };
+        let mut query = Self { pattern, base_iri, prebound, amounts: Vec::new(), is_ask };
         select_too(&mut query.pattern, &query.prebound);
         if has_nested_star(text) {
             return refuse("SELECT * in a subquery");
         }
-        let forbidden = query.parts().find_map(|part| query.forbidden(part));
-        forbidden.map_or(Ok(query), |what| refuse(&what))
+        if let Some(what) = query.parts().find_map(|part| query.forbidden(part)) {
+            return refuse(&what);
+        }
+        query.amounts = match &mut query.pattern {
+            GraphPattern::Distinct { inner } => amounts::select_conditions(inner),
+            whole => amounts::select_conditions(whole),
+        };
+        Ok(query)
+    }
+
+    /// The count or sum that it selects under this name. If it has any, its solutions also have the [conditions](is_condition) that hold.
+    pub fn amount(&self, name: &Variable) -> Option<&SelectedAmount> {
+        self.amounts.iter().find(|it| it.names.contains(name))
     }
 
     fn parts(&self) -> impl Iterator<Item = Subtree<'_>> {
@@ -147,11 +161,21 @@ impl PreboundQuery {
             let query = Query::Select { pattern, base_iri: self.base_iri.clone(), dataset: None };
             let program = compile(&query, closure, view, None, &budget, Purpose::Run)?;
             let QueryForm::Select(columns) = &program.output else { unreachable!("it is a SELECT") };
+            // Solutions that differ only in their conditions are one to the query, and have the conditions of all.
+            let mut merged = IndexMap::<Solution, Solution>::new();
+            let merges = !self.amounts.is_empty() && matches!(self.pattern, GraphPattern::Distinct { .. });
             Evaluator::new(closure, &budget, &program).for_each(&program.plan, |row| {
                 let cell =
                     |(name, at): &(Variable, usize)| Some((name.clone(), row.values[*at].term()?.parsed()));
+                if merges {
+                    let (conditions, own): (Solution, _) =
+                        columns.iter().filter_map(cell).partition(|it| is_condition(&it.0));
+                    merged.entry(own).or_default().extend(conditions);
+                    return Ok(());
+                }
                 (0..row.count).try_for_each(|_| take(columns.iter().filter_map(cell).collect()))
             })?;
+            merged.into_iter().try_for_each(|(own, conditions)| take([own, conditions].concat()))?;
         }
         Ok(())
     }

@@ -1,0 +1,75 @@
+//! No try of a command undoes a cancellation that came after the command began.
+
+use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+
+use crate::{Site, TESSERA};
+
+const PUBLISHER: usize = 3;
+
+#[test]
+fn a_cancelled_publication_is_not_begun_again_when_its_node_fails() {
+    let mut site = Site(Cluster::stopped(TESSERA, 4));
+    (0..PUBLISHER).for_each(|node| site.start_node(node, &[]));
+    site.start_node(PUBLISHER, &[("TESSERA_FAILPOINTS", "draft-before-publication=stop@1")]);
+    site.init();
+    site.update("--draft edit", "INSERT DATA { :a :p 1 }");
+    let urls = [PUBLISHER, 0].map(|node| site.url(node, "")).join(",");
+    let mut command = site.command(&["draft", "publish", "edit", "--url", &urls]);
+    let publisher = std::thread::spawn(move || command.output().unwrap());
+    wait_until("the draft has been checked", || site.log(PUBLISHER).contains("failpoint draft-before"));
+    site.ok("run --cancel --draft edit --url", &site.url(0, ""));
+    site.kill(PUBLISHER);
+    let ended = publisher.join().unwrap();
+    assert!(!ended.status.success() && String::from_utf8_lossy(&ended.stderr).contains("cancelled"));
+    assert_eq!(site.latest(), 0);
+    site.ok("draft publish edit", "");
+}
+
+/// One node, on which no run ends unless it is cancelled.
+fn site_with_endless_runs() -> Site {
+    let mut site = Site(Cluster::stopped(TESSERA, 1));
+    site.start_node(0, &[("TESSERA_FAILPOINTS", "worker-after-round=sleep:3600000")]);
+    site.init();
+    site.update("--draft edit --no-wait", "INSERT DATA { :a :p 1 }");
+    site
+}
+
+#[test]
+fn a_command_that_waits_for_a_cancelled_run_does_not_start_it_again() {
+    let site = site_with_endless_runs();
+    site.update("--no-wait", "INSERT DATA { :b :p 1 }");
+    for words in [&["draft", "publish", "edit"][..], &["update", "DELETE WHERE { ?s <x:p> 1 }"]] {
+        let mut command = site.command(words).spawn().unwrap();
+        let is_running = || site.json("GET", "/status")["run"].is_u64();
+        wait_until("the command has started a run", is_running);
+        site.ok("run --cancel", "");
+        wait_until("the command has ended or gone on", || {
+            command.try_wait().unwrap().is_some() || is_running()
+        });
+        command.kill().unwrap();
+        assert!(!command.wait().unwrap().success() && !is_running(), "{words:?}");
+    }
+}
+
+#[test]
+fn a_repeated_request_starts_nothing_that_has_been_cancelled_since_its_first_try() {
+    let site = site_with_endless_runs();
+    let last = || site.json("GET", "/runs/last-cancellation").to_string();
+    let send = |path: &str, last: &str| {
+        retried(|| request("POST", &site.url(0, path), &[("tessera-last-cancellation", last)], b""))
+    };
+    let cancel = |run: &serde_json::Value| site.json("DELETE", &format!("/runs/{run}"));
+    let at_first = last();
+    for path in ["/runs?draft=edit", "/runs?rebuild=true", "/runs", "/admin/purge"] {
+        if path == "/runs" {
+            site.update("--no-wait", "INSERT DATA { :b :p 1 }");
+        }
+        // Neither the draft's run nor the rebuild was to publish that change.
+        let before = if path == "/runs" { at_first.clone() } else { last() };
+        cancel(&send(path, &before).json()["run"]);
+        assert_eq!(send(path, &before).status, 409, "{path}");
+        assert_eq!(send("/drafts/edit/publish", &at_first).status, 409);
+    }
+    site.update("--draft other --no-wait", "INSERT DATA { :c :p 1 }");
+    assert_eq!(send("/runs?draft=other", &at_first).status, 202);
+}
