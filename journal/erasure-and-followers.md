@@ -29,6 +29,20 @@ The simulation then failed for seed 2: it took any preview that is not a dataset
 The test with two clusters then found a leak. The choice had been made once for all closures, by the kinds of the waiting batches. So a deletion in a hidden graph turned a dataset's patch into a 410.
 Now each closure decides for itself, and a batch records the graphs that it deletes from. Withdrawing a batch that deleted from every graph still counts against the datasets that have changed since.
 
+## No purge without a wait
+Take two clusters that differ only in the triple that is deleted and purged. Afterwards promise 6 leaves them the same files, so they give a follower the same answer. But its two copies need different rows.
+So a follower gets those rows before the purge ends, or never. These ways around that were thought through, and none was built:
+
+| option | why not |
+|---|---|
+| Keep hashes of the deleted rows | They confirm a guess at who was erased, and no reader of RDF Patch can apply them. |
+| Keep the rows encrypted, under a key that only earlier answers had | Every past reader could bring the person back from a disk. A request with only `since` has no key. |
+| Let the follower send its copy, or digests of it | That is an export with a comparison, which a 410 already asks for. |
+| Register followers, and wait for each | Exact, but no follower of today registers, and a dead one would hold up every erasure. |
+
+Nor can a node tell when the last follower has read. While no version comes, two pollers behind one proxy send the very requests that one quicker poller would.
+Only a fixed time is exact, so [that is the rule](bugs/purge-cuts-off-slower-of-two-pollers.md).
+
 ## Blocking
 A term's setting has its own copy of the key. A key derived from the cluster's secret would hide more from the holder of a backup, but a new secret would silently lift every block, and a cluster may have none.
 

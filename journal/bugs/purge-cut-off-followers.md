@@ -34,10 +34,10 @@ An independent test of the first fix found four faults, which are mended:
 | Wait for everybody who has asked for changes | One `tessera diff` by a curator would hold up an erasure for ten minutes. |
 
 **What cannot be mended.** A follower that asks only after the purge cannot be given a deletion from before it. Two clusters that differ only in the erased triple must keep the same files, and would have to send different patches.
-That is `known_issues/purge-followers-get-410`. A follower also gets 410 if the cluster is upgraded in the middle of a purge, or a lost batch is then refilled under other labels, since the version before can no longer be rebuilt.
-Two pollers under one name that stay at one version look like one, so the slower may be given up (`purge-cuts-off-slower-of-two-pollers`). A node that restarts before the purge has forgotten its pollers until they have asked twice again.
+That is `known_issues/purge-followers-get-410`.
 
-**Tests.** `followers_go_on_across_a_purge_whose_additions_take_conclusions_away`, `a_purge_lets_a_follower_that_polls_read_a_deletion_that_was_waiting`,
-`nothing_is_taken_from_the_version_before_a_purge` and `a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers`.
+The guess at who follows, and at what pace, was later [replaced by a fixed grace](purge-cuts-off-slower-of-two-pollers.md), with its tests.
 
-**Cost.** Changes of rules and those withdrawals get 503 during a purge. A follower that polls or has just stopped delays a purge by 5 seconds and twice its longest pause, and never by over ten minutes. Any token that may read can cause that delay.
+**Tests.** `nothing_is_taken_from_the_version_before_a_purge` and `a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers`.
+
+**Cost.** Changes of rules and those withdrawals get 503 during a purge.

@@ -8,4 +8,4 @@ And a request that happened to begin where one long before had ended counted as 
 **Fix.** A request for a version that is yet to come counts only if it begins at the one before. A return counts only within 16 of the sender's requests, which leaves room for clients that poll by turns under one name.
 That was not enough: while a node was cut off, the reader's timeouts made 16 requests last a minute. So a poller must also go on from its last answer in nine requests out of ten.
 
-**Tests.** The scenario, unchanged, and two cases in `a_follower_is_expected_back_at_the_pace_that_it_has_shown`.
+**Test.** The scenario, unchanged. The whole guess was later [replaced by a fixed grace](purge-cuts-off-slower-of-two-pollers.md).

@@ -121,6 +121,9 @@ impl Catalog {
         replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));
         self.report_mut(slot).add_checkpoint(checkpoint);
         self.note_round(id, checkpoint.round);
+        if slot == crate::Slot::Live && checkpoint.rounds.iter().any(|round| round.retired > 0) {
+            self.note_retired();
+        }
         Ok(())
     }
 

@@ -52,6 +52,8 @@ impl Catalog {
         self.outdated_through = self.latest().version;
         self.give_up_publication(self.latest().published_ms.unwrap_or(0));
         self.drafts.clone().keys().for_each(|draft| self.forget_closure_of(draft, UPGRADED));
+        // The release before may have kept no note of followers.
+        self.purge.iter_mut().for_each(|purge| purge.is_followed = true);
         if self.main.run.is_some() {
             self.renew_rules();
             match self.running_purge() {

@@ -26,6 +26,7 @@ mod doubts;
 mod drafts;
 mod edition;
 mod files;
+mod followers;
 mod fork;
 mod ids;
 mod inventory;
@@ -86,6 +87,7 @@ pub use drafts::{
 };
 pub use edition::EDITION;
 pub use files::{Checksums, Content, File, Label, NewFile};
+pub use followers::Followers;
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use jobs::{EndedJobs, Job, Purpose};
 pub use ledger::{Bounds, Ledger, Records, Seal, Volume};

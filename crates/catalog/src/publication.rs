@@ -42,6 +42,9 @@ impl Catalog {
             self.record_preview(triples, details, at_ms);
             return Ok(Outcome::Done);
         }
+        if self.purge_again_if_retired() {
+            return Ok(Outcome::Done);
+        }
         self.check_remains()?;
         details.clone_into(&mut self.report_mut(slot).details);
         if self.keep_stand_in(triples, at_ms) {
@@ -130,6 +133,7 @@ impl Catalog {
         self.unstage_datasets(Some(version), at_ms);
         self.named_until.retain(|_, until_ms| *until_ms > at_ms);
         self.main.has_old_labels = false;
+        self.grace_ms = if self.changes_kept_ms > 0 { self.followers.grace_ms(at_ms) } else { 0 };
         version
     }
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A purge that has been accepted, and has not published yet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
     /// Its run, which begins when no other is in progress.
     pub run: u64,
@@ -33,12 +33,21 @@ pub struct Purge {
     /// And the [graphs that they name](RewrittenVolumes::graphs).
     #[serde(default)]
     pub sealed_graphs: Arc<BTreeSet<String>>,
-    /// The latest version when it was accepted, if it has let the changes that were waiting go first for the sake of followers.
+    /// The version that was the latest when it last let the waiting changes go first, for the sake of followers.
     #[serde(default)]
     pub found: Option<u64>,
-    /// Whether anybody was following the changes then.
+    /// Whether anybody was following the changes when it was accepted.
     #[serde(default)]
     pub is_followed: bool,
+    /// Whether its run is publishing an ordinary version first.
+    #[serde(default)]
+    pub(crate) gives_way: bool,
+    /// Whether a later batch has taken a conclusion from one of its closures, whose segments still have that.
+    #[serde(default)]
+    pub(crate) has_retired: bool,
+    /// Whether it has begun again for that reason, so that additions wait too.
+    #[serde(default)]
+    pub holds_additions: bool,
 }
 
 /// What a purge has made of the sealed records.
@@ -77,7 +86,8 @@ pub enum Remaining {
 impl Catalog {
     /// The purge whose run is in progress.
     pub fn running_purge(&self) -> Option<&Purge> {
-        self.purge.as_ref().filter(|purge| self.main.run.as_ref().is_some_and(|run| run.id == purge.run))
+        let run = self.main.run.as_ref()?.id;
+        self.purge.as_ref().filter(|purge| purge.run == run && !purge.gives_way)
     }
 
     /// The same, while it waits for its batches to be rewritten.
@@ -129,13 +139,15 @@ impl Catalog {
     }
 
     /// A second purge joins one that has not published, which starts again if there are new batches.
-    pub(crate) fn accept_purge(&mut self, at_ms: u64, is_followed: bool) -> Result<u64, Refusal> {
+    pub(crate) fn accept_purge(&mut self, at_ms: u64) -> Result<u64, Refusal> {
         if self.is_restoring() {
             return Err(Refusal::Restoring);
         }
         self.give_up_publication(at_ms);
         let through = self.last_sequence;
         let mut found = self.purge.as_ref().and_then(|purge| purge.found);
+        let is_followed = self.followers.are_there(at_ms);
+        let gives_way = self.purge.as_ref().is_some_and(|purge| purge.gives_way);
         let may_cut_off = self.may_purge_cut_off(is_followed) || (is_followed && self.main.run.is_some());
         if may_cut_off && self.changes_kept_ms > 0 && self.purge.is_none() && self.has_news() {
             found = Some(self.latest().version);
@@ -169,9 +181,7 @@ impl Catalog {
             self.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
         }
         self.make_sealed_final();
-        let (volumes, sealed_graphs) = Default::default();
-        self.purge =
-            Some(Purge { run, through, rewritten: None, volumes, sealed_graphs, found, is_followed });
+        self.purge = Some(Purge { run, through, found, is_followed, gives_way, ..Purge::default() });
         self.accept_purge_of_drafts();
         Ok(run)
     }
@@ -324,6 +334,7 @@ impl Catalog {
             self.main.run = Some(Run::new(run));
             self.report_mut(Slot::Live).version = self.next_version();
         }
+        self.give_way_to_due_rebuild();
         let erasing = self.reports.iter().filter(|(_, report)| report.state == RunState::Erasing);
         let is_done = |report: &Report| {
             let mut unerased = self.nodes.iter().filter(|(_, node)| node.erased < report.version);

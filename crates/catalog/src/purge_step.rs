@@ -7,6 +7,9 @@
 //! Every other change is kept out of the purge's version. If it comes during the purge, it is refused. If it was waiting, and anybody may be following,
 //! it gets an ordinary version first, without which the purge does not begin. That also shows whether it did delete, in each closure by
 //! itself. Where it did not, its rows outlast the purge.
+//!
+//! Under rules that negate or count, only the run shows whether an addition takes something away. If one does, the purge begins again,
+//! and treats additions like those other changes.
 
 use std::sync::Arc;
 
@@ -16,7 +19,7 @@ use tessera_rules::RuleFile;
 use crate::Slot::Live;
 use crate::{
     Batch, Catalog, ChangeStep, Changeset, ClosureFiles, DatasetDefinition, PackedRows, Preview, Refusal,
-    RowsKind, StepRows,
+    RowsKind, RunState, StepRows,
 };
 
 impl Catalog {
@@ -33,6 +36,65 @@ impl Catalog {
         self.purge.as_ref().is_some_and(|purge| purge.found == Some(self.latest().version))
             && self.running_purge().is_none()
             && self.may_purge_cut_off(true)
+    }
+
+    /// For a checkpoint of the live slot, in whose rounds facts were retired.
+    pub(crate) fn note_retired(&mut self) {
+        if self.running_purge().is_some() {
+            self.purge.iter_mut().for_each(|purge| purge.has_retired = true);
+        }
+    }
+
+    /// At a fixpoint in the live slot. Says whether a purge begins again, since only a rebuild is rid of what was retired.
+    pub(crate) fn purge_again_if_retired(&mut self) -> bool {
+        let is_due = self.running_purge().is_some_and(|purge| purge.has_retired && !purge.holds_additions);
+        if is_due {
+            self.purge.iter_mut().for_each(|purge| purge.holds_additions = true);
+            self.rewrite_again("an addition has taken away a conclusion, which must be erased too");
+            if self.may_purge_give_way() && self.has_news() {
+                self.give_way();
+            }
+        }
+        is_due
+    }
+
+    /// After an upgrade or a refill, no stand-in would equal the latest version.
+    pub(crate) fn give_way_to_due_rebuild(&mut self) {
+        if self.is_rebuild_due() && self.may_purge_give_way() {
+            self.rewrite_again("the latest version can no longer be rebuilt");
+            self.give_way();
+        }
+    }
+
+    fn may_purge_give_way(&self) -> bool {
+        let has_readers = |purge: &crate::Purge| purge.is_followed || !self.datasets.is_empty();
+        self.running_purge().is_some_and(has_readers) && self.changes_kept_ms > 0 && !self.is_restoring()
+    }
+
+    /// Has the run of a purge, which has just started over, publish an ordinary version first. It keeps its number, which clients wait for.
+    fn give_way(&mut self) {
+        let (found, rebuild) = (Some(self.latest().version), self.is_rebuild_due());
+        self.purge.iter_mut().for_each(|purge| (purge.gives_way, purge.found) = (true, found));
+        self.run_mut(Live).rebuilds_datasets = rebuild;
+        self.go_back_to(Live, self.start_from_version(Live).filter(|_| !rebuild));
+    }
+
+    /// For the live run, which ends in this `state`. Returns the state that its report is to have.
+    pub(crate) fn end_run_for_purge(&mut self, state: RunState, at_ms: u64) -> RunState {
+        let gave_way = self.purge.as_mut().is_some_and(|purge| std::mem::take(&mut purge.gives_way));
+        if gave_way && state == RunState::Published {
+            return RunState::Running;
+        } else if self.running_purge().is_some() {
+            self.drop_purge();
+        } else if state != RunState::Published && self.does_purge_need_run() {
+            self.end_waiting_purge(state.clone(), at_ms);
+        }
+        state
+    }
+
+    /// Whether a batch of this kind has to wait until a purge has published.
+    pub fn does_purge_hold(&self, kind: BatchKind) -> bool {
+        self.purge.as_ref().is_some_and(|purge| kind != BatchKind::Add || purge.holds_additions)
     }
 
     /// Refuses a change that may take something from the latest version, while a purge has yet to publish.
@@ -91,7 +153,9 @@ impl Catalog {
         }
         // Under such rules an addition may take a conclusion away. That must be erased, unless the addition is later than the purge.
         let is_later = |batch: &Batch| {
-            self.purge.as_ref().is_some_and(|it| it.is_followed && batch.sequence > it.through)
+            self.purge
+                .as_ref()
+                .is_some_and(|it| it.is_followed && !it.holds_additions && batch.sequence > it.through)
         };
         let may_retract =
             rules.iter().any(RuleFile::is_upper) && !pending.iter().all(|(batch, _)| is_later(batch));

@@ -32,7 +32,7 @@ pub enum Refusal {
     Sealed,
     #[error("the run has been set back already, and is to publish first")]
     Guarded,
-    #[error("replacements, patches, withdrawals and changes of rules wait until the purge has published")]
+    #[error("changes that may take facts away wait until the purge has published")]
     Purging,
     #[error(
         "batch {0} is from before a purge, and can no longer be withdrawn; delete its triples with a patch"

@@ -257,11 +257,7 @@ impl Catalog {
         if slot == Live {
             self.unstage_datasets(None, at_ms);
             self.main.next_draft = None;
-            if self.running_purge().is_some() {
-                self.drop_purge();
-            } else if state != RunState::Published && self.does_purge_need_run() {
-                self.end_waiting_purge(state.clone(), at_ms);
-            }
+            state = self.end_run_for_purge(state, at_ms);
         }
         self.end_run_in(slot, reason, state, at_ms);
     }

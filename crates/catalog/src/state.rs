@@ -113,6 +113,12 @@ pub struct Catalog {
     /// The versions that requests have named, and until when they are kept for that.
     #[serde(default)]
     pub(crate) named_until: BTreeMap<u64, u64>,
+    /// What is known of the requests for changes.
+    #[serde(default)]
+    pub followers: crate::Followers,
+    /// How long after the latest version was published a purge may begin its rebuild, for their sake.
+    #[serde(default)]
+    pub grace_ms: u64,
     /// The graphs that change only by publishing a draft.
     #[serde(default)]
     pub protection: Arc<crate::Protection>,
@@ -349,9 +355,8 @@ impl Catalog {
             C::KeepNamed { version, until_ms } => self.keep_named(*version, *until_ms)?,
             C::Protect { patterns, at_ms } => self.protect(patterns, *at_ms)?,
             C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,
-            C::Purge { at_ms, is_followed, .. } => {
-                return self.accept_purge(*at_ms, *is_followed).map(Outcome::Run);
-            }
+            C::Purge { at_ms, .. } => return self.accept_purge(*at_ms).map(Outcome::Run),
+            C::NoteFollowers { followers } => self.followers = self.followers.with(*followers),
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }

@@ -778,12 +778,28 @@ fn finish_run(catalog: &mut Catalog) {
     publish_another(catalog);
 }
 
-const FOLLOWED_PURGE: Command = Purge { at_ms: 0, drop_tags: false, is_followed: true };
+const PURGE: Command = Purge { at_ms: 0, drop_tags: false };
+
+fn follow(catalog: &mut Catalog, polls: bool) {
+    catalog.apply(&NoteFollowers { followers: catalog.followers.renewal(0, polls).unwrap() }).unwrap();
+}
+
+#[test]
+fn a_version_has_its_grace_from_the_requests_before_it() {
+    let mut catalog = running();
+    finish_run(&mut catalog);
+    for (polls, before_ms, after_ms) in [(false, 0, 5_000), (true, 5_000, 30_000)] {
+        follow(&mut catalog, polls);
+        assert_eq!((catalog.grace_ms, catalog.followers.renewal(60_000, polls)), (before_ms, None));
+        publish_another(&mut catalog);
+        assert_eq!(catalog.grace_ms, after_ms);
+    }
+}
 
 #[test]
 fn nothing_is_taken_from_the_version_before_a_purge() {
     let mut catalog = running();
-    catalog.apply(&FOLLOWED_PURGE).unwrap();
+    catalog.apply(&PURGE).unwrap();
     catalog.apply(&save(1, "published", &[0, 1, 2])).unwrap();
     finish_run(&mut catalog);
     catalog.apply(&save(2, "waiting", &[0, 1, 2])).unwrap();
@@ -806,14 +822,35 @@ fn a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers() {
             finish_run(&mut catalog);
             let withdraw = Withdraw { batch: "a".into(), along: Vec::new(), if_match: None };
             let change = if withdraws { withdraw } else { save(1, "b", &[0, 1, 2]) };
-            let purge = Purge { at_ms: 0, drop_tags: false, is_followed };
-            for command in [change, StartRun { rebuild: false, at_ms: 0 }, purge, end] {
+            is_followed.then(|| follow(&mut catalog, false));
+            for command in [change, StartRun { rebuild: false, at_ms: 0 }, PURGE, end] {
                 catalog.apply(&command).unwrap();
             }
             assert_eq!(
                 (catalog.running_purge().is_some(), catalog.is_purge_unfinished()),
                 (goes_on, !goes_on)
             );
+        }
+    }
+}
+
+#[test]
+fn a_purge_that_an_upgrade_interrupts_publishes_the_rebuild_first() {
+    for is_cancelled in [false, true] {
+        let mut catalog = running();
+        finish_run(&mut catalog);
+        assert_eq!(catalog.apply(&PURGE), Ok(Outcome::Run(2)));
+        catalog.edition = 0;
+        catalog.apply(&Recovered { jobs_skipped: 1 }).unwrap();
+        assert!(catalog.running_purge().is_none());
+        assert_eq!(catalog.apply(&PURGE), Ok(Outcome::Run(2)));
+        if is_cancelled {
+            catalog.apply(&CancelRun { run: 2, at_ms: 0 }).unwrap();
+            assert!(catalog.main.run.is_none() && catalog.is_purge_unfinished());
+        } else {
+            finish_run(&mut catalog);
+            assert!(catalog.purge_to_rewrite().is_some() && !catalog.has_news() && catalog.is_readable(1));
+            assert_eq!((catalog.reports[&2].version, catalog.reports[&2].ended_ms), (3, None));
         }
     }
 }

@@ -165,6 +165,7 @@ impl Ordering {
             | C::StartDraftRun { rebase: false, .. }
             | C::NoteEffect { .. }
             | C::KeepNamed { .. }
+            | C::NoteFollowers { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
             | C::PassOver { .. }

@@ -439,8 +439,7 @@ async fn start_purge(
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
     node.catalog().await?;
-    let is_followed = node.is_followed().await;
-    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags, is_followed }).await? {
+    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags }).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }

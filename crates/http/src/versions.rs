@@ -14,7 +14,8 @@ use axum::{Extension, Json, Router, http};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
 use tessera_api::{Graphs, Verifying};
-use tessera_node::{Node, shortened};
+use tessera_catalog::Command;
+use tessera_node::{Node, now_ms, shortened};
 use tessera_query::Form;
 use tessera_read::{ProofFormat, Reads};
 use tokio::sync::watch;
@@ -28,6 +29,8 @@ use crate::tags::named;
 use crate::{InDraft, Problem, Reading};
 
 const SAMPLE: usize = 1000;
+/// A read does not wait for an election.
+const NOTING_TIME_MAX: Duration = Duration::from_millis(500);
 
 type WithReads = Extension<Arc<Reads>>;
 
@@ -79,47 +82,45 @@ async fn changes(
     http: http::Version,
 ) -> Result<Response, Problem> {
     let since = reading.wanted(named(options.since.as_deref(), None)?).number(&node).await?;
-    let is_for_news = match version.parse::<u64>() {
-        _ if options.wait.is_some() => true,
-        _ if options.at.is_some() => false,
-        Err(_) => version == "latest",
-        // Asking for a version that is yet to come is following only from the one before it.
-        Ok(number) => {
-            let catalog = node.catalog().await?;
-            !catalog.is_superseded(number)
-                && (number <= catalog.latest().version || since == Some(number - 1))
-        }
-    };
-    let may_follow = is_for_news && reading.draft.name().is_none();
-    let following = since
-        .or_else(|| version.parse::<u64>().ok()?.checked_sub(1).filter(|_| options.wait.is_some()))
-        .filter(|_| may_follow)
-        .map(|since| {
-            let sender = format!("{} {:?} {:?}", caller.sender(), reading.dataset, options.form);
-            node.followers.note(sender, since, options.wait.is_some())
-        });
-    if let Some(seconds) = options.wait {
+    let wait = options.wait.map(Duration::try_from_secs_f64).transpose();
+    let wait = wait.map_err(|_| Problem::bad_request("`wait` is a number of seconds"))?;
+    let wait = wait.map(|time| time.min(TIME_LIMIT_MAX));
+    if reading.draft.name().is_none() && (wait.is_some() || (since.is_some() && options.at.is_none())) {
+        note_follower(&node, &version, wait).await?;
+    }
+    if let Some(time) = wait {
         let after = since.map(|it| it.saturating_add(1));
-        let published = wait_for(&node, after.max(version.parse().ok()).unwrap_or(0), seconds);
-        closing.run_until_cancelled(published).await.transpose()?;
+        closing
+            .run_until_cancelled(wait_for(&node, after.max(version.parse().ok()).unwrap_or(0), time))
+            .await;
     }
     let wanted = reading.wanted(named(Some(&version), options.at.as_deref())?);
-    let (name, output) = reads.versions.follow(since, wanted, options.form, following).await?;
+    let (name, output) = reads.versions.changes(since, wanted, options.form).await?;
     let output = caller.audit.counting_lines(output);
     Ok((version_headers(&name), [(CONTENT_TYPE, "application/rdf-patch")], body(output, http)?)
         .into_response())
 }
 
-/// Waits until this node has heard of a version, but not for more than so many seconds.
-async fn wait_for(node: &Node, version: u64, seconds: f64) -> Result<(), Problem> {
-    let time = Duration::try_from_secs_f64(seconds)
-        .map_err(|_| Problem::bad_request("`wait` is a number of seconds"))?
-        .min(TIME_LIMIT_MAX);
-    node.catalog().await?;
+/// Tells purges of a request for the changes up to `version`, unless it only looks back.
+async fn note_follower(node: &Node, version: &str, wait: Option<Duration>) -> Result<(), Problem> {
+    let (catalog, polls) = (node.catalog().await?, version == "latest" && wait.is_none());
+    let follows =
+        polls || wait.is_some() || version.parse().is_ok_and(|it: u64| it >= catalog.latest().version);
+    let end_ms = now_ms() + wait.unwrap_or_default().as_millis() as u64;
+    if let Some(followers) = catalog.followers.renewal(end_ms, polls).filter(|_| follows) {
+        let consensus = node.consensus.clone();
+        let noted =
+            tokio::spawn(async move { consensus.propose(Command::NoteFollowers { followers }).await });
+        _ = timeout(NOTING_TIME_MAX, noted).await;
+    }
+    Ok(())
+}
+
+/// Waits until this node has heard of a version, but no longer than `time`.
+async fn wait_for(node: &Node, version: u64, time: Duration) {
     let mut catalogs = node.consensus.watch();
     let published = catalogs.wait_for(|catalog| !catalog.is_created() || catalog.latest().version >= version);
     _ = timeout(time, published).await;
-    Ok(())
 }
 
 async fn report(

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,8 +30,6 @@ use crate::content_hash::ContentHash;
 use crate::packs::NewFiles;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long followers that no node knows of have for the version that was published for them. The rebuild adds to that.
-const GRACE: Duration = Duration::from_secs(2);
 const RECORDING_TIME_MAX: Duration = Duration::from_secs(30);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
 const HASHES_PER_COMMAND_MAX: usize = 1000;
@@ -40,13 +38,26 @@ const HASHES_PER_COMMAND_MAX: usize = 1000;
 pub(crate) async fn keep_rewriting(uploads: Arc<Uploads>) {
     let consensus = &uploads.node.consensus;
     let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
+    // When this process first saw the latest version. Its record has the time of another node's clock.
+    let mut seen = (0, Instant::now());
+    let mut first_seen = |catalog: &Catalog| {
+        if catalog.is_created() && catalog.latest().version != seen.0 {
+            seen = (catalog.latest().version, Instant::now());
+        }
+        seen.1
+    };
     loop {
-        _ = catalogs.wait_for(|catalog| catalog.purge_to_rewrite().is_some()).await;
+        let is_due = |catalog: &Arc<Catalog>| {
+            first_seen(catalog);
+            catalog.purge_to_rewrite().is_some()
+        };
+        _ = catalogs.wait_for(is_due).await;
         _ = leadership.wait_for(Option::is_some).await;
         let catalog = consensus.local();
         let Some(purge) = catalog.purge_to_rewrite() else { continue };
+        let grace_end = first_seen(&catalog) + Duration::from_millis(catalog.grace_ms);
         let rewritten = tokio::select! {
-            rewritten = rewrite(&uploads, &catalog, purge) => rewritten,
+            rewritten = rewrite(&uploads, &catalog, purge, grace_end) => rewritten,
             () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
             () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
         };
@@ -86,14 +97,19 @@ enum Left {
     ToPack(Stored, Bytes),
 }
 
-async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+async fn rewrite(
+    uploads: &Uploads,
+    catalog: &Catalog,
+    purge: &Purge,
+    grace_end: Instant,
+) -> Result<(), Error> {
+    if let Some(left) = grace_end.checked_duration_since(Instant::now()) {
+        tracing::info!(?left, "the purge waits for followers to read the latest version");
+        tokio::time::sleep(left).await;
+    }
     if purge.found.is_some_and(|found| found < catalog.latest().version) {
-        tokio::time::sleep(GRACE).await;
         let mut catalogs = uploads.node.consensus.watch();
         _ = tokio::time::timeout(RECORDING_TIME_MAX, catalogs.wait_for(|it| it.next_step().is_none())).await;
-    }
-    if catalog.changes_kept_ms > 0 {
-        uploads.node.wait_for_followers(catalog.latest().version).await;
     }
     Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run)).await?;
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);

@@ -36,8 +36,6 @@ pub struct Node {
     pub counters: Counters,
     /// Cancelled when it stops.
     pub stopped: CancellationToken,
-    /// Those who follow the changes through it.
-    pub followers: Arc<crate::Followers>,
     pub(crate) clock: crate::clock::Clock,
     pub(crate) volumes: Volumes,
     /// The attempt under way, and the memory of the open records when it was first seen.
@@ -77,7 +75,6 @@ impl Node {
         let files = Files::new(store, network.clone(), consensus.watch(), config.memory().copies());
         let (audits, counters) = (Arc::new(Semaphore::new(AUDITS_MAX)), Counters::default());
         let node = Arc::new(Self {
-            followers: crate::Followers::start(&network),
             clock: crate::clock::Clock::start(&network),
             config,
             network,

@@ -4,11 +4,10 @@ use std::io::Write;
 use std::sync::Arc;
 use std::{io, thread};
 
-use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, ChangeRoute};
 use tessera_failpoints::failpoint;
+use tessera_node::Error;
 use tessera_node::priority::in_background;
-use tessera_node::{Error, Following};
 use tessera_peer::Throttle;
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
@@ -70,36 +69,6 @@ impl Versions {
             Ok(changes.finish()?)
         });
         Ok((ClosureName::of(&catalog, version).of_dataset(dataset.as_deref()), output.await?))
-    }
-
-    /// The same for a client that may be `following`, whose place moves once the whole patch has been sent.
-    pub async fn follow(
-        self: &Arc<Self>,
-        since: Option<u64>,
-        wanted: Wanted,
-        form: Form,
-        following: Option<Following>,
-    ) -> Result<(ClosureName, Output), Error> {
-        let changes = self.changes(since, wanted, form).await;
-        let Some(following) = following else { return changes };
-        match changes {
-            Ok((name, Output::Streamed(pieces))) => {
-                let version = name.version;
-                let pieces =
-                    stream::try_unfold((pieces, following), move |(mut pieces, following)| async move {
-                        let Some(piece) = pieces.try_next().await? else {
-                            following.reach(version);
-                            return Ok(None);
-                        };
-                        Ok(Some((piece, (pieces, following))))
-                    });
-                return Ok((name, Output::Streamed(pieces.boxed())));
-            }
-            Ok((ref name, Output::Whole(_))) => following.reach(name.version),
-            Err(Error::Gone(_)) => following.forget(),
-            Err(_) => {}
-        }
-        changes
     }
 
     /// The two ends of a patch, and the way from the earlier to the later.

@@ -133,8 +133,10 @@ impl Catalog {
         if source.kind != BatchKind::Add {
             // It may take a triple from its last graph, which would undo the run's work.
             self.check_unguarded()?;
-            // What it cleared would be neither in the purge's version nor erased, since withdrawing it brings that back.
-            self.check_no_purge()?;
+        }
+        if self.does_purge_hold(source.kind) {
+            // What it took away would be neither in the purge's version nor erased.
+            return Err(Refusal::Purging);
         }
         self.finish(job)?;
         let own = chunks.iter().map(|chunk| self.add_chunk(job, chunk));

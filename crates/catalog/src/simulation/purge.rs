@@ -26,8 +26,12 @@ pub struct Purges {
 pub async fn request(world: World) {
     while world.has_faults() {
         world.idle(200).await;
-        let is_followed = world.state().catalog.revision.is_multiple_of(2);
-        world.propose(Command::Purge { at_ms: 0, drop_tags: false, is_followed }).await;
+        // The followers are long gone at the later time.
+        let at_ms = if world.state().catalog.revision.is_multiple_of(2) { 0 } else { u64::from(u32::MAX) };
+        if let Some(followers) = { world.state().catalog.followers.renewal(0, false) } {
+            world.propose(Command::NoteFollowers { followers }).await;
+        }
+        world.propose(Command::Purge { at_ms, drop_tags: false }).await;
     }
 }
 

@@ -228,6 +228,10 @@ impl World {
         {
             return Err(Refusal::Removed);
         }
+        // As if a batch that is later than a purge had taken a conclusion away.
+        if state.catalog.revision.is_multiple_of(16) && !state.catalog.main.pending.is_empty() {
+            state.catalog.note_retired();
+        }
         let before = state.whole(&state.catalog);
         let result = state.catalog.apply(&command);
         let checked =

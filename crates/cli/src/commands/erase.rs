@@ -264,7 +264,11 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
         left.records.is_empty() && left.within.is_empty(),
         "the triples are purged, but the name stays in {}, and so on the nodes and in backups{}",
         [&left.records[..], &left.within].concat().join(", "),
-        if left.within.is_empty() { "" } else { ". Erase those longer terms too, or reword them and purge" }
+        if left.within.is_empty() {
+            ""
+        } else {
+            ". If those longer terms mean the same person, erase them too, or reword them and purge"
+        }
     );
     Ok(())
 }

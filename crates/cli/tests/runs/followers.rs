@@ -167,7 +167,7 @@ fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
         assert!(send(method, target, media_type, body).status < 300, "{target}");
         cluster.tessera(&["admin", "purge", "--url", &cluster.url(2, "")]);
         follower.catch_up(&cluster);
-        let late = send("GET", &format!("/versions/latest/changes?since={found}"), "", "");
+        let late = send("GET", &format!("/versions/{}/changes?since={found}", follower.version), "", "");
         assert_eq!(late.status, if deletes { 410 } else { 200 }, "{target}");
         assert!(deletes || late.text.starts_with("A "), "{late:?}");
     }
@@ -175,71 +175,79 @@ fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
 }
 
 #[test]
-fn followers_go_on_across_a_purge_whose_additions_take_conclusions_away() {
-    let mut cluster = Cluster::start(BINARY, 4);
-    let rules = cluster.directory().join("open.srl");
-    std::fs::write(&rules, "RULE { ?d <x:card> ?c } WHERE { ?d <x:gave> ?s NOT { ?d <x:left> 1 } SET(?c := CONCAT('call ', STR(?s))) }")
-        .unwrap();
-    let rules = rules.to_str().unwrap();
-    cluster.tessera(&["admin", "rules", "owl-horst", rules]);
-    cluster.tessera(&["dataset", "create", "donors", "--graphs", "urn:tessera:unnamed", "--rules", rules]);
-    cluster.tessera(&["update", DONORS]);
-    cluster.tessera(&["erase", "--yes", "--no-purge", "<x:ada>"]);
-    let leave = |cluster: &Cluster, donor| {
-        let text = format!("<x:{donor}> <x:left> 1 .");
-        retried(|| cluster.send(0, "PUT", &format!("/batches/{donor}"), "text/turtle", &text)).json()["version"].as_u64().unwrap()
-    };
-    let found = leave(&cluster, "cy");
-    cluster.tessera(&["admin", "purge"]);
-    let erased = retried(|| cluster.get(0, &format!("/versions/latest/changes?since={}", found - 1)));
-    assert_eq!(erased.status, 410, "what an earlier addition has taken away is erased");
-
-    // This request holds the next purge up, even once its node has gone.
-    let (found, node) =
-        (cluster.status(0)["version"].as_u64().unwrap(), if cluster.leader() == 3 { 2 } else { 3 });
-    let mut waiting = std::net::TcpStream::connect(cluster.address(node)).unwrap();
-    let request =
-        format!("GET /versions/99/changes?since={}&wait=600 HTTP/1.1\r\nHost: localhost\r\n\r\n", found - 1);
-    std::io::Write::write_all(&mut waiting, request.as_bytes()).unwrap();
+fn a_purge_erases_what_an_addition_takes_away_meanwhile_and_followers_go_on() {
     let options: [&[&str]; 3] = [&[], &["--canonical"], &["--dataset", "donors"]];
-    let mut followers = options.map(|options| Follower::start(&cluster, options));
-    followers.iter_mut().for_each(|it| it.catch_up(&cluster));
-    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
-    wait_until("the purge waits", || {
-        (0..4).any(|it| cluster.log(it).contains("the purge waits for followers"))
-    });
-    assert_eq!(leave(&cluster, "bob"), found + 1);
-    cluster.kill(node);
-    cluster.start_node(node, &[]);
-    cluster.wait_ready();
-    assert_eq!(cluster.status(0)["version"], found);
-    wait_until("the purge has ended", || {
-        retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published"
-    });
-    followers.iter_mut().for_each(|it| it.catch_up(&cluster));
-    assert!(!followers[0].triples.iter().any(|it| it.contains("call")));
-    assert!(crate::purge::files_with(&cluster.data(0), "lovelace").is_empty());
+    // (the followers, whether only a dataset has the rule)
+    for (options, is_of_dataset) in [(&options[..0], false), (&options[..], false), (&options[2..], true)] {
+        let mut cluster = Cluster::start(BINARY, 1);
+        let rules = cluster.directory().join("open.srl");
+        std::fs::write(&rules, "RULE { ?d <x:card> ?c } WHERE { ?d <x:gave> ?s NOT { ?d <x:left> 1 } SET(?c := CONCAT('call ', STR(?s))) }")
+            .unwrap();
+        let rules = rules.to_str().unwrap();
+        if !is_of_dataset {
+            cluster.tessera(&["admin", "rules", "owl-horst", rules]);
+        }
+        if !options.is_empty() {
+            cluster.tessera(&[
+                "dataset",
+                "create",
+                "donors",
+                "--graphs",
+                "urn:tessera:unnamed",
+                "--rules",
+                rules,
+            ]);
+        }
+        cluster.tessera(&["update", DONORS]);
+        let mut followers = Vec::from_iter(options.iter().map(|options| Follower::start(&cluster, options)));
+        followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+        let leave = |cluster: &Cluster, donor| {
+            let (target, text) = (format!("/batches/{donor}"), format!("<x:{donor}> <x:left> 1 ."));
+            assert!(retried(|| cluster.send(0, "PUT", &target, "text/turtle", &text)).status < 300);
+        };
+        leave(&cluster, "cy");
+
+        // Bob leaves once the purge has a closure with his card.
+        cluster.kill(0);
+        cluster.start_node(0, &[("TESSERA_FAILPOINTS", "purge-before-publication=crash")]);
+        let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+        cluster.wait_for_exit(0);
+        cluster.start_node(0, &[("TESSERA_FAILPOINTS", "attempt-resuming=sleep:600000")]);
+        wait_until("the purge resumes", || cluster.log(0).contains("failpoint attempt-resuming"));
+        leave(&cluster, "bob");
+        cluster.kill(0);
+        cluster.start_node(0, &[]);
+        wait_until("the purge has ended", || {
+            retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published"
+        });
+        followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+        let is_kept = |card| !crate::purge::files_with(&cluster.data(0), card).is_empty();
+        assert_eq!(["call x:s1", "call x:s2", "call x:s3"].map(is_kept), [true, false, false], "{options:?}");
+    }
 }
 
 #[test]
-fn a_purge_lets_a_follower_that_polls_read_a_deletion_that_was_waiting() {
-    let cluster = Cluster::start(BINARY, 1);
+fn a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it() {
+    let mut cluster = Cluster::start(BINARY, 1);
     cluster.tessera(&["update", DONORS]);
-    let poll = |since: u64| retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")));
-    retried(|| {
-        cluster.send(0, "PUT", "/batches/fix", "application/rdf-patch", "D <x:bob> <x:gave> <x:s2> .")
-    });
-    assert_eq!([poll(1).text, poll(1).text], ["", ""]);
+    let poll = |cluster: &Cluster, since: u64| {
+        retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")))
+    };
+    assert_eq!(poll(&cluster, 1).text, "");
+    let deletion = "D <x:bob> <x:gave> <x:s2> .";
+    retried(|| cluster.send(0, "PUT", "/batches/fix", "application/rdf-patch", deletion));
+    cluster.kill(0);
+    cluster.start_node(0, &[]);
+    cluster.wait_ready();
     let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
     let is_done = || retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published";
-    wait_until("the purge waits", || {
-        // This one learns of no version, and so keeps the purge waiting however slow the machine is.
-        cluster.get(0, "/versions/1/changes?since=1&wait=0");
-        cluster.log(0).contains("the purge waits for followers") || is_done()
-    });
-    assert!(poll(1).text.contains("D <x:bob> <x:gave> <x:s2> ."));
-    wait_until("the purge has ended", is_done);
-    assert_eq!([poll(1).status, poll(2).status], [410, 200]);
+    wait_until("the purge waits", || cluster.log(0).contains("the purge waits for followers") || is_done());
+    for _quick_and_slow in 0..2 {
+        assert!(poll(&cluster, 1).text.contains(deletion));
+        assert_eq!(poll(&cluster, 2).text, "");
+    }
+    wait_until("the purge has ended, though a reader stays behind", || poll(&cluster, 1).status == 410);
+    assert_eq!(poll(&cluster, 2).status, 200);
 }
 
 #[test]

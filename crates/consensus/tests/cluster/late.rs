@@ -95,10 +95,7 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
         (Command::KeepVersions { count: 2, at_ms: 0 }, Command::KeepVersions { count: 9, at_ms: 0 }),
         (Command::KeepChanges { kept_ms: 1, at_ms: 0 }, Command::KeepChanges { kept_ms: 9, at_ms: 0 }),
         (drain(true), drain(false)),
-        (
-            Command::Purge { at_ms: 0, drop_tags: false, is_followed: false },
-            Command::KeepVersions { count: 8, at_ms: 0 },
-        ),
+        (Command::Purge { at_ms: 0, drop_tags: false }, Command::KeepVersions { count: 8, at_ms: 0 }),
     ];
     for (old, new) in cases {
         let held = tokio::select! {

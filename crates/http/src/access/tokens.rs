@@ -45,11 +45,15 @@ pub fn token_of_the_secret(secret: &Secret, lifetime: Duration) -> String {
     sign(secret, Role::Admin.into(), None, lifetime)
 }
 
-/// Tokens for the same datasets and graphs get one holder, so that a retry is still known as one after a renewal.
-fn random_name(Rights { datasets, graphs, .. }: &Rights) -> String {
+/// Writers for the same datasets and graphs get one holder, so that a retry is still known as one after a renewal. A reader has no batches.
+fn random_name(Rights { role, datasets, graphs }: &Rights) -> String {
     let rights = [datasets, graphs].map(BTreeSet::from_iter);
     let hash = Sha256::digest(serde_json::to_vec(&rights).expect("they are lists of texts"));
-    let holder = if datasets.is_empty() { String::new() } else { hex::encode(&hash[..6]) + "~" };
+    let holder = if datasets.is_empty() || *role < Role::Write {
+        String::new()
+    } else {
+        hex::encode(&hash[..6]) + "~"
+    };
     format!("token-{holder}{:08x}", fastrand::u32(..))
 }
 
@@ -84,4 +88,14 @@ impl OwnTokens {
             jsonwebtoken::decode(token, &self.key, &self.validation)?.claims;
         Ok(Identity::new(sub, Entitlement::Own(Rights { role, datasets, graphs }), exp))
     }
+}
+
+#[test]
+fn a_reader_without_a_name_has_none_of_a_writers_batches() {
+    let holder = |role| {
+        let name = random_name(&Rights { role, datasets: vec!["study".into()], graphs: Vec::new() });
+        holder_of(&name).to_owned()
+    };
+    assert_eq!(holder(Role::Write), holder(Role::Write));
+    assert_ne!(holder(Role::Read), holder(Role::Write));
 }

@@ -157,11 +157,7 @@ impl Uploads {
         }
         record::check_imports(&imports)?;
         // The catalog would refuse it too, but only after all of it was sent.
-        if kind != BatchKind::Add
-            && !is_patient
-            && draft.is_none()
-            && self.node.consensus.local().purge.is_some()
-        {
+        if !is_patient && draft.is_none() && self.node.consensus.local().does_purge_hold(kind) {
             return Err(Refusal::Purging.into());
         }
 

@@ -9,13 +9,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use tessera_api::{GraphPatterns, Mentions};
-use tessera_catalog::{Batch, Catalog, Chunk as Stored, Refusal};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored, Dataset};
 use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
 use tessera_query::{Closure, Error as QueryError, Mentioned};
-use tessera_rdf::{Chunk, Terms};
+use tessera_rdf::{Chunk, Terms, UNNAMED_GRAPH};
 use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
@@ -171,23 +171,14 @@ impl Batches {
         draft: &Option<String>,
     ) -> Result<BTreeSet<String>, Error> {
         let datasets = self.versions.node.catalog().await?.datasets.clone();
-        let gives_aliases = |rules: &tessera_catalog::Rules| {
-            tessera_rules::RuleSet::parse(rules).map_or(true, |rules| rules.equality)
-        };
-        let datasets = datasets.into_iter().filter(|(_, it)| {
-            let matters = |rules| it.failure().is_none() || gives_aliases(rules);
-            draft.is_none() && it.since.is_some() && it.rules.as_ref().is_some_and(matters)
-        });
-        let closures = Vec::from_iter(datasets.map(|(name, _)| Some(name)).chain([None]));
+        let (failed, sound): (Vec<_>, Vec<_>) = datasets
+            .into_iter()
+            .filter(|(_, it)| draft.is_none() && it.since.is_some() && it.rules.is_some())
+            .partition(|(_, it)| it.failure().is_some());
+        let closures = Vec::from_iter(sound.into_iter().map(|(name, _)| Some(name)).chain([None]));
         let (mut known, mut unchanged) = (BTreeSet::new(), 0);
         for dataset in closures.iter().cycle().cloned() {
-            let reader =
-                match self.versions.open(Wanted { version: None, draft: draft.clone(), dataset }).await {
-                    Err(Error::Refused(why @ Refusal::DatasetFailed { .. })) => {
-                        return Err(Error::Conflict(format!("not all aliases can be found: {why}")));
-                    }
-                    opened => opened?,
-                };
+            let reader = self.versions.open(Wanted { version: None, draft: draft.clone(), dataset }).await?;
             let (wanted, before) = (terms | &known, known.len());
             known.extend(reader.run(move |closure| aliases_in(closure, &wanted)).await?);
             unchanged = if known.len() == before { unchanged + 1 } else { 1 };
@@ -195,8 +186,34 @@ impl Batches {
                 break;
             }
         }
+        for (_, dataset) in failed {
+            let (reader, terms) =
+                (self.versions.open(Wanted::default()).await?, Vec::from_iter(terms | &known));
+            let why = dataset.failure().expect("it has failed");
+            if reader.run(move |closure| may_give_aliases(&dataset, closure, &terms)).await? {
+                return Err(Error::Conflict(format!("not all aliases can be found: {why}")));
+            }
+        }
         Ok(known)
     }
+}
+
+/// For a `dataset` without a closure, going by that of `all` graphs. It equates only terms that its graphs or its rules have.
+fn may_give_aliases(dataset: &Dataset, all: &Closure, terms: &[String]) -> Result<bool, QueryError> {
+    let rules = dataset.rules.clone().unwrap_or_default();
+    if tessera_rules::RuleSet::parse(&rules).is_ok_and(|rules| !rules.equality) {
+        return Ok(false);
+    }
+    let wanted = terms.iter().cloned().collect();
+    let mut has_any = rules.iter().any(|file| file.has_any(&wanted).unwrap_or(true));
+    let is_its_own = |quad: &Vec<String>| {
+        dataset.definition.graphs.covers(quad.get(3).map_or(UNNAMED_GRAPH, |it| it.trim_matches(['<', '>'])))
+    };
+    all.for_each_mentioned(&all.mentions(terms, [])?, |quads| {
+        has_any |= quads.iter().any(is_its_own);
+        Ok(())
+    })?;
+    Ok(has_any)
 }
 
 /// A literal whose whole text is one of the IRIs counts as an alias.

@@ -50,14 +50,14 @@ impl Spellings {
         Self { names: names.into_iter().collect(), finder }
     }
 
-    /// `donor-70` does not have `donor-7`, and `ann-marie` is only similar to `ann`.
+    /// `donor-70` does not have `donor-7`, and `ann-marie` is only similar to `ann`. So is `Ann_(queen)` to `Ann`.
     pub fn in_text(&self, text: &str) -> Option<Likeness> {
         let likeness = |found: aho_corasick::Match| {
             let (name, likeness) = &self.names[found.pattern()];
             let (before, after) = (&text[..found.start()], &text[found.end()..]);
             let follows_escape = ["\\n", "\\r", "\\t"].iter().any(|escape| before.ends_with(escape));
             let is_apart = (follows_escape || !before.ends_with(is_spaced)) && !after.starts_with(is_spaced);
-            let goes_on = after.trim_start_matches(['-', '_', '.', '%', '~', '+']).starts_with(is_spaced)
+            let goes_on = continues_name(after, before.ends_with('<'))
                 || (!name.ends_with(is_spaced) && after.starts_with(char::is_alphanumeric));
             is_apart
                 .then(|| if goes_on || text[found.range()] != *name { Likeness::Similar } else { *likeness })
@@ -69,6 +69,16 @@ impl Spellings {
     pub fn in_any<'a>(&self, texts: impl IntoIterator<Item = &'a String>) -> Option<Likeness> {
         texts.into_iter().filter_map(|text| self.in_text(text)).max()
     }
+}
+
+/// Whether the text `after` an IRI lengthens the IRI's last part. Unless all of it `is_one_iri`, a comma or the like may end that instead.
+fn continues_name(after: &str, is_one_iri: bool) -> bool {
+    let is_mark = |it: char| !it.is_alphanumeric() && !it.is_whitespace() && !"/#?:<>\"\\".contains(it);
+    let (marks, rest) = after.split_at(after.len() - after.trim_start_matches(is_mark).len());
+    if is_one_iri {
+        return !marks.is_empty() || rest.starts_with(char::is_alphanumeric);
+    }
+    rest.starts_with(is_spaced) && (marks.contains('_') || marks.chars().all(|it| "-.%~+".contains(it)))
 }
 
 /// Whether it is a digit, or a letter with case. Other scripts, such as Japanese, may put no spaces around a name.
@@ -104,6 +114,12 @@ fn a_name_counts_only_where_it_stands_apart() {
         ("\"see\\nx:donor-7\"", Some(Certain)),
         ("<x:donor-7/sample>", Some(Certain)),
         ("<x:donor-7-b>", Some(Similar)),
+        ("<x:donor-7_(explorer)>", Some(Similar)),
+        ("<x:donor-7,_Jr.>", Some(Similar)),
+        ("<x:donor-7's>", Some(Similar)),
+        ("<x:donor-7郎>", Some(Similar)),
+        ("\"see x:donor-7_(explorer)\"", Some(Similar)),
+        ("\"x:donor-7,x:donor-8\"", Some(Certain)),
         ("Donor-7.ttl-3fa9", Some(Similar)),
         ("\"for ada king, née Byron\"", Some(Similar)),
         ("<x:donor-70>", None),

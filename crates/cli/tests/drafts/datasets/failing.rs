@@ -101,7 +101,10 @@ fn a_confined_writer_mends_her_dataset_and_others_are_erased_meanwhile() {
     site.environment.push(("TESSERA_TOKEN".into(), admin.trim().to_owned()));
     site.start_all();
     site.ok("init --nodes 1", "");
-    site.ok("dataset create study --graphs x:study --rules", &site.file("filters.n3", RULES));
+    site.ok(
+        "dataset create study --graphs x:study --rules owl-horst --rules",
+        &site.file("filters.n3", RULES),
+    );
     let bad = ":bad :pattern '(.{1000}){1000}'";
     site.update(
         "",
@@ -116,6 +119,7 @@ fn a_confined_writer_mends_her_dataset_and_others_are_erased_meanwhile() {
         site.update("", &format!("INSERT {TOO_LARGE}; INSERT DATA {{ :ben :bed 1 }}"));
         assert!(as_ann(&["status"]).contains("until it is mended"));
         site.ok("erase --yes <x:ben>", "");
+        assert!(site.fails("erase --yes <x:thing>", "").contains("not all aliases"));
         as_ann(&["update", &format!("{PREFIXES}{mend}")]);
         assert_eq!(site.select("--dataset study", "?x :name []"), "thing");
         assert_eq!(site.select("", "GRAPH ?x { :bad ?p ?o }"), "hidden");
