@@ -252,6 +252,7 @@ impl Catalog {
         self.start_over(reason);
         self.purge.as_mut().expect("a purge is running").rewritten = None;
         self.keep_only_stand_ins_of(self.last_purge.version);
+        self.drop_unused_chunks();
     }
 
     /// Refuses while the run in progress is a purge, and what is to remain is not saved as safely as a batch.

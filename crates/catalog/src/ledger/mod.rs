@@ -252,7 +252,7 @@ impl Catalog {
         if is_rewritten {
             self.rewrite_again("the records of old batches were reopened");
         }
-        if all || is_rewritten {
+        if all {
             self.drop_unused_chunks();
         }
         Ok(())
