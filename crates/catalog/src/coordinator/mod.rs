@@ -153,6 +153,10 @@ impl Coordinator {
                 Some(Command::FailRun { term: self.term, run: run.id, reason, at_ms: observed.at_ms }),
                 PAUSES.0,
             ),
+            // The zone's nodes can be removed, and so end the wait, only once their partitions have other homes.
+            (Some(_), _) if self.slot == Slot::Live && catalog.check_zones().is_err() => {
+                (self.rebalance(catalog, observed), LOOK_EVERY / 5)
+            }
             (Some(_), _) if catalog.check_may_attempt(self.slot).is_err() => {
                 return Step::Wait(observed.now + LOOK_EVERY / 5);
             }
@@ -209,6 +213,10 @@ impl Coordinator {
         {
             return Some(Command::StartRun { rebuild: last.from_batches, at_ms });
         }
+        self.rebalance(catalog, observed)
+    }
+
+    fn rebalance(&mut self, catalog: &Catalog, observed: &Observation) -> Option<Command> {
         policy::rebalance(catalog, &(&self.avoided.all(observed.now) | &observed.slow))
     }
 
