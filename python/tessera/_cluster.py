@@ -20,6 +20,7 @@ from ._answers import to_frame
 from ._closure import Closure, Data, Path, as_files, as_list, to_text
 from ._native import Error, InputError
 
+_READS = ("query", "search", "export", "diff", "explain", "graphs", "validate", "verify")
 _UNNAMED = "urn:tessera:unnamed"
 # A row of `tessera batches BATCH`. It captures the graph, or that it is any, or the graph that is cleared.
 _ROW = re.compile(r'(?:[AD] \S+ \S+ (?:".*"\S*|\S+)(?: <?([^\s>]+)>?)? \.( #.*)?|# clears (?:the .*|<?(.*?)>?))\n')
@@ -179,7 +180,7 @@ class Cluster(Closure):
 
     def tags(self) -> dict[str, int]:
         """The version of each tag."""
-        return dict(json.loads(self.command("tag", "--json")))
+        return dict(json.loads(self._printed("tag", "--json")))
 
     def batches(self) -> pandas.DataFrame:
         """The record of each batch, in the order in which they take effect."""
@@ -198,10 +199,14 @@ class Cluster(Closure):
 
     def status(self) -> dict[str, Any]:
         """The state of the cluster, with its latest `version`."""
-        return dict(json.loads(self.command("status", "--json")))
+        return dict(json.loads(self._printed("status", "--json")))
 
     def command(self, *arguments: str) -> str:
         """What any `tessera` command prints for this cluster, as in `command("verify")`."""
+        is_read = bool(arguments) and arguments[0] in _READS
+        return self._printed(*arguments[:1], *(self._version if is_read else []), *arguments[1:])
+
+    def _printed(self, *arguments: str) -> str:
         return self._run(list(arguments)).stdout.decode()
 
     def _require_whole(self, method: str, *, may_be_pinned: bool = False) -> None:
@@ -212,21 +217,21 @@ class Cluster(Closure):
             raise InputError(f"{method}() would reach beyond this version: connect without `version` or `at`")
 
     def _lines(self, *arguments: str) -> list[str]:
-        return self.command(*arguments).split("\n")[:-1]
+        return self._printed(*arguments).split("\n")[:-1]
 
     def _query(self, sparql: str, infer: bool, canonical: bool) -> str:
         options = self._version + _options(timeout=self._timeout, no_infer=not infer, canonical=canonical)
         return self._run(["query", "-", *options], sparql).stdout.decode()
 
     def _explain(self, terms: list[str]) -> str:
-        return self.command("explain", "--json", *self._version, "--", *terms)
+        return self._printed("explain", "--json", *self._version, "--", *terms)
 
     def _validate(self, shapes: list[str], infer: bool) -> str:
         with TemporaryDirectory() as folder:
             path = os.path.join(folder, "report.ttl")
             options = self._version + _options(infer=infer, output=path)
             try:
-                self.command("validate", *options, *(f"--shapes={file}" for file in shapes))
+                self._printed("validate", *options, *(f"--shapes={file}" for file in shapes))
             except Error:
                 # The command also fails if the data does not conform. The file appears only once it is whole.
                 if not os.path.exists(path):
@@ -243,7 +248,7 @@ class Cluster(Closure):
         self.run()
 
     def _export(self, path: str, canonical: bool) -> None:
-        self.command("export", *self._version, *_options(output=path, canonical=canonical))
+        self._printed("export", *self._version, *_options(output=path, canonical=canonical))
 
     def _change(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         if self._version:
@@ -279,11 +284,11 @@ class Draft(Cluster):
         It is refused if it brings a contradiction or a violation, unless `force`, or if anything has changed since `if_version`.
         """
         options = _options(if_match=if_version, force=force)
-        return dict(json.loads(self.command("draft", "publish", "--json", *options, "--", self.name)))
+        return dict(json.loads(self._printed("draft", "publish", "--json", *options, "--", self.name)))
 
     def discard(self) -> None:
         """Drops it, with all of its changes."""
-        self.command("draft", "discard", "--", self.name)
+        self._printed("draft", "discard", "--", self.name)
 
     def _take_effect(self) -> None:
         """The next read does that, and leaves the base as it is."""
@@ -340,8 +345,7 @@ class Dataset(Cluster):
                 raise InputError(f"the graph {graph} is not in {self!r}: name one that is, or use the whole cluster")
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
-        reads = ("query", "search", "export", "diff", "explain", "graphs", "report", "validate", "verify", "update")
-        option = _options(dataset=self.name if arguments[0] in reads else None)
+        option = _options(dataset=self.name if arguments[0] in (*_READS, "report", "update") else None)
         return super()._run([arguments[0], *option, *arguments[1:]], stdin)
 
 

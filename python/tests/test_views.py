@@ -112,3 +112,12 @@ def test_an_unchanged_file_is_not_passed_over_in_silence(url, tmp_path):
     assert not cluster.ask(f"ASK {{ {fact} }}")
     cluster.replace("x:lab", file, again=True)
     assert cluster.ask(f"ASK {{ {fact} }}")
+
+
+def test_a_command_that_reads_keeps_to_the_pinned_version(url):
+    live = tessera.connect(url)
+    pinned = tessera.connect(url, version=live.update("INSERT DATA { <x:s> <x:note> 'early' }")["version"])
+    live.update("INSERT DATA { <x:s> <x:note> 'later' }")
+    for arguments in [("query", "SELECT * { ?s <x:note> ?o }"), ("export",)]:
+        printed = pinned.command(*arguments)
+        assert "early" in printed and "later" not in printed

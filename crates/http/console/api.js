@@ -61,7 +61,9 @@ export async function untilRun({ run }) {
 /** Publishes a draft, unless it has had more changes than those that were shown. */
 export async function publish({ draft, id, changes }) {
   const path = `drafts/${encodeURIComponent(draft)}`;
-  if ((await get(path)).changes.length !== changes.length) throw new Error("The draft has had more changes. Load this page again, and look at those first.");
+  // If the draft has ended, the answer to an earlier try may have been lost. Its id gets that answer again.
+  const now = await get(path).catch((error) => (error.status === 404 ? {} : Promise.reject(error)));
+  if (now.id === id && now.changes.length !== changes.length) throw new Error("The draft has had more changes. Load this page again, and look at those first.");
   return send("POST", `${path}/publish?id=${id}`);
 }
 

@@ -51,7 +51,7 @@ async fn remove(
 ) -> Result<Json<api::Dataset>, Problem> {
     let catalog = node.catalog().await?;
     let described = describe(&catalog, catalog.dataset(&name)?);
-    node.propose(Command::DropDataset { name, at_ms: now_ms() }).await?;
+    node.propose(Command::DropDataset { name, at_ms: node.checked_ms().await }).await?;
     Ok(Json(described))
 }
 

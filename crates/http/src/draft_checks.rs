@@ -10,7 +10,7 @@ use tessera_catalog::{
 };
 use tessera_failpoints::failpoint;
 use tessera_ingest::DescribeUpdate;
-use tessera_node::{Error, now_ms};
+use tessera_node::Error;
 use tessera_query::sparql::Outline;
 use tessera_read::{Digests, UpdateRequest, VersionReader};
 use tokio::time::timeout;
@@ -151,7 +151,11 @@ impl Publication<'_> {
             self.node.propose(Command::Close { job: checker }).await?;
             return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
         }
-        Ok(self.node.propose(Command::PassDatasets { checker, at_ms: now_ms() }).await.map(drop)?)
+        Ok(self
+            .node
+            .propose(Command::PassDatasets { checker, at_ms: self.node.checked_ms().await })
+            .await
+            .map(drop)?)
     }
 
     pub fn check_records(&self, catalog: &Catalog) -> Result<(), Problem> {

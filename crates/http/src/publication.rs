@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tessera_catalog::{Catalog, Command, JobId, Outcome, PublishedDraft, Purpose, Refusal, RunState};
 use tessera_consensus::{OpenJob, last_cancellation};
 use tessera_failpoints::failpoint;
-use tessera_node::{Error, Node, now_ms};
+use tessera_node::{Error, Node};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
@@ -139,17 +139,17 @@ impl Publication<'_> {
     }
 
     async fn end_empty_draft(&self, catalog: &Catalog) -> Result<u64, Problem> {
-        match self.propose(catalog, self.command([None; 2], 0)).await? {
+        match self.propose(catalog, self.command([None; 2], 0).await).await? {
             Outcome::Version(version) => Ok(version),
             other => Err(Problem::internal(format!("publishing no changes yielded {other:?}"))),
         }
     }
 
-    fn command(&self, [job, checker]: [Option<tessera_catalog::JobId>; 2], preview: u64) -> Command {
+    async fn command(&self, [job, checker]: [Option<tessera_catalog::JobId>; 2], preview: u64) -> Command {
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
         let kept_ms = self.node.config.keep_named.as_millis() as u64;
-        Command::PublishDraft { job, checker, draft, preview, kept_ms, at_ms: now_ms() }
+        Command::PublishDraft { job, checker, draft, preview, kept_ms, at_ms: self.node.checked_ms().await }
     }
 
     /// That is no try, and no live change waits for it.
@@ -226,7 +226,7 @@ impl Publication<'_> {
             false => Some(self.node.consensus.open(Purpose::Check).await?),
         };
         let [job, checker] = [&tries.job, &checking].map(|it| it.as_ref().map(OpenJob::id));
-        let version = match self.propose(&catalog, self.command([job, checker], preview)).await {
+        let version = match self.propose(&catalog, self.command([job, checker], preview).await).await {
             Ok(Outcome::Version(version)) => Some(version),
             Ok(Outcome::Run(run)) => self.wait_for_datasets(run, checked.base, checker).await?,
             Ok(other) => return Err(Problem::internal(format!("publishing a draft yielded {other:?}"))),

@@ -12,6 +12,8 @@ use crate::{Error, Node, now_ms};
 const CLOCKS_MAX: usize = 5;
 const CALL_TIME_MAX: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_secs(10);
+/// A reading may be as old as a call takes.
+const SKEW_MS_MAX: u64 = 2000;
 
 /// The last time that was agreed on, and when that was.
 pub(crate) struct Clock(Mutex<Option<(u64, Instant)>>);
@@ -32,6 +34,12 @@ impl Clock {
 }
 
 impl Node {
+    /// The time to date a version with. It is this node's own, unless that is far from the [agreed](Self::agreed_ms) one.
+    pub async fn checked_ms(&self) -> u64 {
+        let (agreed, own) = (self.agreed_ms().await, now_ms());
+        agreed.ok().filter(|agreed| agreed.abs_diff(own) > SKEW_MS_MAX).unwrap_or(own)
+    }
+
     /// The median of some nodes' clocks, in Unix time. Of two in the middle it is the earlier.
     pub async fn agreed_ms(&self) -> Result<u64, Error> {
         let now = |(then_ms, at): (u64, Instant)| then_ms.saturating_add(at.elapsed().as_millis() as u64);

@@ -200,3 +200,30 @@ fn large_changes_give_way_if_every_disk_stays_full() {
     fill_disk(&mut cluster, 0);
     wait_until("they are gone", || status_of_old_step(&cluster) == 410);
 }
+
+#[test]
+fn a_leaders_wrong_clock_dates_no_version() {
+    let Some(library) = tessera_testkit::faketime() else { return };
+    let mut cluster = Cluster::stopped(BINARY, 3);
+    let offsets = [0, 1, 2].map(|node| cluster.directory().join(format!("offset-{node}")));
+    for (node, offset) in offsets.iter().enumerate() {
+        std::fs::write(offset, "+0d").unwrap();
+        let clock = [
+            ("LD_PRELOAD", library.to_str().unwrap()),
+            ("FAKETIME_TIMESTAMP_FILE", offset.to_str().unwrap()),
+            ("FAKETIME_NO_CACHE", "1"),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ];
+        cluster.start_node(node, &clock);
+    }
+    cluster.init();
+    let century = |version: u64| {
+        publish(&cluster, &format!("b{version}"), &format!("<e:s> <e:p> <e:{version}> ."));
+        retried(|| cluster.get(0, &format!("/versions/{version}"))).json()["published_at"].as_str().unwrap()
+            [..2]
+            .to_owned()
+    };
+    let right = century(1);
+    std::fs::write(&offsets[cluster.leader()], "+100y").unwrap();
+    assert_eq!(century(2), right);
+}

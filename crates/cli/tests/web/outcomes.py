@@ -106,6 +106,16 @@ def stop_stops_an_update(page):
     page.unroute("**/sparql")
 
 
+def a_save_whose_answer_was_lost_can_be_repeated(page):
+    correct(page, "pipette", '"old"', "new")
+    page.route("**/publish*", lambda route: (route.fetch(), route.fulfill(status=502)), times=1)
+    press(page, "Save")
+    expect(page.locator(".preview .failure")).to_be_attached()
+    press(page, "Save")
+    expect(page.locator("#outcome")).to_contain_text("Undo")
+    assert notes(page, "pipette") == ["new"]
+
+
 def undo_leaves_a_later_edit_alone(page):
     correct(page, "donor", '"A"', "B")
     press(page, "Save")
@@ -240,6 +250,7 @@ STEPS = [
     a_refusal_outlasts_its_page,
     a_page_whose_version_is_gone_saves_nothing,
     stop_stops_an_update,
+    a_save_whose_answer_was_lost_can_be_repeated,
     undo_leaves_a_later_edit_alone,
     save_publishes_nothing_unseen,
     save_sees_a_deletion_from_the_unnamed_graph,

@@ -9,7 +9,7 @@ use futures::future::select;
 use parking_lot::Mutex;
 use tessera_catalog::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
 use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, Slot, policy};
-use tessera_node::{Node, now_ms};
+use tessera_node::Node;
 use tessera_peer::Call;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -111,19 +111,15 @@ impl CoordinatorHandle {
     }
 
     /// The coordinator's next step, with the statistics for the run's report filled in.
-    pub fn next(&self, node: &Node, catalog: &Catalog) -> Step {
+    pub fn next(&self, node: &Node, catalog: &Catalog, at_ms: u64) -> Step {
         let mut current = self.current.lock();
         let (coordinator, statistics) = current.as_mut().expect("this node leads");
         let tracked = *self.tracked.borrow();
         let is_current = tracked.is_some_and(|attempt| !catalog.is_closed(attempt));
         let straggler =
             statistics.as_ref().filter(|_| is_current).and_then(|statistics| statistics.straggler);
-        let observed = Observation {
-            now: Instant::now(),
-            at_ms: now_ms(),
-            slow: node.consensus.slow_nodes(),
-            straggler,
-        };
+        let observed =
+            Observation { now: Instant::now(), at_ms, slow: node.consensus.slow_nodes(), straggler };
         let mut step = coordinator.next(catalog, &observed);
 
         let attempt = coordinator.tracker().map(|tracker| tracker.attempt());

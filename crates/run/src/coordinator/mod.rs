@@ -77,8 +77,9 @@ async fn follow_wait(node: &Node, slot: Slot, wait: &mut WaitForHolders) {
 async fn coordinate(node: &Node, handle: &CoordinatorHandle) {
     let (mut catalogs, mut pings) = (node.consensus.watch(), 0);
     loop {
+        let at_ms = node.checked_ms().await;
         let catalog = catalogs.borrow_and_update().clone();
-        match handle.next(node, &catalog) {
+        match handle.next(node, &catalog, at_ms) {
             Step::Propose(command) => {
                 pings = 0;
                 propose(node, handle, command).await;
