@@ -8,6 +8,6 @@
 
 **Fix.** If the rebuild has failed and no change waits, the draft goes first. Its closure is built from the batches anyway, and so are then those of all datasets.
 An update at the start of the draft has read the outdated closure and cannot be tried on a better one, so that takes `--if-match`.
-If live changes are waiting too, they have been promised the next version, and the draft still cannot go first. The data must then be mended live.
+If live changes are waiting too, they have been promised the next version, so the draft [takes them along](upgrade-failed-rebuild-strands-live-changes.md).
 
 **Test.** `a_draft_mends_the_data_for_which_the_rebuild_fails` in `cli/tests/backup/fourth_release.rs`.

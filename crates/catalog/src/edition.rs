@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tessera_rules::RuleFile;
 
-use crate::{Catalog, Report, Rules, RunState};
+use crate::{Catalog, Position, Report, Rules, RunState};
 
 /// Goes up with each release under which the same batches and rules may give another closure, or that mends a built-in set.
 pub const EDITION: u8 = 3;
@@ -28,20 +28,38 @@ impl Catalog {
         (1..=self.outdated_through).contains(&version)
     }
 
+    /// The last such version, or 0.
+    pub fn last_outdated(&self) -> u64 {
+        self.outdated_through
+    }
+
     /// Whether the next version must be built from the batches.
     pub(crate) fn is_rebuild_due(&self) -> bool {
         self.main.has_old_labels || self.is_outdated(self.latest().version)
     }
 
-    /// Whether no change is waiting, but the rebuild after an upgrade has failed. A draft's closure is built from the batches too, and may take its place.
-    pub fn is_only_rebuild_missing(&self) -> bool {
-        let has_failed = |it: &Arc<Report>| {
-            it.version == self.next_version()
-                && matches!(it.state, RunState::Failed(_) | RunState::Runaway(_))
-        };
-        (self.is_outdated(self.latest().version) && self.has_all_changes(self.latest().version))
-            && self.main.rules == renewed(self.rules_of(self.latest()))
-            && self.reports.values().any(has_failed)
+    /// Whether the rebuild after an upgrade has failed. A draft's closure is built from the batches too, and may take its place.
+    pub fn has_rebuild_failed(&self) -> bool {
+        let has_failed = |it: &Arc<Report>| matches!(it.state, RunState::Failed(_) | RunState::Runaway(_));
+        let is_a_try = |it: &&Arc<Report>| it.version == self.next_version() && it.state != RunState::Running;
+        let mut tries = self.reports.values().filter(is_a_try);
+        // A draft must not publish changes whose run has since been cancelled.
+        (self.is_outdated(self.latest().version) && !self.is_restoring() && !self.main.has_old_labels)
+            && if self.do_changes_wait() {
+                tries.next_back().is_some_and(has_failed)
+            } else {
+                tries.any(has_failed)
+            }
+    }
+
+    /// The end of the live changes that wait for that rebuild, if any do. They were promised the next version, so the draft must take them along.
+    pub fn stranded_changes(&self) -> Option<Position> {
+        (self.has_rebuild_failed() && self.do_changes_wait()).then(|| self.position())
+    }
+
+    fn do_changes_wait(&self) -> bool {
+        !self.has_all_changes(self.latest().version)
+            || self.main.rules != renewed(self.rules_of(self.latest()))
     }
 
     /// For voters that have restarted. Throws away the unpublished work of another edition.

@@ -1,9 +1,12 @@
 //! Whether the changes of a draft would do on the latest version what they did when they were made.
 
+use std::cmp::Reverse;
+use std::mem::take;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
+use tessera_api::BatchKind;
 use tessera_catalog::{
     Batch, Catalog, Command, Draft, DraftChange, DraftPart, DraftUpdate, JobId, Purpose, Refusal, RulesId,
     RunState, ToDraft, scratch_draft,
@@ -13,6 +16,7 @@ use tessera_ingest::DescribeUpdate;
 use tessera_node::Error;
 use tessera_query::sparql::Outline;
 use tessera_read::{Digests, UpdateRequest, VersionReader};
+use tessera_rules::RuleFile;
 use tokio::time::timeout;
 
 use crate::publication::Publication;
@@ -58,15 +62,38 @@ impl KeptUpdate {
     }
 }
 
-/// Whether the closures that its updates read are too many to be kept from one try to the next.
-pub(crate) fn has_many_updates(draft: &Draft) -> bool {
-    let reading = draft.changes.values().filter(|change| match &***change {
-        DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => {
-            kept != ONLY_EMPTIES
+/// The part that the update at this `position` reads. Those that would take the most loading to make again are kept from one try to the next.
+fn part_before(draft: &Draft, position: usize) -> DraftPart {
+    let (mut loads, mut triples) = (Vec::new(), 0_u64);
+    for (&at, change) in &draft.changes {
+        let DraftChange::Batch { record, update, .. } = &**change else {
+            triples = u64::MAX;
+            continue;
+        };
+        if update.as_ref().and_then(|it| it.request.as_ref()).is_some_and(|it| it != ONLY_EMPTIES) {
+            loads.push((Reverse(take(&mut triples)), at));
         }
-        _ => false,
-    });
-    reading.count() > KEPT_CLOSURES_MAX
+        triples = triples.saturating_add(if record.source.kind == BatchKind::Replace {
+            u64::MAX
+        } else {
+            record.triples()
+        });
+    }
+    loads.sort_unstable();
+    match loads.iter().take(KEPT_CLOSURES_MAX).any(|it| it.1 == position) {
+        true => DraftPart::First(position),
+        false => DraftPart::Passing(position),
+    }
+}
+
+/// Whether it may be a `DROP` or a `CLEAR` of release 0.4, which kept no note of those. A file that replaces a graph has triples.
+fn may_empty_unnoted(batch: &Batch) -> bool {
+    !batch.source.traces.numbers_by_graph
+        && match batch.source.kind {
+            BatchKind::Add => false,
+            BatchKind::Replace => batch.purged.map_or(batch.triples(), |it| it.triples_sent) == 0,
+            BatchKind::Patch => true,
+        }
 }
 
 /// So many changes of a draft are known to share no blank node with the live batches up to this version.
@@ -106,8 +133,8 @@ impl Publication<'_> {
     async fn closure_before(&self, position: usize) -> Result<Arc<VersionReader>, Error> {
         let catalog = self.node.consensus.local();
         let draft = catalog.draft(self.name)?;
-        match position > 0 && draft.can_catch_up() && !has_many_updates(draft) {
-            true => self.closure_of(DraftPart::First(position)).await,
+        match position > 0 && draft.can_catch_up() {
+            true => self.closure_of(part_before(draft, position)).await,
             false => self.reads.queries.closure_after(self.name, Some(position)).await,
         }
     }
@@ -159,9 +186,7 @@ impl Publication<'_> {
     }
 
     pub fn check_records(&self, catalog: &Catalog) -> Result<(), Problem> {
-        let (draft, live_rules) = (catalog.draft(self.name)?, RulesId::of(&catalog.main.rules));
-        let own_rules = draft.contents().rules;
-        if own_rules.is_some() {
+        if catalog.draft(self.name)?.contents().rules.is_some() {
             self.caller.role.require(Role::Admin)?;
         }
         catalog.check_unchanged(self.if_match)?;
@@ -173,23 +198,61 @@ impl Publication<'_> {
         if self.force {
             return Ok(());
         }
-        if own_rules.is_some_and(|own| *own != catalog.main.rules)
-            && draft.replaced_rules.is_some_and(|replaced| replaced != live_rules)
-        {
-            let names = Vec::from_iter(catalog.main.rules.iter().map(|file| &*file.name)).join(" + ");
-            return Err(self.refusal(&format!(
-                "its rules would undo a later change of the live rules, which are now {names}. Set the draft's rules again"
-            )));
-        }
         catalog.check_withdrawals(self.name).map_err(|refusal| self.refusal(&refusal.to_string()))
+    }
+
+    /// Refuses rules that would undo a later change of the live ones.
+    pub async fn check_rules(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
+        let (draft, live) = (catalog.draft(self.name)?, &catalog.main.rules);
+        let is_sound = match draft.replaced_rules {
+            _ if draft.contents().rules.is_none_or(|own| own == live) => true,
+            Some(replaced) => replaced == RulesId::of(live),
+            None => {
+                let (then, base) = self.base_by_date(catalog).await?;
+                then.version(base)
+                    .is_some_and(|it| RuleFile::renewed(then.rules_of(it)) == RuleFile::renewed(live))
+            }
+        };
+        if is_sound {
+            return Ok(());
+        }
+        let names = Vec::from_iter(live.iter().map(|file| &*file.name)).join(" + ");
+        Err(self.refusal(&format!(
+            "its rules would undo a later change of the live rules, which are now {names}. Set the draft's rules again"
+        )))
+    }
+
+    /// The last version that is known to be older than the draft, and a catalog with its record. Release 0.4 kept no better sign of what
+    /// a change has seen, unless that was an update which read.
+    pub async fn base_by_date(&self, catalog: &Arc<Catalog>) -> Result<(Arc<Catalog>, u64), Error> {
+        let (created_ms, mut last) = (catalog.draft(self.name)?.created_ms, catalog.last_outdated());
+        loop {
+            let view = self.node.with_version(catalog.clone(), last).await?;
+            match view.main.versions.range(..=last).next_back().map(|(number, it)| (*number, it.published_ms))
+            {
+                Some((number @ 1.., date)) if date.is_none_or(|it| it > created_ms) => last = number - 1,
+                found => return Ok((view, found.map_or(0, |it| it.0))),
+            }
+        }
     }
 
     /// Holds each update against the draft's new base and the changes before it.
     pub async fn check_updates(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
         let draft = catalog.draft(self.name)?;
-        let withdrawn = draft.contents().withdrawn;
+        let (withdrawn, mut unnoted) = (draft.contents().withdrawn, None);
         for (&position, change) in &draft.changes {
-            let DraftChange::Batch { id, record, update: Some(update) } = &**change else { continue };
+            let DraftChange::Batch { id, record, update } = &**change else { continue };
+            let update = match update {
+                Some(update) => update,
+                None if !may_empty_unnoted(record) => continue,
+                None => match &mut unnoted {
+                    Some(known) => &*known,
+                    unknown => {
+                        let base = self.base_by_date(catalog).await?.1;
+                        unknown.insert(DraftUpdate { base, request: Some(ONLY_EMPTIES.into()) })
+                    }
+                },
+            };
             let has_same_rules =
                 catalog.version(update.base).is_some_and(|it| it.rules == catalog.latest().rules);
             let is_current =
@@ -233,12 +296,17 @@ impl Publication<'_> {
     ) -> Result<(), Problem> {
         let (Self { reads, name, .. }, latest) = (self, catalog.latest().version);
         // Whoever names the version has seen what the draft does to it.
-        let cannot_tell = |why: &str| match self.if_match {
+        let cannot_tell = |why: &str| {
+            match self.if_match {
             Some(_) => Ok(()),
+            None if catalog.stranded_changes().is_some() => Err(self.refusal(&format!(
+                "{why} of its update {id}. Withdraw that batch from the draft, and name the triples with DELETE DATA and INSERT DATA"
+            ))),
             None => Err(self.refusal(&format!(
                 "{why} of its update {id}, which therefore cannot be tried on version {latest}. \
                  Look at `tessera diff --draft`, and publish with --if-match {latest}"
             ))),
+        }
         };
         let other_effect =
             format!("its update {id} read version {base}, and would have another effect on version {latest}");

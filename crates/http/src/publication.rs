@@ -16,7 +16,7 @@ use tessera_node::{Error, Node};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
-use crate::draft_checks::{Checked, has_many_updates};
+use crate::draft_checks::Checked;
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -92,17 +92,15 @@ impl Publication<'_> {
             tries.catches_up |= draft.is_slow(QUICK);
             let was_run =
                 draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
-            // Each try would make all the closures that they read again, so none would be any quicker.
-            let free_max = if !self.force && has_many_updates(draft) { 1 } else { FREE_TRIES_MAX };
             drop(catalog);
             if let Some(version) = self.try_once(tries, may_publish).await? {
                 return Ok(version);
             }
             let is_quick = started.elapsed() < QUICK;
-            if tries.job.is_none() && ((is_quick && !was_run) || count >= free_max) {
+            if tries.job.is_none() && ((is_quick && !was_run) || count >= FREE_TRIES_MAX) {
                 // The live run may be a long one, and nothing is to be held up for that.
                 self.finish_live_work().await?;
-                if started.elapsed() < 2 * QUICK || count >= free_max {
+                if started.elapsed() < 2 * QUICK || count >= FREE_TRIES_MAX {
                     tries.job =
                         Some(self.node.consensus.open(Purpose::Publication(self.name.to_owned())).await?);
                 }
@@ -169,7 +167,7 @@ impl Publication<'_> {
 
     async fn finish_live_work(&self) -> Result<(), Error> {
         // The draft may be what mends the data.
-        let may_go_first = || self.node.consensus.local().is_only_rebuild_missing();
+        let may_go_first = || self.node.consensus.local().has_rebuild_failed();
         publish_waiting(self.node).await.or_else(|error| if may_go_first() { Ok(()) } else { Err(error) })?;
         match self.node.consensus.local().main.run.as_ref().map(|run| run.id) {
             Some(run) => until_ended(self.node, run).await.map(drop),
@@ -181,8 +179,9 @@ impl Publication<'_> {
     async fn try_once(&self, tries: &mut Tries, may_publish: MayPublish<'_>) -> Result<Option<u64>, Problem> {
         let mut catalog = self.node.consensus.local();
         self.check_records(&catalog)?;
-        if tries.catches_up || catalog.draft(self.name)?.base != catalog.latest().version {
-            match tries.catches_up {
+        let catches_up = tries.catches_up || catalog.stranded_changes().is_some();
+        if catches_up || catalog.draft(self.name)?.base != catalog.latest().version {
+            match catches_up {
                 true => _ = self.node.propose(Command::CatchUpDraft { draft: self.name.to_owned() }).await?,
                 false => _ = start_draft_run(self.node, self.name, true, Some(0)).await?,
             }
@@ -194,6 +193,7 @@ impl Publication<'_> {
             return Ok(None);
         }
         if !self.force {
+            self.check_rules(&catalog).await?;
             self.check_labels(&catalog, &mut tries.checked).await?;
             self.check_updates(&catalog).await?;
         }

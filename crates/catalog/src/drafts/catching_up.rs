@@ -36,6 +36,14 @@ impl Draft {
 impl Catalog {
     pub(crate) fn catch_up_draft(&mut self, name: &str) -> Result<(), Refusal> {
         self.check_restored(name)?;
+        if let stranded @ Some(_) = self.stranded_changes() {
+            if self.draft(name)?.stranded != stranded {
+                self.rebase_with_room(name, 0);
+                let (last, draft) = (self.last_sequence, self.draft_mut(name));
+                (draft.base_sequence, draft.stranded) = (last, stranded);
+            }
+            return Ok(());
+        }
         let (draft, base, through) =
             (self.draft(name)?, self.latest().version, self.last_published_sequence());
         let is_ready = draft.base == base && self.closure_of_draft(draft, None).is_some();

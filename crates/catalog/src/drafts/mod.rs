@@ -56,6 +56,9 @@ pub struct Draft {
     pub changes: OrdMap<usize, Arc<DraftChange>>,
     /// The version that they come after.
     pub base: u64,
+    /// If it also comes after [stranded changes](Catalog::stranded_changes), the end of those.
+    #[serde(default)]
+    pub(crate) stranded: Option<crate::Position>,
     /// The base that it began with, or 0 if that is not known.
     #[serde(default)]
     pub first_base: u64,
@@ -154,6 +157,11 @@ impl Draft {
             DraftChange::Batch { record, .. } => Some(record),
             _ => None,
         }
+    }
+
+    /// The version whose batches come before its own.
+    fn comes_after(&self) -> u64 {
+        self.base + u64::from(self.stranded.is_some())
     }
 
     /// What all of its changes come to.
@@ -306,6 +314,7 @@ impl Catalog {
         let batch =
             self.batch_seen_from(Some(&to.name), id).ok_or_else(|| Refusal::UnknownBatch(id.clone()))?;
         if self.draft(&to.name).is_ok_and(|draft| draft.contents().withdrawn.contains(id)) {
+            self.give_up_in_draft(&to.name, id);
             return Ok(());
         }
         let is_own_twin = batch.is_in_draft() && Batch::first_id(id).is_some();
@@ -316,7 +325,20 @@ impl Catalog {
             return Err(Refusal::Purging);
         }
         self.open_draft(to)?.push(DraftChange::Withdrawal(id.clone()));
+        self.give_up_in_draft(&to.name, id);
         Ok(())
+    }
+
+    /// As for a [live batch](Self::give_up_if_lost).
+    fn give_up_in_draft(&mut self, name: &str, id: &str) {
+        let is_lost =
+            self.listed_draft(name).is_ok_and(|it| it.batch(id).is_some_and(|it| self.is_batch_lost(it)));
+        if is_lost && self.purge.is_none() {
+            let (batch, _) = self.draft_mut(name).batch_mut(id);
+            batch.replaces = std::mem::take(&mut batch.chunks).first().map(|chunk| chunk.file);
+            self.forget_closure_of(name, &format!("batch {id} was given up"));
+            self.drop_unused_chunks();
+        }
     }
 
     pub(crate) fn set_rules_in_draft(&mut self, to: &ToDraft, rules: &Rules) -> Result<(), Refusal> {

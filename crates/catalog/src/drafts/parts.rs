@@ -19,6 +19,8 @@ const PARTS_MAX: usize = DRAFTS_MAX / 2;
 pub enum DraftPart {
     /// Its first so many changes.
     First(usize),
+    /// The same, but it is kept only until the next part is opened.
+    Passing(usize),
     /// The graphs of this dataset, under the dataset's rules.
     Dataset(String),
 }
@@ -28,9 +30,15 @@ impl DraftPart {
     pub fn name_in(&self, draft: &str) -> String {
         match self {
             Self::First(count) => format!("{MARK}{draft}/{count}"),
+            Self::Passing(count) => format!("{}{count}", passing_parts_of(draft)),
             Self::Dataset(name) => format!("{MARK}{draft}/datasets/{name}"),
         }
     }
+}
+
+/// How the names of the [passing](DraftPart::Passing) parts of a draft begin.
+fn passing_parts_of(draft: &str) -> String {
+    format!("{MARK}{draft}/passing/")
 }
 
 impl Draft {
@@ -50,7 +58,8 @@ impl Draft {
 
     /// Whether the closure of a `part` numbers the batches as this draft's does, and can take in what that has.
     pub(super) fn can_lead(&self, part: &Self) -> bool {
-        self.base_sequence == part.base_sequence && (self.room > 0 || self.base == part.base)
+        (self.base_sequence, self.stranded) == (part.base_sequence, part.stranded)
+            && (self.room > 0 || self.base == part.base)
     }
 }
 
@@ -70,8 +79,10 @@ impl Catalog {
         let (whole, own_name) = (self.listed_draft(name)?.clone(), part.name_in(name));
         let (inherited, dataset) = match part {
             _ if self.purge.is_some() => return Err(Refusal::Purging),
-            DraftPart::First(count) if *count > whole.changes.len() => return Err(Refusal::Superseded),
-            DraftPart::First(count) => (*count, None),
+            DraftPart::First(count) | DraftPart::Passing(count) if *count > whole.changes.len() => {
+                return Err(Refusal::Superseded);
+            }
+            DraftPart::First(count) | DraftPart::Passing(count) => (*count, None),
             DraftPart::Dataset(dataset) => {
                 let dataset = self.dataset(dataset)?;
                 let closure = dataset.number_in(whole.base).ok_or(Refusal::Outdated)?;
@@ -97,11 +108,18 @@ impl Catalog {
             own.push_shared(change.clone());
         }
         (own.base, own.base_sequence, own.room) = (whole.base, whole.base_sequence, whole.room);
+        own.stranded = whole.stranded;
         own.scratch =
             Some(Scratch { job: None, base: own.base, parent: name.to_owned(), inherited, dataset });
         self.drafts.insert(own_name.clone(), Arc::new(own));
         if has_moved {
             self.restart_runs_of(&own_name, "the draft was given another base");
+        }
+        let passing = passing_parts_of(name);
+        for (other, draft) in self.drafts.clone().iter().filter(|it| it.0.starts_with(&passing)) {
+            if *other != own_name && draft.running().next().is_none() {
+                self.discard_draft(other, draft.id)?;
+            }
         }
         Ok(())
     }

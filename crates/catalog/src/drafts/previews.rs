@@ -22,6 +22,9 @@ pub struct Preview {
     pub dataset: Option<Arc<DatasetDefinition>>,
     /// The version that a draft's builds on, or the first that has a dataset's.
     pub base: u64,
+    /// Whether it also has the [stranded changes](Catalog::stranded_changes) that wait for the version after `base`.
+    #[serde(default)]
+    pub has_stranded: bool,
     /// How many of the draft's changes it has.
     pub changes: usize,
     /// The run that made it.

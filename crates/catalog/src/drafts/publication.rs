@@ -169,7 +169,8 @@ impl Catalog {
         if !published.forced {
             self.check_withdrawals(&published.name)?;
         }
-        let is_quiet = self.purge.is_none() && (!self.has_news() || self.is_only_rebuild_missing());
+        let may_go_first = || self.has_rebuild_failed() && draft.stranded == self.stranded_changes();
+        let is_quiet = self.purge.is_none() && (!self.has_news() || may_go_first());
         let is_current = draft.base == self.latest().version && draft.base_through() == self.last_sequence;
         match is_quiet && is_current && self.closure_of_draft(draft, None) == Some(preview) {
             true => Ok(()),

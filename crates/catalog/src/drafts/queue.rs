@@ -71,7 +71,10 @@ impl Catalog {
         let oldest = self.last_purge.version.max(self.restore.as_ref().map_or(0, |it| it.last_seen + 1));
         for (name, draft) in &self.drafts.clone() {
             let is_kept = draft.base >= oldest && self.closure(draft.base).is_some();
-            if !is_kept && draft.base != self.latest().version {
+            let is_overtaken = draft.stranded.is_some_and(|it| it != self.position());
+            if is_overtaken && draft.scratch.is_some() {
+                self.discard_draft(name, draft.id).expect("it exists");
+            } else if is_overtaken || (!is_kept && draft.base != self.latest().version) {
                 self.rebase(name);
             }
         }

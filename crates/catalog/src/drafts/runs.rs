@@ -79,6 +79,7 @@ impl Catalog {
         let (base, base_sequence) = (self.latest().version, self.last_published_sequence());
         let draft = self.draft_mut(name);
         (draft.base, draft.base_sequence, draft.room) = (base, base_sequence + room, room);
+        draft.stranded = None;
         self.forget_closure_of(name, "the draft was given another base");
     }
 
@@ -163,7 +164,10 @@ impl Catalog {
 
     pub(crate) fn rules_of_running_draft(&self) -> Rules {
         let (draft, changes) = self.running_draft();
-        let of_base = || self.rules_of(self.version(draft.base).expect("a base has been published"));
+        let of_base = || match draft.stranded {
+            Some(_) => &self.main.rules,
+            None => self.rules_of(self.version(draft.base).expect("a base has been published")),
+        };
         let of_dataset = self.dataset_of_running_draft().map(|dataset| &dataset.rules);
         crate::edition::renewed(of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base))
     }
@@ -181,7 +185,7 @@ impl Catalog {
         let (draft, changes) = self.running_draft();
         let contents = draft.contents_after(changes);
         // A live batch that came after the base may have the number of one of the draft's.
-        let is_of_base = |batch: &Batch| batch.is_held_by(draft.base);
+        let is_of_base = |batch: &Batch| batch.is_held_by(draft.comes_after());
         // A batch that a purge has made final stays, so nothing is to be loaded again for it.
         let withdrawn = contents
             .withdrawn
@@ -194,7 +198,7 @@ impl Catalog {
             let range = first..=draft.base_through();
             self.batches
                 .iter()
-                .filter(move |(_, it)| range.contains(&it.sequence) && it.version <= draft.base)
+                .filter(move |(_, it)| range.contains(&it.sequence) && it.version <= draft.comes_after())
         });
         let mut live = Vec::from_iter(
             of_base.map(|(id, it)| (id, &**it, !is_of_base(it) || contents.withdraws(id, it))),
@@ -246,9 +250,10 @@ impl Catalog {
         let number = record.version;
         let draft = self.draft_mut(&name);
         draft.earlier_preview = draft.preview.replace(number);
-        let &mut Draft { id: draft_id, base, base_sequence, .. } = draft;
+        let &mut Draft { id: draft_id, base, base_sequence, stranded, .. } = draft;
         let preview = Preview {
             is_stand_in: false,
+            has_stranded: stranded.is_some(),
             draft: name,
             dataset: None,
             base,

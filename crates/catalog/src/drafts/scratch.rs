@@ -95,7 +95,8 @@ impl Catalog {
             let is_current = |it: &&Draft| self.closure_of_draft(it, Some(inherited)) == Some(read);
             let parent = self.draft(&preview.draft).ok().filter(is_current).ok_or(Refusal::Changed(base))?;
             parent.changes.values().take(inherited).for_each(|change| draft.push_shared(change.clone()));
-            (draft.base_sequence, draft.room) = (preview.base_sequence, parent.room);
+            (draft.base_sequence, draft.room, draft.stranded) =
+                (preview.base_sequence, parent.room, parent.stranded);
             self.copy_preview(&preview, &name, &mut draft);
         }
         self.drafts.insert(name, Arc::new(draft));

@@ -185,3 +185,65 @@ fn a_draft_mends_the_data_for_which_the_rebuild_fails() {
     assert_eq!(of_genes.next().unwrap()["from_batches"], true);
     cluster.tessera(&["verify"]);
 }
+
+#[test]
+fn that_draft_takes_along_the_live_changes_that_wait_for_the_rebuild() {
+    let mut cluster = unpacked_from("0.4", "overlong", 1);
+    start(&mut cluster);
+    let dose = |who, dose: &str| format!("<http://example.org/{who}> <http://example.org/dose> {dose}");
+    for who in ["cy", "slip"] {
+        let edit = format!("INSERT DATA {{ GRAPH <http://example.org/genes> {{ {} }} }}", dose(who, "4"));
+        assert!(cluster.tessera(&["update", "--no-wait", "--id", who, &edit]).contains("version 2"));
+    }
+    cluster.tessera(&["withdraw", "slip"]);
+    let mend = format!("DELETE DATA {{ GRAPH <x:doses> {{ {} }} }}", dose("bob", &"9".repeat(1200)));
+    cluster.tessera(&["update", "--draft", "mend", &mend]);
+    assert!(!cluster.tessera(&["export", "--draft", "mend"]).contains("/cy>"));
+    assert!(cluster.tessera(&["draft", "publish", "mend", "--patience", "30"]).contains("version 2"));
+    assert_eq!(get(&cluster, "/versions/2")["batches"][0], "cy");
+    let exports = || {
+        [&["export"][..], &["export", "--dataset", "genes"]]
+            .map(|it| BTreeSet::from_iter(cluster.tessera(it).lines().map(str::to_owned)))
+    };
+    let published = exports();
+    let count = |text| published.each_ref().map(|all| all.iter().filter(|it| it.contains(text)).count());
+    assert_eq!(["/twice>", "/dose> \"4", "/slip>"].map(count), [[2, 0], [1, 1], [0, 0]]);
+    cluster.tessera(&["verify"]);
+    cluster.tessera(&["run", "--rebuild"]);
+    assert_eq!(exports(), published);
+}
+
+#[test]
+fn its_drafts_undo_no_later_live_change() {
+    for (is_restored, is_overtaken) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = unpacked_from("0.4", "tidying", 1);
+        start(&mut cluster);
+        if is_overtaken {
+            cluster.tessera(&[
+                "update",
+                "INSERT DATA { GRAPH <x:a> { <x:edit> <x:p> 1 } GRAPH <x:b> { <x:edit> <x:p> 1 } }",
+            ]);
+            let rows = String::from_iter((0..30).map(|n| format!("<x:s> <x:p> {n} . ")));
+            cluster.tessera(&["update", &format!("INSERT DATA {{ GRAPH <x:d> {{ {rows} }} }}")]);
+            cluster.tessera(&["admin", "rules", "rdfs"]);
+        }
+        if is_restored {
+            let (new, place) = (Cluster::start(TESSERA, 1), old(&cluster, "backup"));
+            cluster.tessera(&["backup", &place]);
+            new.tessera(&["restore", &place, "--last-seen", "20"]);
+            cluster = new;
+        }
+        refused(&cluster, &["draft", "publish", "overtaken"], 2, "it empties <x:c>");
+        for (draft, why) in [
+            ("drop", "it empties <x:a>"),
+            ("clear", "it empties <x:b>"),
+            ("rules", "its rules"),
+            ("stub", "under a tenth"),
+        ] {
+            match is_overtaken {
+                true => refused(&cluster, &["draft", "publish", draft], 2, why),
+                false => drop(cluster.tessera(&["draft", "publish", draft])),
+            }
+        }
+    }
+}

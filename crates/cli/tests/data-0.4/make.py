@@ -121,6 +121,21 @@ def overlong(cluster: Any) -> None:
     cluster.run("admin", "protect", "x:doses")
 
 
+def tidying(cluster: Any) -> None:
+    """Drafts that empty graphs or set the rules. Live edits have come after `overtaken`."""
+    cluster.run("init", "--nodes", "1")
+    for graph in "abc":
+        cluster.update(graph, f"INSERT DATA {{ GRAPH <x:{graph}> {{ :old :p 1 }} }}")
+    cluster.run("update", "--draft", "drop", "DROP GRAPH <x:a>")
+    cluster.run("update", "--draft", "clear", "CLEAR GRAPH <x:b>; INSERT DATA { <x:b> <x:is> <x:empty> }")
+    cluster.run("update", "--draft", "overtaken", "DROP GRAPH <x:c>")
+    cluster.ingest("doses.ttl", "--graph", "x:d", "--replace", "--draft", "stub")
+    cluster.run("admin", "rules", "owl-horst", "consistency", "--draft", "rules")
+    for number in range(8):
+        cluster.update(f"edit-{number}", f"INSERT DATA {{ GRAPH <x:c> {{ :edit :p {number} }} }}")
+    cluster.run("run", "--draft", "overtaken")
+
+
 def main() -> None:
     os.environ["TESSERA_VOLUME_RECORDS"] = "3"
     with tempfile.TemporaryDirectory() as scratch:
@@ -132,6 +147,7 @@ def main() -> None:
             (crashed, 3, FOURTH_RELEASE),
             (cliques, 1, FOURTH_RELEASE),
             (overlong, 1, FOURTH_RELEASE),
+            (tidying, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
             third.BINARY = binary

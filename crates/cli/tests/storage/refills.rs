@@ -190,6 +190,26 @@ fn a_purge_that_waits_for_a_lost_batch_goes_on_once_that_is_refilled() {
 }
 
 #[test]
+fn a_lost_batch_of_a_draft_can_be_given_up_too() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let save = |id: &str| {
+        let (path, text) = (format!("{id}?draft=night"), format!("<x:{id}> <x:p> <x:o> ."));
+        made_by(&cluster, || assert_eq!(put(&cluster, &path, TURTLE, &text), 201))
+    };
+    save("kept");
+    lose(&cluster, save("lost"), 1);
+    cluster.tessera(&["withdraw", "lost", "--draft", "night"]);
+    assert_eq!(metric(&cluster, 0, "lost_batches"), 0);
+    let (place, other) = (salvaged(&cluster), Cluster::start(TESSERA, 1));
+    cluster.tessera(&["backup", &place]);
+    other.tessera(&["restore", &place, "--last-seen", "0"]);
+    for cluster in [&cluster, &other] {
+        cluster.tessera(&["draft", "publish", "night"]);
+        assert_eq!(rebuilt(cluster), ["<x:kept> <x:p> <x:o> ."]);
+    }
+}
+
+#[test]
 fn a_lost_batch_can_be_given_up_even_after_a_purge_and_then_stops_no_backup() {
     let cluster = Cluster::start(TESSERA, 1);
     let save = |id: &str| {

@@ -52,7 +52,7 @@ impl<'a> Pages<'a> {
         (self.last, self.next) = (self.next, last);
         let mut page = self.catalog.page(first..=last, &sealed);
         let preview = self.version.and_then(|number| self.catalog.previews.get(&number));
-        if let Some(version) = preview.map(|it| it.base).or(self.version) {
+        if let Some(version) = preview.map(|it| it.base + u64::from(it.has_stranded)).or(self.version) {
             page.retain(|(_, batch)| batch.is_held_by(version));
         }
         if let Some(preview) = preview {
