@@ -11,18 +11,33 @@ status 0. Three scripts of the review showed it. After a purge, or after 10,000 
 
 ## A step of the job, or an edit?
 That rule took a job's own steps for edits, and broke four jobs that 0.4 ran well: `MOVE` from a staging graph, `DROP` and then load, "replace by one file and add another", and "add A, then replace by B".
-Each leaves the same rows as something that a curator may do. So a file is now also due if there is evidence that its own job has undone it:
+The first mend asked for evidence that the job itself had done it: its token, its draft, or a copy just before. Where there was none, the file was passed over. So every gap in the evidence was a loss with status 0, and testers found some twenty.
 
-| what undid it | evidence |
+**Now it goes by what the later batches did** (`read/batches/resets`). A graph is *reset* if it is emptied, or gets the content of another file or graph. A file takes effect once in each graph until that is reset, whoever did it.
+If only some of its graphs were reset, only their rows are sent. The sender matters in two places, and a doubt is an error:
+
+| what happened | why its effect does not tell | outcome |
+|---|---|---|
+| another token emptied the graph, or somebody added to the emptied graph of a replacement | It may be a quarantine, or an editor that saves in two requests. | refused |
+| the graph was written anew, or deletions by a pattern left nothing of the file | A job starts afresh in that way, and an editor saves a correction. | anew for the same token or draft, an edit for another token, otherwise refused |
+
+An update's record says which graphs it copies, empties and refills, since a purge erases its rows. Where its text does not name the graphs, the node checks that no row of the file is left there.
+"The graph is empty" alone was dropped on paper: that also holds once a curator has corrected a file's only triple, and no longer holds for a job's second file.
+"An edited copy keeps some of the file's triples" was dropped too: so does a release that has one triple in common with it.
+
+**The cost.** Without tokens, a curator's `DROP` or `MOVE` now lasts only until the next night, as in 0.4. A file of quads whose record lacks its graphs, because of a purge or their number, is parsed on each night after an edit.
+
+## A replacement, and files that are added to its graph
+An unchanged replacement must take the place of the job's earlier second file, and leave a curator's supplement. The two have the same effect, so here only the sender tells: the same token or, without tokens, the same address and version.
+
+| if the graph has been edited too | outcome |
 |---|---|
-| its graph was emptied as a whole | the same token. Without tokens: the same draft, or a copy of the graph just before. |
-| it is a replacement, and only unedited files were added | the same token. Without tokens: they were published in one draft, or they filled the graph before its first replacement. |
+| pass the replacement over | What the source has retracted stays. That was the bug. |
+| apply it, and then the edits once more | A purge has erased the deletions, and a crash between the steps loses the others. Not built. |
+| delete the earlier file's triples by a patch | It must spare what any other batch gives, so the command would hold whole files in memory. Not built. |
+| withdraw the earlier file | **Chosen.** If the same file comes again, what the edits have left of it is saved anew. A purged batch cannot be withdrawn, so the replacement is then refused. |
 
-An update's record now says which graphs it copies and which it leaves empty. Two cheaper tests were dropped on paper. "The graph is empty" also holds after a curator has corrected a file's only triple, since an insertion
-that names no graph goes to the unnamed one. The rows of the `MOVE` would tell, but a purge erases them.
-
-**What stays.** Without tokens, `DROP` by a job and by a curator are the same request from the same address, so the file is refused. To refuse whenever nothing of a file is left would stop the night after a curator has corrected a very small one. If both the job and a curator have added to a replaced graph, the replacement cannot take back just one of them,
-and it is sent before anything shows whether the job's second file has changed. **The cost:** a job of "replace and add" sends both files on a quiet night, as in 0.4.
+**What stays.** Without tokens, a second file that went into a later version is taken for a supplement. To refuse there would stop every night after a curator has added a file.
 
 **Smaller decisions**
 - `--force` does not mean `--again`. A job that has it for a source whose size varies would otherwise go on undoing edits. The exception is an empty file, since that with `--force` is the manual's way to empty a graph.

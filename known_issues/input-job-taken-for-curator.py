@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A job replaces a graph by one file and adds a second. Once a curator has edited the graph, the earlier second file stays beside the new one.
+"""A job without a token replaces a graph by one file, and adds a second in a later version. The earlier second file stays beside the new one.
 
-Expected: the edit stays, and what the source has retracted goes.
+Expected: what the source has retracted goes.
 Instead: the unchanged replacement is passed over, with a line that names `--again`.
-Cause: a replacement takes back the edit and the added file, or neither. See journal/repeating-a-file.md.
+Cause: a curator who adds a file sends the same requests. See journal/repeating-a-file.md.
 """
 
 from known_rig import ok
@@ -11,9 +11,9 @@ from rig import Cluster, check, file
 
 cluster = Cluster(1, workers=1)
 for consent in "given", "revoked":
-    ingest = ["ingest", "--draft", "night", "--graph", "x:lab"]
+    ingest = ["ingest", "--graph", "x:lab"]
     ok(cluster, *ingest, "--replace", file("one.nt", "<x:ann> <x:gave> <x:sample> .\n"))
+    ok(cluster, "run")
     ok(cluster, *ingest, file("two.nt", f"<x:ann> <x:consent> <x:{consent}> .\n"))
-    ok(cluster, "draft", "publish", "night")
-    ok(cluster, "update", "INSERT DATA { GRAPH <x:lab> { <x:sample> <x:is> <x:thawed> } }")
+    ok(cluster, "run")
 check(not cluster.select("ASK { ?s ?p <x:given> }"), "the earlier second file is still published")

@@ -122,6 +122,44 @@ paths:
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
+  /batches/{id}/remains:
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
+    get:
+      x-confined: [graphs, datasets]
+      summary: What a batch adds, and no later batch removes
+      security: [token: [write]]
+      responses:
+        "200":
+          description: Those rows.
+          content: { application/rdf-patch: {} }
+        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        default: { $ref: "#/components/responses/Problem" }
+  /batches/{id}/resets:
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
+    post:
+      x-confined: [graphs, datasets]
+      summary: Which graphs have been emptied or replaced since a batch
+      description: It changes nothing. `tessera ingest` asks this before it sends a file again.
+      security: [token: [write]]
+      requestBody:
+        description: The IRIs of the graphs. An empty list means those of the batch.
+        content: { application/json: { schema: { type: array, items: { type: string } } } }
+      responses:
+        "200":
+          description: The last reset of each graph, or null, by its IRI. The whole is null if no graph was named, and the batch's record does not list its graphs.
+          content:
+            application/json:
+              schema:
+                type: [object, "null"]
+                additionalProperties:
+                  type: [object, "null"]
+                  required: [batch, saved_ms, is_doubtful]
+                  properties:
+                    batch: { type: string, description: The batch that did it. Empty if the token may not know it. }
+                    saved_ms: { type: integer, description: When that was saved. }
+                    is_doubtful: { type: boolean, description: Whether it may have been an edit. }
+        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
@@ -1305,7 +1343,7 @@ components:
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
-        delivery: { type: [object, "null"], description: "The parameters `part`, `release` and `tenth` of a replacement, and `is_edit` if it came through /store." }
+        delivery: { type: [object, "null"], description: "The parameters `part`, `release` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, and `is_edit` if it came through /store." }
         traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
     Dataset:
       type: object
@@ -1337,7 +1375,7 @@ components:
         withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
         purged: { $ref: "#/components/schemas/Purged" }
         lost: { type: boolean, description: Present if no node has some chunk of it. }
-        empties: { type: boolean, description: "Only in `undone-by`. Present if the sender of the undone batch has emptied its graph by this one, as by a `MOVE`." }
+        has_one_graph: { type: boolean, description: "Only in `undone-by`. Present if all its rows are known to be in the graph of its request." }
     Version:
       type: object
       description: Only a dataset's record lacks `rules` and `triples`, once the version is no longer kept.

@@ -84,9 +84,23 @@ pub struct ListedBatch {
     /// Whether it is among the [`LostBatches`](crate::LostBatches).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
-    /// Only among the batches that undo another: whether that one's sender has emptied its graph by this.
+    /// Only among the batches that undo another: whether all its rows are known to be in the graph of its request.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub empties: bool,
+    pub has_one_graph: bool,
+}
+
+/// The answer to `POST /batches/{id}/resets`: the last one of each graph, by its IRI.
+pub type Resets = std::collections::BTreeMap<String, Option<Reset>>;
+
+/// A later batch has taken away all that a graph held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reset {
+    /// The id of that batch. It is empty if the asker may not know it.
+    pub batch: String,
+    /// When that was saved, in Unix time.
+    pub saved_ms: u64,
+    /// Whether it may be an edit, which the earlier batch would undo if it were applied anew.
+    pub is_doubtful: bool,
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

@@ -20,8 +20,8 @@ mod status;
 
 pub use backup::{History, PastBatch, PastPurge, PastShapes, PastVersion, Restore, RestorePart, RuleChange};
 pub use batches::{
-    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, UploadLoad, Withdrawal,
-    Written,
+    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, Reset, Resets, UploadLoad,
+    Withdrawal, Written,
 };
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,

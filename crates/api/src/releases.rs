@@ -27,6 +27,8 @@ pub struct Delivery {
     pub release: Option<String>,
     /// Whether it is to be taken for a failed download if it leaves under a tenth of its graph.
     pub tenth: bool,
+    /// If so, at least so many of its rows repeat another.
+    pub repeats: u64,
     /// Whether it came through `/store`, as from an editor.
     pub is_edit: bool,
 }

@@ -60,8 +60,9 @@ pub struct Traces {
     pub drafted_after: Option<std::num::NonZeroU64>,
 }
 
-/// What an update does to whole graphs, which tells a step of a job from an edit. Each graph is the hash of its IRI, so a purge need not erase it.
+/// What an update does to whole graphs. Each graph is the hash of its IRI, so a purge need not erase it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Transfer {
     /// Those that it reads in order to add to another graph.
     pub copied: Vec<u64>,
@@ -71,6 +72,8 @@ pub struct Transfer {
     pub refilled: Vec<u64>,
     /// Whether it empties all named graphs.
     pub empties_named: bool,
+    /// Whether it may have emptied others: it deletes all matches of a pattern, or the lists had no room.
+    pub may_empty_more: bool,
 }
 
 impl Transfer {

@@ -136,6 +136,11 @@ impl Client {
         self.call(Method::GET, &["batches", id, "undone-by"], |request| request.query(&[("limit", limit)]))
     }
 
+    /// The last reset of each of these `graphs` after the batch `id`. If none is named they are the batch's own, and `None` says that those are not on record.
+    pub fn resets(&self, id: &str, graphs: &[String]) -> Result<Option<tessera_api::Resets>, Error> {
+        self.call(Method::POST, &["batches", id, "resets"], |request| request.json(graphs))
+    }
+
     /// A page of the graphs of `version`, or of the latest. The first is `from` 0.
     pub fn graphs(&self, version: Option<u64>, from: u64) -> Result<Graphs, Error> {
         self.call(Method::GET, &["graphs"], |request| {

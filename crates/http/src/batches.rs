@@ -41,6 +41,8 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(undone_by))
+        .route("/batches/{id}/resets", post(crate::repeats::resets))
+        .route("/batches/{id}/remains", get(crate::repeats::remains))
         .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))
@@ -173,7 +175,7 @@ async fn save(
         None => None,
     };
     let new = NewBatch {
-        delivery: Delivery { part, release, tenth, is_edit: false },
+        delivery: Delivery { part, release, tenth, ..Delivery::default() },
         id: own,
         hold,
         with,
@@ -377,7 +379,6 @@ async fn undone_by(
     }
     let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
     let viewer = caller.clone();
-    let name = caller.token().0;
     let view = move |listed: ListedBatch| {
         let is_erasure = listed.source.is_erasure(&listed.batch.batch);
         let mut shown = caller.view_of(listed, &sequences);
@@ -388,7 +389,7 @@ async fn undone_by(
         shown
     };
     let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
-    let list = reads.batches.undoing(catalog, (&id, name.as_deref()), limit, is_known, view).await?;
+    let list = reads.batches.undoing(catalog, &id, limit, is_known, view).await?;
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
 }
 

@@ -24,7 +24,7 @@ pub(crate) fn unknown_batch() -> ListedBatch {
         withdrawn: None,
         purged: None,
         lost: false,
-        empties: false,
+        has_one_graph: false,
     }
 }
 

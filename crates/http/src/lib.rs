@@ -34,6 +34,7 @@ mod protection;
 mod publication;
 mod publishers;
 mod releases;
+mod repeats;
 mod reservation;
 mod runs;
 mod sequences;

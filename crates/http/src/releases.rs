@@ -321,12 +321,12 @@ impl Publication<'_> {
             (Vec::new(), batches.iter().any(|(id, it)| it.source.part(id) == Part::Dropped));
         for &(id, batch) in batches {
             if self.must_leave_a_tenth(catalog, id, batch).await? {
-                let few = if drops_any { 0 } else { 10 * batch.triples() };
+                let few = if drops_any { 0 } else { 10 * batch.distinct_triples() };
                 sizes.push((id, batch, self.reads.batches.size(&self.before(catalog, batch), few).await?));
             }
         }
         for &(id, batch, held) in &sizes {
-            let mut all = (batch.triples(), held);
+            let mut all = (batch.distinct_triples(), held);
             if batch.source.part(id) != Part::Dropped {
                 check(id, &format!("<{}> has", batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH)), all)?;
             }
@@ -334,7 +334,7 @@ impl Publication<'_> {
             if parts.iter().all(|it| it.1.source.part(it.0) != Part::Dropped) {
                 continue;
             }
-            all = parts.iter().fold(all, |(left, held), it| (left + it.1.triples(), held + it.2));
+            all = parts.iter().fold(all, |(left, held), it| (left + it.1.distinct_triples(), held + it.2));
             for graph in &batch.source.imports {
                 if !parts.iter().any(|it| it.1.source.graph.as_ref() == Some(graph)) {
                     let kept = self

@@ -155,7 +155,7 @@ impl Update<'_> {
     async fn save(&self, reader: Arc<VersionReader>, mut new: NewBatch) -> Result<Batch, Error> {
         let Self { reads, request, outline, write: WriteRequest { uploads, caller, id, .. }, .. } = self;
         // The retry of an update that reads nothing is known by its rows.
-        new.numbers_by_graph = !(outline.has_blank_data && uploads.was_numbered_as_a_whole(&new).await?);
+        new.numbers_by_graph = !(outline.has_blank_data && uploads.was_saved_by_0_4(&new).await?);
         let circumstances = &Circumstances {
             numbers_by_graph: new.numbers_by_graph,
             now_ms: now_ms(),

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Uploads;
 use crate::content_hash::ContentHash;
+use crate::distinct::Distinct;
 use crate::siphash::SipHash;
 use crate::sums::{PARTS, Sums};
 use crate::upload::UploadState;
@@ -144,6 +145,8 @@ pub(crate) struct SentRows {
     has_links: AtomicBool,
     /// Of a replacement, with the labels as saved.
     relabelled: Mutex<KeyedSum>,
+    /// Of a replacement.
+    pub distinct: Mutex<Distinct>,
     /// Set once all have come.
     pub whole: Mutex<Option<ContentHash>>,
 }
@@ -160,6 +163,7 @@ impl SentRows {
             nodes,
             has_links: AtomicBool::new(false),
             relabelled: KeyedSum::EMPTY.into(),
+            distinct: Mutex::default(),
             whole: Mutex::default(),
         }
     }
@@ -168,6 +172,7 @@ impl SentRows {
         let (hasher, mut rows) = (self.hasher, self.hasher.rows(chunk, Labels::AsSent));
         let sum = hasher.sum(&rows);
         if hasher.kind == BatchKind::Replace {
+            self.distinct.lock().add(&rows);
             if chunk.terms.iter().any(|term| Kind::of(term) == Kind::Blank) {
                 rows = hasher.rows(chunk, Labels::AsSaved);
             }

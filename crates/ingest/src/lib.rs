@@ -15,6 +15,7 @@ mod confinement;
 mod content;
 mod content_hash;
 mod copies;
+mod distinct;
 pub mod drafts;
 mod group;
 mod history;
@@ -188,10 +189,10 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let mut scope = new.scope()?;
         // A file that is called RDF/XML may be JSON-LD.
-        if matches!(format, Format::TriG | Format::JsonLd | Format::RdfXml)
-            && self.was_numbered_as_a_whole(&new).await?
+        if matches!(format, Format::TriG | Format::JsonLd | Format::RdfXml | Format::Obo)
+            && self.was_saved_by_0_4(&new).await?
         {
-            (scope, new.numbers_by_graph) = (scope.numbered_as_a_whole(), false);
+            (scope, new.numbers_by_graph) = (scope.as_in_0_4(), false);
         }
         if format == Format::Patch {
             if new.kind == BatchKind::Replace {
@@ -210,8 +211,8 @@ impl Uploads {
         self.save_pieces(turn, new, pieces, pace).await
     }
 
-    /// Whether release 0.4 has saved the same file, which must then get the same blank nodes.
-    pub async fn was_numbered_as_a_whole(&self, new: &NewBatch) -> Result<bool, Error> {
+    /// Whether release 0.4 has saved the same file, which must then give the same triples.
+    pub async fn was_saved_by_0_4(&self, new: &NewBatch) -> Result<bool, Error> {
         let id = new.again.as_ref().unwrap_or(&new.id);
         let catalog = self.node.catalog_with_batch(id).await?;
         let in_any_draft = || catalog.drafts.values().find_map(|draft| draft.batch(id));

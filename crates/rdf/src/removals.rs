@@ -78,6 +78,15 @@ impl Removals {
         numbers
     }
 
+    /// The positions of the rows of `chunk` whose quads something noted removes.
+    pub fn removed_rows(&self, chunk: &Chunk) -> Vec<usize> {
+        let terms = term_hashes(self.seed, chunk);
+        let rows = chunk.changes().flat_map(|(_, graph, triples)| triples.iter().map(move |it| (graph, it)));
+        let removed =
+            rows.map(|(graph, triple)| self.last_removal(&terms, graph_hash(&terms, graph), triple));
+        removed.enumerate().filter_map(|(row, place)| place.and(Some(row))).collect()
+    }
+
     fn last_removal(&self, terms: &[u128], graph: u128, triple: &[u32; 3]) -> Option<Place> {
         let deleted_from = |graph| self.deleted.get(&quad_hash(terms, graph, triple));
         self.cleared.get(&graph).max(deleted_from(graph)).max(deleted_from(EVERY_GRAPH)).copied()

@@ -27,6 +27,8 @@ pub struct Scope {
     sent_prefix: Option<String>,
     /// What a relative IRI is resolved against, until the file gives its own base.
     base: Option<Arc<str>>,
+    /// Whether release 0.4 has saved the file, which must give the same triples as then wherever those were right.
+    pub(crate) is_of_0_4: bool,
 }
 
 /// The terms of a chunk that 0.1 saved, whose labels lack the [`STORED`] prefix.
@@ -59,6 +61,7 @@ impl Scope {
             numbering: Numbering::default(),
             sent_prefix: None,
             base: None,
+            is_of_0_4: false,
         }
         .numbered_as_a_whole()
     }
@@ -72,6 +75,7 @@ impl Scope {
             numbering: Numbering::default(),
             sent_prefix: None,
             base: None,
+            is_of_0_4: false,
         }
     }
 
@@ -122,6 +126,12 @@ impl Scope {
     pub fn numbered_as_a_whole(mut self) -> Self {
         self.numbering.has_one_series = true;
         self
+    }
+
+    /// For a file that release 0.4 has saved.
+    #[must_use]
+    pub fn as_in_0_4(self) -> Self {
+        Self { is_of_0_4: true, ..self.numbered_as_a_whole() }
     }
 
     /// The graph of the triples that name none, as canonical text.

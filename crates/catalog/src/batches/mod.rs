@@ -59,7 +59,7 @@ impl Catalog {
             withdrawn: batch.withdrawn,
             purged: batch.purged,
             lost: self.is_batch_lost(batch),
-            empties: false,
+            has_one_graph: false,
         }
     }
 

@@ -150,6 +150,11 @@ impl Batch {
         }
     }
 
+    /// The same, less the repeats that are on record.
+    pub fn distinct_triples(&self) -> u64 {
+        self.triples().saturating_sub(self.source.delivery.as_ref().map_or(0, |it| it.repeats))
+    }
+
     /// How many triples its content hash is of. The second half of that hash is their number.
     pub fn triples_hashed(&self) -> u64 {
         u64::from_le_bytes(*self.content_hash[16..].first_chunk().expect("16 bytes"))

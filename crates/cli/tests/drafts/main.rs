@@ -8,6 +8,7 @@ mod forked_histories;
 mod gate;
 mod histories;
 mod isolation;
+mod jobs;
 mod keeping;
 mod live_writes;
 mod mixed_histories;

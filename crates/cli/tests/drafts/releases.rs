@@ -392,3 +392,28 @@ fn an_import_goes_back_although_the_withdrawn_release_had_emptied_it_for_a_while
     site.ok("withdraw", &site.ontology("a", "a2", "upper", ""));
     assert_eq!(site.here(), "a1 deep");
 }
+
+#[test]
+fn an_import_whose_graph_was_dropped_comes_back_with_the_next_release() {
+    let site = Site::with_imports();
+    let curator = format!("--token {}", site.ok("token --role write --name curator", ""));
+    site.ontology("a", "a1", "units", "");
+    site.update(&curator, "DROP GRAPH :units");
+    assert!(site.fails(&site.releasing("a", "a1", "units"), "").contains("has emptied"));
+    site.ontology("a", "a2", "units", "");
+    assert_eq!(site.here(), "a2 units");
+}
+
+#[test]
+fn an_import_that_was_kept_for_another_goes_on_the_night_after_that() {
+    let site = Site::with_imports();
+    site.ontology("a", "a1", "deep units", "");
+    site.ontology("b", "b1", "deep", "--draft=other");
+    site.ontology("c", "c1", "units", "");
+    site.ontology("a", "a2", "", "");
+    assert_eq!(site.here(), "a2 c1 deep units");
+    site.ok("draft discard other", "");
+    site.update("", "DROP GRAPH :c");
+    site.ontology("a", "a2", "", "");
+    assert_eq!(site.here(), "a2");
+}

@@ -11,7 +11,7 @@ const REPLACE: &str = "ingest --replace --graph x:lab";
 
 impl Site {
     /// Commands have the token of a job, unless they get the option for that of a curator.
-    fn with_a_job() -> (Self, String) {
+    pub fn with_a_job() -> (Self, String) {
         let mut site = Self(Cluster::stopped(TESSERA, 1));
         let secret = site.file("secret", "");
         site.environment.push(("TESSERA_SECRET_FILE".into(), secret));
@@ -97,8 +97,8 @@ fn a_graph_that_the_job_has_emptied_is_filled_again_and_one_that_a_curator_has_e
     ] {
         site.ok(&format!("{REPLACE} --again"), &file);
         site.update(sender, update);
-        if sender == curator && update.starts_with("DROP") {
-            assert!(site.fails(REPLACE, &file).contains("has emptied its graph"));
+        if sender == curator {
+            assert!(site.fails(REPLACE, &file).contains("may have been an edit"));
         } else {
             site.ok(REPLACE, &file);
         }
@@ -252,4 +252,44 @@ fn an_erasure_that_is_interrupted_stops_going_back_too() {
     let mut erase = site.command(&["erase", "--yes", "<x:ann>"]);
     assert!(!erase.env("TESSERA_FAILPOINTS", "erase-after-purge=crash").output().unwrap().status.success());
     assert!(site.fails(REPLACE, &files[0]).contains("erasure"));
+}
+
+#[test]
+fn what_may_be_a_reset_or_an_edit_is_refused_and_what_misses_the_file_is_neither() {
+    let site = Site::start(1);
+    let file = site.file("lab.trig", ":lab { :ann :is :here . :ben :is :here }");
+    for (command, updates, expected) in [
+        ("ingest", &["DELETE WHERE { ?s :is :here ; ?p ?o }"][..], None),
+        ("ingest", &["DROP GRAPH :lab; INSERT DATA { GRAPH :lab { :ann :is :here } }"], None),
+        ("ingest", &["DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER (?s = :ben) }"], Some("ann")),
+        ("ingest", &["DELETE DATA { :ben :is :here }", "CLEAR DEFAULT"], Some("ann")),
+        (REPLACE, &["DROP GRAPH :lab", "INSERT DATA { GRAPH :lab { :cy :is :here } }"], None),
+        (
+            REPLACE,
+            &["COPY :lab TO :work", "DELETE DATA { GRAPH :work { :ben :is :here } }", "MOVE :work TO :lab"],
+            Some("ann"),
+        ),
+    ] {
+        site.ok(&format!("{command} --again"), &file);
+        updates.iter().for_each(|update| drop(site.update("", update)));
+        for _ in 0..2 {
+            match expected {
+                Some(left) => assert_eq!((site.ok(command, &file), site.in_the_lab()).1, left),
+                None => assert!(site.fails(command, &file).contains("may have been an edit"), "{updates:?}"),
+            }
+            site.ok("admin purge", "");
+        }
+    }
+}
+
+#[test]
+fn a_graph_that_is_filled_again_alone_still_shares_its_blank_nodes() {
+    let site = Site::start(1);
+    let file = site.file("dump.trig", ":lab { _:tube :of :ann, [] } :meta { _:tube :is :frozen }");
+    for _ in 0..3 {
+        site.update("", "DROP SILENT GRAPH :lab");
+        assert_eq!([0; 2].map(|_| site.ok("ingest", &file).contains(": saved as")), [true, false]);
+        site.ok("run", "");
+        assert_eq!(site.select("", "?tube :of :ann ; :is ?x"), "frozen");
+    }
 }

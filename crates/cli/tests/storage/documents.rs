@@ -53,6 +53,18 @@ fn a_node_refuses_what_leaves_under_a_tenth_if_it_is_asked_to() {
             .status
     };
     assert_eq!([1, 100, 0, 9, 1, 10].map(status), [201, 201, 409, 409, 200, 201]);
+    assert_eq!(status(50), 201);
+    let repeated = |path: &str| {
+        put(
+            &cluster,
+            &format!("/batches/{path}&replace=true&tenth=true"),
+            "text/turtle",
+            &"<x:s> <x:p> 1 .\n".repeat(50),
+        )
+        .status
+    };
+    assert_eq!(["a?graph=x:g", "b?graph=x:g&draft=night"].map(repeated), [409, 201]);
+    assert!(!cluster.command(&["draft", "publish", "night"]).status().unwrap().success());
 }
 
 #[test]
@@ -82,4 +94,22 @@ fn a_file_that_an_earlier_release_has_saved_gets_its_old_labels_again() {
     };
     assert_eq!([0; 2].map(again).map(|it| it.status), [201, 200]);
     assert!(cluster.tessera(&["batches", "a-2"]).contains("_:tsrba96faf705af16834e6c632b6-1 "));
+}
+
+#[test]
+fn a_misspelt_keyword_of_json_ld_is_named() {
+    let text = r#"{"@id": "x:a", "@Type": "x:C", "x:p": {"@type": "@json", "@value": {"@Kept": 1}}}"#;
+    let saved = put(&Cluster::start(TESSERA, 1), "/batches/a", "application/ld+json", text).json();
+    assert_eq!(saved["left_out"], "the keys that its context does not define: `@Type`");
+}
+
+#[test]
+fn an_obo_file_that_an_earlier_release_has_saved_can_be_sent_again() {
+    let (first, cluster) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
+    let text = "format-version: 1.2\nontology: x\n\n[Term]\nid: X:1\nrelationship: part_of Y:2\n";
+    assert_eq!(put(&first, "/batches/old", "text/turtle", "").status, 201);
+    let upgraded = crate::collisions::as_of_0_2_with(first, |_| {});
+    let triples = |cluster, path| put(cluster, path, "text/obo", text).json()["triples"].as_u64().unwrap();
+    // That release did not declare the relation's target.
+    assert_eq!(triples(&upgraded, "/batches/old-2?again=old") + 1, triples(&cluster, "/batches/new"));
 }

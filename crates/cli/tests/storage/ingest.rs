@@ -103,7 +103,7 @@ fn a_replacement_leaves_a_tenth_of_its_graph_however_that_was_filled() {
         let mut command =
             scene.command(&format!("- --id={graph}-{triples} --graph={graph} --replace{options}"));
         let mut ingest = command.stdin(Stdio::piped()).spawn().unwrap();
-        ingest.stdin.take().unwrap().write_all(filler(triples).as_bytes()).unwrap();
+        ingest.stdin.take().unwrap().write_all((filler(triples) + "# the end\n").as_bytes()).unwrap();
         ingest.wait().unwrap().code().unwrap()
     };
     let quads = |graph: &str| filler(100).replace(" .", &format!(" <{graph}> ."));
@@ -444,4 +444,62 @@ fn again_replaces_what_an_earlier_release_has_made_of_the_same_file() {
     );
     assert_eq!([0; 2].map(|_| scene.ingest("a.ttl --graph=e:g --replace --again")), [(0, 1), (0, 0)]);
     assert_eq!(published(&scene.0), "right");
+}
+
+#[test]
+fn a_file_whose_id_has_the_time_of_its_gzip_header_is_known_when_it_is_packed_anew() {
+    for (name, replace) in [("a", false), ("b", true)] {
+        let scene = Scene::new();
+        let (text, id) =
+            (here(name) + &here("wrong"), format!("{name}.nt.gz-{}", "0".repeat(tessera_api::ID_DIGITS)));
+        scene.put(&format!("/batches/{id}?graph=e:{name}&replace={replace}"), "text/turtle", &text);
+        scene.0.tessera(&["run"]);
+        let scene = Scene(crate::collisions::as_of_0_2_with(scene.0, |all| {
+            drop(all[0]["source"]["delivery"].take())
+        }));
+        scene.0.tessera(&["update", &format!("DELETE DATA {{ {} }}", here("wrong"))]);
+        for (text, sent) in [(text.clone(), 0), (text + &here("new"), 1)] {
+            let file = fs::File::create(scene.0.directory().join(format!("{name}.nt.gz"))).unwrap();
+            flate2::write::GzEncoder::new(file, flate2::Compression::fast())
+                .write_all(text.as_bytes())
+                .unwrap();
+            let option = if replace { " --replace" } else { "" };
+            assert_eq!(scene.ingest(&format!("{name}.nt.gz --graph=e:{name}{option}")), (0, sent));
+        }
+    }
+}
+
+#[test]
+fn an_empty_pipe_is_not_saved() {
+    let scene = Scene::new();
+    for (id, options) in ["", " --patch", " --graph=e:g --replace --force"].into_iter().enumerate() {
+        let statuses = ["", "# nothing today\n"].map(|text| {
+            let mut ingest =
+                scene.command(&format!("- --id={id}{options}")).stdin(Stdio::piped()).spawn().unwrap();
+            ingest.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+            ingest.wait().unwrap().code().unwrap()
+        });
+        assert_eq!(statuses, [2, 0], "{options}");
+    }
+}
+
+#[test]
+fn a_patch_that_equals_an_earlier_night_s_takes_effect() {
+    let scene = Scene::new();
+    for (row, sent, expected) in [("D", 1, ""), ("A", 1, "consent"), ("D", 1, ""), ("D", 0, "")] {
+        scene.write("changes.rdfp", &format!("{row} {}", here("consent")));
+        assert_eq!((scene.ingest("changes.rdfp"), &*published(&scene.0)), ((0, sent), expected));
+    }
+}
+
+#[test]
+fn a_patch_that_misses_the_next_file_does_not_make_it_due_even_after_a_purge() {
+    let scene = Scene::new();
+    scene.write("donors.nt", &(here("ann") + &here("ben")));
+    for (night, expected) in [(1, "ann ben"), (2, "ben")] {
+        scene.write("tonight.rdfp", &format!("D <e:night> <e:was> <e:{night}> .\n"));
+        assert_eq!((scene.ingest("tonight.rdfp donors.nt").0, &*published(&scene.0)), (0, expected));
+        scene.0.tessera(&["update", &format!("DELETE DATA {{ {} }}", here("ann"))]);
+        scene.0.tessera(&["admin", "purge"]);
+    }
 }

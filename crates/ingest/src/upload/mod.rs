@@ -129,7 +129,9 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
-        let delivery = (new.kind == BatchKind::Replace).then(|| Box::new(new.delivery.clone()));
+        let looks_like_a_file = new.delivery.is_edit && new.graph.is_some();
+        let mut delivery =
+            (new.kind == BatchKind::Replace || looks_like_a_file).then(|| Box::new(new.delivery.clone()));
         let upload = Upload { hold: new.hold, with: new.with.clone(), ..Upload::default() };
         let NewBatch {
             id,
@@ -165,8 +167,10 @@ impl Uploads {
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         *state.sent.whole.lock() = Some(sent);
+        let repeats = state.sent.distinct.lock().repeats();
+        delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
         if let Some(test) = size_test {
-            test(sent.triples()).await?;
+            test(sent.triples() - repeats).await?;
         }
         chunks.extend(admitted);
         let (mut held, mut closing) = (state.content.take_held(), None);

@@ -100,7 +100,7 @@ fn superseded_bytes_per_node(catalog: &Catalog) -> u64 {
     batches.retain(|batch| match batch.source.kind {
         _ if batch.withdrawn.is_some() => true,
         BatchKind::Replace => !replaced.insert(batch.source.graph.clone()),
-        BatchKind::Add => batch.source.graph.is_some() && replaced.contains(&batch.source.graph),
+        BatchKind::Add => adds_only_to(&batch.source, &replaced),
         BatchKind::Patch => batch.purged.is_none(),
     });
     let open = batches.iter().flat_map(|batch| &batch.chunks).filter_map(|chunk| {
@@ -110,6 +110,25 @@ fn superseded_bytes_per_node(catalog: &Catalog) -> u64 {
     let volumes = ledger.volumes.iter().filter(|it| it.has_replacements && it.changed_in > ledger.purged_in);
     let bytes: u64 = open.chain(volumes.flat_map(|it| &it.chunk_files).map(|label| label.bytes)).sum();
     bytes * catalog.copies.batch as u64 / catalog.nodes.len().max(1) as u64
+}
+
+/// Quads may name other graphs than that of their request.
+fn adds_only_to(source: &tessera_api::Source, graphs: &HashSet<Option<String>>) -> bool {
+    let is_one = |iri: &String| graphs.contains(&Some(iri.clone()));
+    source
+        .traces
+        .reach
+        .as_ref()
+        .map_or(source.graph.as_ref().is_some_and(is_one), |it| it.graphs.0.iter().all(is_one))
+}
+
+#[test]
+fn quads_are_superseded_once_all_their_graphs_are_replaced() {
+    let mut source = tessera_api::Source { graph: Some("x:a".into()), ..Default::default() };
+    source.traces.reach.insert(Box::default()).graphs.0 = vec!["x:a".into(), "x:b".into()];
+    let is_superseded =
+        |graphs: &[&str]| adds_only_to(&source, &graphs.iter().map(|&it| Some(it.into())).collect());
+    assert_eq!([is_superseded(&["x:a"]), is_superseded(&["x:a", "x:b"])], [false, true]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use indexmap::IndexSet;
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphPattern, GraphTarget};
-use spargebra::term::{GraphName, GraphNamePattern, NamedNodePattern, TriplePattern};
+use spargebra::term::{GraphName, GraphNamePattern, GroundTermPattern, NamedNodePattern, TriplePattern};
 use tessera_api::Transfer;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
@@ -14,15 +14,20 @@ use super::update::Update;
 pub(super) fn transfer_of(update: Update, operations: &[&Operation]) -> Option<Box<Transfer>> {
     let (mut copied, mut emptied, mut empties_named) = (IndexSet::new(), IndexSet::new(), false);
     let (mut refilled, unnamed) = (IndexSet::new(), graph_hash(UNNAMED_GRAPH));
+    let mut may_empty_more = false;
     for operation in operations {
         let mut filled = IndexSet::new();
         match emptied_by(update, operation) {
             Some(GraphTarget::NamedNode(iri)) => _ = emptied.insert(graph_hash(iri.as_str())),
             Some(GraphTarget::DefaultGraph) => _ = emptied.insert(unnamed),
-            Some(GraphTarget::AllGraphs) => (_, empties_named) = (emptied.insert(unnamed), true),
-            Some(GraphTarget::NamedGraphs) => empties_named = true,
-            None => {}
+            Some(all @ (GraphTarget::AllGraphs | GraphTarget::NamedGraphs)) => {
+                emptied.extend((all == GraphTarget::AllGraphs).then_some(unnamed));
+                refilled.retain(|graph| *graph == unnamed);
+                empties_named = true;
+            }
+            None => may_empty_more |= only_deletes_matches(operation),
         }
+        refilled.retain(|graph| !emptied.contains(graph));
         match operation {
             Operation::InsertData { data } => filled.extend(data.iter().map(|quad| match &quad.graph_name {
                 GraphName::NamedNode(iri) => graph_hash(iri.as_str()),
@@ -37,12 +42,27 @@ pub(super) fn transfer_of(update: Update, operations: &[&Operation]) -> Option<B
             }
             _ => {}
         }
-        refilled.extend(filled.into_iter().filter(|graph| emptied.swap_remove(graph)));
+        let is_refilled = |graph: &u64| emptied.swap_remove(graph) || (empties_named && *graph != unnamed);
+        refilled.extend(filled.into_iter().filter(is_refilled));
+        may_empty_more |= emptied.len().max(refilled.len()) > Transfer::GRAPHS_MAX;
+        refilled.truncate(Transfer::GRAPHS_MAX);
     }
     let [copied, emptied, refilled] =
         [copied, emptied, refilled].map(|it| it.into_iter().take(Transfer::GRAPHS_MAX).collect());
-    Some(Box::new(Transfer { copied, emptied, refilled, empties_named }))
+    Some(Box::new(Transfer { copied, emptied, refilled, empties_named, may_empty_more }))
         .filter(|it| **it != Transfer::default())
+}
+
+/// Whether it deletes triples of whichever subjects match, and puts nothing in their place.
+fn only_deletes_matches(operation: &Operation) -> bool {
+    let Operation::DeleteInsert { delete, insert, .. } = operation else { return false };
+    delete.iter().any(|quad| {
+        let is_elsewhere = |graph: &GraphNamePattern| {
+            *graph != quad.graph_name && quad.graph_name != GraphNamePattern::DefaultGraph
+        };
+        matches!(quad.subject, GroundTermPattern::Variable(_))
+            && insert.iter().all(|it| is_elsewhere(&it.graph_name))
+    })
 }
 
 fn hash_of(graph: &GraphNamePattern) -> Option<u64> {

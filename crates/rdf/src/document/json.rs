@@ -30,11 +30,13 @@ pub fn quads<'a>(text: impl Read, base: Option<&str>, left_out: LeftOut) -> Resu
     check_kind(&document)?;
     json_gaps::check(&document)?;
     json_gaps::check_integers(&text)?;
+    let mut dropped = BTreeSet::new();
+    find_false_keywords(&document, &mut dropped);
     // Written anew, so that the parser sees just what was checked.
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
     let parser = JsonLdParser::new().with_base_iri(base.unwrap_or(NO_BASE)).expect("an absolute IRI");
     let quads = parser.clone().for_reader(Cursor::new(text.clone())).map(|quad| quad.map_err(explain));
-    let fault = std::iter::once_with(move || check_left_out(&text, parser.lenient(), &left_out))
+    let fault = std::iter::once_with(move || check_left_out(&text, parser.lenient(), dropped, &left_out))
         .filter_map(Result::err)
         .map(Err);
     Ok(Box::new(quads.chain(fault)))
@@ -42,14 +44,25 @@ pub fn quads<'a>(text: impl Read, base: Option<&str>, left_out: LeftOut) -> Resu
 
 /// The strict parser leaves out, without a word, every triple with a malformed term. Of a key that the context does not
 /// define, it leaves out the key but wrongly keeps what is said below it. A `lenient` one shows both.
-fn check_left_out(text: &[u8], lenient: JsonLdParser, left_out: &LeftOut) -> Result<(), Error> {
+fn check_left_out(
+    text: &[u8],
+    lenient: JsonLdParser,
+    mut dropped: BTreeSet<String>,
+    left_out: &LeftOut,
+) -> Result<(), Error> {
     let is_defined = |quad: &Quad| quad.predicate.as_str().contains(':');
     let (mut kept, mut has_keys, mut undefined) = (0, false, BTreeSet::new());
-    let mut dropped = BTreeSet::new();
     for quad in lenient.clone().for_slice(text).map_while(Result::ok) {
         has_keys = true;
         if is_defined(&quad) {
             check_terms(&quad)?;
+            if let TermRef::Literal(text) = quad.object.as_ref()
+                && text.datatype().as_str().ends_with("#JSON")
+            {
+                // A literal of JSON keeps all its keys.
+                dropped
+                    .retain(|key| !(key.starts_with("`@") && text.value().contains(key.trim_matches('`'))));
+            }
             kept += 1;
             continue;
         }
@@ -80,6 +93,44 @@ fn check_left_out(text: &[u8], lenient: JsonLdParser, left_out: &LeftOut) -> Res
     Err(Error::unusable(format!(
         "the key {keys} has data below it, but is not in the context. Define it, if only as null"
     )))
+}
+
+/// Lists the keys that only look like keywords, such as `@Type`. Even a lenient parser passes over those.
+fn find_false_keywords(value: &Value, found: &mut BTreeSet<String>) {
+    const KEYWORDS: [&str; 13] = [
+        "context",
+        "direction",
+        "graph",
+        "id",
+        "included",
+        "index",
+        "language",
+        "list",
+        "nest",
+        "none",
+        "reverse",
+        "set",
+        "type",
+    ];
+    match value {
+        Value::Array(items) => items.iter().for_each(|item| find_false_keywords(item, found)),
+        Value::Object(entries) => {
+            for (key, value) in
+                entries.iter().filter(|(key, _)| !["@context", "@value"].contains(&key.as_str()))
+            {
+                let is_false =
+                    |word: &str| word.bytes().all(|it| it.is_ascii_alphabetic()) && !KEYWORDS.contains(&word);
+                if found.len() <= LISTED_KEYS_MAX
+                    && key.len() > 1
+                    && key.strip_prefix('@').is_some_and(is_false)
+                {
+                    found.insert(format!("`{key:.100}`"));
+                }
+                find_false_keywords(value, found);
+            }
+        }
+        _ => {}
+    }
 }
 
 /// Takes out the entries that have one of these `keys` and any object in their value.

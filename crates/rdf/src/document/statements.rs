@@ -23,8 +23,8 @@ pub fn statements<'a>(
     left_out: LeftOut,
 ) -> Statements<'a> {
     // Nothing is read before the first batch is asked for: the caller may not be on a thread that can block.
-    let base = scope.base();
-    let opened = std::iter::once_with(move || open(text, format, charset.as_deref(), base, left_out));
+    let of_file = scope.clone();
+    let opened = std::iter::once_with(move || open(text, format, charset.as_deref(), &of_file, left_out));
     let quads = opened.flat_map(|quads| quads.unwrap_or_else(|error| Box::new([Err(error)].into_iter())));
     let mut writer = Writer {
         quads: Box::new(quads),
@@ -39,10 +39,10 @@ fn open<'a>(
     mut text: impl Read + Send + 'a,
     named: Format,
     mut charset: Option<&str>,
-    base: Option<oxiri::Iri<String>>,
+    scope: &Scope,
     left_out: LeftOut,
 ) -> Result<Quads<'a>, Error> {
-    let mut start = Vec::new();
+    let (mut start, base) = (Vec::new(), scope.base());
     text.by_ref().take(detect::START_BYTES).read_to_end(&mut start)?;
     if start.starts_with(BYTE_ORDER_MARK) {
         start.drain(..BYTE_ORDER_MARK.len());
@@ -57,7 +57,7 @@ fn open<'a>(
         Format::RdfXml => Ok(xml::quads(text, base)),
         Format::JsonLd => json::quads(text, base.as_deref(), left_out),
         Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
-            owl::quads(text, format, left_out)
+            owl::quads(text, format, scope, left_out)
         }
         _ => Ok(turtle::quads(text, format, base.as_deref())),
     }

@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_api::{BatchKind, Source};
+use tessera_api::{BatchKind, GraphPatterns, Source};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, imports_in};
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH, imports_in};
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
 
 impl Batches {
-    /// The ids of those batches after `sequence` that add to any of the named `graphs`.
+    /// The ids of those batches after `sequence` that add to any of the `graphs`.
     pub async fn adding_to(
         &self,
         catalog: &Arc<Catalog>,
@@ -100,18 +100,20 @@ impl Batches {
         Ok(found)
     }
 
-    async fn adds_to(&self, batch: &Batch, graphs: &[&str]) -> Result<bool, Error> {
+    pub(super) async fn adds_to(&self, batch: &Batch, graphs: &[&str]) -> Result<bool, Error> {
         if batch.source.kind == BatchKind::Replace {
-            let is_of_one = batch.source.graph.as_deref().is_some_and(|it| graphs.contains(&it));
+            let is_of_one = graphs.contains(&batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
             return Ok(is_of_one && batch.chunks.iter().any(|chunk| chunk.triples > 0));
         }
+        let names = GraphPatterns(graphs.iter().map(|&iri| iri.to_owned()).collect());
+        if !batch.may_reach(&names) {
+            return Ok(false);
+        }
         for chunk in &batch.chunks {
-            let names = Vec::from_iter(graphs.iter().map(|iri| format!("<{iri}>").into_bytes()));
+            let names = names.0.clone();
             let adds = move |chunk: Chunk| {
-                let added = chunk.changes().filter(|(action, ..)| *action == Action::Add);
-                added
-                    .filter_map(|(_, graph, _)| chunk.graph(graph))
-                    .any(|it| names.iter().any(|name| name == it))
+                let mut added = chunk.changes().filter(|(action, ..)| *action == Action::Add);
+                added.any(|(_, graph, _)| names.iter().any(|name| *name == chunk.graph_iri(graph)))
             };
             if with_chunk(&self.versions.node, *chunk, adds).await? {
                 return Ok(true);

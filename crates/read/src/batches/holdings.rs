@@ -78,7 +78,8 @@ impl Batches {
     /// See [`tessera_api::Holdings::triples`]. If the records show that it has no more than `few`, it may give their bound.
     pub async fn size(&self, at: &Prospect<'_>, few: u64) -> Result<u64, Error> {
         let (view, last) = (at.view(), self.last_replacement(at).await?);
-        let (mut base, since) = last.map_or((0, 0), |(_, it)| (stored_triples(&it), it.sequence));
+        let (mut base, since) =
+            last.map_or((0, 0), |(_, it)| (stored_triples(&it).min(it.distinct_triples()), it.sequence));
         let (shown, mut is_base_outdated, mut added) = (at.shown_through(&view), false, 0);
         let mut pages = self.versions.node.pages(view, since);
         while let Some(page) = pages.next().await? {

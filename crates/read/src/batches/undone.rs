@@ -3,16 +3,16 @@
 //! A later batch undoes it by removing something that it adds, or by adding something that it removes. That is read from
 //! the chunks, so batches count that are only saved. Where that cannot be done, all that might undo it are listed.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessera_api::{BatchKind, ListedBatch};
 use tessera_catalog::{Batch, Catalog, Chunk};
 use tessera_node::{Error, Node};
-use tessera_rdf::{ChunkBuilder, Removals};
+use tessera_rdf::{ChunkBuilder, Removals, UNNAMED_GRAPH};
 
 use super::chunks::with_chunk;
-use super::emptying::Emptying;
 use super::origins::Batches;
 use crate::stream::Output;
 
@@ -28,11 +28,11 @@ type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
     /// The JSON list of up to `limit` of the later batches that undo the batch `id`, the replacements first.
-    /// One that only might is left out unless the token that is named `asker` `knows` it, or some batch certainly has. Each is written as `view` makes it.
+    /// One that only might is left out unless the asker `knows` it, or some batch certainly has. Each is written as `view` makes it.
     pub async fn undoing(
         &self,
         catalog: Arc<Catalog>,
-        (id, asker): (&str, Option<&str>),
+        id: &str,
         limit: Option<usize>,
         knows: impl Fn(&Batch) -> bool + Send + 'static,
         mut view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
@@ -40,12 +40,9 @@ impl Batches {
         let batch = self.versions.node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
         let (since, mut later) = (batch.sequence, Vec::new());
         let mut pages = self.versions.node.pages(catalog.clone(), since);
-        let mut emptying = Emptying::after(&batch, asker);
-        let is_in_draft = |id: &str| catalog.drafts.values().any(|draft| draft.batch(id).is_some());
         while later.len() <= LATER_BATCHES_MAX
             && let Some(page) = pages.next().await?
         {
-            page.iter().for_each(|(id, other)| emptying.follow(id, other, is_in_draft(id)));
             later.extend(page.into_iter().filter(|(_, other)| may_undo(other, &batch)));
         }
         let others = Vec::from_iter(later.iter().map(|(_, other)| other.as_ref()));
@@ -67,10 +64,17 @@ impl Batches {
             found = positions
                 .map(|all| BTreeSet::from_iter(all.into_iter().map(|it| later[it as usize].0.clone())));
         }
-        let emptier = emptying.cause(found.as_ref());
-        found.iter_mut().for_each(|all| all.extend(emptier.clone()));
         drop(others);
-        drop(later);
+        let has_one_graph = |it: &Batch| {
+            let graph = it.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+            it.source
+                .traces
+                .reach
+                .as_ref()
+                .is_some_and(|it| it.graphs.0 == [graph] && it.everywhere.is_none())
+        };
+        let of_one_graph =
+            BTreeSet::from_iter(later.into_iter().filter(|it| has_one_graph(&it.1)).map(|it| it.1.sequence));
         let wanted = move |id: &str, other: &Batch| {
             found.as_ref().map_or_else(
                 || may_undo(other, &batch) && (knows(other) || batch.has_lost_triples()),
@@ -82,9 +86,68 @@ impl Batches {
             of_volume: |volume| (!volume.has_replacements, volume.after.sequence + 1),
         };
         let view = move |it: ListedBatch| {
-            view(ListedBatch { empties: emptier.as_ref() == Some(&it.batch.batch), ..it })
+            view(ListedBatch { has_one_graph: of_one_graph.contains(&it.batch.sequence), ..it })
         };
         self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), view).await
+    }
+}
+
+/// The rows of a chunk that add something which no later batch removes.
+pub(super) struct Remains {
+    chunk: Chunk,
+    /// A bit for each row that does not, as far as there are any.
+    gone: Vec<u64>,
+}
+
+impl Remains {
+    /// Those of each chunk of a batch.
+    pub async fn of(
+        node: &Node,
+        catalog: Arc<Catalog>,
+        own @ (_, batch): (&str, &Batch),
+    ) -> Result<Vec<Self>, Error> {
+        let (mut pages, mut removing) = (node.pages(catalog, batch.sequence), Vec::new());
+        while let Some(mut page) = pages.next().await? {
+            page.retain(|(id, other)| {
+                may_undo(other, batch)
+                    && !other.is_twin_of(id, own)
+                    && batch.source.traces.reach.as_ref().is_none_or(|it| other.may_reach(&it.graphs))
+            });
+            for (_, other) in page {
+                removing.extend(other.chunks.iter().filter(|it| other.may_remove_in(it)));
+            }
+        }
+        let mut all = Vec::from_iter(batch.chunks.iter().map(|&chunk| Self { chunk, gone: Vec::new() }));
+        let mut removing = std::iter::repeat(0).zip(&removing);
+        while let Some(noted) = gather(node, Removals::new(fastrand::u64(..)), &mut removing).await? {
+            for Self { chunk, gone } in &mut all {
+                let noted = noted.clone();
+                for row in with_chunk(node, *chunk, move |chunk| noted.removed_rows(&chunk)).await? {
+                    gone.resize(gone.len().max(row / 64 + 1), 0);
+                    gone[row / 64] |= 1 << (row % 64);
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Does `work` on a chunk of those rows.
+    pub async fn read<T: Send + 'static>(
+        self,
+        node: &Node,
+        work: impl FnOnce(tessera_rdf::Chunk) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let Self { chunk, gone } = self;
+        let filter = move |mut chunk: tessera_rdf::Chunk| {
+            let next = Cell::new(0);
+            chunk.retain(|action, _| {
+                let row = next.replace(next.get() + 1);
+                action == tessera_rdf::Action::Add
+                    && gone.get(row / 64).is_none_or(|bits| bits >> (row % 64) & 1 == 0)
+            });
+            work(chunk)
+        };
+        Ok(with_chunk(node, chunk, filter).await?)
     }
 }
 

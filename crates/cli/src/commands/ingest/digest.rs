@@ -116,7 +116,7 @@ pub fn first_derived_id(id: &str) -> Option<&str> {
             && digits.bytes().all(|it| it.is_ascii_hexdigit());
         is_hash && id.contains('.')
     };
-    [id, id.rsplit_once('-')?.0].into_iter().find(is_first)
+    std::iter::successors(Some(id), |id| Some(id.rsplit_once('-')?.0)).take(3).find(is_first)
 }
 
 /// The length of the header, if the file is in gzip's format, and that has no more than a time and a name.

@@ -4,23 +4,28 @@
 //! saved is passed over. If it is to be [applied anew](super::repeat), it gets `-2`, `-3` and so on after that id, and keeps its blank nodes.
 
 use anyhow::Context;
-use tessera_api::{Batch, ListedBatch, Part};
+use tessera_api::{Batch, BatchKind, ListedBatch, Part};
 use tessera_client::Target;
-use tessera_rdf::means_unnamed_graph;
+use tessera_rdf::{Compression, means_unnamed_graph};
 
-use super::digest::Digests;
+use super::digest::{Digests, first_derived_id};
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 pub enum Choice {
     Send(String),
+    /// Only what edits have left `of` an earlier batch is sent.
+    Remainder {
+        id: String,
+        of: String,
+    },
     /// The file has been saved as this batch, and is not to be applied anew.
     InForce(Batch),
 }
 
 impl Choice {
     pub fn id(&self) -> &str {
-        let (Self::Send(id) | Self::InForce(Batch { batch: id, .. })) = self;
+        let (Self::Send(id) | Self::Remainder { id, .. } | Self::InForce(Batch { batch: id, .. })) = self;
         id
     }
 }
@@ -38,6 +43,11 @@ impl Ingest {
             let Some(batch) = self.client.batch(&id)? else { break id };
             saved.push(batch);
         };
+        if let Some(last) = saved.last()
+            && let Some(choice) = self.choose_if_superseded(upload, &last.batch, &unused)?
+        {
+            return Ok(choice);
+        }
         // Without a repeat that has been withdrawn, the file stands as it did before.
         let (mut last, mut taken_back) = (saved.pop(), None);
         while let Some(batch) = last.as_ref().filter(|_| !upload.is_import && !saved.is_empty())
@@ -101,7 +111,10 @@ impl Ingest {
             )
         };
         let mut id = digests.id(&contents[0], &upload.imports);
-        if let Some(same) = self.releases_of_graph(upload)?.iter().chain(&listed).find_map(first_id_if_same) {
+        let releases = self.releases_of_graph(upload)?;
+        if let Some(same) = releases.iter().chain(&listed).find_map(first_id_if_same) {
+            id = same;
+        } else if let Some(same) = self.id_if_repacked(upload, releases.iter().chain(&listed))? {
             id = same;
         } else if !used.contains(&id) && used.iter().any(|id| digests.may_be_earlier_id(id)) {
             let [id_of_0_3, id_of_0_2] = digests.earlier_ids().with_context(unreadable)?;
@@ -126,6 +139,30 @@ impl Ingest {
         });
         files.sort_by_key(|it| std::cmp::Reverse(it.batch.sequence));
         Ok(files)
+    }
+
+    /// Up to release 0.4 an id depended on the time in a gzip header. So the cluster compares such a file with the last of the
+    /// `earlier` batches that it may be, if anything has changed that batch's triples.
+    fn id_if_repacked<'a>(
+        &self,
+        upload: &Upload,
+        earlier: impl Iterator<Item = &'a ListedBatch>,
+    ) -> anyhow::Result<Option<String>> {
+        let is_alike = |it: &&ListedBatch| {
+            it.source.graph.as_deref() == upload.named_graph()
+                && (it.source.kind == BatchKind::Replace) == self.args.replace
+                && it.withdrawn.is_none()
+        };
+        let last = earlier.filter(is_alike).max_by_key(|it| it.batch.sequence);
+        let Some(id) = last.filter(|it| it.source.delivery.is_none()).map(|it| &*it.batch.batch) else {
+            return Ok(None);
+        };
+        let Some(first) = first_derived_id(id) else { return Ok(None) };
+        if self.format_of(upload)?.1 != Compression::Gzip || self.client.undone_by(id, 1)?.is_empty() {
+            return Ok(None);
+        }
+        let again = Some(first).filter(|first| *first != id && !self.args.replace);
+        Ok(self.filtering_of(upload, Target { again, ..self.target(upload, id) })?.map(|_| first.to_owned()))
     }
 
     /// Only the cluster can tell, by comparing the file with a batch. It can do that best for a repeat, which a later release may have saved.

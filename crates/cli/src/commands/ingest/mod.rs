@@ -2,10 +2,12 @@
 //!
 //! Each file becomes one batch, and the same command again sends only what is missing: see [`ids`].
 
+mod companions;
 mod digest;
 mod dropped;
 mod ids;
 mod parsed;
+mod parts;
 mod refill;
 mod release;
 mod repeat;
@@ -175,6 +177,7 @@ impl Ingest {
     fn save(&self, upload: &Upload) -> anyhow::Result<()> {
         let saved = match self.choose_id(upload)? {
             Choice::Send(id) => self.send(upload, &id)?,
+            Choice::Remainder { id, of } => self.send_remainder(upload, &id, &of)?,
             Choice::InForce(batch) => self.pass_over(upload, &batch.batch)?,
         };
         self.report(upload, &saved)
@@ -275,6 +278,15 @@ impl Ingest {
         text: impl Read + Send,
         format: Format,
     ) -> SendResult {
+        let mut text = BufReader::new(text);
+        if file_bytes(&upload.path).is_none() && text.fill_buf()?.is_empty() {
+            let message = "nothing has come through the pipe, so its writer may have failed. To save an empty batch, send a line with only #";
+            return Err(io::Error::from(tessera_rdf::Error::Unusable {
+                file: String::new(),
+                message: message.into(),
+            })
+            .into());
+        }
         let reader = Judged::new(text, format, upload);
         let (mut text, mut start) = (Metered::new(reader, self), Vec::new());
         if let Some(encoder) = self.client.line_encoder(target, format)

@@ -73,7 +73,7 @@ impl Ingest {
     }
 
     pub(super) fn delivery(&self, part: Part, release: Option<&str>) -> Delivery {
-        Delivery { part, release: release.map(str::to_owned), tenth: !self.args.force, is_edit: false }
+        Delivery { part, release: release.map(str::to_owned), tenth: !self.args.force, ..Delivery::default() }
     }
 
     /// It leaves out any import that the user has loaded into its graph already, and fails if a graph holds something else of theirs.

@@ -1,22 +1,24 @@
 //! Whether a file that has been saved is applied anew.
 //!
-//! An edit, a correction or an erasure is no reason: the same file would only take it back. A file is due again once its graph has been
-//! given up as a whole: to another release, as when one goes back, or by its own sender, as a staging graph is. So it is once an earlier file of the
-//! same command has undone it. It is refused if an erasure may have touched it, or missed it. See `journal/repeating-a-file.md`.
+//! A file is due in each graph that has been *reset* since: emptied, or given the content of another file or graph. An edit, a correction
+//! or an erasure is no reset, since the same file would only take it back. A file is refused if the cluster cannot tell the two apart,
+//! or if an erasure may have touched it. See `journal/repeating-a-file.md`.
 
 use std::collections::BTreeSet;
 
 use anyhow::Context;
-use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part};
-use tessera_rdf::{Action, BadLines, Format, Source, UNNAMED_GRAPH, graph_iri};
+use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part, Reset};
+use tessera_rdf::{Action, BadLines, Format, Removals, Source, UNNAMED_GRAPH, graph_iri};
 
 use super::digest::first_derived_id;
 use super::dropped::still_imports;
+use super::parts::parts_of;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 impl Ingest {
-    /// For a file whose last batch is `saved`, but for a repeat that was `taken_back`.
+    /// Whether to send all of a file whose last batch is `saved`, but for a repeat that was `taken_back`.
+    /// If less than that is needed, it is done here.
     pub(super) fn is_due_again(
         &self,
         upload: &Upload,
@@ -30,51 +32,69 @@ impl Ingest {
         if is_withdrawn && !upload.is_import {
             return Ok(false);
         }
-        let undoing = self.undoing(upload, &saved.batch)?;
-        if undoing.is_empty() && !is_withdrawn {
+        let (undoing, is_partial) = (self.undoing(upload, &saved.batch)?, self.is_remainder(&record)?);
+        // A token that is confined to datasets is not told of all batches that might undo it.
+        let was_reset = || {
+            let is_filled = saved.triples > 0 && record.source.kind != BatchKind::Patch;
+            anyhow::Ok(
+                is_filled
+                    && self.client.own_datasets()?.is_some()
+                    && self.resets(upload, &saved.batch)?.values().any(Option::is_some),
+            )
+        };
+        if undoing.is_empty() && !is_withdrawn && !is_partial && !was_reset()? {
+            // Otherwise the reset would count later, against an edit.
+            if record.source.kind == BatchKind::Patch && !self.adds_any(upload)? {
+                let resets = self.resets(upload, &saved.batch)?;
+                return Ok(!resets.is_empty() && resets.values().all(Option::is_some));
+            }
             // An earlier release may have read the file otherwise.
             let may_differ = self.args.again && self.args.replace && !self.has_lines(upload)?;
-            return Ok(may_differ && self.filtering_of(upload, self.target(upload, &saved.batch))?.is_none());
+            return Ok(may_differ
+                && (record.source.delivery.is_none()
+                    || self.filtering_of(upload, self.target(upload, &saved.batch))?.is_none()));
         }
-        let may_be_erased = self.may_have_erased_terms(&record, &undoing)? && self.adds_any(upload)?;
-        let risk = format!("{name} was saved before an erasure, and might bring back what that erased");
+        let may_be_erased =
+            self.may_have_erased_terms(upload, &record, &undoing)? && self.adds_any(upload)?;
         // An empty file with `--force` is no delivery, but the way to empty a graph.
         if self.args.again || (self.args.force && saved.triples == 0) {
             if may_be_erased {
-                self.progress.line(risk);
+                self.progress.line(erasure_risk(upload));
             }
             return Ok(true);
         }
-        // That may have been the job after all, which must not succeed without its file.
-        let is_drop = |it: &&ListedBatch| {
-            (it.source.kind, it.batch.triples) == (BatchKind::Replace, 0)
-                && it.source.graph == record.source.graph
-        };
-        let dropped_by = undoing
-            .iter()
-            .find(is_drop)
-            .filter(|_| !upload.is_import && saved.triples > 0 && record.source.kind != BatchKind::Patch);
-        let dropped_by = dropped_by.map(|it| it.batch.batch.clone());
-        let (earlier, undoing) = undoing
-            .into_iter()
-            .partition(|it| taken_back.is_some_and(|repeat| it.batch.sequence < repeat.sequence));
-        let cause = match self.superseding(upload, &record, undoing)? {
-            Some(cause) => format!("batch {cause} has taken its place"),
-            None if is_withdrawn => "its batch has been withdrawn".to_owned(),
-            None => {
-                if let Some((repeat, _)) = taken_back.zip(self.superseding(upload, &record, earlier)?) {
-                    self.check_not_withdrawn(upload, &repeat.batch)?;
-                }
-                if let Some(id) = dropped_by {
-                    let warning = if may_be_erased {
-                        format!(". But {risk}: take that out first")
-                    } else {
-                        String::new()
-                    };
+        let mut resets = self.resets(upload, &saved.batch)?;
+        if let Some(reset) = resets.values().flatten().next().filter(|_| upload.is_import && !is_withdrawn)
+            && self.is_edition_of_another(upload, reset)?
+        {
+            resets.clear();
+        }
+        let parts = parts_of(&saved.batch, &resets);
+        let cause = match (self.earlier_file_among(upload, &record, &undoing)?, parts.last()) {
+            _ if is_withdrawn => "its batch has been withdrawn".to_owned(),
+            (Some(id), None) => format!("batch {id} has undone it"),
+            (_, Some(last)) => {
+                // A new release needs its imports, whoever has emptied them.
+                let is_needed = upload.is_import && self.unchanged_release.get().is_none();
+                if let Some(part) = parts.iter().find(|it| it.reset.is_doubtful && !is_needed) {
+                    let warning =
+                        may_be_erased.then(|| format!(". But {}: take that out first", erasure_risk(upload)));
                     return Err(bad_input(format!(
-                        "{name} has not changed, and batch {id} has emptied its graph. To load it anew, pass --again. Otherwise leave it out{warning}"
+                        "{name} has not changed, and {part}, which may have been an edit. To load the file anew, pass --again. Otherwise leave it out{}",
+                        warning.unwrap_or_default()
                     )));
                 }
+                if let Some(repeat) = taken_back
+                    && self.resets(upload, &repeat.batch)?.values().all(Option::is_none)
+                {
+                    self.check_not_withdrawn(upload, &repeat.batch)?;
+                }
+                last.to_string()
+            }
+            (None, None) if self.supersede_companions(upload, &record, &undoing)? => {
+                "it takes the place of the files that were added along with it".to_owned()
+            }
+            (None, None) => {
                 self.progress.line(format!(
                     "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
                 ));
@@ -82,27 +102,41 @@ impl Ingest {
             }
         };
         if may_be_erased {
-            return Err(bad_input(format!(
-                "{risk}. Take that out of the file. If no file of this command has any of it, pass --again"
-            )));
+            return Err(erasure_refusal(upload));
         }
         self.progress.line(format!("{name} is due again, since {cause}"));
-        Ok(true)
+        if parts.is_empty() || parts.iter().map(|it| it.graphs.len()).sum::<usize>() == resets.len() {
+            return Ok(true);
+        }
+        parts.iter().try_for_each(|part| self.send_part(upload, part)).map(|()| false)
     }
 
-    fn record_of(&self, id: &str) -> anyhow::Result<Option<ListedBatch>> {
+    pub(super) fn record_of(&self, id: &str) -> anyhow::Result<Option<ListedBatch>> {
         Ok(self.client.batches_beginning(id)?.into_iter().find(|it| it.batch.batch == id))
     }
 
     /// The cluster lists an erasure among the batches `undoing` the file's `own` if it may concern that. Any may concern a withdrawn one.
-    fn may_have_erased_terms(&self, own: &ListedBatch, undoing: &[ListedBatch]) -> anyhow::Result<bool> {
+    pub(super) fn may_have_erased_terms(
+        &self,
+        upload: &Upload,
+        own: &ListedBatch,
+        undoing: &[ListedBatch],
+    ) -> anyhow::Result<bool> {
         // A token that is confined to datasets is not told which batches those are.
         let is_unsure = own.withdrawn.is_some() || undoing.iter().any(|it| it.batch.batch.is_empty());
         if (is_unsure && own.purged.is_some()) || undoing.iter().any(is_erasure) {
             return Ok(true);
         }
-        let is_later = |it: &ListedBatch| is_erasure(it) && it.batch.sequence > own.batch.sequence;
-        Ok(own.withdrawn.is_some() && self.client.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later))
+        let since = match self.is_remainder(own)? {
+            true => self.client.batch(self.derived_id(upload)?)?.map(|first| first.sequence),
+            false => own.withdrawn.and(Some(own.batch.sequence)),
+        };
+        let Some(since) = since else { return Ok(false) };
+        Ok(self
+            .client
+            .batches_beginning(ERASURE_PREFIX)?
+            .iter()
+            .any(|it| is_erasure(it) && it.batch.sequence > since))
     }
 
     /// A patch that only deletes can bring nothing back.
@@ -134,108 +168,78 @@ impl Ingest {
         Ok(undoing)
     }
 
-    /// The id of one of the `undoing` batches that makes the file due.
-    fn superseding(
+    /// The files of a command take effect in their order. So this looks for an earlier one among the batches `undoing` a file.
+    /// So do the patches that a sender delivers under one name, of which tonight's may equal an older one.
+    fn earlier_file_among<'a>(
         &self,
         upload: &Upload,
         own: &ListedBatch,
-        mut undoing: Vec<ListedBatch>,
-    ) -> anyhow::Result<Option<String>> {
-        if let Some(other) = undoing.iter().find(|it| it.empties) {
-            return Ok(Some(other.batch.batch.clone()));
-        } else if self.are_own_additions(own, &undoing)? {
-            return Ok(undoing.pop().map(|it| it.batch.batch));
+        undoing: &'a [ListedBatch],
+    ) -> anyhow::Result<Option<&'a str>> {
+        let delivery = |ListedBatch { batch, source, .. }: &ListedBatch| {
+            let name = first_derived_id(&batch.batch)?.rsplit_once('-')?.0.to_owned();
+            Some((name, source.kind, source.graph.clone(), source.token_name().map(str::to_owned)))
+        };
+        if self.format_of(upload)?.0 == Format::Patch
+            && let Some(found) =
+                undoing.iter().find(|it| delivery(it).is_some() && delivery(it) == delivery(own))
+        {
+            return Ok(Some(&found.batch.batch));
         }
-        // A confined token may be told only that there are some.
-        if undoing.iter().any(|it| it.batch.batch.is_empty()) {
-            let later =
-                self.client.replacements()?.into_iter().filter(|it| it.batch.sequence > own.batch.sequence);
-            undoing.extend(later.filter(|it| it.withdrawn.is_none()));
-        }
-        let earlier = self.uploads[..upload.position].iter().filter(|_| !self.args.replace);
-        let earlier = earlier.map(|file| self.derived_id(file)).collect::<anyhow::Result<Vec<_>>>()?;
-        undoing.retain(|ListedBatch { batch: Batch { batch: id, .. }, source, .. }| {
-            source.is_replacing_file(id) || earlier.iter().any(|first| id.starts_with(first))
-        });
-        // Two ontologies may each have their own edition of an import, and must not take turns while neither changes.
-        if let Some(release) = self.unchanged_release.get().filter(|_| upload.is_import) {
-            let last = undoing.iter().max_by_key(|it| it.batch.sequence);
-            let import = last.filter(|it| it.source.part(&it.batch.batch) == Part::Import);
-            let graph_of = |id| anyhow::Ok(self.record_of(id)?.map(|it| it.source.graph));
-            if let Some(other) = import.and_then(|it| it.source.release())
-                && let Some(graph) = graph_of(other)?
-                && Some(&graph) != graph_of(release)?.as_ref()
-                && still_imports(&self.client.replacements()?, graph.as_deref(), upload)
+        for file in self.uploads[..upload.position].iter().filter(|_| !self.args.replace) {
+            let first = self.derived_id(file)?;
+            // Where the cluster cannot compare the rows, it lists all batches that might.
+            if let Some(found) = undoing.iter().find(|it| it.batch.batch.starts_with(first))
+                && (self.deletes_from(file, upload)? || self.deletes_from(upload, file)?)
             {
-                undoing.clear();
-            }
-        }
-        if undoing.is_empty() {
-            return Ok(None);
-        }
-        // Where the cluster cannot compare the rows, it lists the batches of all graphs.
-        let graphs = self.graphs_of(upload)?;
-        let graphs = Vec::from_iter(graphs.iter().chain(&own.source.graph).map(String::as_str));
-        for ListedBatch { batch, source, .. } in undoing {
-            if graphs.contains(&source.graph.as_deref().unwrap_or(UNNAMED_GRAPH))
-                || (source.kind != BatchKind::Replace
-                    && self.client.adding_to(&graphs, batch.sequence - 1)?.iter().any(|it| it.batch == batch))
-            {
-                return Ok(Some(batch.batch));
+                return Ok(Some(&found.batch.batch));
             }
         }
         Ok(None)
     }
 
-    /// Whether all that is `undoing` the replacement `own` is files that the same job has added, and that nobody has edited.
-    fn are_own_additions(&self, own: &ListedBatch, undoing: &[ListedBatch]) -> anyhow::Result<bool> {
-        let name = own.source.token_name();
-        let files = undoing.iter().map(|ListedBatch { batch: Batch { batch: id, .. }, source, .. }| {
-            let is_upload = name.is_some() && source.graph.is_some() && !id.starts_with("update-");
-            let first = first_derived_id(id).or(is_upload.then_some(id));
-            first.filter(|_| source.kind == BatchKind::Add && source.token_name() == name)
-        });
-        let files = files.collect::<Option<Vec<_>>>().unwrap_or_default();
-        if own.source.kind != BatchKind::Replace
-            || own.source.part(&own.batch.batch) != Part::Own
-            || files.is_empty()
-            || !(name.is_some()
-                || self.came_in_one_draft(own, undoing)?
-                || self.were_first_release(own, &files)?)
+    /// Whether one file deletes a triple that the `other` adds.
+    fn deletes_from(&self, one: &Upload, other: &Upload) -> anyhow::Result<bool> {
+        if self.format_of(one)?.0 != Format::Patch {
+            return Ok(false);
+        }
+        let open = |it: &Upload| {
+            Source::open(std::slice::from_ref(&it.path), BadLines::Skip)?
+                .after_files(it.position)
+                .in_graph(it.named_graph())
+        };
+        let (patch, other, mut removals) = (open(one)?, open(other)?, Removals::new(fastrand::u64(..)));
+        while let Some(chunk) = patch.next_chunk()? {
+            removals.note(0, &chunk);
+        }
+        while removals.bytes() > 0
+            && let Some(chunk) = other.next_chunk()?
         {
-            return Ok(false);
+            if !removals.removers(&chunk).is_empty() {
+                return Ok(true);
+            }
         }
-        undoing
-            .iter()
-            .try_fold(true, |so_far, it| Ok(so_far && self.client.undone_by(&it.batch.batch, 1)?.is_empty()))
+        Ok(false)
     }
 
-    fn came_in_one_draft(&self, own: &ListedBatch, others: &[ListedBatch]) -> anyhow::Result<bool> {
-        let version = own.batch.version;
-        if others.iter().any(|it| (it.batch.version, &it.source.sender) != (version, &own.source.sender)) {
-            return Ok(false);
-        }
-        let live = self.args.connection.live_client()?;
-        Ok((1..=live.version(None)?.version).contains(&version)
-            && live.version(Some(version))?.from_draft.is_some())
+    /// Two ontologies may each have their own edition of an `import`, and must not take turns while neither changes.
+    fn is_edition_of_another(&self, import: &Upload, reset: &Reset) -> anyhow::Result<bool> {
+        let Some(release) = self.unchanged_release.get() else { return Ok(false) };
+        let replacements = self.client.replacements()?;
+        let source = |id: &str| replacements.iter().find(|it| it.batch.batch == id).map(|it| &it.source);
+        let edition = source(&reset.batch).filter(|it| it.part(&reset.batch) == Part::Import);
+        Ok(edition.and_then(|it| source(it.release()?)).is_some_and(|other| {
+            Some(&other.graph) != source(release).map(|it| &it.graph)
+                && still_imports(&replacements, other.graph.as_deref(), import)
+        }))
     }
 
-    /// Whether these `files` first filled the graph of `own`, before any replacement. They are then a release of it, and no supplement.
-    fn were_first_release(&self, own: &ListedBatch, files: &[&str]) -> anyhow::Result<bool> {
-        let mut earlier = self.client.batches(usize::MAX)?;
-        earlier.retain(|it| it.source.graph == own.source.graph && it.withdrawn.is_none());
-        earlier.sort_by_key(|it| it.batch.sequence);
-        let added = earlier.iter().take_while(|it| it.source.kind != BatchKind::Replace);
-        let added = Vec::from_iter(added.map(|it| &*it.batch.batch));
-        Ok(added.first().is_some_and(|id| files.contains(id)) && files.iter().all(|id| added.contains(id)))
-    }
-
-    /// The graph of the command, and those that the file's rows name.
-    fn graphs_of(&self, upload: &Upload) -> anyhow::Result<BTreeSet<String>> {
-        let mut graphs = BTreeSet::from([upload.named_graph().unwrap_or(UNNAMED_GRAPH).to_owned()]);
-        if self.args.replace || matches!(self.format_of(upload)?.0, Format::NTriples | Format::Turtle) {
-            return Ok(graphs);
+    /// The graphs that the file has rows for.
+    pub(super) fn graphs_of(&self, upload: &Upload) -> anyhow::Result<BTreeSet<String>> {
+        if matches!(self.format_of(upload)?.0, Format::NTriples | Format::Turtle) {
+            return Ok([upload.named_graph().unwrap_or(UNNAMED_GRAPH).to_owned()].into());
         }
+        let mut graphs = BTreeSet::new();
         let source = Source::open(std::slice::from_ref(&upload.path), BadLines::Skip)?
             .in_graph(upload.named_graph())?;
         while let Some(chunk) = source.next_chunk()? {
@@ -243,6 +247,17 @@ impl Ingest {
         }
         Ok(graphs)
     }
+}
+
+fn erasure_risk(upload: &Upload) -> String {
+    format!("{} was saved before an erasure, and might bring back what that erased", upload.path.display())
+}
+
+pub(super) fn erasure_refusal(upload: &Upload) -> anyhow::Error {
+    let risk = erasure_risk(upload);
+    bad_input(format!(
+        "{risk}. Take that out of the file. If no file of this command has any of it, pass --again"
+    ))
 }
 
 fn is_erasure(ListedBatch { batch, source, .. }: &ListedBatch) -> bool {

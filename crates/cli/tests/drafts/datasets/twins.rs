@@ -169,9 +169,14 @@ impl Twin {
             self.fetch("POST /sparql", "application/sparql-update", update);
         }
         for id in [&*own, "hidden-0"] {
-            ["", "/content", "/undone-by", "/withdrawal"]
+            ["", "/content", "/remains", "/undone-by", "/withdrawal"]
                 .iter()
                 .for_each(|end| _ = self.fetch(&format!("GET /batches/{id}{end}"), "", ""));
+            self.fetch(
+                &format!("POST /batches/{id}/resets"),
+                "application/json",
+                r#"["x:open/own", "x:secret"]"#,
+            );
             self.fetch(&format!("DELETE /batches/{id}"), "", "");
         }
         for _ in 0..2 {

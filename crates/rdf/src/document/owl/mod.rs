@@ -20,12 +20,17 @@ use self::axioms::Reader;
 use self::mapping::Mapping;
 use super::LeftOut;
 use super::text::Quads;
-use crate::{Error, Format};
+use crate::{Error, Format, Scope};
 
-pub fn quads<'a>(text: impl Read + Send + 'a, format: Format, left_out: LeftOut) -> Result<Quads<'a>, Error> {
+pub fn quads<'a>(
+    text: impl Read + Send + 'a,
+    format: Format,
+    scope: &Scope,
+    left_out: LeftOut,
+) -> Result<Quads<'a>, Error> {
     let mut reader: Box<dyn Reader + Send + 'a> = match format {
         Format::OwlXml => Box::new(xml::OwlXml::new(text)),
-        Format::Obo => Box::new(obo::Obo::new(text)?),
+        Format::Obo => Box::new(obo::Obo::new(text, !scope.is_of_0_4)?),
         Format::Manchester => Box::new(manchester::Manchester::new(text)?),
         Format::Sssom => Box::new(sssom::Sssom::new(text)?),
         _ => Box::new(functional::Functional::new(text)),

@@ -37,7 +37,7 @@ pub struct Obo {
 }
 
 impl Obo {
-    pub fn new(text: impl Read) -> Result<Self, Error> {
+    pub fn new(text: impl Read, declares_targets: bool) -> Result<Self, Error> {
         let text = read_whole(LineFeeds::new(text))?;
         // Any `word: text` is a line of a header, so that alone is no sign of OBO.
         let header = Stanza::first_of(&text, 0);
@@ -49,6 +49,7 @@ impl Obo {
             return Err(Error::unusable("it is no ontology: OBO has a `format-version:` or a [Term]"));
         }
         let (mut names, repeats) = (Names::new(), Repeats::of(&text));
+        names.declares_targets = declares_targets;
         for (offset, stanza) in repeats::stanzas(&text) {
             let position = Position { lines_before: stanza.lines_before, bytes_before_in_line: 0 };
             if let Some(stanza) = repeats.joined(&text, offset, stanza) {

@@ -11,6 +11,8 @@ const OBO_IN_OWL: &str = "http://www.geneontology.org/formats/oboInOwl#";
 
 /// What a file declares anywhere, and all its stanzas need.
 pub struct Names {
+    /// Whether the targets of a relation without a stanza are declared as classes.
+    pub declares_targets: bool,
     pub ontology: String,
     pub default_namespace: Option<String>,
     id_spaces: Prefixes,
@@ -29,7 +31,13 @@ impl Names {
     pub fn new() -> Self {
         // The OWL API's name for an ontology that has none.
         let ontology = "TEMP".to_owned();
-        Self { ontology, default_namespace: None, id_spaces: Prefixes::default(), relations: HashMap::new() }
+        Self {
+            declares_targets: true,
+            ontology,
+            default_namespace: None,
+            id_spaces: Prefixes::default(),
+            relations: HashMap::new(),
+        }
     }
 
     pub fn learn(&mut self, stanza: &Stanza<'_>) -> Result<(), Fault> {
@@ -56,8 +64,8 @@ impl Names {
         self.relations.get(id).cloned().unwrap_or_default()
     }
 
-    pub fn has_stanza(&self, relation: &str) -> bool {
-        self.relations.contains_key(relation)
+    pub fn declares_targets_of(&self, relation: &str) -> bool {
+        self.declares_targets && !self.relations.contains_key(relation)
     }
 
     pub fn node(&self, id: &str) -> Result<Node, Fault> {

@@ -186,7 +186,9 @@ impl<'a> Translation<'a> {
             second.as_deref().map(|it| (&*first, it)),
             qualifier("gci_relation").zip(qualifier("gci_filler")),
         ];
-        for (_, target) in targets.into_iter().flatten().filter(|(relation, _)| !names.has_stanza(relation)) {
+        for (_, target) in
+            targets.into_iter().flatten().filter(|(relation, _)| names.declares_targets_of(relation))
+        {
             self.axioms.push(declaration("Class", names.node(target)?));
         }
         if let Some(index) = ["intersection_of", "union_of"].iter().position(|it| *it == tag) {

@@ -1,0 +1,16 @@
+#!/usr/bin/env python3
+"""If the writer of a pipe dies at the end of a line, `ingest -` saves what it has got.
+
+Expected: nothing is saved. Cause: N-Triples has no closing mark. See journal/bugs/cut-input-replaced-a-graph.md.
+"""
+
+import subprocess
+
+from rig import Cluster, check, scene
+
+cluster = Cluster(1, workers=1)
+script = "echo '<x:a> <x:p> <x:b> .'; exit 1"
+writer = subprocess.run(["sh", "-c", script], capture_output=True, text=True, check=False)
+scene(writer.returncode != 0, "the writer succeeded")
+done = cluster.command("ingest", "-", "--id", "mirror", input=writer.stdout)
+check(done.returncode != 0, f"the output of the failed writer was taken: {done.stdout}")
