@@ -8,6 +8,8 @@
 
 The other choice was to treat arithmetic like a regular expression from the data, which only runs last. That loses the early filtering, and would compute each `NOT` and `GROUP` with arithmetic twice.
 Those are worked out for all values whatever the plan, so they fail alike in a night and in a rebuild, and were left alone.
+That was wrong for a `NOT` in a recursive rule, as an independent test showed: its demand keeps values that have been deleted. That one is now computed twice (`a_long_number_that_has_been_deleted_fails_no_later_night`).
+A `SET` whose value is joined on still comes before the later patterns. To match those first would store their product with the earlier ones.
 
 **Cost.** Only for `.srl` rules whose arithmetic filter comes before another join or test: the rows that pass it are tested once more. No built-in rule set has one. It was not timed.
 

@@ -152,6 +152,22 @@ fn a_night_under_many_rules_leaves_few_segments() {
     assert!(heights.iter().all(|&height| height < 20), "{heights:?}");
 }
 
+#[test]
+fn a_long_number_that_has_been_deleted_fails_no_later_night() {
+    let rules = rules(
+        "RULE { ?s :ok true } WHERE { ?s a :Root }
+         RULE { ?s :ok true } WHERE { ?p :ok true . ?s :from ?p ; :volume ?v NOT { ?s :used ?w FILTER(?v - ?w < 0) } }",
+    );
+    let long = statements(&format!(":s9 :volume {} .", "9".repeat(1200)));
+    let (root, used) = (statements(":s8 a :Root ."), statements(":s9 :used 2 ."));
+    let mut deleted = ChunkBuilder::default();
+    long.iter().for_each(|triple| deleted.push(Action::Delete, None, triple));
+    let (closure, ..) = extend(&rules, StoredClosure::empty(4), vec![biobank(), root.clone(), long]);
+    let (closure, ..) = extend(&rules, closure, vec![deleted.finish()]);
+    let (_, found, _) = extend(&rules, closure, vec![used.clone()]);
+    assert_eq!(found, extend(&rules, StoredClosure::empty(4), vec![biobank(), root, used]).1);
+}
+
 /// Rules that need a predicate of their own for each one in the data.
 const SHADOWING: [(&str, &str); 2] = [
     ("upper.srl", "RULE { ?o <x:q> ?s } WHERE { ?s <x:p> ?o }"),

@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, mem};
 
-use tessera_expression::Aggregate;
+use tessera_expression::{Aggregate, Formula};
 use tessera_rules::{Aggregation, Element, Group, Reads, Slot};
 
 use super::Lowering;
@@ -19,10 +19,16 @@ use crate::plan::{
 };
 
 fn may_exceed_limits(element: &Element) -> bool {
+    has_formula(element, Formula::may_exceed_limits)
+}
+
+fn has_formula(element: &Element, test: fn(&Formula) -> bool) -> bool {
     match element {
         Element::Atom(_) => false,
-        Element::Filter(expression) | Element::Set(_, expression) => expression.formula.may_exceed_limits(),
-        Element::Not(_, body) | Element::Group(Group { body, .. }) => body.iter().any(may_exceed_limits),
+        Element::Filter(expression) | Element::Set(_, expression) => test(&expression.formula),
+        Element::Not(_, body) | Element::Group(Group { body, .. }) => {
+            body.iter().any(|it| has_formula(it, test))
+        }
     }
 }
 
@@ -87,7 +93,14 @@ impl Lowering {
         let (plain, others): (Vec<_>, Vec<_>) =
             elements.iter().partition(|it| matches!(it, Element::Atom(_)) && !it.binds().iter().any(is_set));
         let mut others = Vec::from_iter(others.into_iter().cloned());
-        if others.iter().any(may_exceed_limits) {
+        let has_demand =
+            shared.iter().any(|variable| plain.iter().all(|atom| !atom.binds().contains(variable)));
+        // Such a demand keeps values that no triple has any more.
+        let is_for_good = has_demand && outer.timing != Timing::BeforeStratum;
+        if others
+            .iter()
+            .any(|it| may_exceed_limits(it) || (is_for_good && has_formula(it, Formula::may_exceed_digits)))
+        {
             let mut both = outer.clone();
             plain.iter().copied().chain(&others).for_each(|element| self.element(element, reads, &mut both));
             self.define(shared, both);
@@ -98,7 +111,7 @@ impl Lowering {
             }
         }
         let (mut body, mut demand) = (Body::default(), None);
-        if shared.iter().any(|variable| plain.iter().all(|atom| !atom.binds().contains(variable))) {
+        if has_demand {
             if outer.timing == Timing::BeforeStratum {
                 body.read(demand.insert(self.define(shared, outer.clone())));
             } else {
