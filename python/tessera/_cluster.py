@@ -20,6 +20,9 @@ from ._answers import to_frame
 from ._closure import Closure, Data, Path, as_files, as_list, to_text
 from ._native import Error, InputError
 
+# What `tessera ingest` says of a file that it has saved before.
+_PASSED_OVER = " has not changed"
+_ERASURE = " before an erasure"
 _READS = ("query", "search", "export", "diff", "explain", "graphs", "validate", "verify")
 _UNNAMED = "urn:tessera:unnamed"
 # A row of `tessera batches BATCH`. It captures the graph, or that it is any, or the graph that is cleared.
@@ -89,11 +92,11 @@ class Cluster(Closure):
         """Adds `data`, as `Closure.extend` does.
 
         A file that has been saved before, and edited since, is passed over with a warning, unless `again`.
-        An rdflib graph always takes effect.
+        An rdflib graph is passed over only if it might bring back what has been erased.
         """
         for is_graph, items in groupby(as_list(data), lambda it: isinstance(it, rdflib.Graph)):
             with as_files(items) as files:
-                self._ingest(files, None if graph is None else str(graph), imports, _options(again=again or is_graph))
+                self._ingest(files, None if graph is None else str(graph), imports, _options(again=again), is_graph)
         self._take_effect()
 
     def replace(
@@ -104,11 +107,11 @@ class Cluster(Closure):
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
         `again` is as for `extend`.
         """
-        again = again or isinstance(data, rdflib.Graph)
+        options = _options(replace=True, force=force, again=again)
         with as_files(data) as files:
             if not files:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
-            self._ingest(files, str(graph), imports, _options(replace=True, force=force, again=again))
+            self._ingest(files, str(graph), imports, options, isinstance(data, rdflib.Graph))
         self._take_effect()
 
     def withdraw(self, *batches: str) -> None:
@@ -239,10 +242,15 @@ class Cluster(Closure):
             with open(path, encoding="utf-8", newline="\n") as report:
                 return report.read()
 
-    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
+    def _ingest(
+        self, files: list[str], graph: str | None, imports: bool | Path, options: list[str], over_edits: bool
+    ) -> None:
         trusted = None if isinstance(imports, bool) else os.fspath(imports)
         options = options + _options(graph=graph, no_imports=not imports, imports_from=trusted)
-        self._change(["ingest", *options, *files])
+        said = self._change(["ingest", *options, *files], warns=False).stderr.decode()
+        if over_edits and _PASSED_OVER in said and _ERASURE not in said:
+            said = self._change(["ingest", "--again", *options, *files], warns=False).stderr.decode()
+        _warn(said)
 
     def _take_effect(self) -> None:
         self.run()
@@ -250,13 +258,12 @@ class Cluster(Closure):
     def _export(self, path: str, canonical: bool) -> None:
         self._printed("export", *self._version, *_options(output=path, canonical=canonical))
 
-    def _change(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
+    def _change(self, arguments: list[str], stdin: str = "", warns: bool = True) -> subprocess.CompletedProcess[bytes]:
         if self._version:
             raise InputError("a published version never changes: connect without `version`")
         done = self._run(arguments, stdin)
-        for line in done.stderr.decode().splitlines():
-            if line.startswith(("not found", "left out")) or " has not changed" in line:
-                warnings.warn(line.replace("--again", "again=True"), stacklevel=3)
+        if warns:
+            _warn(done.stderr.decode())
         return done
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
@@ -322,10 +329,12 @@ class Dataset(Cluster):
                 self._require_own([record["graph"]] if record["kind"] == "replace" else self._graphs_of(record))
         super().withdraw(*batches)
 
-    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
+    def _ingest(
+        self, files: list[str], graph: str | None, imports: bool | Path, options: list[str], over_edits: bool
+    ) -> None:
         if graph or not all(map(_QUADS.search, files)):
             self._require_own([graph])
-        super()._ingest(files, graph, imports, options)
+        super()._ingest(files, graph, imports, options, over_edits)
 
     def _graphs_of(self, record: dict[str, Any]) -> set[str | None]:
         """Reads the batch a row at a time, since it may be large. A deletion from every graph gives `*`."""
@@ -347,6 +356,12 @@ class Dataset(Cluster):
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         option = _options(dataset=self.name if arguments[0] in (*_READS, "report", "update") else None)
         return super()._run([arguments[0], *option, *arguments[1:]], stdin)
+
+
+def _warn(stderr: str) -> None:
+    for line in stderr.splitlines():
+        if line.startswith(("not found", "left out")) or _PASSED_OVER in line or _ERASURE in line:
+            warnings.warn(line.replace("--again", "again=True"), stacklevel=4)
 
 
 def _options(**values: str | int | bool | None) -> list[str]:

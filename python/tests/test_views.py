@@ -121,3 +121,13 @@ def test_a_command_that_reads_keeps_to_the_pinned_version(url):
     for arguments in [("query", "SELECT * { ?s <x:note> ?o }"), ("export",)]:
         printed = pinned.command(*arguments)
         assert "early" in printed and "later" not in printed
+
+
+def test_the_same_rdflib_graph_brings_back_nobody_who_was_erased(url):
+    cluster = tessera.connect(url)
+    data = rdflib.Graph().parse(data="<x:ann> <x:has> <x:gout> . <x:ben> <x:has> <x:flu> .")
+    cluster.replace("x:donors", data)
+    cluster.erase("<x:ann>", purge=False)
+    with pytest.warns(UserWarning, match="before an erasure"):
+        cluster.replace("x:donors", data)
+    assert not cluster.ask("ASK { <x:ann> ?p ?o }")

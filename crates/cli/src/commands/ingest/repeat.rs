@@ -95,8 +95,10 @@ impl Ingest {
                 "it takes the place of the files that were added along with it".to_owned()
             }
             (None, None) => {
+                let warning = may_be_erased.then(|| format!(". But {}", erasure_risk(upload)));
                 self.progress.line(format!(
-                    "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again"
+                    "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again{}",
+                    warning.unwrap_or_default()
                 ));
                 return Ok(false);
             }
