@@ -19,6 +19,7 @@ from .kinds import (
     partitions,
     processes,
     purges,
+    rivals,
     runaways,
     sealing,
     shares,
@@ -229,6 +230,9 @@ SUITE = {
     "upper-crashes": Scenario(3, [upper.crashes_in_the_upper_layer], load=False, beginning=upper.begin),
     "upper-purge": Scenario(4, [upper.purge_of_computed_terms], load=False, beginning=upper.begin),
     "drafts": Scenario(4, [drafts.crashes, drafts.lost_disks, drafts.pauses], load=False),
+    "rival-drafts": Scenario(
+        4, [rivals.crashes, rivals.pauses, rivals.purges], load=False, beginning=rivals.begin, ending=Trial.ranked
+    ),
     "datasets": Scenario(
         5,
         [datasets.read_during(it) for it in (processes.kill, processes.storm, partitions.partition, disks.empty_disk)],

@@ -17,15 +17,17 @@ from .. import data
 _numbers = itertools.count()
 
 
-def ask(t: Any, method: str, path: str, body: bytes = b"") -> bytes:
-    """The answer of whichever node gives one that is not a 503. It must be a success."""
+def answer(
+    t: Any, method: str, path: str, body: bytes = b"", headers: dict[str, str] | None = None
+) -> tuple[int, bytes]:
+    """The status and the text from whichever node gives one that is not a 503."""
+    usual = {"Authorization": f"Bearer {t.cluster.token}", "Content-Type": "application/n-triples"}
+    usual["Accept"] = "application/n-triples, */*;q=0.1"
 
     def attempt(node: str) -> tuple[int, bytes] | None:
         connection = http.client.HTTPConnection(node, timeout=20)
-        headers = {"Authorization": f"Bearer {t.cluster.token}", "Content-Type": "application/n-triples"}
-        headers["Accept"] = "application/n-triples, */*;q=0.1"
         try:
-            connection.request(method, path, body, headers)
+            connection.request(method, path, body, usual | (headers or {}))
             response = connection.getresponse()
             return None if response.status == 503 else (response.status, response.read())
         except (OSError, http.client.HTTPException):
@@ -34,8 +36,14 @@ def ask(t: Any, method: str, path: str, body: bytes = b"") -> bytes:
             connection.close()
 
     status, text = t.progress.demand(f"{method} {path} is answered", t.others(), attempt)
+    return status, text
+
+
+def ask(t: Any, method: str, path: str, body: bytes = b"", headers: dict[str, str] | None = None) -> bytes:
+    """The same, if it must be a success."""
+    status, text = answer(t, method, path, body, headers)
     t.require("saved", f"{method} {path} succeeds", status < 300, status=status, text=text[:300].decode())
-    return bytes(text)
+    return text
 
 
 def lines(t: Any, draft: str = "") -> list[bytes]:
@@ -47,17 +55,17 @@ def closure(t: Any, text: bytes) -> list[bytes]:
     return sorted(done.stdout.splitlines())
 
 
-def during(t: Any, fault: Callable[[Any], None], work: Callable[[], Any]) -> Any:
+def during(t: Any, fault: Callable[[Any, Any], None], work: Callable[[], Any]) -> Any:
     """What `work` gives, with the fault striking at about the same time."""
     victim = t.victim()
     with ThreadPoolExecutor() as pool:
         result = pool.submit(work)
         t.linger(0.4)
-        fault(victim)
+        fault(t, victim)
         return result.result()
 
 
-def life_of_a_draft(t: Any, fault: Callable[[Any], None]) -> None:
+def life_of_a_draft(t: Any, fault: Callable[[Any, Any], None]) -> None:
     """Its two batches imply something only together, and its base moves before it is published."""
     name = f"draft-{next(_numbers)}"
     batches = {
@@ -84,30 +92,33 @@ def life_of_a_draft(t: Any, fault: Callable[[Any], None]) -> None:
     t.progress.export(t.others())
 
 
-def crashes(t: Any) -> None:
-    def fault(victim: Any) -> None:
-        t.strike("crash", victim)
-        victim.kill()
-        t.linger(1)
-        victim.start()
+def crash(t: Any, victim: Any) -> None:
+    t.strike("crash", victim)
+    victim.kill()
+    t.linger(1)
+    victim.start()
 
-    life_of_a_draft(t, fault)
+
+def lose_disk(t: Any, victim: Any) -> None:
+    t.strike("empty disk", victim)
+    victim.kill()
+    victim.wipe()
+    victim.start()
+
+
+def pause(t: Any, victim: Any) -> None:
+    t.strike("pause", victim)
+    with t.paused(victim):
+        t.notice(victim)
+
+
+def crashes(t: Any) -> None:
+    life_of_a_draft(t, crash)
 
 
 def lost_disks(t: Any) -> None:
-    def fault(victim: Any) -> None:
-        t.strike("empty disk", victim)
-        victim.kill()
-        victim.wipe()
-        victim.start()
-
-    life_of_a_draft(t, fault)
+    life_of_a_draft(t, lose_disk)
 
 
 def pauses(t: Any) -> None:
-    def fault(victim: Any) -> None:
-        t.strike("pause", victim)
-        with t.paused(victim):
-            t.notice(victim)
-
-    life_of_a_draft(t, fault)
+    life_of_a_draft(t, pause)
