@@ -36,7 +36,7 @@ def values(t: Any, pattern: str) -> list[str]:
 def begin(t: Any) -> None:
     t.begin()
     t.read_records()
-    t.cluster.replaced = True
+    t.progress = t.aside("rivals")
     ask(t, "PUT", "/admin/shapes", SHAPES, {"Content-Type": "text/turtle"})
     update(t, "counter", "INSERT DATA { <x:counter> <x:cell> [ <x:count> 0 ] }")
 

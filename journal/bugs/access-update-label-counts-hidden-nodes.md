@@ -6,8 +6,10 @@
 
 **Cause.** An update numbered its new nodes through all graphs, as files once did.
 
-**Fix.** Nodes that are in the same set of graphs have a series of numbers to themselves. Whoever sees one node of a series sees all of them.
-To go by a node's first graph would still tell the count through a node that two graphs share. The series of such a node does differ from that of either graph: no label can depend on each of two graphs alone.
+**Fix.** As in a file, a node's label comes from the label in the text, and nodes without one are numbered in each graph apart. Only a node with a label can be in two graphs.
+
+Our first fix gave a series of numbers to each set of graphs. An independent test showed that this is worse: the labels of a study's visits then sorted the donors by the hidden graph of their diagnosis.
+To go by a node's first graph would tell that graph's count. If a template puts a node into several graphs, its number still counts the solutions, since no label can depend on each of two graphs alone.
 An update that release 0.4 saved keeps its numbers, both for a retry and for the checks of its draft.
 
 **Test.** `the_labels_that_an_update_gives_in_one_graph_do_not_depend_on_its_other_graphs` in `cli/tests/drafts/blank_nodes.rs`.

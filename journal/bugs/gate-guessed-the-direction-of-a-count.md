@@ -10,6 +10,9 @@
 A changed number is old only if no further condition holds, and the number has come nearer to each unchanged limit from the same side.
 A number is followed from its group through a short list of operators. Through any other, each change is new.
 
+An independent test of the first version passed a count that broke no limit, while the test that held was about another spelling of that count. So a number must be beyond a limit to get better,
+and nothing is excused unless every count and sum of the query is selected and followed.
+
 We did not compare distances. A draft could then raise 3 donors to 8, if it also raised the limit from 1 to 7.
 
 **Cost.** Each violation evaluates its conditions again.

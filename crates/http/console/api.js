@@ -41,9 +41,9 @@ export async function request(path, options = {}) {
 export const get = async (path, options) => (await request(path, options)).json();
 
 /** A browser sends a request again by itself if the connection closes. That must not start again a run that has been cancelled. */
-export async function send(method, path) {
-  return get(path, { method, headers: method === "POST" ? { "Tessera-Last-Cancellation": await get("runs/last-cancellation") } : {} });
-}
+const lastCancellation = async (signal) => ({ "Tessera-Last-Cancellation": await get("runs/last-cancellation", { signal }) });
+
+export const send = async (method, path) => get(path, { method, headers: method === "POST" ? await lastCancellation() : {} });
 
 /** The parameter that names a version, or a draft if `version` is a name. */
 export const pinned = (version) => (typeof version === "string" ? { draft: version } : { version });
@@ -110,7 +110,7 @@ export const freshName = (kind) => `${kind}-${crypto.getRandomValues(new BigUint
 /** Answers once a version holds the update, or failing that, with the batch that is only saved. */
 export async function update(text, parameters = {}, { batch = freshName("update"), signal } = {}) {
   // A browser sends a request again by itself if the connection closes. With an id, it takes effect only once.
-  const headers = { "Tessera-Batch": batch };
+  const headers = { "Tessera-Batch": batch, ...(await lastCancellation(signal)) };
   return (await request("sparql", { method: "POST", headers, signal, body: new URLSearchParams({ update: text, ...parameters }) })).json();
 }
 

@@ -49,7 +49,10 @@ async fn endpoint(
     let mut parameters = Parameters::read(&head, body).await?;
     if let Some(text) = parameters.update.take() {
         return match head.method {
-            Method::POST => update(&node, &reads, &head, text, parameters).await,
+            Method::POST => {
+                crate::turn::from_now_on(&node, Box::pin(update(&node, &reads, &head, text, parameters)))
+                    .await
+            }
             _ => Err(Problem::bad_request("an update must be a POST")),
         };
     }

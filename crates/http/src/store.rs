@@ -84,6 +84,16 @@ pub(crate) async fn write(
     head: Parts,
     body: Body,
 ) -> Result<Response, Problem> {
+    crate::turn::from_now_on(&node.clone(), Box::pin(change(node, reads, target, head, body))).await
+}
+
+async fn change(
+    node: Arc<Node>,
+    reads: Arc<Reads>,
+    target: WriteOptions,
+    head: Parts,
+    body: Body,
+) -> Result<Response, Problem> {
     let format = Format::from_media_type(header(&head, CONTENT_TYPE));
     let has_quads = matches!(format, Some(Format::NQuads | Format::TriG | Format::JsonLd));
     let is_dataset =

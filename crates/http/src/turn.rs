@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use tessera_api::{CANCELLATION_HEADER, TURN_HEADER};
-use tessera_consensus::{Turn, after_cancellation, in_turn};
+use tessera_consensus::{Turn, after_cancellation, in_turn, last_cancellation};
 use tessera_node::Node;
 
 use crate::Problem;
@@ -27,4 +27,18 @@ pub(crate) async fn keep(request: Request, next: Next) -> Result<Response, Probl
     let turn = request.headers().get(TURN_HEADER).map(|text| read(text).ok_or_else(invalid)).transpose()?;
     let seen = number_in(request.headers(), CANCELLATION_HEADER)?;
     Ok(in_turn(turn, after_cancellation(seen, next.run(request))).await)
+}
+
+/// For `work` that may start a run long after its request came. If the client has named no cancellation, this try counts as its first.
+pub(crate) async fn from_now_on<T>(
+    node: &Node,
+    work: impl Future<Output = Result<T, Problem>>,
+) -> Result<T, Problem> {
+    match last_cancellation() {
+        Some(_) => work.await,
+        None => {
+            let seen = node.consensus.read().await?.cancellations.last;
+            after_cancellation(Some(seen), work).await
+        }
+    }
 }

@@ -58,6 +58,6 @@ impl Amount {
         let is_nearer = |limit: f64| (limit <= now && now < before) || (before < now && now <= limit);
         let is_old =
             |limit: &(_, String)| earlier.limits.contains(limit) && limit.1.parse().is_ok_and(is_nearer);
-        self.limits.iter().all(is_old).then(|| (now - before).abs())
+        (!self.limits.is_empty() && self.limits.iter().all(is_old)).then(|| (now - before).abs())
     }
 }

@@ -96,7 +96,7 @@ fn the_labels_that_an_update_gives_in_one_graph_do_not_depend_on_its_other_graph
         let updates = [
             format!("INSERT DATA {{ {cases} GRAPH :study {{ [] a :Sum }} }}"),
             format!(
-                "INSERT DATA {{ {cases} GRAPH :hidden {{ _:b a :Case }} GRAPH :study {{ _:b a :Sum }} }}"
+                "INSERT DATA {{ {cases} GRAPH :hidden{hidden} {{ _:b a :Case }} GRAPH :study {{ _:b a :Sum }} }}"
             ),
             format!("INSERT DATA {{ {cases} }}; INSERT DATA {{ [] a :Sum }}"),
             format!(

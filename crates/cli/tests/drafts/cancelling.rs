@@ -1,5 +1,8 @@
 //! No try of a command undoes a cancellation that came after the command began.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
 use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
 
 use crate::{Site, TESSERA};
@@ -49,6 +52,26 @@ fn a_command_that_waits_for_a_cancelled_run_does_not_start_it_again() {
         command.kill().unwrap();
         assert!(!command.wait().unwrap().success() && !is_running(), "{words:?}");
     }
+}
+
+#[test]
+fn nor_does_a_plain_write_that_came_before_the_cancellation() {
+    let site = site_with_endless_runs();
+    site.update("--no-wait", "INSERT DATA { :b :p 1 }");
+    site.json("POST", "/runs");
+    let (mut socket, triple) =
+        (TcpStream::connect(&site.url(0, "")["http://".len()..]).unwrap(), "<x:c> <x:p> 1 .");
+    let head = "POST /store?default HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/turtle\r\nExpect: 100-continue";
+    write!(socket, "{head}\r\nContent-Length: {}\r\n\r\n", triple.len()).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), "HTTP/1.1 100 Continue");
+    site.ok("run --cancel", "");
+    socket.write_all(triple.as_bytes()).unwrap();
+    let answer = std::thread::spawn(move || lines.nth(1));
+    let is_running = || site.json("GET", "/status")["run"].is_u64();
+    wait_until("the write has ended or gone on", || answer.is_finished() || is_running());
+    assert!(!is_running());
+    assert_eq!(answer.join().unwrap().unwrap(), "HTTP/1.1 202 Accepted");
 }
 
 #[test]

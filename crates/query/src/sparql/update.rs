@@ -19,7 +19,7 @@ use super::chance::Made;
 use super::dataset::Dataset;
 use super::parse::{UpdateStatement, parse_update};
 use super::transfer::{delete_only_what_is_moved, has_source, nodes_to_keep, resolve_unnamed_graph};
-use super::update_rows::BatchBuilder;
+use super::update_rows::{BatchBuilder, hex_labels};
 use crate::error::Result;
 use crate::{Closure, Error, Footprint, View};
 
@@ -165,6 +165,7 @@ impl Update<'_> {
             deletes_only_unnamed: self.deletes_only_unnamed,
             step: if step == 0 { String::new() } else { format!("s{step}x") },
             blank_nodes: Default::default(),
+            hex_labels: hex_labels(self.text),
             kept: None,
             chunk: ChunkBuilder::default(),
             take,

@@ -1,9 +1,8 @@
 //! Turns the operations of an update into rows, in the order in which they take effect.
 
-use std::collections::BTreeSet;
 use std::mem::take;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use indexmap::IndexMap;
 use oxrdf::{BlankNode, Term};
 use spargebra::GraphUpdateOperation as Operation;
@@ -22,11 +21,17 @@ use crate::error::Result;
 use crate::{Closure, Error, View};
 
 const CHUNK_BYTES: usize = 4 << 20;
-/// The series of the blank nodes that are only in the unnamed graph. Up to release 0.4 it was the only one.
-const PLAIN_SERIES: u64 = 1;
 
 /// The text of each blank node of a template.
 type NewNodes<'t> = IndexMap<&'t BlankNode, Vec<u8>>;
+
+/// The labels in a `text` that look like those which the parser draws for nodes without one.
+pub(super) fn hex_labels(text: &str) -> HashSet<&str> {
+    text.split("_:")
+        .skip(1)
+        .filter_map(|rest| rest.split(|it: char| !it.is_ascii_hexdigit()).next())
+        .collect()
+}
 
 /// The batch's own node for one that a query has made, with `BNODE`.
 fn node_of_query(scope: &Scope, step: &str, term: &[u8]) -> Option<Vec<u8>> {
@@ -46,7 +51,9 @@ pub(super) struct BatchBuilder<'a> {
     /// Sets the labels of this step's blank nodes apart.
     pub step: String,
     /// How many have been made in each series. Numbering them makes a repeated request give the same content.
-    pub blank_nodes: HashMap<u64, u64>,
+    pub blank_nodes: HashMap<Option<u64>, u64>,
+    /// The [`hex_labels`] of the update.
+    pub hex_labels: HashSet<&'a str>,
     /// During a `MOVE`, the nodes of its target that are added in the place of its source's.
     pub kept: Option<Relabelling>,
     pub chunk: ChunkBuilder,
@@ -158,29 +165,32 @@ impl BatchBuilder<'_> {
         waiting.into_iter().try_for_each(&mut self.take)
     }
 
-    /// The new nodes that `template` makes of `solution`. Those that are in the same graphs have a *series* of numbers to themselves, so
-    /// no label tells of nodes that its reader cannot see.
+    /// The new nodes that `template` makes of `solution`. So that no label tells of a graph that its reader cannot see, there is a *series* of
+    /// numbers for each label in the text, and for the unlabelled nodes of each graph.
     fn new_nodes<'t>(&mut self, template: &'t [QuadPattern], solution: Solution) -> NewNodes<'t> {
-        let mut graphs = IndexMap::<_, BTreeSet<u64>>::new();
+        let mut sole_graphs = IndexMap::new();
         for QuadPattern { subject, object, graph_name, .. } in template {
             for place in [subject, object] {
-                let TermPattern::BlankNode(node) = place else { continue };
-                let graph = match graph_name {
-                    GraphNamePattern::DefaultGraph => None,
-                    GraphNamePattern::NamedNode(iri) => Some(to_text(iri)),
-                    GraphNamePattern::Variable(variable) => solution(variable),
-                };
-                let hash = graph.filter(|_| self.setting.numbers_by_graph).map(|it| xxh3_64(&it));
-                graphs.entry(node).or_default().insert(hash.unwrap_or(PLAIN_SERIES));
+                if let TermPattern::BlankNode(node) = place {
+                    sole_graphs.entry(node).or_insert(Some(graph_name)).take_if(|it| *it != graph_name);
+                }
             }
         }
-        let label = |(node, graphs): (_, BTreeSet<u64>)| {
-            let (step, series) = (&self.step, graphs.into_iter().fold(0, u64::wrapping_add));
+        let label = |(node, graph): (&'t BlankNode, Option<&GraphNamePattern>)| {
+            let is_labelled = node.as_ref().unique_id().is_none() || self.hex_labels.contains(node.as_str());
+            let written = if is_labelled { node.as_str().as_bytes() } else { b"" };
+            let graph = match graph {
+                Some(GraphNamePattern::Variable(variable)) => solution(variable),
+                Some(GraphNamePattern::NamedNode(iri)) if !is_labelled => Some(to_text(iri)),
+                _ => None,
+            };
+            let name = [written, &graph.unwrap_or_default()].concat();
+            let series = (self.setting.numbers_by_graph && !name.is_empty()).then(|| xxh3_64(&name));
             let number = self.blank_nodes.entry(series).and_modify(|it| *it += 1).or_insert(1);
-            let series = if series == PLAIN_SERIES { String::new() } else { format!("g{series:x}n") };
-            (node, self.scope.label(format!("{step}{series}{number}").as_bytes()))
+            let series = series.map(|it| format!("g{it:x}n")).unwrap_or_default();
+            (node, self.scope.label(format!("{}{series}{number}", self.step).as_bytes()))
         };
-        graphs.into_iter().map(label).collect()
+        sole_graphs.into_iter().map(label).collect()
     }
 
     /// Puts in `chunk` the quads that `template` makes of `solution`, but for those with a term missing or in the wrong place.

@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 use tessera_query::View;
+use tessera_shacl::{Threads, ValidationResult};
 
 use crate::fixture::{Versions, results, shapes, threads};
 
@@ -102,6 +103,16 @@ fn turtle(pools: &[Pool]) -> String {
     pools.iter().enumerate().map(pool).collect()
 }
 
+fn new_in(later: &Threads, earlier: &Threads) -> Vec<ValidationResult> {
+    let (failing, mut new) = (later.validation().failing().unwrap(), Vec::new());
+    let mut take = |results| {
+        new.extend(results);
+        Ok(())
+    };
+    later.validation().violations_beyond((earlier.validation(), None), &failing, &mut take).unwrap();
+    new
+}
+
 #[test]
 fn a_changed_count_is_old_only_if_it_is_nearer_to_each_limit_that_it_is_beyond() {
     let mut lessened = 0;
@@ -120,13 +131,7 @@ fn a_changed_count_is_old_only_if_it_is_nearer_to_each_limit_that_it_is_beyond()
             let shapes =
                 shapes(&format!(":S sh:targetClass :Pool ; sh:sparql [ sh:select '{query}' ] .")).unwrap();
             let [earlier, later] = closures.each_ref().map(|it| threads(&shapes, it, View::Asserted));
-            let (failing, mut new) = (later.validation().failing().unwrap(), Vec::new());
-            let mut take = |results| {
-                new.extend(results);
-                Ok(())
-            };
-            later.validation().violations_beyond((earlier.validation(), None), &failing, &mut take).unwrap();
-            let lists = [results(&earlier, None), results(&later, None), new];
+            let lists = [results(&earlier, None), results(&later, None), new_in(&later, &earlier)];
             for (at, (before, now)) in before.into_iter().zip(now).enumerate() {
                 let node = format!("<http://e/{at}>");
                 let found = lists.each_ref().map(|all| all.iter().filter(|it| it.focus_node == node).count());
@@ -147,4 +152,26 @@ fn a_changed_count_is_old_only_if_it_is_nearer_to_each_limit_that_it_is_beyond()
         }
     }
     assert!(lessened > 500, "{lessened}");
+}
+
+#[test]
+fn no_change_is_old_if_the_violation_may_rest_on_another_number() {
+    let mut versions = Versions::new("rdfs", 8);
+    let closures = [2, 4].map(|count| versions.change("", &turtle(&[Pool(count, [0; 2])])));
+    let group = |selected: &str, more: &str| {
+        format!("SELECT $this {selected} {{ $this <http://e/donor> ?d {more} }} GROUP BY $this")
+    };
+    let counted = group("(COUNT(?d) AS ?n)", "");
+    for query in [
+        format!("{counted} HAVING(COUNT(?d) = 0 || COUNT(DISTINCT ?d) > 1)"),
+        format!("{counted} HAVING(COUNT(?d) > 0 && COUNT(*) < 5)"),
+        format!("{counted} HAVING(COUNT(?d) = 0 || MAX(?d) > 0)"),
+        group("(COUNT(?d) AS ?n)", &format!("{{ {} }} FILTER(?all < 5)", group("(COUNT(*) AS ?all)", ""))),
+        format!("SELECT $this ?n {{ {{ {counted} }} {{ {} HAVING(COUNT(*) < 5) }} }}", group("", "")),
+    ] {
+        let shapes =
+            shapes(&format!(":S sh:targetClass :Pool ; sh:sparql [ sh:select '{query}' ] .")).unwrap();
+        let [two, four] = closures.each_ref().map(|it| threads(&shapes, it, View::Asserted));
+        assert_eq!([new_in(&two, &four).len(), new_in(&four, &two).len()], [1, 1], "{query}");
+    }
 }

@@ -28,14 +28,20 @@ pub fn is_condition(variable: &Variable) -> bool {
     variable.as_str().starts_with(MARK)
 }
 
-/// Gives the amounts of a query. If there are any, its `pattern` comes to select their conditions.
+/// Gives the amounts of a query, unless it has other counts or sums too. If it gives any, its `pattern` comes to select their conditions.
 pub(super) fn select_conditions(pattern: &mut GraphPattern) -> Vec<SelectedAmount> {
     let mut extended = pattern.clone();
     let mut amounts = amounts_of(&mut extended, &mut Vec::new());
     amounts.retain(|it| !it.names.is_empty() && (it.is_untested_count || !it.limits.is_empty()));
-    if !amounts.is_empty() {
-        *pattern = extended;
+    let all = Subtree::Pattern(pattern).descendants().flat_map(|(part, _)| match part {
+        Subtree::Pattern(GraphPattern::Group { aggregates, .. }) => &aggregates[..],
+        _ => &[],
+    });
+    // A count that is out of sight may get worse as these get better.
+    if amounts.is_empty() || amounts.len() < all.filter_map(SelectedAmount::of).count() {
+        return Vec::new();
     }
+    *pattern = extended;
     amounts
 }
 
