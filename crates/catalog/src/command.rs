@@ -195,8 +195,8 @@ pub enum Command {
     /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
     /// If there are followers, waiting changes that may delete get a version of their own before it.
     Purge { at_ms: u64, drop_tags: bool },
-    /// Somebody has asked for the latest changes.
-    NoteFollowers { followers: crate::Followers },
+    /// Somebody has asked for the latest changes, which count as followed until then.
+    NoteFollowers { until_ms: u64 },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.

@@ -21,7 +21,7 @@ impl Catalog {
             reports: _, datasets: _,
             // A restore goes without these too, and they quote no data.
             revision: _, term: _, copies: _, nodes: _, next_node: _, removed_disks: _, left_addresses: _, archive: _, edition: _,
-            outdated_through: _, files: _, layouts: _, missing_copies: _, broken_versions: _, named_until: _, followers: _, grace_ms: _, pending_bytes: _,
+            outdated_through: _, files: _, layouts: _, missing_copies: _, broken_versions: _, named_until: _, followers: _, pending_bytes: _,
             next_job: _, skipped_jobs: _, effects: _, access_changes: _, last_run: _, draft_changes: _, discarded_requests: _, cancellations: _,
             last_block: _, last_purge_of_drafts: _, restored_drafts: _,
             // Work in progress, which a purge ends or waits for.

@@ -133,7 +133,7 @@ impl Catalog {
         self.unstage_datasets(Some(version), at_ms);
         self.named_until.retain(|_, until_ms| *until_ms > at_ms);
         self.main.has_old_labels = false;
-        self.grace_ms = if self.changes_kept_ms > 0 { self.followers.grace_ms(at_ms) } else { 0 };
+        self.followers.await_latest = self.changes_kept_ms > 0 && self.followers.are_there(at_ms);
         version
     }
 }

@@ -116,9 +116,6 @@ pub struct Catalog {
     /// What is known of the requests for changes.
     #[serde(default)]
     pub followers: crate::Followers,
-    /// How long after the latest version was published a purge may begin its rebuild, for their sake.
-    #[serde(default)]
-    pub grace_ms: u64,
     /// The graphs that change only by publishing a draft.
     #[serde(default)]
     pub protection: Arc<crate::Protection>,
@@ -356,7 +353,7 @@ impl Catalog {
             C::Protect { patterns, at_ms } => self.protect(patterns, *at_ms)?,
             C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,
             C::Purge { at_ms, .. } => return self.accept_purge(*at_ms).map(Outcome::Run),
-            C::NoteFollowers { followers } => self.followers = self.followers.with(*followers),
+            C::NoteFollowers { until_ms } => self.followers.note(*until_ms),
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }

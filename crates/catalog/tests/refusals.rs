@@ -780,20 +780,16 @@ fn finish_run(catalog: &mut Catalog) {
 
 const PURGE: Command = Purge { at_ms: 0, drop_tags: false };
 
-fn follow(catalog: &mut Catalog, polls: bool) {
-    catalog.apply(&NoteFollowers { followers: catalog.followers.renewal(0, polls).unwrap() }).unwrap();
-}
+const FOLLOW: Command = NoteFollowers { until_ms: 1 };
 
 #[test]
 fn a_version_has_its_grace_from_the_requests_before_it() {
     let mut catalog = running();
     finish_run(&mut catalog);
-    for (polls, before_ms, after_ms) in [(false, 0, 5_000), (true, 5_000, 30_000)] {
-        follow(&mut catalog, polls);
-        assert_eq!((catalog.grace_ms, catalog.followers.renewal(60_000, polls)), (before_ms, None));
-        publish_another(&mut catalog);
-        assert_eq!(catalog.grace_ms, after_ms);
-    }
+    catalog.apply(&FOLLOW).unwrap();
+    assert!(!catalog.followers.await_latest);
+    publish_another(&mut catalog);
+    assert!(catalog.followers.await_latest);
 }
 
 #[test]
@@ -822,7 +818,7 @@ fn a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers() {
             finish_run(&mut catalog);
             let withdraw = Withdraw { batch: "a".into(), along: Vec::new(), if_match: None };
             let change = if withdraws { withdraw } else { save(1, "b", &[0, 1, 2]) };
-            is_followed.then(|| follow(&mut catalog, false));
+            is_followed.then(|| catalog.apply(&FOLLOW).unwrap());
             for command in [change, StartRun { rebuild: false, at_ms: 0 }, PURGE, end] {
                 catalog.apply(&command).unwrap();
             }

@@ -103,14 +103,13 @@ async fn changes(
 
 /// Tells purges of a request for the changes up to `version`, unless it only looks back.
 async fn note_follower(node: &Node, version: &str, wait: Option<Duration>) -> Result<(), Problem> {
-    let (catalog, polls) = (node.catalog().await?, version == "latest" && wait.is_none());
-    let follows =
-        polls || wait.is_some() || version.parse().is_ok_and(|it: u64| it >= catalog.latest().version);
+    let catalog = node.catalog().await?;
+    let is_latest =
+        version == "latest" || version.parse().is_ok_and(|it: u64| it >= catalog.latest().version);
     let end_ms = now_ms() + wait.unwrap_or_default().as_millis() as u64;
-    if let Some(followers) = catalog.followers.renewal(end_ms, polls).filter(|_| follows) {
+    if let Some(until_ms) = catalog.followers.renewal(end_ms).filter(|_| is_latest || wait.is_some()) {
         let consensus = node.consensus.clone();
-        let noted =
-            tokio::spawn(async move { consensus.propose(Command::NoteFollowers { followers }).await });
+        let noted = tokio::spawn(async move { consensus.propose(Command::NoteFollowers { until_ms }).await });
         _ = timeout(NOTING_TIME_MAX, noted).await;
     }
     Ok(())

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,8 +20,8 @@ use tessera_catalog::{
     Batch, Catalog, Command, NewChunk, Purge, Purpose, Records, Remaining, RewrittenVolumes, Volume,
 };
 use tessera_failpoints::failpoint;
-use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
+use tessera_node::{Error, Node};
 use tessera_rdf::{Chunk, Removals};
 
 use crate::Uploads;
@@ -38,26 +38,13 @@ const HASHES_PER_COMMAND_MAX: usize = 1000;
 pub(crate) async fn keep_rewriting(uploads: Arc<Uploads>) {
     let consensus = &uploads.node.consensus;
     let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
-    // When this process first saw the latest version. Its record has the time of another node's clock.
-    let mut seen = (0, Instant::now());
-    let mut first_seen = |catalog: &Catalog| {
-        if catalog.is_created() && catalog.latest().version != seen.0 {
-            seen = (catalog.latest().version, Instant::now());
-        }
-        seen.1
-    };
     loop {
-        let is_due = |catalog: &Arc<Catalog>| {
-            first_seen(catalog);
-            catalog.purge_to_rewrite().is_some()
-        };
-        _ = catalogs.wait_for(is_due).await;
+        _ = catalogs.wait_for(|catalog| catalog.purge_to_rewrite().is_some()).await;
         _ = leadership.wait_for(Option::is_some).await;
         let catalog = consensus.local();
         let Some(purge) = catalog.purge_to_rewrite() else { continue };
-        let grace_end = first_seen(&catalog) + Duration::from_millis(catalog.grace_ms);
         let rewritten = tokio::select! {
-            rewritten = rewrite(&uploads, &catalog, purge, grace_end) => rewritten,
+            rewritten = rewrite(&uploads, &catalog, purge) => rewritten,
             () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
             () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
         };
@@ -97,16 +84,20 @@ enum Left {
     ToPack(Stored, Bytes),
 }
 
-async fn rewrite(
-    uploads: &Uploads,
-    catalog: &Catalog,
-    purge: &Purge,
-    grace_end: Instant,
-) -> Result<(), Error> {
-    if let Some(left) = grace_end.checked_duration_since(Instant::now()) {
+/// Waits until the latest version has had its grace. A new leader goes on with the same wait.
+async fn wait_for_followers(node: &Node, catalog: &Catalog) -> Result<(), Error> {
+    if let Some(published_ms) = catalog.latest().published_ms.filter(|_| catalog.followers.await_latest)
+        && let age = Duration::from_millis(node.agreed_ms().await?.saturating_sub(published_ms))
+        && let Some(left) = node.config.purge_grace.checked_sub(age)
+    {
         tracing::info!(?left, "the purge waits for followers to read the latest version");
         tokio::time::sleep(left).await;
     }
+    Ok(())
+}
+
+async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+    wait_for_followers(&uploads.node, catalog).await?;
     if purge.found.is_some_and(|found| found < catalog.latest().version) {
         let mut catalogs = uploads.node.consensus.watch();
         _ = tokio::time::timeout(RECORDING_TIME_MAX, catalogs.wait_for(|it| it.next_step().is_none())).await;

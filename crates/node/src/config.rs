@@ -48,6 +48,8 @@ pub struct Config {
     pub gone_after: Duration,
     /// How long a version stays after a request has named it.
     pub keep_named: Duration,
+    /// How long a purge leaves followers to read the latest version.
+    pub purge_grace: Duration,
     /// How long a file stays after it has ceased to be needed.
     pub collect_after: Duration,
     /// About how many records of batches or versions are sealed into one volume.

@@ -28,9 +28,7 @@ pub async fn request(world: World) {
         world.idle(200).await;
         // The followers are long gone at the later time.
         let at_ms = if world.state().catalog.revision.is_multiple_of(2) { 0 } else { u64::from(u32::MAX) };
-        if let Some(followers) = { world.state().catalog.followers.renewal(0, false) } {
-            world.propose(Command::NoteFollowers { followers }).await;
-        }
+        world.propose(Command::NoteFollowers { until_ms: 1 }).await;
         world.propose(Command::Purge { at_ms, drop_tags: false }).await;
     }
 }

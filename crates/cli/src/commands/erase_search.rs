@@ -31,19 +31,25 @@ pub struct Found {
 
 /// An alias from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
 pub fn search(client: &Client, terms: &[String], unclear: Option<Unclear>) -> anyhow::Result<Found> {
-    let (mut live, names) = (mentions(client, terms, unclear)?, client.drafts()?);
+    let (names, mut live) = (client.drafts()?, mentions(client, terms, unclear)?);
+    tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
     loop {
         wanted.extend(live.terms.iter().filter(|term| fits_a_request(term)).cloned());
         let (asked, mut drafts) = (Vec::from_iter(wanted.clone()), Vec::new());
         for Draft { draft: name, .. } in &names {
-            let client = client.in_draft(name)?;
-            let run = super::run::publish(&client, false, &Progress::start(), |_| {});
-            let found = run.and_then(|_| mentions(&client, &asked, unclear)).with_context(|| {
+            let draft = client.in_draft(name)?;
+            let run = super::run::publish(&draft, false, &Progress::start(), |_| {});
+            let found = run.and_then(|_| mentions(&draft, &asked, unclear));
+            if found.is_err() && client.drafts()?.iter().all(|it| it.draft != *name) {
+                // What it brought may be live now.
+                return search(client, terms, unclear);
+            }
+            let found = found.with_context(|| {
                 format!("nothing was erased, as draft {name} cannot be searched. Try again, or discard it")
             })?;
             wanted.extend(found.terms.iter().filter(|term| fits_a_request(term)).cloned());
-            drafts.push((client, found));
+            drafts.push((draft, found));
         }
         if wanted.len() > asked.len() {
             let unknown = live.unknown;

@@ -110,6 +110,9 @@ pub struct Args {
     /// How long a version stays after a read has named it
     #[arg(long, env = "TESSERA_KEEP_NAMED", value_name = "TIME", default_value = "10m", value_parser = parse_duration)]
     keep_named: Duration,
+    /// How long a purge leaves followers of the changes to read the latest version
+    #[arg(long, env = "TESSERA_PURGE_GRACE", value_name = "TIME", default_value = "30s", value_parser = parse_duration)]
+    purge_grace: Duration,
     /// How long a file stays after it has ceased to be needed, unless the disk is short of room
     #[arg(long, env = "TESSERA_COLLECT_AFTER", value_name = "TIME", default_value = "2s", value_parser = parse_duration)]
     collect_after: Duration,
@@ -268,6 +271,7 @@ impl Args {
             disk_reserve_bytes: self.disk_reserve,
             gone_after: self.gone_after,
             keep_named: self.keep_named,
+            purge_grace: self.purge_grace,
             collect_after: self.collect_after,
             volume_records: self.volume_records.get().into(),
             grid_from: self.grid_from,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::TESSERA;
@@ -213,4 +214,20 @@ fn a_name_that_stays_inside_a_longer_text_is_not_called_erased() {
     }
     assert_ends(&cluster, &["<x:donor-0>"], 2, "spelt out in \"see x:donor-0.\"");
     assert_ends(&cluster, &["--grace", "0s", "<x:donor-0>", "\"see x:donor-0.\""], 0, "erased:");
+}
+
+#[test]
+fn a_draft_that_is_published_during_the_search_is_erased_from_too() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["update", "INSERT DATA { <x:ada> <x:bed> 1 }"]);
+    cluster.tessera(&["update", "--draft", "d", "INSERT DATA { <x:ada> <x:bed> 2 . <x:bob> <x:bed> 3 }"]);
+    let mut erase = cluster.command(&["erase", "--yes", "--grace", "0s", "<x:ada>"]);
+    let mut erase = erase.env("TESSERA_FAILPOINTS", "erase-before-drafts=stop@1").spawn().unwrap();
+    let process = Pid::from_child(&erase);
+    assert!(waitpid(Some(process), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
+    cluster.tessera(&["draft", "publish", "d"]);
+    kill_process(process, Signal::CONT).unwrap();
+    assert!(erase.wait().unwrap().success());
+    let export = cluster.tessera(&["export"]);
+    assert!(export.contains("x:bob") && !export.contains("x:ada"));
 }

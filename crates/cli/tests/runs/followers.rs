@@ -167,7 +167,7 @@ fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
         assert!(send(method, target, media_type, body).status < 300, "{target}");
         cluster.tessera(&["admin", "purge", "--url", &cluster.url(2, "")]);
         follower.catch_up(&cluster);
-        let late = send("GET", &format!("/versions/{}/changes?since={found}", follower.version), "", "");
+        let late = send("GET", &format!("/versions/latest/changes?since={found}"), "", "");
         assert_eq!(late.status, if deletes { 410 } else { 200 }, "{target}");
         assert!(deletes || late.text.starts_with("A "), "{late:?}");
     }
@@ -233,10 +233,11 @@ fn a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it(
     let poll = |cluster: &Cluster, since: u64| {
         retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")))
     };
-    assert_eq!(poll(&cluster, 1).text, "");
+    assert_eq!(cluster.tessera(&["diff", "--since", "1"]), "");
     let deletion = "D <x:bob> <x:gave> <x:s2> .";
     retried(|| cluster.send(0, "PUT", "/batches/fix", "application/rdf-patch", deletion));
     cluster.kill(0);
+    cluster.environment.retain(|(name, _)| name != "TESSERA_PURGE_GRACE");
     cluster.start_node(0, &[]);
     cluster.wait_ready();
     let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();

@@ -23,12 +23,13 @@ use self::ports::Ports;
 pub use self::small_disk::{Frozen, SmallDisk};
 
 /// Small nodes that tidy up promptly.
-const SETTINGS: [(&str, &str); 6] = [
+const SETTINGS: [(&str, &str); 7] = [
     ("TESSERA_WORKERS", "2"),
     ("TESSERA_MEMORY", "1GiB"),
     ("TESSERA_GONE_AFTER", "5s"),
     ("TESSERA_COLLECT_AFTER", "1s"),
     ("TESSERA_KEEP_NAMED", "0s"),
+    ("TESSERA_PURGE_GRACE", "5s"),
     ("TESSERA_SCRUB_EVERY", "1s"),
 ];
 

@@ -118,7 +118,7 @@ impl Twin {
         }
         get("/versions/latest");
         get("/graphs?limit=1");
-        get(&format!("/versions/{version}/changes?since={}", version.saturating_sub(5)));
+        get(&format!("/versions/latest/changes?since={}", version.saturating_sub(5)));
         GRAPHS.iter().for_each(|graph| _ = get(&format!("/store?graph={graph}")));
         let closure = get("/versions/latest/triples");
         let facts = BTreeSet::from_iter(closure.lines().chain(["<x:hidden> <x:p> <x:t0> ."]));
