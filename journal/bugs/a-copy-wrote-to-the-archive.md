@@ -12,7 +12,7 @@ Either sign alone was too weak. Copies of virtual machines keep their addresses,
 A copy with the original's addresses that starts while the original is down still gets the archive: that is just a restart.
 
 An independent test found two more cases. An archive of 0.4 has no claim, so a rehearsed upgrade took it; the addresses that the members had before now stand in.
-And a copy that can call the original replaces its nodes as they restart. That is open: it looks just like a node that has moved.
+And a copy that can call the original [replaced its nodes as they restarted](a-copy-replaced-its-original.md).
 
 **Test.** `cli/tests/backup/clones.rs`.
 

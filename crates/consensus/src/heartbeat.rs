@@ -8,6 +8,7 @@ use tessera_catalog::NodeId;
 
 use crate::recovery::{Epoch, InstanceId};
 use crate::replica::{CatchUp, Position};
+use crate::site::Site;
 use crate::slow::verdict::Fitness;
 
 /// A node that has heard from no leader for this long stops saying that it is ready, and turns readers away.
@@ -25,6 +26,7 @@ pub struct Leader {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub leader: Leader,
+    pub site: Site,
     pub news: CatchUp,
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,

@@ -24,6 +24,9 @@ pub struct Identity {
     pub promised: Epoch,
     /// Where the voters last were, in case the seeds are no more.
     pub voters: Vec<String>,
+    /// The address at which it has last followed a leader, and the number of that leader's [site](crate::site).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<(String, u64)>,
 }
 
 impl Identity {

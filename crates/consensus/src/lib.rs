@@ -49,6 +49,7 @@ mod relay;
 mod replica;
 mod scrub;
 mod seeds;
+mod site;
 mod slow;
 mod start;
 mod state;

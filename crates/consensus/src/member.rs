@@ -23,7 +23,9 @@ impl Request for Heartbeat {
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let reach = node.reach_of(&self.leader);
+        node.0.site.lock().check(&self.site).inspect_err(|_| node.note_stranger(&self.leader.address))?;
         node.follow(self.leader.clone()).await?;
+        node.0.site.lock().follow(&self.site);
         *node.0.pushed_at.lock() = Some(Instant::now());
         *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
@@ -190,7 +192,8 @@ impl Consensus {
         let membership = self.0.copy.borrow().replica.membership.clone();
         let voters: Vec<_> = membership.membership().nodes().map(|(_, it)| it.address.clone()).collect();
         if !voters.is_empty() {
-            self.remember(|identity| identity.voters = voters).await.ok();
+            let site = self.0.site.lock().chosen.map(|number| (self.0.profile.address.clone(), number));
+            self.remember(|identity| (identity.voters, identity.site) = (voters, site)).await.ok();
         }
     }
 

@@ -25,6 +25,7 @@ use crate::recovery::Probe;
 use crate::relay::Relay;
 use crate::scrub::Scrub;
 use crate::seeds::{Identify, ListMembers};
+use crate::site::Site;
 use crate::slow::link::Echo;
 use crate::state::{Consensus, Shared};
 use crate::system::{blocking, random};
@@ -57,6 +58,8 @@ impl Consensus {
             incarnation: random(),
         };
         let node = Self(Arc::new(Shared {
+            site: Site::new(&config, &identity).into(),
+            stranger: Default::default(),
             config,
             profile,
             network,

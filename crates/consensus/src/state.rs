@@ -22,6 +22,7 @@ use crate::raft::earlier::InstanceLogs;
 use crate::read::{Committed, SharedRead};
 use crate::recovery::{Epoch, InstanceId, Rank};
 use crate::replica::{Applied, CatchUp, Position};
+use crate::site::Site;
 use crate::slow::verdict::Fitness;
 use crate::system::blocking;
 use crate::turns::Turns;
@@ -55,6 +56,9 @@ pub(crate) struct Shared {
     pub saving_identity: tokio::sync::Mutex<()>,
     /// Whether the seeds, or an operator, have confirmed to this process that its cluster is the one that was meant.
     pub is_confirmed: AtomicBool,
+    pub site: Mutex<Site>,
+    /// The last node of another site that it has met, and when.
+    pub stranger: Mutex<Option<(String, Instant)>>,
     /// Whether a catalog has ever had this process as a member.
     pub has_joined: AtomicBool,
     /// Whether this process has left its group for good, since the history has forked.

@@ -1,18 +1,22 @@
-//! Clusters that are started from copies of the disks of one that has an archive.
+//! Clusters that are started from copies of the disks of another.
 
 use std::process::Command;
 
-use tessera_testkit::cluster::{Cluster, wait_until};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::archive::{archiving, assert_restores_alike, catch_up};
 use crate::{MISTAKE, TESSERA, save};
+
+fn copy_disk(from: &Cluster, to: &Cluster, node: usize) {
+    assert!(Command::new("cp").arg("-a").args([from.data(node), to.data(node)]).status().unwrap().success());
+}
 
 /// Stops the original, and starts a copy at another address.
 fn copy_of(original: &mut Cluster) -> Cluster {
     catch_up(original);
     original.kill(0);
     let mut copy = Cluster::stopped(TESSERA, 1);
-    assert!(Command::new("cp").arg("-a").args([original.data(0), copy.data(0)]).status().unwrap().success());
+    copy_disk(original, &copy, 0);
     copy.start_all();
     save(&copy, "of-the-copy", MISTAKE);
     copy.tessera(&["run"]);
@@ -54,4 +58,39 @@ fn a_cluster_that_has_moved_keeps_its_archive_once_an_operator_says_so() {
     moved.tessera(&["admin", "archive", &place]);
     catch_up(&moved);
     assert_restores_alike(&moved, &place);
+}
+
+/// The fourth disk is not copied, so the copy needs an override, outranks the original, and keeps calling that node.
+#[test]
+fn a_copy_with_its_own_seeds_stays_apart_however_its_original_restarts() {
+    let (mut original, mut copy) = (Cluster::start(TESSERA, 4), Cluster::stopped(TESSERA, 3));
+    (0..4).for_each(|node| original.kill(node));
+    (0..3).for_each(|node| copy_disk(&original, &copy, node));
+    [0, 3].into_iter().for_each(|node| original.start_node(node, &[]));
+    copy.start_all();
+    wait_until("the copy does not count the original's node", || {
+        let answer = copy.get(1, "/readyz");
+        assert_ne!(answer.status, 200);
+        answer.text.contains(&format!("voters ({})", original.address(3)))
+            && answer.text.contains("in common")
+    });
+    copy.tessera(&["admin", "recover", "--accept-data-loss"]);
+    copy.wait_ready();
+    save(&copy, "of-the-copy", MISTAKE);
+    original.start_all();
+    for node in [0, 3] {
+        original.wait_ready();
+        original.kill(node);
+        if node == 3 {
+            std::fs::remove_dir_all(original.data(node)).unwrap();
+        }
+        retried(|| original.put_batch(1, &format!("before-{node}"), ""));
+        original.start_all();
+    }
+    original.wait_ready();
+    let statuses = |cluster: &Cluster, node| {
+        ["of-the-copy", "before-3"].map(|id| retried(|| cluster.get(node, &format!("/batches/{id}"))).status)
+    };
+    (0..4).for_each(|node| assert_eq!(statuses(&original, node), [404, 200]));
+    (0..3).for_each(|node| assert_eq!(statuses(&copy, node), [200, 404]));
 }

@@ -104,7 +104,8 @@ impl LeaderState {
 
     async fn send(&self, address: &str, news: CatchUp, limit: Duration) -> Answer {
         let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
-        let heartbeat = Heartbeat { leader: self.leader.clone(), news, quorum_silence, slow };
+        let site = self.node.0.site.lock().choose();
+        let heartbeat = Heartbeat { leader: self.leader.clone(), site, news, quorum_silence, slow };
         self.node.deliver(address, heartbeat, limit).await
     }
 

@@ -89,7 +89,12 @@ impl Consensus {
                 Some((bootstrap, slack))
             }
             Err(Wait(what)) => {
-                self.wait_for(what);
+                let advice = |other| {
+                    format!(
+                        "{what}; or --seeds in common with {other}, unless one is of a copy of the cluster"
+                    )
+                };
+                self.wait_for(self.stranger().map_or_else(|| what.clone(), advice));
                 None
             }
         }
@@ -233,6 +238,9 @@ impl Consensus {
             // Its voters may be silent because the disk is another cluster's, and then an override is no way out.
             let members = self.known_members().await;
             self.check_unclaimed(bootstrap.best.epoch.cluster, &members).await.map_err(Wait::after)?;
+            if self.stranger().is_some() {
+                self.check_seeds(&bootstrap, &members).await?;
+            }
             format!("more of the voters ({}), or {OVERRIDE}", Vec::from_iter(bootstrap.absent).join(", "))
         } else if bootstrap.missing > 0 {
             format!("{} more of the voters with their disks, or {OVERRIDE}", bootstrap.missing)

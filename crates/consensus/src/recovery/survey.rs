@@ -10,6 +10,7 @@ use tessera_catalog::Profile;
 use super::decide::{Location, Rank, Witness};
 use crate::calls::Request;
 use crate::heartbeat::Leader;
+use crate::site::{Site, of_another_site};
 use crate::state::Caller;
 use crate::{Consensus, Error};
 
@@ -22,6 +23,9 @@ pub struct Probe {
     cluster: Option<u64>,
     from: String,
     caller: Caller,
+    site: Site,
+    /// Whether the address that is called is one of the caller's seeds. Its node may name itself otherwise.
+    is_for_seed: bool,
     /// What the caller knows to be committed. A survey may be unable to reach it, so it says that when it calls.
     committed: Option<Rank>,
     /// Whether to name everyone who has called, which only a founder needs.
@@ -41,6 +45,7 @@ pub struct Observation {
     pub transfer_time: Duration,
     /// It is founding a group, and has not stalled. Another founder would undo its work.
     pub is_founding: bool,
+    site: Site,
     /// Who else is worth asking.
     others: Vec<String>,
 }
@@ -58,6 +63,14 @@ impl Request for Probe {
             // A disk with another cluster's batches would let itself be counted as a founder, and then refuse to be one.
             node.check_cluster(callers)?;
         }
+        let site = {
+            let mut site = node.0.site.lock();
+            if may_be_same(self.cluster, identity.cluster) {
+                site.check(&self.site).or_else(|error| self.is_for_seed.then_some(()).ok_or(error))?;
+                site.join(&self.site);
+            }
+            site.clone()
+        };
         let mut others = identity.voters;
         let voters = log_end.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
         others.extend(voters.map(|voter| voter.address.clone()));
@@ -105,9 +118,14 @@ impl Request for Probe {
             leader: node.recent_leader(),
             is_orphan,
             is_founding: node.0.founding.try_write().is_err(),
+            site,
             others,
         })
     }
+}
+
+fn may_be_same(cluster: Option<u64>, other: Option<u64>) -> bool {
+    cluster.zip(other).is_none_or(|(one, other)| one == other)
 }
 
 impl Consensus {
@@ -117,24 +135,37 @@ impl Consensus {
         self.0.history_progress.borrow().committed.max(led)
     }
 
-    /// Asks this node, `first`, and whoever their answers lead to. Nodes of other clusters are left out,
-    /// unless this node is of none.
+    /// Asks this node, `first`, and whoever their answers lead to. Nodes of other sites are left out, and so are those of other
+    /// clusters, unless this node is of none.
     pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Observation> {
         let cluster = self.identity().cluster;
         let probe = Probe {
             cluster,
             from: self.0.profile.address.clone(),
             caller: Caller { is_member: cluster.is_some(), has_log: self.log_end().await.is_some() },
+            site: self.0.site.lock().clone(),
+            is_for_seed: false,
             committed: self.committed_here(),
             everyone,
         };
         let mut next: BTreeSet<_> = first.into_iter().chain([probe.from.clone()]).collect();
         let (mut asked, mut observations) = (BTreeSet::new(), BTreeMap::new());
         while !next.is_empty() {
-            let answers = join_all(next.iter().map(|to| self.call(to, probe.clone(), PROBE_TIME_MAX))).await;
+            let site = self.0.site.lock().clone();
+            let answers = join_all(next.iter().map(|to| {
+                let is_for_seed = self.0.config.seeds.contains(to);
+                self.call(to, Probe { site: site.clone(), is_for_seed, ..probe.clone() }, PROBE_TIME_MAX)
+            }));
+            let answers = answers.await;
+            if let Some((stranger, _)) =
+                next.iter().zip(&answers).find(|(_, it)| it.as_ref().err() == Some(&of_another_site()))
+            {
+                self.note_stranger(stranger);
+            }
             asked.append(&mut next);
             for observation in answers.into_iter().flatten() {
-                if cluster.zip(observation.cluster).is_none_or(|(own, its)| own == its) {
+                if may_be_same(cluster, observation.cluster) {
+                    self.0.site.lock().join(&observation.site);
                     next.extend(observation.others.iter().filter(|other| !asked.contains(*other)).cloned());
                     // A process may answer under several addresses.
                     observations.insert(observation.profile.incarnation, observation);

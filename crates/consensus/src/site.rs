@@ -1,0 +1,87 @@
+//! Keeps a cluster apart from one that was started on copies of its disks. Both have the same number, and the copy knows the
+//! original's addresses.
+//!
+//! Invariant: a process answers the probes and heartbeats only of its own *site*. Two processes are of one site if they share a seed,
+//! if one is the other's seed, or if a third is of one site with both. A disk remembers its leader's site, but only for the
+//! address at which it has followed that leader. So a disk that is empty, moved or copied goes by its seeds alone.
+//!
+//! No node follows a leader, or counts as a witness, but through one of those two calls.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::identity::Identity;
+use crate::system::random;
+use crate::{Config, Consensus, Error};
+
+/// Every heartbeat has their hashes.
+const SEEDS_SENT_MAX: usize = 16;
+const STRANGER_NAMED_FOR: Duration = Duration::from_secs(5);
+
+/// What a process knows of its site.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Site {
+    /// The hashes of its own address and of its seeds.
+    addresses: BTreeSet<u64>,
+    /// The random numbers that stand for the site. While it has no leader, each of its processes may have drawn one.
+    numbers: BTreeSet<u64>,
+    /// The one that a leader has chosen.
+    pub chosen: Option<u64>,
+}
+
+impl Site {
+    pub fn new(config: &Config, identity: &Identity) -> Self {
+        let own = &config.address;
+        let chosen = identity.site.as_ref().filter(|(address, _)| address == own).map(|(_, number)| *number);
+        // Such a seed is another node on each machine.
+        let seeds = config.seeds.iter().filter(|seed| is_loopback(own) || !is_loopback(seed));
+        let addresses = seeds.take(SEEDS_SENT_MAX).chain([own]).map(|it| xxh3_64(it.as_bytes())).collect();
+        Self { addresses, numbers: [chosen.unwrap_or_else(random)].into(), chosen }
+    }
+
+    pub fn check(&self, other: &Self) -> Result<(), Error> {
+        let is_apart =
+            self.numbers.is_disjoint(&other.numbers) && self.addresses.is_disjoint(&other.addresses);
+        if is_apart { Err(of_another_site()) } else { Ok(()) }
+    }
+
+    /// Learns from another process of the site.
+    pub fn join(&mut self, other: &Self) {
+        self.numbers.extend(&other.numbers);
+        self.chosen = self.chosen.or(other.chosen);
+    }
+
+    /// What a leader sends.
+    pub fn choose(&mut self) -> Self {
+        self.chosen = self.chosen.or(self.numbers.first().copied());
+        self.clone()
+    }
+
+    pub fn follow(&mut self, leaders: &Self) {
+        (self.chosen, self.numbers) = (leaders.chosen, leaders.chosen.into_iter().collect());
+    }
+}
+
+pub fn of_another_site() -> Error {
+    Error::unavailable("the nodes have no seed in common")
+}
+
+fn is_loopback(address: &str) -> bool {
+    address.starts_with("localhost:") || address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
+}
+
+impl Consensus {
+    pub(crate) fn note_stranger(&self, address: &str) {
+        *self.0.stranger.lock() = Some((address.to_owned(), Instant::now()));
+    }
+
+    /// A node of another site that this one has just called, or been called by.
+    pub(crate) fn stranger(&self) -> Option<String> {
+        self.0.stranger.lock().clone().filter(|(_, at)| at.elapsed() < STRANGER_NAMED_FOR).map(|it| it.0)
+    }
+}

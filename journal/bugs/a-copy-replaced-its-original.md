@@ -1,0 +1,21 @@
+# A cluster on copied disks took over its original
+
+**Found** by an independent test of the archive. Three nodes were started on copies of production's disks, with addresses and seeds of their own. During production's next rolling restart,
+each took its original's place. Production then answered 503, and a test batch was in its archive. After a full stop, copies and originals could also found one group together.
+
+**Cause.** The seeds decided only between clusters with different numbers. A copy has the original's number, and found the original by the voters' addresses on its disk.
+
+**Fix** (`consensus/site`). A node on a disk that is empty, or that last ran at another address, deals only with the nodes that the seeds connect it to.
+Probes and heartbeats carry the hashes of the sender's address and seeds, and a random number that connected nodes share. A disk remembers its leader's number together with its own address,
+so nodes that have not moved still find each other when their seeds are out of date. The copy now becomes a cluster of its own.
+
+Other ways were thought through, and not built.
+- *Refuse the copy's `Join`.* That leaves the mixed group after a full stop.
+- *Let the copy call only its seeds.* Once it has a leader, that must call every member, and a member whose disk was not copied would follow it.
+- *Give the copy a new cluster number.* Every record and file has the old one, and a node of a cluster that has truly moved may start late.
+
+A copy that names one of the original's seeds is still taken for a node that has moved. That is how the manual says to move one, and nothing else differs.
+
+**Test.** `a_copy_with_its_own_seeds_stays_apart_however_its_original_restarts` (backup).
+
+**Cost.** Some 50 bytes in each heartbeat. Disks of 0.4 do not know their address, so at the upgrade all nodes go by their seeds alone. Nodes whose seeds do not connect them wait, and say so.
