@@ -29,8 +29,7 @@ The disks are those of a cluster that was lost before the withdrawal came, and t
 `restore` warns if `--last-seen` is above the salvage's last version.
 
 ## Chunks of an upload that the old catalog knew
-A node that has lost its records raises the alarm for chunks whose upload the catalog never opened. It could do so too for uploads that were open at a recovery.
-But every power cut during an upload leaves such chunks, byte for byte. With one damaged disk, the cluster would then stop until an operator accepts a loss that never was. That is within the promises, and the loss is not.
+This was first thought impossible, since every power cut during an upload leaves the same chunks, byte for byte. But a file is more than its bytes, and it [has been mended](bugs/an-upload-across-a-rollback.md).
 
 ## Clocks between the sides of a fork
 For rules, a change that the cluster has made since the fork wins, whatever the clocks say. For settings that would trade one wrong case for another: the side that is restored may be the later one,

@@ -234,6 +234,7 @@ impl Catalog {
             return Err(Refusal::ShortOfCopies(id));
         }
         self.files.insert(id, file);
+        self.note_recorded(job);
         Ok(())
     }
 

@@ -80,6 +80,26 @@ impl Catalog {
         job.0 >= self.next_job || self.skipped_jobs.iter().any(|skipped| skipped.contains(&job.0))
     }
 
+    /// Whether the job was writing chunks when the voters restarted, and has recorded none. If one of them has been on record all
+    /// the same, this catalog has gone back in time.
+    pub fn was_interrupted(&self, job: JobId) -> bool {
+        self.lost.interrupted_jobs.contains(&job)
+    }
+
+    pub(crate) fn note_interrupted_jobs(&mut self) {
+        for (id, job) in &self.jobs {
+            if matches!(job.purpose, Purpose::Write | Purpose::Upload | Purpose::Holding(_)) {
+                Arc::make_mut(&mut self.lost).interrupted_jobs.insert(*id);
+            }
+        }
+    }
+
+    pub(crate) fn note_recorded(&mut self, job: JobId) {
+        if self.was_interrupted(job) {
+            Arc::make_mut(&mut self.lost).interrupted_jobs.remove(&job);
+        }
+    }
+
     pub(crate) fn skip_jobs(&mut self, count: u64) -> Result<(), Refusal> {
         require(self.next_job.saturating_add(count) < 1 << 63, "ids to be left for further jobs")?;
         self.skipped_jobs.push(self.next_job..self.next_job + count);

@@ -74,6 +74,9 @@ pub struct LostHistory {
     pub(crate) closed_jobs: Vec<Range<u64>>,
     /// The jobs that were [passed over](crate::Command::PassOver) after a purge that their node missed. They count as older, whatever their ids.
     pub(crate) jobs_before_purge: BTreeSet<JobId>,
+    /// The jobs that were writing chunks at a recovery, and have recorded none since. A lost history may have saved those.
+    #[serde(default)]
+    pub(crate) interrupted_jobs: BTreeSet<JobId>,
     /// The addresses and disks of members that were removed while they were not up, and so may know of lost history.
     pub(crate) unheard: BTreeSet<(String, u64)>,
     /// What the histories that were taken back had had of drafts.
@@ -207,7 +210,8 @@ impl Catalog {
                 *version <= restore.last_seen
                     && self.saved_or_awaited(batch).and_then(Batch::purged_in) > Some(restore.last_seen)
             }),
-            Event::Uploaded { job } | Event::Claimed { job } => !self.is_of_other_history(*job),
+            Event::Uploaded { job } => !self.is_of_other_history(*job) && !self.was_interrupted(*job),
+            Event::Claimed { job } => !self.is_of_other_history(*job),
             Event::PublishedUnder { version, rules } => {
                 self.restore.as_ref().is_some_and(|restore| *version <= restore.last_seen)
                     || self.version(*version).is_some_and(|record| record.rules == *rules)

@@ -247,6 +247,7 @@ impl Catalog {
                 // A history that was lost may have had the same terms.
                 Slot::ALL.into_iter().for_each(|slot| self.end_attempt(slot, "the voters were restarted"));
                 self.forget_spared();
+                self.note_interrupted_jobs();
                 self.take_up_edition();
                 self.skip_jobs(*jobs_skipped)?
             }

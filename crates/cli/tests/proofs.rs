@@ -283,6 +283,7 @@ async fn stand_in(cluster: &Cluster) -> Consensus {
         gone_after: Duration::from_secs(60),
         holds: Arc::new(|_| true),
         unknown_chunks: Arc::new(|_| Ok(Vec::new())),
+        mark_saved: Arc::new(|_| {}),
     };
     Consensus::start(config, network).await.unwrap()
 }

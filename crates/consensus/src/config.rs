@@ -31,9 +31,12 @@ pub struct Config {
     pub gone_after: Duration,
     /// Whether the node's disk has that very file. May block.
     pub holds: Arc<dyn Fn(Label) -> bool + Send + Sync>,
-    /// Lists the chunks on the node's disk whose jobs are [of another history](Catalog::is_of_other_history) than a catalog's.
+    /// Lists the chunks on the node's disk whose jobs are [of another history](Catalog::is_of_other_history) than a catalog's,
+    /// or were [interrupted](Catalog::was_interrupted) although the chunks are marked as saved.
     /// Each with whether its trailer is sound, without which it may be another cluster's. May block.
     pub unknown_chunks: Arc<ListChunks>,
+    /// Marks a chunk on the node's disk as saved, if it is there. The mark outlasts the loss of the history file. May block.
+    pub mark_saved: Arc<dyn Fn(FileId) + Send + Sync>,
     /// Reads a file from the node's disk, or from any member of a catalog, up or not.
     pub read_file: Arc<ReadFile>,
 }

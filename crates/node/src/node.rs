@@ -48,7 +48,7 @@ impl Node {
         config.link_bytes_per_second.inspect(|&speed| network.throttle.set_link(speed));
         let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
         store.clear_incoming(Duration::ZERO)?;
-        let (disk, listed) = (store.clone(), store.clone());
+        let (disk, listed, marked) = (store.clone(), store.clone(), store.clone());
         let opened = Arc::new(SetOnce::<Weak<Self>>::new());
         let reader = opened.clone();
         let read_file = move |catalog: Arc<Catalog>, label| {
@@ -67,6 +67,7 @@ impl Node {
             gone_after: config.gone_after,
             holds: Arc::new(move |label| disk.holds(label)),
             unknown_chunks: Arc::new(move |catalog| listed.unknown_chunks(catalog)),
+            mark_saved: Arc::new(move |id| marked.mark_saved(id)),
             read_file: Arc::new(read_file),
         };
         let room = config.memory().histories();

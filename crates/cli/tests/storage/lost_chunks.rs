@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use tessera_catalog::{FileId, JobId};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
@@ -241,4 +242,43 @@ fn copy_chunk(chunk: &Path, job: JobId) -> PathBuf {
     stored[end - 8..].copy_from_slice(&checksum.to_le_bytes());
     fs::write(&path, stored).unwrap();
     path
+}
+
+#[test]
+fn chunks_without_a_record_raise_the_alarm_only_if_the_upload_that_the_old_catalog_knows_was_saved() {
+    for is_saved in [true, false] {
+        let mut cluster = Cluster::stopped(TESSERA, 1);
+        cluster.start_node(0, &[("TESSERA_FAILPOINTS", "upload-before-save=stop@1")]);
+        cluster.init();
+        let (data, old) = (cluster.data(0), cluster.directory().join("old"));
+        std::thread::scope(|scope| {
+            let upload = scope.spawn(|| cluster.put_batch(0, "long", "<x:s> <x:p> <x:o> .\n").status);
+            wait_until("the chunk is written", || cluster.log(0).contains("failpoint upload-before-save"));
+            copy_folder(&data.join("catalog"), &old);
+            wait_until("the upload has ended", || {
+                cluster.signal(0, if is_saved { Signal::CONT } else { Signal::KILL });
+                upload.is_finished()
+            });
+            assert_eq!(upload.join().unwrap() == 201, is_saved);
+        });
+        cluster.kill(0);
+        fs::remove_dir_all(data.join("catalog")).unwrap();
+        fs::rename(old, data.join("catalog")).unwrap();
+        for name in ["history", "history.end", "catalog/history.copy"] {
+            _ = fs::remove_file(data.join(name));
+        }
+        cluster.start_all();
+        wait_until("the loss is reported, if there is one", || {
+            let answer = cluster.get(0, "/batches/long");
+            let verdicts = [answer.status == 404, answer.text.contains("the upload in the files")];
+            assert!(!verdicts[usize::from(!is_saved)], "{answer:?}");
+            verdicts[usize::from(is_saved)]
+        });
+        if is_saved {
+            assert_says(salvage(&cluster, &[0], &["--partial"]), true, "salvaged 0 of 0");
+            cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5", "--accept-data-loss"]);
+        }
+        wait_until("the chunk is gone", || cluster.files(0).iter().all(|it| chunk_terms(it).is_empty()));
+        assert!(!data.join("unclaimed").exists());
+    }
 }

@@ -9,8 +9,8 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Batch, Catalog, DraftIds, DraftRecord, EndedJobs, Event, JobId, Label, LastPurge, Ledger, Rules, RulesId,
-    StandingShapes, Version, Volume,
+    Batch, Catalog, Content, DraftIds, DraftRecord, EndedJobs, Event, FileId, JobId, Label, LastPurge,
+    Ledger, NodeId, Rules, RulesId, StandingShapes, Version, Volume,
 };
 
 use super::end::End;
@@ -238,6 +238,13 @@ impl HistoryFile {
         (self.earlier, self.catalog, self.at) = (earlier, replica.catalog.clone(), Some(replica.rank()));
         self.file = None;
         lacking
+    }
+
+    /// The chunks that a node holds `now`, and whose records have changed since the file's catalog.
+    pub fn new_chunks_on(&self, node: NodeId, now: &Catalog) -> Vec<FileId> {
+        let own = changed(&self.catalog.files, &now.files)
+            .filter(|(_, file)| file.content == Content::Chunk && file.holders.contains(&node));
+        own.map(|(id, _)| *id).collect()
     }
 
     /// Makes the items of `replica` durable. It must hold the report of whatever `compare` has found lacking.

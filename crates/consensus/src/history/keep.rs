@@ -168,8 +168,13 @@ impl Consensus {
     }
 
     async fn record_history(&self, replica: Replica) -> Result<(), Error> {
-        let position = replica.position();
-        let (written, committed) = self.with_history(move |file| (file.record(&replica), file.at)).await?;
+        let (position, mark_saved) = (replica.position(), self.0.config.mark_saved.clone());
+        let me = self.holder().map(|holder| holder.node);
+        let recorded = self.with_history(move |file| {
+            me.into_iter().flat_map(|me| file.new_chunks_on(me, &replica.catalog)).for_each(&*mark_saved);
+            (file.record(&replica), file.at)
+        });
+        let (written, committed) = recorded.await?;
         let written = written.map_err(Error::from);
         self.0.history_progress.send_modify(|progress| {
             (progress.committed, progress.failure) = (committed, written.clone().err());

@@ -163,6 +163,7 @@ async fn a_leader_that_has_heard_of_a_later_group_does_not_give_way_to_its_own()
         gone_after: Duration::MAX,
         holds: Arc::new(|_| true),
         unknown_chunks: Arc::new(|_| Ok(Vec::new())),
+        mark_saved: Arc::new(|_| {}),
         read_file: Arc::new(|_, _| Box::pin(async { None })),
     };
     let node = Consensus::start(config, tessera_peer::Network::new(None)).await.unwrap();

@@ -153,6 +153,7 @@ impl Cluster {
             gone_after: Duration::from_secs(3),
             holds: Arc::new(|_| true),
             unknown_chunks: Arc::new(|_| Ok(Vec::new())),
+            mark_saved: Arc::new(|_| {}),
         };
         let network = Network::new(None);
         let node = Consensus::start(config, network.clone()).await.unwrap();

@@ -111,7 +111,8 @@ pub(super) fn collect(
     };
     let is_claimed_and_purged = |id: FileId| catalog.is_claimed(id.job) && catalog.is_purged(id);
     let is_unclaimed = |folder, id: FileId| {
-        catalog.lacks(&Event::Uploaded { job: id.job })
+        catalog.is_of_other_history(id.job)
+            && catalog.lacks(&Event::Uploaded { job: id.job })
             && !compared.contains(&id.job)
             && !is_claimed_and_purged(id)
             && may_be_chunk(&store.path(folder, id))
@@ -170,7 +171,7 @@ pub(super) fn collect(
 }
 
 impl FileStore {
-    /// The chunks here, set aside or not, that were written for this cluster by jobs that its catalog knows nothing of.
+    /// The chunks here, set aside or not, that were written for this cluster by jobs that its catalog knows nothing of, or not the end.
     /// Each with whether its trailer says so. One that has lost that may be this cluster's too.
     pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<(FileId, bool)>> {
         let mut unknown = Vec::new();
@@ -187,8 +188,11 @@ impl FileStore {
                 };
                 may_be_chunk(&path).then_some((id, has_trailer))
             };
-            let ids = self.list_folder(folder)?.into_iter();
-            unknown.extend(ids.filter(|id| catalog.is_of_other_history(id.job)).filter_map(if_ours));
+            let is_unknown = |id: &FileId| {
+                catalog.is_of_other_history(id.job)
+                    || catalog.was_interrupted(id.job) && self.is_marked_saved(folder, *id)
+            };
+            unknown.extend(self.list_folder(folder)?.into_iter().filter(is_unknown).filter_map(if_ours));
         }
         Ok(unknown)
     }

@@ -18,6 +18,7 @@ mod packs;
 mod release;
 mod remnants;
 mod repair;
+mod saved;
 mod scrub;
 mod store;
 mod stored;
