@@ -32,5 +32,4 @@ The disks are those of a cluster that was lost before the withdrawal came, and t
 This was first thought impossible, since every power cut during an upload leaves the same chunks, byte for byte. But a file is more than its bytes, and it [has been mended](bugs/an-upload-across-a-rollback.md).
 
 ## Clocks between the sides of a fork
-For rules, a change that the cluster has made since the fork wins, whatever the clocks say. For settings that would trade one wrong case for another: the side that is restored may be the later one,
-as when a group that went on from old disks gives way, and right clocks order both cases. Two changes that knew nothing of each other have no other order.
+Two changes that knew nothing of each other have no order but that of the clocks. Yet a restore can tell that they are such changes, and [now asks](bugs/clocks-decided-between-forks.md).

@@ -1433,6 +1433,7 @@ components:
             number: { type: integer, description: Shapes that were set later have a higher number. }
             infer: { type: boolean }
             graph: { type: string, description: As N-Triples. Empty if the shapes were cleared. }
+            seen: { type: array, items: { type: array, items: { type: integer } }, description: Tells the changes that this one has replaced from those on another side of a fork. }
         settings:
           type: array
           description: The last change of each standing setting, such as a protected graph or a tag.
@@ -1444,6 +1445,7 @@ components:
               name: { type: string, description: "Of a setting that has been removed, a hash of its name." }
               number: { type: integer, description: A later change of the same setting has a higher number. }
               value: { type: [string, "null"], description: Null if the setting has been removed. }
+              seen: { type: array, items: { type: array, items: { type: integer } }, description: As for the shapes. }
         drafts:
           type: array
           items:
@@ -1460,6 +1462,7 @@ components:
         draft_ids: { type: array, items: { type: object }, description: Tells the drafts that have ended from those that the history never had. }
         other_places: { type: array, items: { type: object }, description: "In a salvage, the places of batches that it lacks, or that were sent on both sides of a fork." }
         withdrawn_and_purged: { type: array, items: { type: string }, description: "In a salvage, the batches that one side of a fork has withdrawn, and the other has purged." }
+        overruled: { type: array, items: { type: object }, description: "In a salvage, the changes of settings, shapes and rules that have given way to those on another side of a fork." }
         rule_changes:
           type: array
           items:

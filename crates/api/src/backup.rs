@@ -42,6 +42,9 @@ pub struct History {
     /// In a salvage, the patches and replacements that one side of a fork has withdrawn, and the other has purged.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn_and_purged: Vec<String>,
+    /// In a salvage, the changes that have given way to those of another side.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overruled: Vec<crate::Overruled>,
     /// The versions, oldest first.
     pub versions: Vec<PastVersion>,
     /// Every saved batch, withdrawn or not.
@@ -74,6 +77,9 @@ pub struct PastShapes {
     pub infer: bool,
     /// The shapes graph as N-Triples. Empty if the shapes were cleared.
     pub graph: String,
+    /// The changes of shapes that this one has known of.
+    #[serde(default)]
+    pub seen: crate::VersionVector,
 }
 
 /// A purge in a [`History`].

@@ -14,6 +14,52 @@ pub struct Link {
     pub after: u64,
 }
 
+/// Which changes of one setting a change has known of, itself included. For each *era* it has the number of the last.
+///
+/// An era is a history from one recovery to the next, so it has no fork. Release 0.4 recorded none, and its changes count as of era 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionVector(Vec<(u64, u64)>);
+
+impl VersionVector {
+    /// The same, or if release 0.4 has left it empty, that of a change with this number.
+    #[must_use]
+    pub fn or_of(&self, number: u64) -> Self {
+        if self.0.is_empty() && number > 0 { Self::of(0, number) } else { self.clone() }
+    }
+
+    /// That of a first change.
+    pub fn of(era: u64, number: u64) -> Self {
+        Self(vec![(era, number)])
+    }
+
+    /// Whether it has all that the other has.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.0.iter().all(|(era, number)| self.0.iter().any(|own| own.0 == *era && own.1 >= *number))
+    }
+
+    /// All that either has.
+    #[must_use]
+    pub fn with(&self, other: &Self) -> Self {
+        let mut all = [&self.0[..], &other.0].concat();
+        all.sort_by(|one, other| other.cmp(one));
+        all.dedup_by_key(|(era, _)| *era);
+        Self(all)
+    }
+}
+
+/// A change that a salvage has left out for one on another side of a fork, which only the clocks say was the later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are those of `Setting`, `PastShapes` and `RuleChange`")]
+pub enum Overruled {
+    /// Of a setting. It has the hash of the name.
+    Setting { kind: crate::SettingKind, name: String, number: u64 },
+    /// Of the shapes.
+    Shapes { number: u64 },
+    /// Of the rules.
+    Rules { id: u64 },
+}
+
 /// A place in the order of batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of `PastBatch`")]

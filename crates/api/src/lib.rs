@@ -28,7 +28,7 @@ pub use changes::{
 };
 pub use datasets::{Dataset, NewDataset};
 pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft};
-pub use forks::{DraftIds, Link, PastPlace, first_after_fork};
+pub use forks::{DraftIds, Link, Overruled, PastPlace, VersionVector, first_after_fork};
 pub use names::check_name;
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;

@@ -52,4 +52,7 @@ pub struct Setting {
     pub number: u64,
     /// `None` if the setting has been removed. Empty if the name says all.
     pub value: Option<String>,
+    /// The changes that it has known of.
+    #[serde(default)]
+    pub seen: crate::VersionVector,
 }

@@ -7,11 +7,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::SettingKind;
+use tessera_api::Overruled;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::fork::Place;
 use crate::refusal::require;
+use crate::rivals::Winner;
 use crate::{Catalog, Command, Event, History, Refusal, Rules, RulesId};
 
 pub(crate) const EXACT_IN_JSON: u64 = 1 << 53;
@@ -102,8 +103,20 @@ impl Catalog {
         let of_rules = changes.iter().filter(|event| event.change_of_rules().is_some());
         let mut numbers = changes.iter().filter_map(Event::change_of_rules).map(|change| change.number);
         require(numbers.all(|number| number < EXACT_IN_JSON), "a number that JSON can carry")?;
+        let is_decided =
+            |it: &&Overruled| keep_lost || rules.is_some() && matches!(it, Overruled::Rules { .. });
+        old.overruled
+            .iter()
+            .filter(|it| !is_decided(it))
+            .try_for_each(|it| self.check_overruled(it, changes))?;
+        let winner = match (self.has_lost_history(), keep_lost, accept_loss) {
+            // What an operator has set for a new cluster stays, whenever that was.
+            (false, ..) | (true, false, true) => Winner::Cluster,
+            (true, true, _) => Winner::Backup,
+            (true, false, false) => Winner::Undecided,
+        };
         if self.has_lost_history() {
-            self.take_back_rules(&old, changes);
+            self.take_back_rules(&old, changes, if rules.is_some() { Winner::Cluster } else { winner })?;
             // The batches of these are taken from the backup, since they count as versions that were lost.
             let purges = changes.iter().filter(|event| matches!(event, Event::Purged { .. }));
             let reported = Vec::from_iter(purges.filter(|event| self.lost.events.contains(event)).cloned());
@@ -111,13 +124,8 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
-        self.restore_shapes(&old.shapes);
-        let before = self.clone();
-        let kinds = self.restore_settings(changes)?;
-        // What an operator has set for a new cluster stays, whenever that was.
-        for (name, value) in before.settings_of(SettingKind::Option).filter(|_| !before.has_lost_history()) {
-            self.note_setting(SettingKind::Option, name, Some(value.to_owned()), at_ms);
-        }
+        self.restore_shapes(&old.shapes, winner)?;
+        let kinds = self.restore_settings(changes, winner)?;
         self.begin_restore(backup, last_seen, (old, part), accept_loss, place)?;
         kinds.into_iter().try_for_each(|kind| self.take_effect(kind))?;
         // The batches that have come may have been saved under any patterns.
@@ -132,26 +140,37 @@ impl Catalog {
     }
 
     /// A lost change is the earlier if its side never had the last change that was made here. Of the others the last takes effect.
-    fn take_back_rules(&mut self, old: &History, changes: &[Event]) {
+    /// But the current rules may have come back from another fork, of which it never knew either.
+    fn take_back_rules(&mut self, old: &History, changes: &[Event], winner: Winner) -> Result<(), Refusal> {
         let lost =
             Vec::from_iter(changes.iter().filter(|it| self.lacks(it)).filter_map(Event::change_of_rules));
         let known = self.changes().filter_map(Event::change_of_rules);
         let all = BTreeSet::from_iter(known.chain(lost.iter().copied()));
         let RulesInForce { own, current } = self.main.rules_in_force;
         let number_of = |id| all.iter().find(|it| it.id == id).map_or(0, |it| it.number);
-        let (own_number, current_number) = (number_of(own), number_of(current));
-        let mut follows_own = HashMap::from([(0, own == 0)]);
-        for change in &all {
-            // The record of the change before may be damaged.
-            let follows = follows_own.get(&change.after).copied().unwrap_or(change.number > own_number);
-            follows_own.insert(change.id, follows || change.id == own);
-        }
+        let followers_of = |id: u64| {
+            let (mut follows, number) = (HashMap::from([(0, id == 0)]), number_of(id));
+            for change in &all {
+                // The record of the change before may be damaged.
+                let does = follows.get(&change.after).copied().unwrap_or(change.number > number);
+                follows.insert(change.id, does || change.id == id);
+            }
+            follows
+        };
+        let (follows_own, current_number) = (followers_of(own), number_of(current));
         if let Some(last) = lost.iter().filter(|it| follows_own[&it.id] && it.number > current_number).max() {
-            let mut known = old.rule_sets.iter().chain([&old.rules]);
-            let Some(rules) = known.find(|rules| RulesId::of(rules) == last.rules) else { return };
-            self.main.rules = rules.clone();
-            self.main.rules_in_force.current = last.id;
+            let knew_current = followers_of(current)[&last.id];
+            if !knew_current && winner == Winner::Undecided && last.rules != RulesId::of(&self.main.rules) {
+                return Err(Refusal::ChangedOnBothSides("the rules".to_owned()));
+            }
+            if knew_current || winner != Winner::Cluster {
+                let mut known = old.rule_sets.iter().chain([&old.rules]);
+                let Some(rules) = known.find(|rules| RulesId::of(rules) == last.rules) else { return Ok(()) };
+                self.main.rules = rules.clone();
+                self.main.rules_in_force.current = last.id;
+            }
         }
         lost.into_iter().for_each(|change| self.settle(Event::RulesChanged(change)));
+        Ok(())
     }
 }

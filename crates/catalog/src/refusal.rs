@@ -133,6 +133,14 @@ pub enum Refusal {
     )]
     TwoOrders(String),
     #[error(
+        "both sides of the fork have changed {0}, and only the clocks say that the backup's change was the later; say --accept-data-loss to keep the cluster's, or --keep-lost-batches to take the backup's"
+    )]
+    ChangedOnBothSides(String),
+    #[error(
+        "the backup has both sides of a forked history, and each has changed {0}; salvage one side only, or say --keep-lost-batches to go by the nodes' clocks"
+    )]
+    TwoValues(String),
+    #[error(
         "one side of the fork has withdrawn {0}, and the other has purged what that had removed; say --accept-data-loss to go without the lost one of those changes, or --keep-lost-batches to have neither the batch nor what it removed"
     )]
     WithdrawnAndPurged(String),
@@ -230,6 +238,8 @@ impl Refusal {
                 | Self::RemovedSince { .. }
                 | Self::TwoHistories(_)
                 | Self::TwoOrders(_)
+                | Self::ChangedOnBothSides(_)
+                | Self::TwoValues(_)
                 | Self::ErasedSince(_)
                 | Self::PurgedInEndedDraft(_)
                 | Self::WithdrawnAndPurged(_)

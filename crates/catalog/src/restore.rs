@@ -44,6 +44,9 @@ pub struct History {
     /// As in a [salvage](tessera_api::History::withdrawn_and_purged).
     #[serde(default)]
     pub withdrawn_and_purged: Vec<String>,
+    /// As in a [salvage](tessera_api::History::overruled).
+    #[serde(default)]
+    pub overruled: Vec<tessera_api::Overruled>,
 }
 
 /// A restore. It stays on record, so that repeating it changes nothing.
@@ -156,6 +159,7 @@ impl Catalog {
                     empty_drafts: _,
                     draft_ids: _,
                     withdrawn_and_purged: _,
+                    overruled: _,
                 } = &**part;
                 whole.versions.extend_from_slice(versions);
                 whole.batches.extend_from_slice(batches);

@@ -1,7 +1,7 @@
 //! Standing settings. The history files, the alarm of lost history, salvage, backup and restore carry every [`SettingKind`] alike.
 //!
 //! Of two changes of one name the higher number wins, so a removal stays on record too. A number is no less than the time of its
-//! change: between the sides of a fork the clocks decide.
+//! change. For changes on two sides of a fork, see `rivals`.
 //!
 //! A new kind needs only its variant: [`Command::Set`](crate::Command::Set) changes it, and [`Catalog::setting`] reads it. If other
 //! state follows from it, its own command calls `note_setting`, and it has an arm in `take_effect`.
@@ -9,10 +9,11 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use tessera_api::{Setting, SettingKind};
+use tessera_api::{Overruled, Setting, SettingKind};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::refusal::require;
+use crate::rivals::Winner;
 use crate::{Catalog, Event, Refusal};
 
 /// The last change of each setting, by its kind and the hash of its name.
@@ -22,8 +23,14 @@ fn hash(name: &str) -> String {
     format!("{:032x}", xxh3_128(name.as_bytes()))
 }
 
-fn key(setting: &Setting) -> (SettingKind, String) {
+pub(crate) fn key(setting: &Setting) -> (SettingKind, String) {
     (setting.kind, if setting.value.is_some() { hash(&setting.name) } else { setting.name.clone() })
+}
+
+/// What to call the setting that has had these changes.
+pub(crate) fn name_of(changes: [&Setting; 2]) -> String {
+    let (kind, named) = (changes[0].kind, changes.into_iter().find(|it| it.value.is_some()));
+    named.map_or_else(|| format!("a {kind}"), |it| format!("the {kind} {}", it.name))
 }
 
 /// Whether `settings` have this change, or a later one of the same setting.
@@ -34,16 +41,29 @@ pub fn has_setting(settings: &Settings, change: &Setting) -> bool {
 /// What stands after all these changes, in whatever order they come.
 pub fn last_settings<'a>(changes: impl IntoIterator<Item = &'a Setting>) -> Settings {
     let mut settings = Settings::new();
-    changes.into_iter().for_each(|change| _ = take_if_later(&mut settings, change));
+    for change in changes {
+        if !has_setting(&settings, change) {
+            settings.insert(key(change), Arc::new(change.clone()));
+        }
+    }
     settings
 }
 
-fn take_if_later(settings: &mut Settings, change: &Setting) -> bool {
-    let is_later = !has_setting(settings, change);
-    if is_later {
-        settings.insert(key(change), Arc::new(change.clone()));
-    }
-    is_later
+/// Those of these changes which give way to another value, although the change to that never knew of them.
+pub fn overruled_settings<'a>(changes: impl Iterator<Item = &'a Setting> + Clone) -> Vec<Overruled> {
+    let mut all = std::collections::BTreeMap::<_, Vec<_>>::new();
+    changes.clone().for_each(|it| all.entry(key(it)).or_default().push((it, it.seen.or_of(it.number))));
+    let rivals = last_settings(changes).into_iter().filter_map(|(key, last)| {
+        let (mut earlier, mut seen) = (all.remove(&key)?, last.seen.or_of(last.number));
+        earlier.sort_by_key(|(it, _)| std::cmp::Reverse(it.number));
+        let (rival, _) = earlier.into_iter().find(|(it, its)| {
+            let is_rival = it.value != last.value && !seen.covers(its);
+            seen = seen.with(its);
+            is_rival
+        })?;
+        Some(Overruled::Setting { kind: key.0, name: key.1, number: rival.number })
+    });
+    rivals.collect()
 }
 
 impl crate::Command {
@@ -71,13 +91,18 @@ impl Catalog {
         of_kind.filter_map(|(_, it)| Some((it.name.as_str(), it.value.as_deref()?)))
     }
 
-    /// Records that a setting has this value, or none. If it has that already, nothing changes.
+    /// Records that a setting has this value, or none. If it has that already, this counts only once after each recovery, since it
+    /// overrules what may have been lost.
     pub(crate) fn note_setting(&mut self, kind: SettingKind, name: &str, value: Option<String>, at_ms: u64) {
-        if self.setting(kind, name) != value.as_deref() {
-            let key = (kind, hash(name));
-            let number = at_ms.max(self.settings.get(&key).map_or(0, |last| last.number) + 1);
+        let key = (kind, hash(name));
+        let last = self.settings.get(&key).map(|it| (it.number, it.seen.or_of(it.number)));
+        let (last, seen) = last.unwrap_or_default();
+        let is_repeated = self.setting(kind, name) == value.as_deref();
+        if !is_repeated || (last > 0 && !seen.covers(&self.vector_of(last))) {
+            let number = at_ms.max(last + 1);
             let name = if value.is_some() { name.to_owned() } else { key.1.clone() };
-            self.settings.insert(key, Arc::new(Setting { kind, name, number, value }));
+            let seen = seen.with(&self.vector_of(number));
+            self.settings.insert(key, Arc::new(Setting { kind, name, number, value, seen }));
         }
     }
 
@@ -88,10 +113,10 @@ impl Catalog {
         at_ms: u64,
     ) -> Result<(), Refusal> {
         self.check_serving()?;
-        let before = self.settings.clone();
+        let is_change = changes.iter().any(|(name, value)| self.setting(kind, name) != value.as_deref());
         changes.iter().for_each(|(name, value)| self.note_setting(kind, name, value.clone(), at_ms));
         let may_forbid = matches!(kind, SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked);
-        if may_forbid && !before.ptr_eq(&self.settings) {
+        if may_forbid && is_change {
             // A draft that waits for datasets must be checked again.
             self.give_up_publication(at_ms);
             if kind == SettingKind::Blocked && changes.iter().any(|(_, value)| value.is_some()) {
@@ -115,12 +140,35 @@ impl Catalog {
     }
 
     /// Takes the settings of a backup that are later than the cluster's. Returns their kinds, which have yet to take effect.
-    pub(crate) fn restore_settings(&mut self, changes: &[Event]) -> Result<Vec<SettingKind>, Refusal> {
+    pub(crate) fn restore_settings(
+        &mut self,
+        changes: &[Event],
+        winner: Winner,
+    ) -> Result<Vec<SettingKind>, Refusal> {
         let mut kinds = Vec::new();
-        for change in changes.iter().filter_map(Event::setting) {
-            require(change.number < 1 << 53, "a number that JSON can carry")?;
-            if take_if_later(&mut self.settings, change) && !kinds.contains(&change.kind) {
-                kinds.push(change.kind);
+        for theirs in changes.iter().filter_map(Event::setting) {
+            require(theirs.number < (1 << 53) - 1, "a number that JSON can carry")?;
+            if has_setting(&self.settings, theirs) {
+                continue;
+            }
+            let mut kept = theirs.clone();
+            if let Some(ours) = self.settings.get(&key(theirs)) {
+                let [own, other] = [&**ours, theirs].map(|it| it.seen.or_of(it.number));
+                kept.seen = own.with(&other);
+                if ours.value != theirs.value
+                    && !winner.is_backup([&own, &other], || name_of([ours, theirs]))?
+                {
+                    let number = theirs.number + 1;
+                    kept = Setting {
+                        number,
+                        seen: kept.seen.with(&self.vector_of(number)),
+                        ..Setting::clone(ours)
+                    };
+                }
+            }
+            self.settings.insert(key(theirs), Arc::new(kept));
+            if !kinds.contains(&theirs.kind) {
+                kinds.push(theirs.kind);
             }
         }
         Ok(kinds)

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::VersionVector;
 
+use crate::rivals::Winner;
 use crate::{Catalog, Refusal};
 
 /// The SHACL shapes against which a cluster validates its versions.
@@ -18,6 +20,21 @@ pub struct StandingShapes {
     /// The shapes graph, which only nodes know how to read. Empty if there are no shapes.
     #[serde(with = "crate::stored::shared_bytes")]
     pub packed: Arc<[u8]>,
+    /// The changes of shapes that this one has known of.
+    #[serde(default)]
+    pub seen: VersionVector,
+}
+
+impl StandingShapes {
+    /// Whether these are other shapes, and were set with no knowledge of the `earlier` ones.
+    pub fn overrule(&self, earlier: &Self) -> bool {
+        (self.infer, &self.packed) != (earlier.infer, &earlier.packed)
+            && !self.vector().covers(&earlier.vector())
+    }
+
+    fn vector(&self) -> VersionVector {
+        self.seen.or_of(self.number)
+    }
 }
 
 impl Catalog {
@@ -27,17 +44,27 @@ impl Catalog {
     }
 
     /// Those of a backup count only if they were set later than the cluster's.
-    pub(crate) fn restore_shapes(&mut self, shapes: &StandingShapes) {
-        if shapes.number > self.shapes.number {
-            self.shapes = shapes.clone();
-            self.access_changes += 1;
+    pub(crate) fn restore_shapes(&mut self, theirs: &StandingShapes, winner: Winner) -> Result<(), Refusal> {
+        if theirs.number <= self.shapes.number {
+            return Ok(());
         }
+        let (own, other) = (self.shapes.vector(), theirs.vector());
+        let seen = own.with(&other);
+        if !theirs.overrule(&self.shapes) || winner.is_backup([&own, &other], || "the shapes".to_owned())? {
+            self.shapes = StandingShapes { seen, ..theirs.clone() };
+            self.access_changes += 1;
+        } else {
+            let number = theirs.number.saturating_add(1);
+            (self.shapes.number, self.shapes.seen) = (number, seen.with(&self.vector_of(number)));
+        }
+        Ok(())
     }
 
     pub(crate) fn set_shapes(&mut self, shapes: &StandingShapes) -> Result<(), Refusal> {
         self.check_serving()?;
         let number = shapes.number.max(self.shapes.number.saturating_add(1));
-        self.shapes = StandingShapes { number, ..shapes.clone() };
+        let seen = self.shapes.vector().with(&self.vector_of(number));
+        self.shapes = StandingShapes { number, seen, ..shapes.clone() };
         // A draft that waits for datasets has been validated against the old ones.
         self.give_up_publication(shapes.number);
         self.access_changes += 1;

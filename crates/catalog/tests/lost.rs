@@ -197,6 +197,7 @@ fn rules(name: &str) -> Rules {
 ///
 /// `a` sets those rules. `(` begins a history that is lost at `)`, and `*` is a disk that knows it so far. `1` restores
 /// what the first such disk knows, `1?` accepts the loss of that, and `1=a` restores it with `--rules a`.
+/// `1!` is refused at first, and then takes the backup's rules. `1.` then keeps the cluster's.
 fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
     let (mut catalog, mut old, mut disks) = (created(), Vec::new(), Vec::<Catalog>::new());
     for (step, word) in (1..).zip(story.split(' ')) {
@@ -220,6 +221,11 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
                     (history.rules, *changes) = (disk.main.rules.clone(), events);
                 }
                 *given = word.split_once('=').map(|(_, name)| rules(name));
+                if word.ends_with(['!', '.']) {
+                    assert_eq!(catalog.apply(&command), Err(Refusal::ChangedOnBothSides("the rules".into())));
+                    let Restore { keep_lost, accept_loss, .. } = &mut command else { unreachable!() };
+                    (*keep_lost, *accept_loss) = (word.ends_with('!'), word.ends_with('.'));
+                }
                 catalog.apply(&command).unwrap();
             }
         }
@@ -257,9 +263,9 @@ fn after_restores_the_rules_are_those_that_were_set_last() {
             stories.map(|(story, last)| (story, last.to_owned()))
         );
     }
-    // Only the clocks can tell which of these two was the later.
-    for story in ["( a b * ) ( c * ) 1 2", "( a b * ) ( c * ) 2 1"] {
-        assert_eq!(rules_after(story, clocks[0]), "c", "{story}");
+    // Only the clocks can tell which of these two was the later, and they alone replace nothing.
+    for (restores, last) in [("1 2!", "c"), ("1 2.", "b"), ("2 1", "c")] {
+        assert_eq!(rules_after(&format!("( a b * ) ( c * ) {restores}"), clocks[0]), last, "{restores}");
     }
 }
 
@@ -353,4 +359,52 @@ fn a_recovery_notes_from_where_an_archive_of_release_0_4_was_written() {
     catalog.apply(&SetArchive { place: Some("/archive".into()), mark: None, at_ms: 0 }).unwrap();
     catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
     assert_eq!(catalog.archive.unwrap().first_addresses, ["node".to_owned()].into());
+}
+
+/// Up to two changes on each side of a fork, under clocks that are right, stand still or run backwards.
+#[test]
+fn a_setting_is_the_clusters_if_it_has_changed_that_since_the_fork_whatever_the_clocks_say() {
+    use tessera_api::SettingKind::Grant;
+    let values = ["", "a", "b", "-", "ab", "a-", "ba"];
+    let clocks: [fn(u64) -> u64; 3] = [|step| step * 1000, |_| 0, |step| (100 - step) * 1000];
+    let forks = values.iter().flat_map(|lost| values.map(|since| (*lost, since)));
+    for ((lost, since), (kind, clock)) in forks.flat_map(|fork| (0..).zip(clocks).map(move |it| (fork, it))) {
+        let mut step = 0;
+        let mut change = |catalog: &mut Catalog, values: &str| {
+            for value in values.chars() {
+                step += 1;
+                let (value, at_ms) = ((value != '-').then(|| value.to_string()), clock(step));
+                let packed = value.clone().unwrap_or_default().into_bytes().into();
+                let shapes = tessera_catalog::StandingShapes { number: at_ms, packed, ..Default::default() };
+                catalog.apply(&Set { kind: Grant, changes: vec![("group".into(), value)], at_ms }).unwrap();
+                catalog.apply(&SetShapes { shapes }).unwrap();
+            }
+        };
+        let mut catalog = created();
+        change(&mut catalog, "a");
+        let mut disk = catalog.clone();
+        change(&mut disk, lost);
+        catalog.apply(&Recovered { jobs_skipped: 1 << 32 }).unwrap();
+        change(&mut catalog, since);
+        let events = vec![Event::of_version(&Version { version: 2, ..Version::default() })];
+        catalog.apply(&ReportLost { address: "node".into(), events, at_ms: 0 }).unwrap();
+
+        let [plain, decided] = [false, true].map(|accept_loss| {
+            let mut command = restore("-", 5, accept_loss);
+            let Restore { history, changes, .. } = &mut command else { unreachable!() };
+            (history.shapes, *changes) =
+                (disk.shapes.clone(), disk.settings.values().cloned().map(Event::Set).collect());
+            command
+        });
+        let case = format!("{lost:?} is lost, then {since:?}, clock {kind}");
+        if let Err(refusal) = catalog.apply(&plain) {
+            let may_ask = kind > 0 && !lost.is_empty() && !since.is_empty();
+            assert!(may_ask && matches!(refusal, Refusal::ChangedOnBothSides(_)), "{case}: {refusal}");
+            catalog.apply(&decided).unwrap();
+        }
+        let last = format!("a{lost}{since}").pop().filter(|it| *it != '-').map(String::from);
+        assert_eq!(catalog.setting(Grant, "group"), last.as_deref(), "{case}");
+        assert_eq!(*catalog.shapes.packed, *last.unwrap_or_default().as_bytes(), "{case}");
+        assert!(disk.settings.values().all(|it| !catalog.lacks(&Event::Set(it.clone()))), "{case}");
+    }
 }

@@ -121,8 +121,8 @@ async fn shapes_in(reads: &Reads, request: Request) -> Result<StandingShapes, Pr
 
 /// The shapes for a backup, unless they have never been set.
 pub fn past_shapes(shapes: &StandingShapes) -> Option<api::PastShapes> {
-    let &StandingShapes { number, infer, .. } = shapes;
-    (number > 0).then(|| api::PastShapes { number, infer, graph: unpack_shapes(shapes) })
+    let &StandingShapes { number, infer, ref seen, .. } = shapes;
+    (number > 0).then(|| api::PastShapes { number, infer, graph: unpack_shapes(shapes), seen: seen.clone() })
 }
 
 /// The command that restores the shapes of a backup, if it has any.
@@ -130,8 +130,10 @@ pub(crate) async fn to_restore(
     reads: &Reads,
     past: Option<api::PastShapes>,
 ) -> Result<StandingShapes, Problem> {
-    let Some(api::PastShapes { number, infer, graph }) = past else { return Ok(StandingShapes::default()) };
+    let Some(api::PastShapes { number, infer, graph, seen }) = past else {
+        return Ok(StandingShapes::default());
+    };
     let packed =
         if graph.is_empty() { StandingShapes::default() } else { reads.queries.pack_shapes(graph).await? };
-    Ok(StandingShapes { number, infer, ..packed })
+    Ok(StandingShapes { number, infer, seen, ..packed })
 }

@@ -50,6 +50,7 @@ pub fn describe_history<'a>(
         draft_ids: Vec::new(),
         other_places: Vec::new(),
         withdrawn_and_purged: Vec::new(),
+        overruled: Vec::new(),
         settings: Vec::new(),
         protected: Vec::new(),
         versions: versions.collect(),
@@ -111,7 +112,7 @@ pub fn changes_of(history: &api::History) -> Vec<Event> {
 /// The setting for one of the patterns that a backup has as [`protected`](api::History::protected).
 pub fn older_setting(pattern: &str) -> api::Setting {
     let (kind, name) = (api::SettingKind::Protected, pattern.to_owned());
-    api::Setting { kind, name, number: 1, value: Some(String::new()) }
+    api::Setting { kind, name, number: 1, value: Some(String::new()), seen: Default::default() }
 }
 
 /// The record of a batch as a backup has it.
@@ -224,6 +225,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         drafts,
         other_places,
         withdrawn_and_purged,
+        overruled,
         // `ids_in` and `changes_of` take these.
         draft_ids: _,
         cluster: _,
@@ -270,6 +272,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         draft_ids,
         other_places,
         withdrawn_and_purged,
+        overruled,
     })
 }
 

@@ -6,6 +6,7 @@
 mod chunks;
 mod drafts;
 mod gaps;
+mod rivals;
 mod volumes;
 
 use std::cmp::Reverse;
@@ -41,6 +42,7 @@ pub struct Disks {
     rules: BTreeMap<Rank, Rules>,
     rule_sets: RuleSets,
     drafts: drafts::FoundDrafts,
+    rivals: rivals::Rivals,
     /// The changes of rules and of settings, and the purges.
     changes: BTreeSet<Event>,
     /// For the version of each purge, the sequence numbers of the batches that it has rewritten.
@@ -81,6 +83,7 @@ impl Disks {
                 let (cluster, other) = *first.get_or_insert((at.0.cluster, directory));
                 let (this, other) = (directory.display(), other.display());
                 ensure!(cluster == at.0.cluster, "{this} and {other} belong to different clusters");
+                disks.rivals.note(at.0, &item);
                 match item {
                     Item::Batch(id, batch, labels) => {
                         if let Some(version) = batch.purged_in() {
@@ -220,6 +223,7 @@ impl Disks {
         }
         let torn = copied.keys().filter(|id| is_withdrawn_and_purged(&self.batches[*id]));
         history.withdrawn_and_purged = torn.chain(&self.drafts.withdrawn_and_purged).cloned().collect();
+        history.overruled = self.overruled();
         history.draft_ids.clone_from(&self.drafts.ids);
         Ok(history)
     }

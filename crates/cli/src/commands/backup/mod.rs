@@ -168,6 +168,7 @@ fn lacking(last: &History, history: &History) -> Option<String> {
         versions: _,
         other_places: _,
         withdrawn_and_purged: _,
+        overruled: _,
     } = last;
     let saved: HashMap<_, _> = history.batches.iter().map(|it| (&it.batch, it)).collect();
     for earlier in batches {
