@@ -25,8 +25,10 @@ To close those seconds, each write would have to wait for the archive. A place t
 To wait only while the archive is well would promise nothing, since the same fire may take its link first.
 
 ## A salvage of old disks alone
-The disks are those of a cluster that was lost before the withdrawal came, and that cluster's batches must be salvaged. Any witness is used: one newer disk, the archive, or a later backup in the same place.
-`restore` warns if `--last-seen` is above the salvage's last version.
+Take two clusters that are alike until their disks are copied. One then burns. The other withdraws a batch, purges, and burns. `salvage` is given the same bytes for both, and must give back that batch for the first.
+A purge cannot reach a copy that is offline. It could destroy a key, if chunks were encrypted. But a key on the disks is in the copy too, and a key elsewhere is a witness like the archive, whose loss would lose everything.
+
+Any witness is used: one newer disk, [the archive](bugs/a-salvage-missed-later-changes.md), or a later backup in the same place. `--last-seen` is none, since the manual says to give a higher number if in doubt. So `restore` only warns if it is above the salvage's last version.
 
 ## Chunks of an upload that the old catalog knew
 This was first thought impossible, since every power cut during an upload leaves the same chunks, byte for byte. But a file is more than its bytes, and it [has been mended](bugs/an-upload-across-a-rollback.md).

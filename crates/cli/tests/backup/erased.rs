@@ -111,3 +111,26 @@ fn so_it_is_if_a_draft_has_been_discarded_and_purged_since() {
         "the purge of version",
     );
 }
+
+#[test]
+fn so_it_is_for_any_other_change_that_only_the_archive_has() {
+    let changes: [(&[&str], _); 2] = [
+        (&["erase", "<x:ada>", "--no-purge", "--yes"], "has a batch"),
+        (&["admin", "keep-versions", "7"], "a change of a setting"),
+    ];
+    for (change, complaint) in changes {
+        let (mut cluster, _) = crate::archive::archiving(1);
+        save(&cluster, "person", "<x:ada> <x:diagnosis> \"rare\" .\n");
+        crate::archive::catch_up(&cluster);
+        cluster.copy_disks(&[0]);
+        cluster.tessera(change);
+        let [old, new, to] =
+            ["old", "", "salvaged"].map(|it| cluster.data(0).with_extension(it).display().to_string());
+        wait_until(complaint, || {
+            let output = cluster.command(&["salvage", &old, "--to", &to]).output().unwrap();
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(complaint)
+        });
+        cluster.kill(0);
+        cluster.tessera(&["salvage", &old, &new, "--to", &to]);
+    }
+}

@@ -53,13 +53,6 @@ impl Disks {
         self.drafts.changes.keys().filter_map(|id| Some((*id, name(*id)?))).collect()
     }
 
-    /// The hash and the time of each batch in those drafts. Its id may change.
-    pub(super) fn drafted_uploads(&self) -> BTreeSet<([u8; 32], u64)> {
-        let changes = self.drafts.changes.keys().flat_map(|id| self.changes_of(*id));
-        let batches = changes.filter_map(|found| latest(found).1.change.as_batch());
-        batches.map(|(_, it)| (it.content_hash, it.source.saved_ms)).collect()
-    }
-
     /// In order, but for that between the sides of a fork.
     fn changes_of(&self, draft: u64) -> Vec<&Found> {
         let has_ended = |found| self.drafts.ids.iter().any(|ids| ids.has_ended(draft, latest(found).1.link));

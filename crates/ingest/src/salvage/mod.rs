@@ -163,18 +163,10 @@ impl Disks {
         self.batches.keys().cloned().collect()
     }
 
-    /// A withdrawal or a purge that a `later` history has, and of which these disks know nothing.
-    pub fn would_undo(&self, later: &api::History) -> Option<String> {
-        let drafted = self.drafted_uploads();
-        let is_in_force = |it: &&api::PastBatch| match self.batches.get(&it.batch).map(latest) {
-            Some(found) => found.content_hash == it.content_hash && found.withdrawn.is_none(),
-            None => drafted.contains(&(it.content_hash, it.source.saved_ms)),
-        };
-        let withdrawn = later.batches.iter().filter(|it| it.withdrawn.is_some()).find(is_in_force);
-        withdrawn.map(|it| format!("the withdrawal of batch {}", it.batch)).or_else(|| {
-            let is_unknown = |it: &Event| matches!(it, Event::Purged { .. }) && !self.changes.contains(it);
-            changes_of(later).into_iter().find(is_unknown).map(|purge| purge.to_string())
-        })
+    /// A purge that a `later` history has, and of which these disks know nothing.
+    pub fn unknown_purge(&self, later: &api::History) -> Option<String> {
+        let is_unknown = |it: &Event| matches!(it, Event::Purged { .. }) && !self.changes.contains(it);
+        changes_of(later).into_iter().find(is_unknown).map(|purge| purge.to_string())
     }
 
     /// The place of their cluster's archive. Disks of release 0.4 do not tell it from that of a cluster which theirs was restored from.

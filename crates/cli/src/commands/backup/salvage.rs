@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
+use anyhow::Context;
+use tessera_api::History;
 use tessera_backup::{Archive, Manifest, Place};
 use tessera_ingest::salvage::Disks;
 
-use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, last_sound, open_to_write};
+use super::{TRANSFERS_AT_ONCE, check_chunks, check_not_buried, lacking, last_sound, open_to_write};
 use crate::exit::bad_input;
 use crate::output::print;
 use crate::parallel::in_parallel;
@@ -32,16 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     disks.gaps.iter().for_each(|gap| progress.line(gap.text.clone()));
     let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
-    check_not_purged_there(&disks, &archive, &progress)?;
-    for (place, change) in
-        disks.archives().into_iter().filter_map(|it| Some((it.clone(), undone_in(&it, &disks)?)))
-    {
-        progress.line(format!("the archive {place} has {change}, which these directories lack"));
-        anyhow::ensure!(
-            args.partial,
-            "restore from that archive, or say --partial to bring back what it has taken out"
-        );
-    }
+    check_nothing_later(&disks, &archive, args.partial, &progress)?;
 
     let (batches, copied) = (disks.batches(), Mutex::new(BTreeMap::new()));
     in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
@@ -112,30 +105,65 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     print(name)
 }
 
-/// A withdrawal or a purge that a salvage would undo, if the cluster's archive is at hand and shows one.
-fn undone_in(place: &str, disks: &Disks) -> Option<String> {
-    // Nobody has asked for this bucket, so no keys are looked for.
-    if place.contains("://") && std::env::var_os("AWS_ACCESS_KEY_ID").is_none() {
-        return None;
+/// Refuses before any chunk is written, since those of old disks would put erased triples back beside a purged backup.
+fn check_nothing_later(
+    disks: &Disks,
+    to: &Archive,
+    is_partial: bool,
+    progress: &Progress,
+) -> anyhow::Result<()> {
+    let last = last_sound(to, &to.backups()?, progress)?.filter(|it| it.history.last_purge().is_some());
+    let mut archived = Vec::new();
+    for place in disks.archives() {
+        match last_in(&place) {
+            Ok(history) => archived.push((place, history)),
+            Err(error) => progress.line(format!(
+                "the archive {place} may have later changes than these directories, but cannot be compared: {error:#}"
+            )),
+        }
     }
-    let archive = Archive::open_unattended(place, false).ok()?;
-    let (_, last) = archive.last_sound(&archive.backups().ok()?, |_| {}).ok()??;
-    disks.would_undo(&last.history)
+    if last.is_none() && archived.is_empty() {
+        return Ok(());
+    }
+    let history = history_without_copying(disks, progress)?;
+    last.map_or(Ok(()), |last| check_not_buried(&last.history, &history))?;
+    for (place, later) in archived {
+        let changes =
+            Vec::from_iter(lacking(&later, &history).into_iter().chain(disks.unknown_purge(&later)));
+        if !changes.is_empty() {
+            progress.line(format!(
+                "the archive {place} has {}, which these directories lack",
+                changes.join(" and ")
+            ));
+            anyhow::ensure!(
+                is_partial,
+                "restore from that archive, or say --partial to go without its later changes, and to bring back what they took out"
+            );
+        }
+    }
+    Ok(())
 }
 
-/// Refuses before any chunk is written, since those of old disks would put erased triples back beside a purged backup.
-fn check_not_purged_there(disks: &Disks, archive: &Archive, progress: &Progress) -> anyhow::Result<()> {
-    let last = last_sound(archive, &archive.backups()?, progress)?;
-    let Some(last) = last.filter(|it| it.history.last_purge().is_some()) else { return Ok(()) };
-    let mut whole = BTreeMap::new();
-    for batch in disks.batches() {
+fn last_in(archive: &str) -> anyhow::Result<History> {
+    // Nobody has asked for this bucket, so no keys are looked for.
+    let has_keys = !archive.contains("://") || std::env::var_os("AWS_ACCESS_KEY_ID").is_some();
+    anyhow::ensure!(has_keys, "AWS_ACCESS_KEY_ID is not set");
+    let archive = Archive::open_unattended(archive, false)?;
+    Ok(archive.last_sound(&archive.backups()?, |_| {})?.context("it has no backup")?.1.history)
+}
+
+fn history_without_copying(disks: &Disks, progress: &Progress) -> anyhow::Result<History> {
+    let whole = Mutex::new(BTreeMap::new());
+    in_parallel(&disks.batches(), TRANSFERS_AT_ONCE, |batch| {
         progress.show("comparing with the last backup", None);
-        whole.extend(disks.copy_batch(&batch, |_| Ok(()))?.map(|copied| (batch, copied)));
-    }
-    let mut history = disks.history(&whole)?;
+        let copied = disks.copy_batch(batch, |_| Ok(()))?;
+        whole.lock().expect("no panic while noting").extend(copied.map(|it| (batch.clone(), it)));
+        Ok(())
+    })?;
+    let mut history = disks.history(&whole.into_inner()?)?;
     history.shapes = tessera_http::past_shapes(&disks.shapes);
     for (id, _) in disks.drafts() {
         history.drafts.extend(disks.copy_draft(id, |_| Ok(()))?.map(|(draft, _)| draft));
     }
-    check_not_buried(&last.history, &history)
+    Ok(history)
 }
