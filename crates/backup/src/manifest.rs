@@ -169,6 +169,16 @@ impl Archive {
         last_sound(names, read, |name| tracing::warn!(name, "a manifest of the archive is damaged"))
     }
 
+    /// The cluster whose nodes have written the last sound backup. None has written an ordinary one.
+    pub(crate) fn archiving_cluster(&self) -> anyhow::Result<Option<u32>> {
+        let index = match self.last_sound_index(&self.backups()?) {
+            Err(error) if error.is::<serde_json::Error>() => None,
+            read => read?,
+        };
+        let Some(first) = index.as_ref().and_then(|(_, it)| it.pages.first()) else { return Ok(None) };
+        Ok(self.page_if_sound(first)?.and_then(|it| it.history.cluster))
+    }
+
     /// Completes a backup, and returns its name.
     pub fn add_manifest(&self, place: Place, manifest: &Manifest) -> anyhow::Result<String> {
         self.complete(

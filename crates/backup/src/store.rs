@@ -20,6 +20,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -64,7 +65,7 @@ impl std::error::Error for Damaged {}
 
 /// A place for backups. Every method blocks, and any number of threads may call them.
 pub struct Archive {
-    store: Box<dyn ObjectStore>,
+    store: Arc<dyn ObjectStore>,
     /// The same bucket, for writes that may take long.
     for_long_writes: Option<Box<dyn ObjectStore>>,
     versions: Option<Versions>,
@@ -99,7 +100,7 @@ impl Archive {
         };
         let (store, for_long_writes, versions) = stores.with_context(|| format!("cannot use {location}"))?;
         Ok(Self {
-            store,
+            store: store.into(),
             for_long_writes,
             versions,
             folder: (!location.contains("://")).then(|| location.into()),
@@ -308,8 +309,20 @@ impl Archive {
     pub(crate) fn put(&self, path: &str, bytes: Bytes) -> anyhow::Result<()> {
         self.make_folder(path).with_context(|| format!("cannot write {path} of the backup"))?;
         let store = self.for_long_writes.as_ref().filter(|_| bytes.len() > bucket::SHORT_WRITE_BYTES_MAX);
+        let failed = || format!("cannot write {path} of the backup");
+        let Some(store) = store else {
+            let (store, path) = (self.store.clone(), object_store::path::Path::from(path));
+            let written = self.calls.write(async move {
+                if path.as_ref().starts_with("chunks/") {
+                    tokio::task::block_in_place(|| {
+                        tessera_failpoints::failpoint("backup-while-writing-chunk")
+                    });
+                }
+                store.put(&path, bytes.into()).await
+            });
+            return written.map(drop).with_context(failed);
+        };
         let written = self.calls.wait(async {
-            let Some(store) = store else { return self.store.put(&path.into(), bytes.into()).await };
             // Nothing tells a write that is slow from one that will never be answered. So each try gets much longer than the last.
             let mut sending = Duration::from_secs_f64(bytes.len() as f64 / FIRST_TRY_BYTES_PER_SECOND);
             loop {
@@ -320,7 +333,7 @@ impl Archive {
                 }
             }
         });
-        written.map(drop).with_context(|| format!("cannot write {path} of the backup"))
+        written.map(drop).with_context(failed)
     }
 }
 
@@ -393,7 +406,7 @@ fn a_chunk_is_not_taken_for_another_with_its_checksum() {
 
 #[test]
 fn a_long_write_that_is_never_answered_is_repeated() {
-    use std::sync::{Arc, mpsc};
+    use std::sync::mpsc;
 
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
@@ -402,7 +415,7 @@ fn a_long_write_that_is_never_answered_is_repeated() {
         ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..ThrottleConfig::default() };
     let bucket = Arc::new(ThrottledStore::new(InMemory::new(), silence));
     let archive = Archive {
-        store: Box::new(bucket.clone()),
+        store: bucket.clone(),
         versions: None,
         for_long_writes: Some(Box::new(bucket.clone())),
         folder: None,

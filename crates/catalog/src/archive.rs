@@ -115,7 +115,7 @@ impl Catalog {
         self.archive.as_deref().filter(|state| state.is_awaited)
     }
 
-    /// An operator may give up an archive, or name another, even while the cluster waits for it. No timer ends that wait.
+    /// An operator may give up an archive, or say where it has moved to, even while the cluster waits for it. No timer ends that wait.
     pub fn check_may_set_archive(&self) -> Result<(), Refusal> {
         if self.awaited_archive().is_some() { Ok(()) } else { self.check_serving() }
     }
@@ -137,6 +137,7 @@ impl Catalog {
         at_ms: u64,
     ) -> Result<(), Refusal> {
         self.check_may_set_archive()?;
+        let moved = self.awaited_archive().filter(|it| Some(&it.place) != place.as_ref()).cloned();
         self.note_setting(SettingKind::Archive, &self.cluster.to_string(), place, at_ms);
         self.follow_archive();
         self.claim_archive_again(ArchiveClaim::Refused);
@@ -144,6 +145,9 @@ impl Catalog {
             let state = Arc::make_mut(state);
             state.mark = mark;
             state.backup.take_if(|_| state.is_awaited);
+            if let Some(ArchiveState { backup, .. }) = moved {
+                (state.is_awaited, state.backup) = (true, backup);
+            }
         }
         Ok(())
     }

@@ -14,8 +14,10 @@ use tessera_failpoints::failpoint;
 use tessera_ingest::backup::checksum_of;
 use tessera_peer::Call;
 
+use super::leader::LOOK_EVERY;
 use super::{Archiver, WRITES_MAX, without_keys};
 use crate::StoredChunk;
+use crate::calls::LATE_WRITES;
 
 const SMALL_CHUNK_BYTES: u64 = 256 << 10;
 const PACK_BYTES: u64 = 2 << 20;
@@ -128,14 +130,31 @@ impl Archiver {
         });
         let stored = stored.await;
         // The leader may have given this node up, and erased the archive before the file arrived.
-        let now = self.node.consensus.read().await.unwrap_or_else(|_| self.node.consensus.local());
-        if now.last_purge.version != purge {
-            self.node
-                .propose(Command::NoteArchive { place, term: now.term, note: ArchiveNote::LateWrite })
-                .await?;
-        }
-        ensure!(now.last_purge.version == purge, "a purge has changed the batches meanwhile");
+        ensure!(!self.report_if_purged_since(purge).await, "a purge has changed the batches meanwhile");
         stored
+    }
+
+    /// A write that was given up may be from before any purge.
+    pub(super) async fn keep_reporting_late_writes(self: Arc<Self>) {
+        let mut late = LATE_WRITES.subscribe();
+        while late.changed().await.is_ok() {
+            self.report_if_purged_since(0).await;
+        }
+    }
+
+    /// Has the archive erased again, if there has been a purge after that of this version. It waits until the catalog answers.
+    async fn report_if_purged_since(&self, purge: u64) -> bool {
+        loop {
+            if let Ok(now) = self.node.consensus.read().await {
+                let is_purged = now.last_purge.version != purge;
+                let Some(archive) = now.archive.as_ref().filter(|_| is_purged) else { return is_purged };
+                let (place, note) = (archive.place.clone(), ArchiveNote::LateWrite);
+                if self.node.propose(Command::NoteArchive { place, term: now.term, note }).await.is_ok() {
+                    return true;
+                }
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 }
 

@@ -25,7 +25,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_api::PastShapes;
-use tessera_catalog::{Catalog, Command, StandingShapes};
+use tessera_catalog::{ArchiveClaim, Catalog, Command, StandingShapes};
 use tessera_ingest::Uploads;
 use tessera_node::{Error, Node, now_ms};
 use tessera_peer::Call;
@@ -83,6 +83,7 @@ impl Archiver {
                 .map_err(|error| without_keys(&error))
         });
         archiver.serve_writes();
+        node.spawn("late writes to the archive", archiver.clone().keep_reporting_late_writes());
         node.spawn("archive", leader::whenever_leading(archiver.clone()));
         archiver
     }
@@ -93,7 +94,7 @@ impl Archiver {
         catalog.check_may_set_archive()?;
         let mut mark = None;
         if let Some(place) = &place {
-            let taken = self.take(place, catalog.cluster).await;
+            let taken = self.take(place, &catalog).await;
             let mark = &*mark.insert(taken.map_err(|it| Error::bad_input(without_keys(&it)))?);
             let members = catalog.nodes.keys().filter(|member| catalog.is_up(**member));
             let members =
@@ -127,7 +128,7 @@ impl Archiver {
     }
 
     /// Marks a place as this cluster's, unless it has that mark already. Returns the mark.
-    async fn take(&self, place: &str, cluster: u32) -> anyhow::Result<String> {
+    async fn take(&self, place: &str, catalog: &Catalog) -> anyhow::Result<String> {
         ensure!(
             place.len() <= PLACE_BYTES_MAX && !place.contains(char::is_control),
             "a place has at most {PLACE_BYTES_MAX} bytes, and no control characters"
@@ -144,14 +145,25 @@ impl Archiver {
         let data = std::path::absolute(&self.node.config.data)?;
         ensure!(!Path::new(place).starts_with(data), "{place} is within a node's data directory");
         let (place, claim) = (place.to_owned(), Claim::of(&self.node));
+        let awaited = catalog.archive.clone().filter(|it| it.is_awaited && it.place != place);
+        let (cluster, recorded) = (catalog.cluster, catalog.archive.as_ref().and_then(|it| it.mark.clone()));
         let marked = blocking(move || {
             let archive = Archive::open_unattended(&place, true)?;
-            if archive.mark()?.is_none() {
+            let (found, new) = (archive.mark()?, format!("{}{:016x}\n", mark_of(cluster), fastrand::u64(..)));
+            let is_marked = found.as_ref().is_some_and(|it| it.starts_with(&mark_of(cluster)));
+            if !is_marked && archive.archiving_cluster()? == Some(cluster) {
+                archive.set_mark(recorded.unwrap_or(new))?;
+            } else if found.is_none() {
                 ensure!(
                     archive.backups()?.is_empty(),
                     "{place} has backups, which an archive would delete; choose another place"
                 );
-                archive.set_mark(format!("{}{:016x}\n", mark_of(cluster), fastrand::u64(..)))?;
+                ensure!(
+                    awaited.is_none(),
+                    "the cluster has yet to be compared with its archive, which is not at {place}. \
+                     To go on without it, and risk serving an old version, first run `tessera admin archive --off`"
+                );
+                archive.set_mark(new)?;
             }
             let mark = own_mark(&archive, &place, cluster)?;
             archive.renew_claim(&claim).map(|()| mark)
@@ -178,7 +190,11 @@ impl Archiver {
                 Some((_, archive)) => archive,
                 None => Arc::new(Archive::open_unattended(&name, false)?),
             };
-            let mark = own_mark(&archive, &name, catalog.cluster)?;
+            let mark = match own_mark(&archive, &name, catalog.cluster) {
+                Ok(mark) if is_recorded_mark(&catalog, &mark) => mark,
+                Err(error) if crate::calls::is_silence(&error) => return Err(error),
+                found => mend_mark(&archive, &catalog).map_or(found, Ok)?,
+            };
             // Release 0.4 did not record the mark. A folder that it has marked by mistake has no backup.
             let needs_a_backup =
                 catalog.archive.as_ref().is_some_and(|it| it.mark.is_none() && it.backup.is_some());
@@ -203,6 +219,13 @@ fn mark_of(cluster: u32) -> String {
 fn is_recorded_mark(catalog: &Catalog, mark: &str) -> bool {
     let recorded = catalog.archive.as_ref().and_then(|it| it.mark.as_deref());
     recorded.map_or_else(|| mark.starts_with(&mark_of(catalog.cluster)), |it| it == mark)
+}
+
+/// Writes the mark again, if the place has the very backup that the cluster has written last.
+fn mend_mark(archive: &Archive, catalog: &Catalog) -> Option<String> {
+    let state = catalog.archive.as_ref().filter(|it| it.claim == ArchiveClaim::Held)?;
+    let (mark, backup) = state.mark.clone().zip(state.backup.as_ref())?;
+    (archive.backups().ok()?.contains(backup) && archive.set_mark(mark.clone()).is_ok()).then_some(mark)
 }
 
 fn not_there(place: &str) -> String {

@@ -246,3 +246,36 @@ fn a_folder_that_hangs_is_not_taken_for_the_nodes_own_disk() {
     catch_up(&cluster);
     assert_restores_alike(&cluster, &place);
 }
+
+#[test]
+fn to_name_another_place_does_not_end_the_wait_for_the_archive() {
+    let (mut cluster, place) = archiving(1);
+    let [moved, empty] = ["moved", "empty"].map(|it| format!("{place}-{it}"));
+    catch_up(&cluster);
+    cluster.copy_disks(&[0]);
+    catch_up(&cluster);
+    cluster.kill(0);
+    fs::rename(&place, &moved).unwrap();
+    cluster.start_on_copied_disks(&[0]);
+    wait_for_refusal(&cluster, "tessera admin archive --off");
+    crate::refused(&cluster, &["admin", "archive", &empty], 2, "has yet to be compared");
+    cluster.command(&["admin", "archive", &moved, "--patience", "5"]).output().unwrap();
+    wait_for_refusal(&cluster, "tessera restore");
+}
+
+#[test]
+fn a_mark_that_is_lost_or_damaged_is_written_again() {
+    let (mut cluster, place) = archiving(1);
+    let mark = PathBuf::from(format!("{place}/archive.txt"));
+    for harm in [flip_a_bit, |it: &PathBuf| fs::remove_file(it).unwrap()] {
+        catch_up(&cluster);
+        harm(&mark);
+    }
+    catch_up(&cluster);
+    cluster.kill(0);
+    fs::remove_file(mark).unwrap();
+    cluster.start_all();
+    wait_for_refusal(&cluster, "mount it");
+    cluster.tessera(&["admin", "archive", &place]);
+    catch_up(&cluster);
+}

@@ -134,3 +134,21 @@ fn so_it_is_for_any_other_change_that_only_the_archive_has() {
         cluster.tessera(&["salvage", &old, &new, "--to", &to]);
     }
 }
+
+/// A new leader erases once, and then not for an hour. The chunk that is put back stands for what the write brings.
+#[test]
+fn a_write_that_was_given_up_has_the_archive_erased_again_when_it_ends() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let place = cluster.directory().join("archive");
+    archive_a_person(&cluster, place.to_str().unwrap());
+    let chunk = fs::read_dir(place.join("chunks")).unwrap().next().unwrap().unwrap().path();
+    let content = fs::read(&chunk).unwrap();
+    cluster.tessera(&["admin", "purge"]);
+    cluster.kill(0);
+    fs::write(&chunk, &content).unwrap();
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "backup-while-writing-chunk=sleep:15000@1")]);
+    wait_until("the new leader has erased", || !chunk.exists());
+    fs::write(&chunk, content).unwrap();
+    save(&cluster, "slow", "<x:s> <x:p> <x:o> .\n");
+    wait_until("the late chunk is gone", || !chunk.exists());
+}
