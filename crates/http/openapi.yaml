@@ -1459,6 +1459,7 @@ components:
               changes: { type: array, items: { type: object, required: [change] }, description: "A batch has a `record` like those in `batches`, whose `batch` names its chunks." }
               links: { type: array, items: { type: [object, "null"] }, description: "One for each change, as for a batch." }
               replaced_rules: { type: array, items: { type: integer }, description: The hash of the live rules that its own are meant to replace. }
+              is_partial: { type: boolean, description: "A salvage has left out changes that its cluster still has, so no other cluster takes this draft." }
         draft_ids: { type: array, items: { type: object }, description: Tells the drafts that have ended from those that the history never had. }
         other_places: { type: array, items: { type: object }, description: "In a salvage, the places of batches that it lacks, or that were sent on both sides of a fork." }
         withdrawn_and_purged: { type: array, items: { type: string }, description: "In a salvage, the batches that one side of a fork has withdrawn, and the other has purged." }

@@ -75,6 +75,9 @@ pub struct PastDraft {
     /// If it has rules, the hash of the live ones that those are meant to replace.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_rules: Option<[u8; 16]>,
+    /// Whether a salvage has left out changes that its cluster still has. No other cluster takes such a draft.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 /// One of the changes of a [`PastDraft`].

@@ -35,6 +35,9 @@ pub struct History {
     /// Those of its drafts that have no changes, with their ids.
     #[serde(default)]
     pub empty_drafts: Vec<(ToDraft, u64)>,
+    /// The ids of those that are [partial](tessera_api::PastDraft::is_partial).
+    #[serde(default)]
+    pub partial_drafts: Vec<u64>,
     /// As in a [backup](tessera_api::History::draft_ids). Some of them know each of those changes.
     #[serde(default)]
     pub draft_ids: Vec<DraftIds>,
@@ -157,6 +160,7 @@ impl Catalog {
                     rule_sets: _,
                     shapes: _,
                     empty_drafts: _,
+                    partial_drafts: _,
                     draft_ids: _,
                     withdrawn_and_purged: _,
                     overruled: _,
@@ -230,6 +234,7 @@ impl Catalog {
         if !self.batches.is_empty() || self.latest().version > 0 || self.main.run.is_some() {
             return Err(Refusal::NotEmpty);
         }
+        old.drafts.retain(|it| !old.partial_drafts.contains(&it.record.id));
         old.join_sides(place == Place::ForkDespitePurges)?;
         require(part.is_none_or(|part| part.number == 0), "part 0")?;
         self.restore = Some(Restore::new(backup, last_seen));

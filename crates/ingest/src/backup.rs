@@ -260,6 +260,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
     let batches = batches.collect::<Result<_, Error>>()?;
     let empty = drafts.iter().filter(|it| it.changes.is_empty());
     let empty_drafts = empty.map(|it| (drafts::name_of(it), it.id)).collect();
+    let partial_drafts = drafts.iter().filter(|it| it.is_partial).map(|it| it.id).collect();
     let (rules, drafts) = (rule_files(next_rules), drafts::changes_in(drafts)?);
     Ok(History {
         shapes: Default::default(),
@@ -269,6 +270,7 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
         batches,
         drafts,
         empty_drafts,
+        partial_drafts,
         draft_ids,
         other_places,
         withdrawn_and_purged,

@@ -22,7 +22,7 @@ const SEPARATOR: char = '\u{1f}';
 /// The drafts that these `records` tell of. Each draft's must be in order.
 pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<PastDraft> {
     let mut drafts = BTreeMap::new();
-    for DraftRecord { draft, id, link, replaced_rules, change, labels, .. } in records {
+    for DraftRecord { draft, id, link, replaced_rules, change, labels, position: _ } in records {
         let change = match &**change {
             DraftChange::Batch { id: batch, record, update } => {
                 let checksums =
@@ -35,7 +35,8 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
             DraftChange::Withdrawal(batch) => PastChange::Withdrawal { batch: batch.clone() },
             DraftChange::Rules(rules) => PastChange::Rules { rules: rule_sets(rules) },
         };
-        let ToDraft { name: draft, sender: owner, at_ms: created_ms, .. } = draft.clone();
+        let ToDraft { name: draft, sender: owner, at_ms: created_ms, if_closure: _, request: _ } =
+            draft.clone();
         let (changes, links) = Default::default();
         let past = drafts.entry(*id).or_insert(PastDraft {
             draft,
@@ -45,6 +46,7 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
             changes,
             links,
             replaced_rules: None,
+            is_partial: false,
         });
         past.changes.push(change);
         past.links.push(*link);
@@ -66,6 +68,7 @@ pub(crate) fn describe_all(catalog: &Catalog) -> Vec<PastDraft> {
             changes,
             links,
             replaced_rules: None,
+            is_partial: false,
         });
     }
     drafts

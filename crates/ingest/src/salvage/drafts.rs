@@ -140,7 +140,8 @@ impl Disks {
         }
     }
 
-    /// Passes the chunks of a draft to `keep`. `None` if one has no good copy, or a change has no record: part of a draft is of no use.
+    /// Passes the chunks of a draft to `keep`. `None` if one has no good copy, or a change has no record: part of a draft is of no use,
+    /// unless the cluster that has lost history has the rest.
     pub fn copy_draft<T>(
         &self,
         id: u64,
@@ -158,12 +159,18 @@ impl Disks {
         if positions.last() != Some(&(first + positions.len() - 1)) {
             return Ok(None);
         }
-        let mut chunks = BTreeMap::new();
+        let (mut chunks, mut left_out) = (BTreeMap::new(), Vec::new());
         for (position, (found, change)) in changes.into_iter().zip(&mut draft.changes).enumerate() {
             if change.record().is_none() {
                 continue;
             }
-            let Some((chosen, copied)) = self.copy_change(found, &keep)? else { return Ok(None) };
+            let Some((chosen, copied)) = self.copy_change(found, &keep)? else {
+                if latest(found).1.link.is_none() || !found.keys().any(|group| self.joined.contains(group)) {
+                    return Ok(None);
+                }
+                left_out.push(position);
+                continue;
+            };
             *change = describe([chosen]).remove(0).changes.remove(0);
             let PastChange::Batch { batch, record, .. } = change else { continue };
             // Both sides of a fork may have used its id.
@@ -176,7 +183,12 @@ impl Disks {
             }
             chunks.insert(record.batch.clone(), copied.chunks);
         }
-        Ok(Some((draft, chunks)))
+        for position in left_out.into_iter().rev() {
+            draft.changes.remove(position);
+            draft.links.remove(position);
+            draft.is_partial = true;
+        }
+        Ok((!draft.changes.is_empty()).then_some((draft, chunks)))
     }
 
     /// Passes on what every purge has left of a batch, and gives the record that tells least besides.

@@ -63,7 +63,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut drafts = Vec::new();
     for (id, name) in disks.drafts() {
         match disks.copy_draft(id, |bytes| archive.add_chunk(bytes))? {
-            Some(copied) => drafts.push(copied),
+            Some(copied) => {
+                if copied.0.is_partial {
+                    progress.line(format!(
+                        "draft {name} lacks a good copy of a chunk in these directories, and can be restored only into the same cluster"
+                    ));
+                }
+                drafts.push(copied)
+            }
             None => progress.line(format!(
                 "draft {name} lacks a record, or a good copy of a chunk, in these directories"
             )),
@@ -72,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(
         args.partial
             || (copied.len() == batches.len()
-                && drafts.len() == disks.drafts().len()
+                && drafts.iter().filter(|it| !it.0.is_partial).count() == disks.drafts().len()
                 && impure.is_empty()
                 && disks.conflicts.is_empty()
                 && !may_lose),
