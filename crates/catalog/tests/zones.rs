@@ -112,15 +112,43 @@ fn no_zone_has_half_the_votes_and_one_that_is_down_loses_them_at_once() {
     let catalog = cluster("aaaabbbbcccc");
     let outage = with_zone(&catalog, "a", Health::Down);
     let meanwhile = policy::voters(&outage, &policy::voters(&catalog, &none, &none), &none);
-    assert_eq!(meanwhile.iter().filter(|node| outage.is_up(**node)).count(), 4, "one more may fail");
-    assert_eq!(by_zone(&catalog, &meanwhile), [2, 2, 1], "no zone has a quorum");
+    let up = meanwhile.iter().filter(|node| outage.is_up(**node)).count();
+    assert!(up >= 5 && 2 * (up - 2) > meanwhile.len(), "two more may fail");
+    assert_eq!(by_zone(&catalog, &meanwhile), [3, 3, 1], "no zone has a quorum");
     assert_eq!(
         by_zone(&catalog, &policy::voters(&outage, &none, &none)),
-        [2, 2],
+        [3, 3],
         "nor if that one has no vote"
     );
     let uneven = cluster("aaaabc");
     let three = policy::voters(&uneven, &none, &none);
     assert_eq!(policy::voters(&with_zone(&uneven, "c", Health::Down), &three, &none), three);
     assert_eq!(by_zone(&catalog, &policy::voters(&catalog, &meanwhile, &none)), [2, 2, 1]);
+}
+
+/// Nodes fail and return at random, and now and then an override takes the votes of those that are down.
+#[test]
+fn none_of_three_zones_gets_a_quorum_while_another_can_vote() {
+    let none = BTreeSet::new();
+    for zones in ["aaabc", "aaabbc", "aabbcc", "aaabbbccc", "aaaabbbcd"] {
+        let (whole, mut voters) = (cluster(zones), none.clone());
+        for step in 0..2_000_u64 {
+            let (mut catalog, bits) = (whole.clone(), xxhash_rust::xxh3::xxh3_64(&step.to_le_bytes()));
+            for node in whole.nodes.keys().filter(|node| (bits >> (2 * node.0)) & 3 == 0) {
+                let health = if (bits >> (32 + node.0)) & 1 == 0 { Health::Down } else { Health::Gone };
+                catalog.apply(&Command::Silent { holder: whole.holder(*node).unwrap(), health }).unwrap();
+            }
+            voters.retain(|node| bits >> 61 > 0 || catalog.is_up(*node));
+            let can_vote = by_zone(&catalog, &(&voters | &catalog.usable_nodes())).len();
+            voters = policy::voters(&catalog, &voters, &none);
+            let votes = by_zone(&catalog, &voters);
+            assert!(can_vote < 2 || 2 * votes[0] <= voters.len(), "{zones}, step {step}: {votes:?}");
+            let next = policy::voters(&catalog, &voters, &none);
+            assert_eq!(
+                policy::voters(&catalog, &next, &none),
+                next,
+                "{zones}, step {step}: the votes never rest"
+            );
+        }
+    }
 }

@@ -30,7 +30,8 @@ pub fn keeps_quorum_without(
 /// gone, draining or `unfit` and a healthy node can take it: fewer voters would mean fewer copies of the catalog.
 ///
 /// The votes of a zone that is down pass on at once, since one more restart would otherwise end the quorum. But of three or more
-/// zones none gets a quorum by itself, since it may be the one that is being cut off.
+/// zones none gets a quorum by itself, since it may be the one that is being cut off. So while only two of them are up, each gets
+/// three votes of seven if it can, and two more voters may still fail.
 pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let up = catalog.nodes.keys().filter(|node| catalog.is_up(**node));
     let zones_up = BTreeSet::from_iter(up.map(|node| catalog.zone(*node)));
@@ -48,27 +49,40 @@ pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<No
     let can_share = BTreeSet::from_iter(candidates.map(|id| catalog.zone(*id))).len() > 1;
     let zones =
         BTreeSet::from_iter(catalog.nodes.values().filter(|it| !it.draining).map(|it| &*it.profile.zone));
-    let per_zone =
-        if can_share && zones.len() >= 3 && !zones.contains("") { VOTERS_MAX / 2 } else { VOTERS_MAX };
+    let mut chosen = spread(catalog, &[], [staying, healthy].concat());
+    let (per_zone, voters_max) = match by_zone(catalog, &chosen)[..] {
+        _ if !can_share || zones.len() < 3 || zones.contains("") => (VOTERS_MAX, VOTERS_MAX),
+        [_, fewer] if fewer >= 3 => (3, 7),
+        _ => (VOTERS_MAX / 2, VOTERS_MAX),
+    };
     let limit = |chosen: &mut Vec<NodeId>| {
         let mut counts = BTreeMap::new();
         chosen.retain(|node| {
             *counts.entry(catalog.zone(*node)).and_modify(|it| *it += 1).or_insert(1) <= per_zone
         });
     };
-    let mut chosen = spread(catalog, &[], [staying, healthy].concat());
     limit(&mut chosen);
-    chosen.truncate(VOTERS_MAX);
-    let zones = Vec::from_iter(chosen.iter().map(|node| catalog.zone(*node)));
-    let has_half = |zone: &&str| 2 * zones.iter().filter(|other| *other == zone).count() >= zones.len();
+    chosen.truncate(voters_max);
     // Three voters in three zones outlive any zone, and more that are spread unevenly do not.
-    let count =
-        if BTreeSet::from_iter(&zones).len() >= 3 && zones.iter().any(has_half) { 3 } else { VOTERS_MAX };
+    let is_uneven = |chosen: &[NodeId]| matches!(by_zone(catalog, chosen)[..], [most, _, _, ..] if 2 * most >= chosen.len());
+    let count = if is_uneven(&chosen) { 3 } else { voters_max };
     chosen.extend(spread(catalog, &chosen, leaving));
     limit(&mut chosen);
-    let is_uneven = per_zone < VOTERS_MAX
-        && chosen.len() == 4
-        && BTreeSet::from_iter(chosen.iter().map(|it| catalog.zone(*it))).len() == 3;
-    let (chosen, count) = if is_uneven { (spread(catalog, &[], chosen), 3) } else { (chosen, count) };
-    chosen.into_iter().take(count).collect()
+    chosen.truncate(count);
+    if per_zone < VOTERS_MAX {
+        chosen = spread(catalog, &[], chosen);
+        while is_uneven(&chosen) || matches!(by_zone(catalog, &chosen)[..], [most, other] if most > other) {
+            chosen.pop();
+        }
+    }
+    chosen.into_iter().collect()
+}
+
+/// How many of the nodes each zone has, the most first.
+fn by_zone(catalog: &Catalog, nodes: &[NodeId]) -> Vec<usize> {
+    let mut counts = BTreeMap::new();
+    nodes.iter().for_each(|node| *counts.entry(catalog.zone(*node)).or_insert(0) += 1);
+    let mut counts = Vec::from_iter(counts.into_values());
+    counts.sort_by(|one, other| other.cmp(one));
+    counts
 }

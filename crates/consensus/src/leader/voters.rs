@@ -65,19 +65,21 @@ impl LeaderState {
             (Some(instance), _) => Ok(*instance),
             (None, _) => Err(Error::unavailable(format!("node {node} does not answer"))),
         };
-        let (mut instances, mut failure) = (BTreeSet::new(), None);
+        let (mut ready, mut failure) = (current.clone(), None);
         for (node, instance) in wanted.iter().zip(join_all(wanted.iter().map(instance_for)).await) {
             if matches!(instance, Err(Error::Storage(_))) {
                 unfit.insert(*node, Instant::now());
             }
-            // One node that cannot start an instance must not keep the others from theirs.
-            instances
-                .extend(instance.map_err(|error| failure = Some(error)).ok().or(current.get(node).copied()));
+            ready.extend(instance.map(|id| (*node, id)).map_err(|error| failure = Some(error)));
         }
-        if instances.len() < wanted.len() {
-            let staying = current.iter().filter(|(node, _)| !wanted.contains(node));
-            instances.extend(staying.map(|(_, instance)| *instance).take(wanted.len() - instances.len()));
-        }
+        // One node that cannot start an instance must not keep the others from theirs, nor give one zone a quorum.
+        let next = if wanted.iter().all(|node| ready.contains_key(node)) {
+            wanted.clone()
+        } else {
+            let others = replica.catalog.nodes.keys().filter(|node| !ready.contains_key(node));
+            policy::voters(&replica.catalog, &voting, &others.chain(unfit.keys()).copied().collect())
+        };
+        let instances = BTreeSet::from_iter(next.iter().map(|node| ready[node]));
 
         let membership = replica.membership.membership();
         let mut idle: BTreeSet<_> = membership.non_write_voter_ids().collect();
