@@ -75,20 +75,29 @@ impl Catalog {
         let (mut records, none) = (Vec::new(), Draft::default());
         for (name, draft) in self.listed_drafts() {
             let old = before.draft(name).ok().filter(|old| old.id == draft.id).unwrap_or(&none);
-            for difference in old.changes.diff(&draft.changes) {
+            // Every field is named, so that a new one is not left out of backups and salvages unawares.
+            #[rustfmt::skip]
+            let &Draft {
+                id, ref owner, created_ms, ref changes, ref links, replaced_rules,
+                // A restore computes these again.
+                base: _, stranded: _, first_base: _, base_sequence: _, room: _, preview: _, earlier_preview: _, positions: _,
+                // And it goes without these.
+                last_cancellation: _, requests: _, reports: _, is_partial: _, scratch: _,
+            } = &**draft;
+            for difference in old.changes.diff(changes) {
                 let (DiffItem::Add(&position, change) | DiffItem::Update { new: (&position, change), .. }) =
                     difference
                 else {
                     continue;
                 };
                 let chunks = change.as_batch().into_iter().flat_map(|(_, batch)| &batch.chunks);
-                let (name, sender) = (name.clone(), draft.owner.clone());
+                let (name, sender) = (name.clone(), owner.clone());
                 records.push(DraftRecord {
-                    draft: ToDraft { name, sender, at_ms: draft.created_ms, ..ToDraft::default() },
-                    id: draft.id,
+                    draft: ToDraft { name, sender, at_ms: created_ms, ..ToDraft::default() },
+                    id,
                     position,
-                    link: draft.links.get(&position).copied(),
-                    replaced_rules: draft.replaced_rules,
+                    link: links.get(&position).copied(),
+                    replaced_rules,
                     change: change.clone(),
                     labels: chunks.filter_map(|chunk| self.label(chunk.file)).collect(),
                 });
