@@ -16,6 +16,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
 CORES_PER_RUN = 2
+# These run a second time, on nodes that seal nearly every record at once.
+SEALED = ("drafts", "datasets", "durable", "lost-chunk", "disks-in-turn", "catalog-rot", "upper-purge", "withdrawals")
 
 
 def commands(binaries: Path) -> dict[str, list[str]]:
@@ -27,8 +29,10 @@ def commands(binaries: Path) -> dict[str, list[str]]:
 
     issues = [script.stem for script in (ROOT / "known_issues").glob("*-*.py")]
     settings = [f"TESSERA={binaries / 'tessera'}", f"TESSERA_PYTHON={binaries / 'python/bin/python'}"]
+    sealing, out = ["env", "TESSERA_VOLUME_RECORDS=3"], ["--out", str(ROOT / "target/faults/sealed")]
     return (
         {f"scenario {name}": faults("suite", name, "tessera") for name in SUITE}
+        | {f"sealed {name}": [*sealing, *faults("suite", name, "tessera"), *out] for name in SEALED}
         | {f"planted {name}": faults("planted", name, "tessera-planted") for name in PLANTED}
         | {f"known {name}": ["env", *settings, "known_issues/run", name] for name in issues}
     )
