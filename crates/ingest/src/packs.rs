@@ -83,12 +83,12 @@ impl<'a> NewFiles<'a> {
         Ok(packed)
     }
 
-    /// Writes the pack that has been begun, if any.
-    pub async fn end_pack(&self) -> Result<(), Error> {
-        let Some(Pack { id, content }) = self.pack.lock().take() else { return Ok(()) };
+    /// Writes the pack that has been begun, and says whether there was one.
+    pub async fn end_pack(&self) -> Result<bool, Error> {
+        let Some(Pack { id, content }) = self.pack.lock().take() else { return Ok(false) };
         self.write(id, content.into()).await?;
         failpoint("seal-after-pack");
-        Ok(())
+        Ok(true)
     }
 
     /// Writes a volume with the ranges of `old`, and these `records`.

@@ -233,7 +233,9 @@ impl Rewriter<'_> {
                     self.open.insert(id, chunks);
                 }
             }
-            self.files.end_pack().await?;
+            if self.files.end_pack().await? {
+                failpoint("purge-after-chunk");
+            }
             self.write_volume(number, batches, &sealed).await?;
         }
         Ok(())
