@@ -34,6 +34,8 @@ pub(crate) struct Fork<'a> {
     pub lost: BTreeMap<&'a String, &'a Batch>,
     /// Where those go, the withdrawn ones, and those of the cluster that were first sent before one of them.
     pub places: BTreeMap<&'a String, LostPlace>,
+    /// The first fork after which the cluster has had batches again in an order that gives other triples.
+    reordered_after: Option<u64>,
     /// The live batches from before the fork that the backup lacks, by their sequence numbers.
     absent: BTreeMap<u64, String>,
     /// The lost batches that are to be recorded as withdrawn.
@@ -107,13 +109,50 @@ impl Catalog {
         }
     }
 
+    /// The first link of a history follows the batches of release 0.4. This is the last of those, if the cluster has them all.
+    fn last_before_links(&self, old: &History) -> Option<u64> {
+        let identity = |it: &Batch| (it.sequence, it.link, it.source.saved_ms);
+        let mut older = old.batches.iter().filter(|(_, it)| it.link.is_none());
+        let are_common = older.all(|(id, it)| self.saved_or_awaited(id).map(identity) == Some(identity(it)));
+        let last = self.all_batches().filter(|(_, it)| it.link.is_none()).map(|(_, it)| it.sequence).max();
+        let first = old.places().filter(|it| it.2.is_some()).map(|it| it.1).min();
+        let is_next = |last| first.is_some_and(|first| first > last && first - last < SKIPPED_MIN);
+        (are_common && last.is_none_or(is_next)).then(|| last.unwrap_or(0))
+    }
+
+    /// The first places of those batches that were sent `again` behind one which belongs after them, if either removes.
+    /// A purge has made the cluster's order final. And a draft that both sides have published was sent only once.
+    fn overtaken(&self, again: &BTreeMap<&String, LostPlace>, old: &History) -> Vec<(u64, u64)> {
+        let theirs = HashMap::<_, _>::from_iter(old.batches.iter().map(|(id, it)| (id, it)));
+        let mut own = Vec::from_iter(self.all_batches().filter(|(_, it)| it.withdrawn.is_none()));
+        own.sort_by_key(|(_, it)| it.sequence);
+        let (mut last, mut last_removal, mut overtaken) = ((0, None), (0, None), Vec::new());
+        for (id, ours) in own {
+            let there = again.get(id).map(|it| (it.after, it.sequence));
+            let place = there.map_or((ours.sequence, None), |(after, sequence)| (after, Some(sequence)));
+            let is_same_upload = theirs.get(id).is_some_and(|it| it.source.saved_ms == ours.source.saved_ms);
+            let is_of_common_draft =
+                is_same_upload && self.version(ours.version).is_some_and(|it| it.draft.is_some());
+            if place < (if removes(ours) { last } else { last_removal })
+                && ours.purged.is_none()
+                && !is_of_common_draft
+            {
+                overtaken.extend(there);
+            }
+            last = last.max(place);
+            last_removal = last_removal.max(if removes(ours) { place } else { (0, None) });
+        }
+        let purged =
+            self.all_batches().filter(|(_, it)| has_lost_removals(it)).map(|(_, it)| it.sequence).max();
+        overtaken.retain(|(after, _)| purged <= Some(*after));
+        overtaken
+    }
+
     /// For the id of each link, the sequence number of the cluster's batch that has it, or to which it leads back.
     fn forks_by_link(&self, old: &History) -> HashMap<u64, u64> {
         let mut forks =
             HashMap::from_iter(self.all_batches().filter_map(|(_, it)| Some((it.link?.id, it.sequence))));
-        if self.all_batches().all(|(_, it)| it.link.is_some()) && old.places().all(|it| it.2.is_some()) {
-            forks.insert(0, 0);
-        }
+        forks.extend(self.last_before_links(old).map(|sequence| (0, sequence)));
         let mut places = Vec::from_iter(old.places());
         places.sort_by_key(|(_, sequence, _)| *sequence);
         for link in places.into_iter().filter_map(|it| it.2) {
@@ -155,19 +194,24 @@ impl Catalog {
         let mut places =
             BTreeMap::from_iter(lost.iter().map(|(id, it)| (*id, place_of(it.sequence, it.link))));
         lost.retain(|_, batch| batch.withdrawn.is_none());
-        let ends = BTreeSet::from_iter(lost.keys().map(|id| (places[id].after, places[id].sequence)));
+        let mut again = BTreeMap::new();
         for (id, sequence, link) in old.places() {
-            let there = place_of(sequence, link);
-            let is_sent_again = self.saved_or_awaited(id).is_some_and(|ours| {
-                ours.sequence > there.after
-                    && theirs.get(id).is_none_or(|it| it.content_hash == ours.content_hash)
-            });
-            let is_followed = ends.range((there.after, sequence)..=(there.after, u64::MAX)).next().is_some();
-            if is_sent_again && is_followed && there.link.is_some() {
-                places.insert(id, there);
+            let (there, Some(ours)) = (place_of(sequence, link), self.saved_or_awaited(id)) else { continue };
+            let is_other_place = match link {
+                Some(link) => ours.link.is_none_or(|own| own.id != link.id),
+                None => theirs.get(id).is_some_and(|it| it.source.saved_ms != ours.source.saved_ms),
+            };
+            let is_same = theirs.get(id).is_none_or(|it| it.content_hash == ours.content_hash);
+            if is_other_place && is_same && ours.sequence > there.after {
+                again.insert(id, there);
             }
         }
-        let mut fork = Fork { lost, places, absent, ..Fork::default() };
+        let mut ends = BTreeSet::from_iter(self.overtaken(&again, old));
+        let reordered_after = ends.first().map(|(after, _)| *after);
+        ends.extend(lost.keys().map(|id| (places[id].after, places[id].sequence)));
+        again.retain(|_, it| ends.range((it.after, it.sequence)..=(it.after, u64::MAX)).next().is_some());
+        places.extend(again);
+        let mut fork = Fork { lost, places, reordered_after, absent, ..Fork::default() };
         self.check_doubts(&mut fork, (old, &forks), accept_loss, place)?;
         Ok(fork)
     }
@@ -181,7 +225,8 @@ impl Catalog {
             fork.places.get(id).map_or((batch.sequence, None), |it| (it.after, Some(it.sequence)))
         };
         let kept = fork.lost.keys().filter(|id| !fork.given_up.contains(*id));
-        let start = kept.map(|id| (fork.places[id].after, None)).min().unwrap_or((u64::MAX, None));
+        let start = kept.map(|id| fork.places[id].after).chain(fork.reordered_after).min();
+        let start = (start.unwrap_or(u64::MAX), None);
         let mut later = Vec::from_iter(self.all_batches().filter(|(id, batch)| place(id, batch) > start));
         if !later.iter().any(|(_, batch)| removes(batch)) {
             // They stay last, as if they had been sent again. So if more of their side turns up, they move with that.

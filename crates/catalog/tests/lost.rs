@@ -408,3 +408,19 @@ fn a_setting_is_the_clusters_if_it_has_changed_that_since_the_fork_whatever_the_
         assert!(disk.settings.values().all(|it| !catalog.lacks(&Event::Set(it.clone()))), "{case}");
     }
 }
+
+#[test]
+fn a_batch_that_was_sent_again_keeps_its_first_place_after_batches_without_links() {
+    use tessera_api::Link;
+    for has_links in [true, false] {
+        let (mut catalog, mut command) = (alarmed("a release"), restore("a release patch", 5, false));
+        let link = |id, after| has_links.then_some(Link { id, after });
+        let again = std::sync::Arc::make_mut(&mut catalog.batches["release"]);
+        (again.source.saved_ms, again.link) = (1, link(7, 0));
+        let Restore { history, .. } = &mut command else { unreachable!() };
+        (history.batches[1].1.link, history.batches[2].1.link) = (link(8, 0), link(9, 8));
+        catalog.apply(&command).unwrap();
+        supply(&mut catalog);
+        assert_eq!(live(&catalog), "a release patch");
+    }
+}

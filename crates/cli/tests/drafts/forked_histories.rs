@@ -237,3 +237,23 @@ fn a_restore_gives_what_the_model_gives_or_is_refused() {
 fn so_it_is_with_purges_around_a_publication() {
     [28, 50, 66, 156].into_iter().for_each(fork_and_restore);
 }
+
+fn replace_by(site: &Site, day: &str) {
+    let target = format!("/batches/{day}?replace=true&graph=x:g");
+    assert!(site.ask("PUT", &target, "text/turtle", &format!("<x:{day}> <x:is> <x:held> .")).status < 300);
+}
+
+#[test]
+fn the_last_lost_batch_counts_where_it_was_first_sent_too() {
+    let (site, place) = forked_from_archive(
+        Site::start(1),
+        &|site| replace_by(site, "sunday"),
+        &|site| {
+            replace_by(site, "monday");
+            site.ok("admin rules rdfs", "");
+        },
+        &|site| ["tuesday", "monday"].into_iter().for_each(|day| replace_by(site, day)),
+    );
+    site.ok("restore --last-seen 50", &place);
+    assert_eq!(site.select("", "?x :is :held").trim(), "tuesday");
+}

@@ -291,7 +291,8 @@ fn a_drafts_lost_change_is_salvaged_from_a_node_that_lacks_the_chunks_of_its_oth
         |cluster| save(cluster, "later-change?draft=night", &["since"]),
     );
     wait_until("the node has recorded the later change", || {
-        String::from_utf8_lossy(&fs::read(cluster.data(KNOWING).join("history")).unwrap()).contains("later-change")
+        String::from_utf8_lossy(&fs::read(cluster.data(KNOWING).join("history")).unwrap())
+            .contains("later-change")
     });
     cluster.kill(KNOWING);
     let is_other = |path: &PathBuf| chunk_terms(path).iter().any(|it| it == "\"first\"" || it == "\"since\"");
