@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, SettingKind};
 
 use crate::fork::{Fork, LostPlace, Place, has_lost_removals, removes};
 use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
@@ -42,6 +42,9 @@ impl Catalog {
             self.check_lost_withdrawals(fork, old, accept_loss)?;
             if let Some(id) = self.withdrawn_and_purged_in_draft(old).filter(|_| !accept_loss) {
                 return Err(Refusal::WithdrawnAndPurged(id.clone()));
+            }
+            if let Some(id) = self.missed_by_lost_erasure(fork, old).filter(|_| !accept_loss) {
+                return Err(Refusal::ErasedBefore(id.clone()));
             }
             if let Some(id) = self.purged_in_ended_draft(old).filter(|_| !accept_loss) {
                 return Err(Refusal::PurgedInEndedDraft(id.clone()));
@@ -152,6 +155,29 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    /// One of the cluster's later batches that a lost block might have refused, or an update that may have copied what a lost erasure deletes.
+    fn missed_by_lost_erasure(&self, fork: &Fork, old: &History) -> Option<&String> {
+        let blocks = self.lost.events.iter().filter_map(Event::setting);
+        let blocks = blocks.filter(|it| it.kind == SettingKind::Blocked && it.value.is_some());
+        let blocked_ms = blocks.map(|it| it.number).min();
+        if blocked_ms.is_none() && !fork.lost.values().any(|it| it.source.traces.is_erasure) {
+            return None;
+        }
+        let after = fork.places.values().map(|it| it.after).min();
+        let theirs = BTreeSet::from_iter(old.batches.iter().map(|(id, _)| id));
+        let is_in_doubt = |(id, ours): &(&String, &std::sync::Arc<Batch>)| {
+            // If no batch is lost, no link shows the fork.
+            let is_later = after.map_or_else(
+                || !theirs.contains(id) || Some(ours.source.saved_ms) > blocked_ms,
+                |after| ours.sequence > after,
+            );
+            let traces = &ours.source.traces;
+            let may_have_it = blocked_ms.is_some() || traces.request.is_some() || traces.transfer.is_some();
+            is_later && may_have_it && ours.withdrawn.is_none() && !traces.is_erasure
+        };
+        self.batches.iter().find(is_in_doubt).map(|(id, _)| id)
     }
 
     /// A withdrawal cannot bring back what a purge on the other side has erased.

@@ -149,6 +149,10 @@ pub enum Refusal {
     )]
     ErasedSince(String),
     #[error(
+        "the batch {0} was saved since the fork, and may name a term that the lost history has erased or blocked; say --keep-lost-batches to go on, and then erase again"
+    )]
+    ErasedBefore(String),
+    #[error(
         "the lost batch {0} has removed triples from a draft that has since ended, and a purge has erased which those were; say --keep-lost-batches to take it as it is, and then repeat it"
     )]
     PurgedInEndedDraft(String),
@@ -241,6 +245,7 @@ impl Refusal {
                 | Self::ChangedOnBothSides(_)
                 | Self::TwoValues(_)
                 | Self::ErasedSince(_)
+                | Self::ErasedBefore(_)
                 | Self::PurgedInEndedDraft(_)
                 | Self::WithdrawnAndPurged(_)
                 | Self::NeedsWholeHistory

@@ -257,3 +257,18 @@ fn the_last_lost_batch_counts_where_it_was_first_sent_too() {
     site.ok("restore --last-seen 50", &place);
     assert_eq!(site.select("", "?x :is :held").trim(), "tuesday");
 }
+
+#[test]
+fn a_restore_asks_if_a_later_batch_may_have_what_the_lost_side_has_erased() {
+    for (erase, since) in [("erase", "MOVE :g TO :h"), ("erase --block", "INSERT DATA { :ada :is :back }")] {
+        let (site, place) = forked_from_archive(
+            Site::start(1),
+            &|site| _ = site.update("", "INSERT DATA { GRAPH :g { :ada :is :held } }"),
+            &|site| _ = site.ok(&format!("{erase} --yes"), "<x:ada>"),
+            &|site| _ = site.update("", since),
+        );
+        let refusal = site.command(&["restore", &place, "--last-seen", "50"]).output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("lost history has erased"), "{refusal:?}");
+        site.ok("restore --last-seen 50 --keep-lost-batches", &place);
+    }
+}
