@@ -97,7 +97,7 @@ pub enum Command {
     Restore {
         backup: String,
         last_seen: u64,
-        history: History,
+        history: Box<History>,
         parts: Option<JobId>,
         accept_loss: bool,
         keep_lost: bool,

@@ -41,7 +41,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
     Restore {
         backup: backup.into(),
         last_seen,
-        history,
+        history: history.into(),
         parts: None,
         part: None,
         accept_loss,

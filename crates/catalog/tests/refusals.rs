@@ -247,7 +247,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
     let restore = Restore {
         backup: "first".into(),
         last_seen: 5,
-        history,
+        history: history.into(),
         parts: None,
         part: None,
         accept_loss: false,
@@ -312,7 +312,7 @@ fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
         Restore {
             backup: "first".into(),
             last_seen: 5,
-            history,
+            history: history.into(),
             parts: None,
             part: None,
             accept_loss: false,
@@ -341,7 +341,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
         Restore {
             backup: "salvaged".into(),
             last_seen: 3,
-            history,
+            history: history.into(),
             parts: None,
             part: None,
             accept_loss,

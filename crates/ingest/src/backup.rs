@@ -183,7 +183,7 @@ pub async fn begin_restore(
     node.propose(Command::Restore {
         backup,
         last_seen,
-        history,
+        history: history.into(),
         parts,
         accept_loss,
         keep_lost,
