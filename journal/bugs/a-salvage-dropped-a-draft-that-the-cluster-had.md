@@ -6,6 +6,6 @@
 
 **Fix.** A change without a good copy is left out if the cluster that has gone on has it. The draft is then marked as partial, and only that cluster takes it.
 
-**Test.** `a_drafts_lost_change_is_salvaged_from_a_node_that_lacks_the_chunks_of_its_other_changes` (storage).
+**Test.** `a_drafts_lost_change_is_salvaged_from_a_node_that_lacks_the_chunks_of_its_other_changes` (drafts).
 
 **Cost.** One field in a backup.

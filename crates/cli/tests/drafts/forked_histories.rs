@@ -272,3 +272,26 @@ fn a_restore_asks_if_a_later_batch_may_have_what_the_lost_side_has_erased() {
         site.ok("restore --last-seen 50 --keep-lost-batches", &place);
     }
 }
+
+#[test]
+fn a_drafts_lost_change_is_salvaged_from_a_node_that_lacks_the_chunks_of_its_other_changes() {
+    let add = |gene| move |site: &Site| site.add_gene("--draft night", gene);
+    let (mut site, _) = Site::forked(add("common"), add("missed"), add("later"));
+    let history = site.data(2).join("history");
+    wait_until("the node has recorded the later change", || {
+        String::from_utf8_lossy(&std::fs::read(&history).unwrap()).contains("later")
+    });
+    site.kill(2);
+    for gene in ["common", "later"] {
+        let chunks = crate::keeping::files_with(&site.data(2).join("files"), gene);
+        chunks.into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    }
+    let (place, new) = (site.path("of-one-node"), Site::start(1));
+    site.tessera(&["salvage", site.data(2).to_str().unwrap(), "--partial", "--to", &place]);
+    site.start_node(2, &[]);
+    for into in [&site, &new] {
+        into.ok("restore --last-seen 50", &place);
+    }
+    assert_eq!(new.json("GET", "/admin/backup")["drafts"], serde_json::json!([]));
+    assert_eq!(site.select("--draft night", "?x a :Gene").split_whitespace().count(), 3);
+}

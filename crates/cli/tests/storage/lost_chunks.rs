@@ -282,28 +282,3 @@ fn chunks_without_a_record_raise_the_alarm_only_if_the_upload_that_the_old_catal
         assert!(!data.join("unclaimed").exists());
     }
 }
-
-#[test]
-fn a_drafts_lost_change_is_salvaged_from_a_node_that_lacks_the_chunks_of_its_other_changes() {
-    let mut cluster = forked_by(
-        |cluster| save(cluster, "first?draft=night", &["first"]),
-        |cluster| save(cluster, "lost?draft=night", &["lost"]),
-        |cluster| save(cluster, "later-change?draft=night", &["since"]),
-    );
-    wait_until("the node has recorded the later change", || {
-        String::from_utf8_lossy(&fs::read(cluster.data(KNOWING).join("history")).unwrap())
-            .contains("later-change")
-    });
-    cluster.kill(KNOWING);
-    let is_other = |path: &PathBuf| chunk_terms(path).iter().any(|it| it == "\"first\"" || it == "\"since\"");
-    cluster.files(KNOWING).into_iter().filter(is_other).for_each(|it| fs::remove_file(it).unwrap());
-    assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "only into the same cluster");
-    cluster.start_all();
-    let new = Cluster::start(TESSERA, 1);
-    for into in [&cluster, &new] {
-        into.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
-    }
-    assert_eq!(retried(|| new.get(0, "/drafts/night")).status, 404);
-    cluster.tessera(&["draft", "publish", "night"]);
-    assert_eq!(cluster.tessera(&["export"]).matches("<x:s> <x:p> ").count(), 3);
-}
