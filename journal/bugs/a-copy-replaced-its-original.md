@@ -9,13 +9,16 @@ each took its original's place. Production then answered 503, and a test batch w
 Probes and heartbeats carry the hashes of the sender's address and seeds, and a random number that connected nodes share. A disk remembers its leader's number together with its own address,
 so nodes that have not moved still find each other when their seeds are out of date. The copy now becomes a cluster of its own.
 
+A first version was symmetric, and broke two tests of lost history: a member that had lost its identity, and voters that had gone on from old disks elsewhere, no longer answered the cluster that called them.
+A cluster that has never moved as a whole knows only the addresses of its own members, so any node now answers that.
+
 Other ways were thought through, and not built.
 - *Refuse the copy's `Join`.* That leaves the mixed group after a full stop.
 - *Let the copy call only its seeds.* Once it has a leader, that must call every member, and a member whose disk was not copied would follow it.
 - *Give the copy a new cluster number.* Every record and file has the old one, and a node of a cluster that has truly moved may start late.
 
-A copy that names one of the original's seeds is still taken for a node that has moved. That is how the manual says to move one, and nothing else differs.
+A copy that names one of the original's seeds, or has a member's address, is still taken for a node that has moved. That is how the manual says to move one, and nothing else differs.
 
 **Test.** `a_copy_with_its_own_seeds_stays_apart_however_its_original_restarts` (backup).
 
-**Cost.** Some 50 bytes in each heartbeat. Disks of 0.4 do not know their address, so at the upgrade all nodes go by their seeds alone. Nodes whose seeds do not connect them wait, and say so.
+**Cost.** Some 50 bytes in each heartbeat. A moved node whose seeds do not connect it to the others waits, and says so.

@@ -290,6 +290,9 @@ impl Request for Found {
         if kept.fenced_for != Some(self.0.epoch) {
             return Err(Error::unavailable("another node is founding the group"));
         }
+        if is_empty && term == 0 {
+            node.0.site.lock().make_first();
+        }
         node.start_instance(&mut kept, (self.0.epoch, node.0.profile.incarnation), Some(self.0)).await?;
         if is_empty {
             node.accept_cluster(cluster).await?;

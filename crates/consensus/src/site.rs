@@ -5,6 +5,8 @@
 //! if one is the other's seed, or if a third is of one site with both. A disk remembers its leader's site, but only for the
 //! address at which it has followed that leader. So a disk that is empty, moved or copied goes by its seeds alone.
 //!
+//! The site in which the cluster was created has inherited no addresses, and calls only its own members. So anyone answers that.
+//!
 //! No node follows a leader, or counts as a witness, but through one of those two calls.
 
 use std::collections::BTreeSet;
@@ -19,6 +21,8 @@ use crate::identity::Identity;
 use crate::system::random;
 use crate::{Config, Consensus, Error};
 
+/// The number of the site in which a cluster was created.
+const FIRST: u64 = 0;
 /// Every heartbeat has their hashes.
 const SEEDS_SENT_MAX: usize = 16;
 const STRANGER_NAMED_FOR: Duration = Duration::from_secs(5);
@@ -37,23 +41,34 @@ pub struct Site {
 impl Site {
     pub fn new(config: &Config, identity: &Identity) -> Self {
         let own = &config.address;
-        let chosen = identity.site.as_ref().filter(|(address, _)| address == own).map(|(_, number)| *number);
+        let chosen = match &identity.site {
+            Some((address, number)) => (address == own).then_some(*number),
+            // Of the disks of release 0.4, only a voter's shows that it has not moved.
+            None => identity.voters.contains(own).then_some(FIRST),
+        };
         // Such a seed is another node on each machine.
         let seeds = config.seeds.iter().filter(|seed| is_loopback(own) || !is_loopback(seed));
         let addresses = seeds.take(SEEDS_SENT_MAX).chain([own]).map(|it| xxh3_64(it.as_bytes())).collect();
         Self { addresses, numbers: [chosen.unwrap_or_else(random)].into(), chosen }
     }
 
+    /// Whether to answer a call from the `other`.
     pub fn check(&self, other: &Self) -> Result<(), Error> {
         let is_apart =
             self.numbers.is_disjoint(&other.numbers) && self.addresses.is_disjoint(&other.addresses);
-        if is_apart { Err(of_another_site()) } else { Ok(()) }
+        if is_apart && other.chosen != Some(FIRST) { Err(of_another_site()) } else { Ok(()) }
     }
 
     /// Learns from another process of the site.
     pub fn join(&mut self, other: &Self) {
         self.numbers.extend(&other.numbers);
         self.chosen = self.chosen.or(other.chosen);
+    }
+
+    /// For a founder of a new cluster.
+    pub fn make_first(&mut self) {
+        self.numbers.insert(FIRST);
+        self.chosen = Some(FIRST);
     }
 
     /// What a leader sends.
