@@ -46,6 +46,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /runs/1", "", "", 200),
     ("get /runs/1?wait_ms=60000&wait_for=changes", "", "", 200),
     ("get /runs/2", "", "", 404),
+    ("get /runs/last-cancellation", "", "", 200),
     ("delete /runs/1", "", "", 409),
     ("delete /runs/2", "", "", 404),
     ("get /versions/latest", "", "", 200),
