@@ -133,7 +133,9 @@ impl Catalog {
         self.unstage_datasets(Some(version), at_ms);
         self.named_until.retain(|_, until_ms| *until_ms > at_ms);
         self.main.has_old_labels = false;
-        self.followers.await_latest = self.changes_kept_ms > 0 && self.followers.are_there(at_ms);
+        let is_followed = self.followers.are_there(at_ms)
+            || self.purge.as_ref().is_some_and(|it| it.is_followed && self.running_purge().is_none());
+        self.followers.await_latest = is_followed && self.changes_kept_ms > 0;
         version
     }
 }

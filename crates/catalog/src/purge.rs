@@ -33,7 +33,7 @@ pub struct Purge {
     /// And the [graphs that they name](RewrittenVolumes::graphs).
     #[serde(default)]
     pub sealed_graphs: Arc<BTreeSet<String>>,
-    /// The version that was the latest when it last let the waiting changes go first, for the sake of followers.
+    /// The version that was the latest when it first let the waiting changes go ahead, for the sake of followers.
     #[serde(default)]
     pub found: Option<u64>,
     /// Whether anybody was following the changes when it was accepted.
@@ -183,6 +183,7 @@ impl Catalog {
         self.make_sealed_final();
         self.purge = Some(Purge { run, through, found, is_followed, gives_way, ..Purge::default() });
         self.accept_purge_of_drafts();
+        self.give_way_to_earlier_batches(is_followed);
         Ok(run)
     }
 
@@ -286,10 +287,11 @@ impl Catalog {
         self.publish_purge_of_drafts();
         self.purge = None;
         self.tags.clone().keys().for_each(|tag| self.forget_tag(tag, 0));
-        let before = found.and_then(|found| self.step_from(found)).filter(|step| step.version + 1 == version);
+        let before = (found.unwrap_or(version)..version - 1).rev();
+        let before = Vec::from_iter(before.map_while(|since| self.step_from(since)));
         self.drop_all_before(version);
         self.record_step_to_purge(changes_nothing);
-        before.inspect(|step| self.keep_additions_of(step, changes_nothing));
+        self.keep_additions_of(&before, changes_nothing);
         self.drop_old_previews();
     }
 

@@ -11,6 +11,7 @@
 //! Under rules that negate or count, only the run shows whether an addition takes something away. If one does, the purge begins again,
 //! and treats additions like those other changes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessera_api::{BatchKind, Reach};
@@ -18,8 +19,8 @@ use tessera_rules::RuleFile;
 
 use crate::Slot::Live;
 use crate::{
-    Batch, Catalog, ChangeStep, Changeset, ClosureFiles, DatasetDefinition, PackedRows, Preview, Refusal,
-    RowsKind, RunState, StepRows,
+    Batch, Catalog, ChangeStep, Changeset, ClosureFiles, Dataset, DatasetDefinition, PackedRows, Preview,
+    Refusal, RowsKind, RunState, StepRows,
 };
 
 impl Catalog {
@@ -45,7 +46,7 @@ impl Catalog {
         }
     }
 
-    /// At a fixpoint in the live slot. Says whether a purge begins again, since only a rebuild is rid of what was retired.
+    /// For an attempt in the live slot that is over. Says whether a purge begins again, since only a rebuild is rid of what was retired.
     pub(crate) fn purge_again_if_retired(&mut self) -> bool {
         let is_due = self.running_purge().is_some_and(|purge| purge.has_retired && !purge.holds_additions);
         if is_due {
@@ -66,6 +67,13 @@ impl Catalog {
         }
     }
 
+    /// For a purge that has been extended to the waiting batches, which may now cut followers off.
+    pub(crate) fn give_way_to_earlier_batches(&mut self, is_followed: bool) {
+        if self.may_purge_give_way() && self.has_news() && self.may_purge_cut_off(is_followed) {
+            self.give_way();
+        }
+    }
+
     fn may_purge_give_way(&self) -> bool {
         let has_readers = |purge: &crate::Purge| purge.is_followed || !self.datasets.is_empty();
         self.running_purge().is_some_and(has_readers) && self.changes_kept_ms > 0 && !self.is_restoring()
@@ -74,7 +82,9 @@ impl Catalog {
     /// Has the run of a purge, which has just started over, publish an ordinary version first. It keeps its number, which clients wait for.
     fn give_way(&mut self) {
         let (found, rebuild) = (Some(self.latest().version), self.is_rebuild_due());
-        self.purge.iter_mut().for_each(|purge| (purge.gives_way, purge.found) = (true, found));
+        self.purge
+            .iter_mut()
+            .for_each(|purge| (purge.gives_way, purge.found) = (true, purge.found.or(found)));
         self.run_mut(Live).rebuilds_datasets = rebuild;
         self.go_back_to(Live, self.start_from_version(Live).filter(|_| !rebuild));
     }
@@ -102,19 +112,26 @@ impl Catalog {
         if self.purge.is_some() { Err(Refusal::Purging) } else { Ok(()) }
     }
 
-    /// For a purge that has just published: keeps those rows of the `step` before its own that have only what its version has.
-    pub(crate) fn keep_additions_of(&mut self, step: &ChangeStep, purge_changes_nothing: bool) {
-        let kept = |rows: Option<&PackedRows>, dataset| {
-            let still_hold = purge_changes_nothing || self.stand_in(step.version + 1, dataset).is_some();
-            rows.filter(|it| it.kind == RowsKind::Additions && still_hold)
-                .cloned()
-                .unwrap_or_else(PackedRows::gone)
-        };
-        let datasets = self.datasets.values().filter_map(|dataset| {
-            Some((dataset.id, kept(step.of_dataset(dataset.id)?.packed(), Some(&dataset.definition))))
-        });
-        let (rows, datasets) = (StepRows::Small(kept(step.packed(), None)), datasets.collect());
-        self.main.change_log.add_small(Arc::new(ChangeStep { rows, datasets, ..*step }));
+    /// For a purge that has just published: keeps those rows of the `steps` before its own, latest first, that have only what its version has.
+    pub(crate) fn keep_additions_of(&mut self, steps: &[Arc<ChangeStep>], purge_changes_nothing: bool) {
+        let (version, mut cut_off) = (self.latest().version, BTreeSet::new());
+        for step in steps {
+            let mut kept = |rows: Option<&PackedRows>, dataset: Option<&Dataset>| {
+                let stand_in = self.stand_in(version, dataset.map(|it| &it.definition));
+                let id = dataset.map(|it| it.id);
+                let still_hold = (purge_changes_nothing || stand_in.is_some()) && !cut_off.contains(&id);
+                rows.filter(|it| it.kind == RowsKind::Additions && still_hold).cloned().unwrap_or_else(|| {
+                    cut_off.insert(id);
+                    PackedRows::gone()
+                })
+            };
+            let rows = StepRows::Small(kept(step.packed(), None));
+            let datasets = self.datasets.values().filter_map(|dataset| {
+                Some((dataset.id, kept(step.of_dataset(dataset.id)?.packed(), Some(dataset))))
+            });
+            let datasets = datasets.collect();
+            self.main.change_log.add_small(Arc::new(ChangeStep { rows, datasets, ..**step }));
+        }
     }
 
     /// The number of the stand-in that the purge of `version` has made, of a `dataset` or else of all graphs.
@@ -201,6 +218,14 @@ impl Catalog {
         let matters =
             |batch: &Batch| self.dataset_in(Live).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
         self.pending_batches().any(|(_, batch)| batch.withdrawn.is_none() && matters(batch))
+    }
+
+    /// For a closure that begins anew in the live slot. Only if it grows from its stand-in does it show what the additions take away.
+    pub(crate) fn give_up_stand_in(&mut self) {
+        if let Some(number) = self.stand_in(self.next_version(), self.dataset_in(Live)) {
+            Arc::make_mut(&mut self.previews[&number]).is_stand_in = false;
+            self.drop_old_previews();
+        }
     }
 
     /// Gives up the stand-ins of all purges but that of `version`.

@@ -319,6 +319,10 @@ impl Catalog {
             "a rebuild is cheaper than the deletion, or is due after an upgrade or a change of rules",
         );
         self.restart_as_rebuild(slot);
+        if slot == Live {
+            self.note_retired();
+            self.purge_again_if_retired();
+        }
         Ok(())
     }
 
@@ -343,6 +347,9 @@ impl Catalog {
         self.run_mut(slot).round = None;
         self.run_mut(slot).loading = None;
         self.drop_closure(closure);
+        if slot == Live && self.report_mut(slot).rebuild {
+            self.give_up_stand_in();
+        }
     }
 
     /// The changes that are neither in the checkpoint nor in a changeset of the open attempt.

@@ -795,6 +795,7 @@ fn a_version_has_its_grace_from_the_requests_before_it() {
 #[test]
 fn nothing_is_taken_from_the_version_before_a_purge() {
     let mut catalog = running();
+    catalog.apply(&FOLLOW).unwrap();
     catalog.apply(&PURGE).unwrap();
     catalog.apply(&save(1, "published", &[0, 1, 2])).unwrap();
     finish_run(&mut catalog);
@@ -847,7 +848,63 @@ fn a_purge_that_an_upgrade_interrupts_publishes_the_rebuild_first() {
             finish_run(&mut catalog);
             assert!(catalog.purge_to_rewrite().is_some() && !catalog.has_news() && catalog.is_readable(1));
             assert_eq!((catalog.reports[&2].version, catalog.reports[&2].ended_ms), (3, None));
+            assert!(catalog.followers.await_latest);
         }
+    }
+}
+
+/// Under `.srl` rules and with a follower, run 2 is a purge of version 1, and batch `b` has come since.
+fn purging() -> Catalog {
+    let mut catalog = running();
+    let rules = Arc::new(vec![RuleFile { name: "own.srl".into(), text: String::new() }]);
+    catalog.apply(&SetRules { rules, at_ms: 0 }).unwrap();
+    finish_run(&mut catalog);
+    [FOLLOW, PURGE, save(1, "b", &[0, 1, 2])].iter().for_each(|it| _ = catalog.apply(it).unwrap());
+    catalog
+}
+
+/// Takes that purge to its next fixpoint.
+fn rewrite_and_rebuild(catalog: &mut Catalog) {
+    let Ok(Outcome::Job(job)) = catalog.apply(&Open { owner: holder(2), purpose: Purpose::Write }) else {
+        panic!()
+    };
+    let (through, (batches, volumes)) = (catalog.purge_to_rewrite().unwrap().through, Default::default());
+    catalog.apply(&RewriteBatches { job, run: 2, through, batches, volumes }).unwrap();
+    finish_run(catalog);
+}
+
+#[test]
+fn a_purge_hides_no_lost_conclusion_behind_its_stand_in() {
+    for afresh in [true, false] {
+        let mut catalog = purging();
+        rewrite_and_rebuild(&mut catalog);
+        let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
+        catalog.apply(&StartAttempt { term: 0, run: 2, placement, afresh, at_ms: 0 }).unwrap();
+        let attempt = catalog.attempt(Slot::Live).unwrap().clone();
+        assert_eq!(attempt.changesets[0].batches, [if afresh { "a" } else { "b" }]);
+        catalog.apply(&TurnToRebuild { term: 0, attempt: attempt.id }).unwrap();
+        assert_eq!(catalog.apply(&save(2, "c", &[0, 1, 2])), Err(Refusal::Purging));
+    }
+}
+
+#[test]
+fn a_purge_that_gives_way_twice_keeps_both_steps_unless_the_later_deletes() {
+    use tessera_catalog::{ChangeStep, PackedRows, RowsKind, StepRows};
+    for later in [RowsKind::Additions, RowsKind::Any] {
+        let mut catalog = purging();
+        for (batch, kind) in [(None, RowsKind::Additions), (Some(save(2, "c", &[0, 1, 2])), later)] {
+            batch.iter().chain(&[PURGE]).for_each(|it| _ = catalog.apply(it).unwrap());
+            finish_run(&mut catalog);
+            while let Some((since, version)) = catalog.next_step() {
+                let rows = StepRows::Small(PackedRows { kind, ..PackedRows::default() });
+                let step = ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() };
+                catalog.apply(&RecordStep { step: step.into() }).unwrap();
+            }
+        }
+        rewrite_and_rebuild(&mut catalog);
+        assert_eq!(catalog.last_purge.version, 4);
+        let are_kept = [2, 4].map(|version| catalog.change_route(1, version, 0).is_some());
+        assert_eq!(are_kept, [later == RowsKind::Additions; 2]);
     }
 }
 

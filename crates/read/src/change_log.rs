@@ -43,7 +43,8 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
     let Some((since, version)) = catalog.next_step() else { return Ok(()) };
     let (mut rows, mut datasets) = (small_rows(versions, catalog, since, version).await?, Vec::new());
     // A purge keeps no closures, and the size of other graphs must not decide whether a dataset keeps its rows.
-    let is_before_purge = catalog.purge.as_ref().is_some_and(|purge| purge.found == Some(since));
+    let is_before_purge =
+        catalog.purge.as_ref().is_some_and(|purge| purge.found.is_some_and(|found| found <= since));
     for (name, dataset) in &catalog.datasets {
         match [since, version].map(|it| catalog.closure_in(it, Some(name))) {
             _ if (rows.is_none() && !is_before_purge) || dataset.since.is_none_or(|first| first > since) => {}

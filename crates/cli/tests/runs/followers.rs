@@ -199,6 +199,8 @@ fn a_purge_erases_what_an_addition_takes_away_meanwhile_and_followers_go_on() {
             ]);
         }
         cluster.tessera(&["update", DONORS]);
+        cluster.tessera(&["update", "INSERT DATA { <x:byron> <x:gave> <x:s4> }"]);
+        cluster.tessera(&["erase", "--yes", "--no-purge", "<x:byron>"]);
         let mut followers = Vec::from_iter(options.iter().map(|options| Follower::start(&cluster, options)));
         followers.iter_mut().for_each(|it| it.catch_up(&cluster));
         let leave = |cluster: &Cluster, donor| {
@@ -222,13 +224,14 @@ fn a_purge_erases_what_an_addition_takes_away_meanwhile_and_followers_go_on() {
         });
         followers.iter_mut().for_each(|it| it.catch_up(&cluster));
         let is_kept = |card| !crate::purge::files_with(&cluster.data(0), card).is_empty();
+        assert!(!is_kept("byron"));
         assert_eq!(["call x:s1", "call x:s2", "call x:s3"].map(is_kept), [true, false, false], "{options:?}");
     }
 }
 
 #[test]
 fn a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it() {
-    let mut cluster = Cluster::start(BINARY, 1);
+    let mut cluster = Cluster::start(BINARY, 3);
     cluster.tessera(&["update", DONORS]);
     let poll = |cluster: &Cluster, since: u64| {
         retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")))
@@ -241,13 +244,21 @@ fn a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it(
     cluster.start_node(0, &[]);
     cluster.wait_ready();
     let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
-    let is_done = || retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published";
-    wait_until("the purge waits", || cluster.log(0).contains("the purge waits for followers") || is_done());
+    let is_done = |cluster: &Cluster| {
+        retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published"
+    };
+    wait_until("the purge waits", || {
+        (0..3).any(|it| cluster.log(it).contains("the purge waits for followers")) || is_done(&cluster)
+    });
+    let leader = cluster.leader();
+    cluster.kill(leader);
+    cluster.start_node(leader, &[]);
     for _quick_and_slow in 0..2 {
         assert!(poll(&cluster, 1).text.contains(deletion));
         assert_eq!(poll(&cluster, 2).text, "");
     }
     wait_until("the purge has ended, though a reader stays behind", || poll(&cluster, 1).status == 410);
+    wait_until("the purge is done", || is_done(&cluster));
     assert_eq!(poll(&cluster, 2).status, 200);
 }
 

@@ -73,7 +73,7 @@ impl Spellings {
 
 /// Whether the text `after` an IRI lengthens the IRI's last part. Unless all of it `is_one_iri`, a comma or the like may end that instead.
 fn continues_name(after: &str, is_one_iri: bool) -> bool {
-    let is_mark = |it: char| !it.is_alphanumeric() && !it.is_whitespace() && !"/#?:<>\"\\".contains(it);
+    let is_mark = |it: char| !it.is_alphanumeric() && !it.is_whitespace() && !"/#?:&;=@<>\"\\".contains(it);
     let (marks, rest) = after.split_at(after.len() - after.trim_start_matches(is_mark).len());
     if is_one_iri {
         return !marks.is_empty() || rest.starts_with(char::is_alphanumeric);
@@ -120,6 +120,8 @@ fn a_name_counts_only_where_it_stands_apart() {
         ("<x:donor-7郎>", Some(Similar)),
         ("\"see x:donor-7_(explorer)\"", Some(Similar)),
         ("\"x:donor-7,x:donor-8\"", Some(Certain)),
+        ("<x:donor-7&tab=result>", Some(Certain)),
+        ("<x:donor-7_&_Sons>", Some(Similar)),
         ("Donor-7.ttl-3fa9", Some(Similar)),
         ("\"for ada king, née Byron\"", Some(Similar)),
         ("<x:donor-70>", None),

@@ -105,6 +105,10 @@ fn a_confined_writer_mends_her_dataset_and_others_are_erased_meanwhile() {
         "dataset create study --graphs x:study --rules owl-horst --rules",
         &site.file("filters.n3", RULES),
     );
+    site.ok(
+        "dataset create plain --graphs x:study urn:tessera:unnamed --rules",
+        &site.file("filters.n3", RULES),
+    );
     let bad = ":bad :pattern '(.{1000}){1000}'";
     site.update(
         "",
