@@ -64,3 +64,5 @@ The index is the only part of a restart that is known to grow.
 - The changes between versions are not sealed. They were bounded before, at 32 MiB or two million rows.
 - A withdrawal loads all later patches again, as before. The first write after a restart waits for the index, which is made anew from 8 bytes a batch.
 - A list by prefix, `erase`, `verify` and a backup read every volume. `backup`, `restore` and `salvage` hold the whole history in the command's own memory.
+  No mend has been built. The archive's pages would serve as the format. But a backup is compared with the last one by the ids of batches, and a restore may give those other places, so pages cannot be compared pairwise.
+  That comparison, `--keep` and the merging of disks in `salvage` would each need a sort on disk.

@@ -122,7 +122,7 @@ impl Catalog {
 
     pub(crate) fn await_archive(&mut self) {
         if let Some(state) = self.archive.as_mut().map(Arc::make_mut) {
-            state.is_awaited = true;
+            (state.is_awaited, state.error) = (true, None);
             if state.first_addresses.is_empty() {
                 state.first_addresses = self.nodes.values().map(|it| it.profile.address.clone()).collect();
             }

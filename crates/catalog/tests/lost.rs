@@ -424,3 +424,13 @@ fn a_batch_that_was_sent_again_keeps_its_first_place_after_batches_without_links
         assert_eq!(live(&catalog), "a release patch");
     }
 }
+
+#[test]
+fn a_restart_does_not_advise_giving_up_the_archive_for_trouble_from_before() {
+    let (mut catalog, place) = (created(), "/archive".to_owned());
+    catalog.apply(&SetArchive { place: Some(place.clone()), mark: None, at_ms: 0 }).unwrap();
+    let note = tessera_catalog::ArchiveNote::Behind { since_ms: 0, error: Some("it is full".into()) };
+    catalog.apply(&NoteArchive { place: place.clone(), term: 0, note }).unwrap();
+    catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
+    assert_eq!(catalog.check_serving(), Err(Refusal::ComparingArchive(place)));
+}
