@@ -247,8 +247,16 @@ class Cluster(Closure):
     ) -> None:
         trusted = None if isinstance(imports, bool) else os.fspath(imports)
         options = options + _options(graph=graph, no_imports=not imports, imports_from=trusted)
-        said = self._change(["ingest", *options, *files], warns=False).stderr.decode()
-        if over_edits and _PASSED_OVER in said and _ERASURE not in said:
+
+        def is_due_again(said: str) -> bool:
+            return over_edits and _PASSED_OVER in said and _ERASURE not in said
+
+        try:
+            said = self._change(["ingest", *options, *files], warns=False).stderr.decode()
+        except InputError as refusal:
+            if not is_due_again(said := str(refusal)):
+                raise
+        if is_due_again(said):
             said = self._change(["ingest", "--again", *options, *files], warns=False).stderr.decode()
         _warn(said)
 

@@ -96,9 +96,10 @@ def test_an_rdflib_graph_is_written_whatever_was_sent_before(url):
         ("x:b", lambda: cluster.replace("x:b", data)),
     ]:
         write()
-        cluster.update(f"DELETE DATA {{ {fact} }}")
-        write()
-        assert len(cluster.query(f"SELECT * {{ GRAPH <{graph}> {{ ?s ?p ?o }} }}")) == 2
+        for deletion in (f"DELETE DATA {{ {fact} }}", "DELETE WHERE { ?s ?p ?o }"):
+            cluster.update(deletion)
+            write()
+            assert len(cluster.query(f"SELECT * {{ GRAPH <{graph}> {{ ?s ?p ?o }} }}")) == 2
 
 
 def test_an_unchanged_file_is_not_passed_over_in_silence(url, tmp_path):

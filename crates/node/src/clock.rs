@@ -15,8 +15,8 @@ const ASK_EVERY: Duration = Duration::from_secs(10);
 /// A reading may be as old as a call takes.
 const SKEW_MS_MAX: u64 = 2000;
 
-/// The last time that was agreed on, and when that was.
-pub(crate) struct Clock(Mutex<Option<(u64, Instant)>>);
+/// The last time that was agreed on, when that was, and among how many clocks.
+pub(crate) struct Clock(Mutex<Option<(u64, Instant, usize)>>);
 
 #[derive(Serialize, Deserialize)]
 struct ReadClock;
@@ -34,18 +34,26 @@ impl Clock {
 }
 
 impl Node {
-    /// The time to date a version with. It is this node's own, unless that is far from the [agreed](Self::agreed_ms) one.
+    /// The time to date a version with. It is this node's own, unless most clocks are far from that.
     pub async fn checked_ms(&self) -> u64 {
-        let (agreed, own) = (self.agreed_ms().await, now_ms());
-        agreed.ok().filter(|agreed| agreed.abs_diff(own) > SKEW_MS_MAX).unwrap_or(own)
+        let (median, own) = (self.median_ms().await, now_ms());
+        median
+            .ok()
+            .filter(|(ms, clocks)| *clocks > 2 && ms.abs_diff(own) > SKEW_MS_MAX)
+            .map_or(own, |it| it.0)
     }
 
     /// The median of some nodes' clocks, in Unix time. Of two in the middle it is the earlier.
     pub async fn agreed_ms(&self) -> Result<u64, Error> {
+        Ok(self.median_ms().await?.0)
+    }
+
+    /// Also gives the number of clocks that were read.
+    async fn median_ms(&self) -> Result<(u64, usize), Error> {
         let now = |(then_ms, at): (u64, Instant)| then_ms.saturating_add(at.elapsed().as_millis() as u64);
         let mut last = self.clock.0.lock().await;
-        if let Some(recent) = last.filter(|(_, at)| at.elapsed() < ASK_EVERY) {
-            return Ok(now(recent));
+        if let Some((ms, at, clocks)) = last.filter(|(_, at, _)| at.elapsed() < ASK_EVERY) {
+            return Ok((now((ms, at)), clocks));
         }
         let catalog = self.consensus.local();
         let nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|id| catalog.is_up(*id)));
@@ -58,6 +66,8 @@ impl Node {
             return Err(Error::unavailable("too few nodes have told the time"));
         }
         times.sort_unstable();
-        Ok(last.insert((times[(times.len() - 1) / 2], Instant::now())).0)
+        let median = times[(times.len() - 1) / 2];
+        *last = Some((median, Instant::now(), times.len()));
+        Ok((median, times.len()))
     }
 }

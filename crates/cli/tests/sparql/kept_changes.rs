@@ -202,10 +202,15 @@ fn large_changes_give_way_if_every_disk_stays_full() {
 }
 
 #[test]
-fn a_leaders_wrong_clock_dates_no_version() {
+fn one_wrong_clock_dates_no_version() {
+    date_a_version(3, "+100y", |leader| leader);
+    date_a_version(2, "-40y", |leader| 1 - leader);
+}
+
+fn date_a_version(nodes: usize, offset: &str, wrong: fn(usize) -> usize) {
     let Some(library) = tessera_testkit::faketime() else { return };
-    let mut cluster = Cluster::stopped(BINARY, 3);
-    let offsets = [0, 1, 2].map(|node| cluster.directory().join(format!("offset-{node}")));
+    let mut cluster = Cluster::stopped(BINARY, nodes);
+    let offsets = Vec::from_iter((0..nodes).map(|node| cluster.directory().join(format!("offset-{node}"))));
     for (node, offset) in offsets.iter().enumerate() {
         std::fs::write(offset, "+0d").unwrap();
         let clock = [
@@ -217,13 +222,10 @@ fn a_leaders_wrong_clock_dates_no_version() {
         cluster.start_node(node, &clock);
     }
     cluster.init();
-    let century = |version: u64| {
-        publish(&cluster, &format!("b{version}"), &format!("<e:s> <e:p> <e:{version}> ."));
-        retried(|| cluster.get(0, &format!("/versions/{version}"))).json()["published_at"].as_str().unwrap()
-            [..2]
-            .to_owned()
-    };
-    let right = century(1);
-    std::fs::write(&offsets[cluster.leader()], "+100y").unwrap();
-    assert_eq!(century(2), right);
+    std::fs::write(&offsets[wrong(cluster.leader())], offset).unwrap();
+    // A node reads the others' clocks only this often.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    publish(&cluster, "b", "<e:s> <e:p> <e:o> .");
+    let record = retried(|| cluster.get(0, "/versions/1")).json();
+    assert!(record["published_at"].as_str().unwrap().starts_with("20"), "{record}");
 }
