@@ -109,6 +109,7 @@ pub fn lone_node(data: &Path) -> Config {
         disk_reserve_bytes: None,
         gone_after: never,
         keep_named: never,
+        purge_grace: never,
         collect_after: never,
         volume_records: 4096,
         grid_from: 32,
