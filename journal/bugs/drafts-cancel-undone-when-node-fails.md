@@ -10,7 +10,7 @@ It took no fault for a live run: an update or a publication that had waited for 
 **Fix.** [Cancellations have numbers](../../crates/catalog/src/cancellations.rs). A client asks for the last one before its first try, and the catalog refuses to start for it what has been cancelled since.
 That replaces the count which only drafts had. A cancelled live run stops an ordinary run only until its changes are published, or else a long publication could fail for a cancellation that somebody has long overruled.
 
-An independent test then found that a plain update, which had been queued behind another, still started the run again. So a write that names no cancellation gets the last one at its arrival.
+An independent test then found that a plain update, which had been queued behind another, still started the run again. So a write that names no cancellation gets the last one at its arrival. The commands that read a draft, and so may start its run, name one too.
 
 We did not note the numbers of requests, as for discarded drafts. A first try that still lies in a paused node's socket is noted nowhere.
 

@@ -143,8 +143,9 @@ impl Client {
 
     /// A page of the graphs of `version`, or of the latest. The first is `from` 0.
     pub fn graphs(&self, version: Option<u64>, from: u64) -> Result<Graphs, Error> {
+        let seen = self.before_reading()?;
         self.call(Method::GET, &["graphs"], |request| {
-            request.query(&[("version", version), ("from", Some(from))])
+            after(seen, request).query(&[("version", version), ("from", Some(from))])
         })
     }
 
@@ -188,8 +189,8 @@ impl Client {
     /// What all tries of a request name, so that none undoes a later cancellation.
     pub fn last_cancellation(&self) -> Result<u64, Error> {
         match self.get(&["runs", "last-cancellation"]) {
-            // If it is the token that is refused, the request itself should be, and so be in the audit log.
-            Err(Error::Refused(_)) => Ok(u64::MAX),
+            // Release 0.4 has no such route. If it is the token that is refused, the request itself should be, and so be in the audit log.
+            Err(error) if matches!(error.status(), Some(400..=403)) => Ok(u64::MAX),
             answer => answer,
         }
     }
@@ -276,9 +277,8 @@ impl Client {
     /// Saves `update`. Also says whether a version holds it, which is so unless it was not to wait or its run failed.
     pub fn update(&self, update: &Update) -> Result<(Written, bool), Error> {
         let seen = self.last_cancellation()?;
-        let answer = self.open(Method::POST, &["sparql"], |request| {
-            let request =
-                request.header(CANCELLATION_HEADER, seen).header(BATCH_HEADER, &update.batch).form(update);
+        let answer = self.open_after(Some(seen), Method::POST, &["sparql"], |request| {
+            let request = request.header(BATCH_HEADER, &update.batch).form(update);
             match update.if_match {
                 Some(version) => request.header(IF_MATCH, format!("\"{version}\"")),
                 None => request,
@@ -377,8 +377,23 @@ impl Client {
         path: &[&str],
         prepare: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Stream<'_>, Error> {
+        self.open_after(self.before_reading()?, method, path, prepare)
+    }
+
+    /// To read a draft may start its run.
+    fn before_reading(&self) -> Result<Option<u64>, Error> {
+        self.draft().map(|_| self.last_cancellation()).transpose()
+    }
+
+    fn open_after(
+        &self,
+        cancellation: Option<u64>,
+        method: Method,
+        path: &[&str],
+        prepare: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Stream<'_>, Error> {
         self.retrying(self.preferred.load(Relaxed), |node| {
-            let request = prepare(self.request(node, method.clone(), path));
+            let request = after(cancellation, prepare(self.request(node, method.clone(), path)));
             let response = self.runtime.block_on(self.while_alive(
                 node,
                 Leaving::of(&method, path),
@@ -387,4 +402,8 @@ impl Client {
             Stream::start(self, node, response)
         })
     }
+}
+
+fn after(cancellation: Option<u64>, request: RequestBuilder) -> RequestBuilder {
+    cancellation.into_iter().fold(request, |request, seen| request.header(CANCELLATION_HEADER, seen))
 }

@@ -373,7 +373,7 @@ impl Publication<'_> {
         let evaluation = &Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests };
         let changes = |reader| evaluation.chunks(reader).boxed();
         let [removes_the_same, adds_the_same] =
-            match reads.queries.has_same_rows(reader, record, changes).await {
+            match reads.queries.has_same_rows(reader, (id, record), changes).await {
                 // As when the source of a `COPY` has become empty.
                 Err(tessera_node::Error::Query(tessera_query::Error::BadQuery(_))) => {
                     return Ok(Effect::Other);

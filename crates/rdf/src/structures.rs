@@ -70,6 +70,11 @@ impl Structures {
         self.nodes.position(term).is_some_and(|node| self.withheld.insert(node as usize))
     }
 
+    /// A hash of the structures, without the labels of their nodes.
+    pub fn digest(mut self) -> u64 {
+        self.shapes().iter().fold(0, |sum, (shape, _)| sum.wrapping_add(term_hash(&shape.to_le_bytes())))
+    }
+
     /// A node that a rule made is the rule's too, even if an update has put it in a graph.
     fn is_free(&self, node: usize) -> bool {
         !self.withheld.contains(&node) && Scope::is_from_input(self.nodes().get(node))

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use tessera_api::{BatchKind, GraphPatterns};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, Scope, Structures, UNNAMED_GRAPH};
 use tokio::task::spawn_blocking;
 
 use crate::batches::with_chunk;
@@ -37,12 +37,15 @@ impl Hashes {
 }
 
 /// The rows of an update. Their order counts only where it turns from removing to adding, or back.
-#[derive(Clone)]
 struct Rows {
     hasher: RandomState,
     /// It is odd while they add.
     turns: usize,
     removals_and_additions: [Hashes; 2],
+    /// The scope of the update's new blank nodes, if their labels are not to count.
+    scope: Option<Scope>,
+    /// The rows that have those, and how many they are.
+    with_new_nodes: (Structures, usize),
 }
 
 impl Rows {
@@ -52,11 +55,26 @@ impl Rows {
             for triple in triples.chain((action == Action::Clear).then_some(None)) {
                 let side = usize::from(action == Action::Add);
                 self.turns += (self.turns + side) % 2;
-                let row = (self.turns, action as u8, chunk.graph(graph), triple);
-                self.removals_and_additions[side].add(self.hasher.hash_one(row));
+                let place = (self.turns, action as u8, chunk.graph(graph));
+                let is_new = |term: &[u8]| self.scope.as_ref().is_some_and(|it| it.has(term));
+                let (structures, count) = &mut self.with_new_nodes;
+                match triple.filter(|it| side == 1 && *count < HASHES_MAX && it.iter().copied().any(is_new)) {
+                    Some(triple) => {
+                        let fixed = |term| format!("<{}>", self.hasher.hash_one((place, term))).into_bytes();
+                        let terms = triple.map(|term| if is_new(term) { term.to_vec() } else { fixed(term) });
+                        structures.add(terms.each_ref().map(Vec::as_slice));
+                        *count += 1;
+                    }
+                    None => self.removals_and_additions[side].add(self.hasher.hash_one((place, triple))),
+                }
             }
         }
         self
+    }
+
+    fn into_hashes(mut self) -> [Hashes; 2] {
+        self.removals_and_additions[1].add(self.with_new_nodes.0.digest());
+        self.removals_and_additions
     }
 }
 
@@ -76,21 +94,31 @@ impl Queries {
     pub async fn has_same_rows<'a>(
         &self,
         reader: Arc<VersionReader>,
-        batch: &Batch,
+        (id, batch): (&str, &Batch),
         changes: impl FnOnce(Arc<VersionReader>) -> BoxFuture<'a, Result<Chunks, Error>>,
     ) -> Result<[bool; 2], Error> {
         let (node, none) = (&self.versions.node, Hashes { distinct: Some(HashSet::new()), sum: 0 });
-        let none =
-            Rows { hasher: RandomState::new(), turns: 0, removals_and_additions: [none.clone(), none] };
-        let mut saved = none.clone();
+        // Release 0.4 kept no digests of the solutions, whose order decides the labels.
+        let (hasher, scope) =
+            (RandomState::new(), (!batch.source.traces.numbers_by_graph).then(|| Scope::of_batch(id)));
+        let [mut saved, none] = [(); 2].map(|()| Rows {
+            hasher: hasher.clone(),
+            turns: 0,
+            removals_and_additions: [none.clone(), none.clone()],
+            scope: scope.clone(),
+            with_new_nodes: Default::default(),
+        });
         for chunk in &batch.chunks {
             saved = with_chunk(node, *chunk, move |chunk| saved.with(&chunk)).await?;
         }
         let _stop = reader.stop_on_drop();
         let mut chunks = changes(reader.clone()).await?;
-        let now = spawn_blocking(move || chunks.try_fold(none, |rows, chunk| chunk.map(|it| rows.with(&it))));
-        let now = now.await.map_err(Error::internal)??;
-        Ok([0, 1].map(|side| saved.removals_and_additions[side].is_same(&now.removals_and_additions[side])))
+        let compare = move || {
+            let now = chunks.try_fold(none, |rows, chunk| chunk.map(|it| rows.with(&it)))?;
+            let [saved, now] = [saved, now].map(Rows::into_hashes);
+            Ok([0, 1].map(|side| saved[side].is_same(&now[side])))
+        };
+        spawn_blocking(compare).await.map_err(Error::internal)?
     }
 
     /// A graph that a `batch` of a `draft` empties, and a live batch with rows for it that was saved or withdrawn after version `since`.

@@ -223,14 +223,14 @@ fn its_drafts_undo_no_later_live_change() {
                 "update",
                 "INSERT DATA { GRAPH <x:a> { <x:edit> <x:p> 1 } GRAPH <x:b> { <x:edit> <x:p> 1 } }",
             ]);
-            let rows = String::from_iter((0..30).map(|n| format!("<x:s> <x:p> {n} . ")));
+            let rows = String::from_iter((0..30).map(|n| format!("<x:s> <x:holds> {n} . ")));
             cluster.tessera(&["update", &format!("INSERT DATA {{ GRAPH <x:d> {{ {rows} }} }}")]);
             cluster.tessera(&["admin", "rules", "rdfs"]);
         }
         if is_restored {
             let (new, place) = (Cluster::start(TESSERA, 1), old(&cluster, "backup"));
             cluster.tessera(&["backup", &place]);
-            new.tessera(&["restore", &place, "--last-seen", "20"]);
+            new.tessera(&["restore", &place, "--last-seen", "99"]);
             cluster = new;
         }
         refused(&cluster, &["draft", "publish", "overtaken"], 2, "it empties <x:c>");
@@ -239,6 +239,7 @@ fn its_drafts_undo_no_later_live_change() {
             ("clear", "it empties <x:b>"),
             ("rules", "its rules"),
             ("stub", "under a tenth"),
+            ("notes", "another effect"),
         ] {
             match is_overtaken {
                 true => refused(&cluster, &["draft", "publish", draft], 2, why),

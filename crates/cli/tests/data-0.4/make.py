@@ -134,6 +134,11 @@ def tidying(cluster: Any) -> None:
     for number in range(8):
         cluster.update(f"edit-{number}", f"INSERT DATA {{ GRAPH <x:c> {{ :edit :p {number} }} }}")
     cluster.run("run", "--draft", "overtaken")
+    for number in range(9):
+        tubes = "".join(f":t{tube}-{number * 4 % 9} <x:holds> {90 - number}, 70 . " for tube in range(5))
+        cluster.update(f"tubes-{number}", f"INSERT DATA {{ GRAPH :rack{9 - number} {{ {tubes} }} }}")
+    notes = "INSERT { GRAPH ?g { ?s <x:note> [ <x:says> ?o ] } } WHERE { GRAPH ?g { ?s <x:holds> ?o } }"
+    cluster.run("update", "--draft", "notes", notes)
 
 
 def main() -> None:

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
-use tessera_testkit::cluster::{Cluster, request, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use crate::{Site, TESSERA};
 
@@ -72,6 +72,27 @@ fn nor_does_a_plain_write_that_came_before_the_cancellation() {
     wait_until("the write has ended or gone on", || answer.is_finished() || is_running());
     assert!(!is_running());
     assert_eq!(answer.join().unwrap().unwrap(), "HTTP/1.1 202 Accepted");
+}
+
+#[test]
+fn nor_does_the_reader_of_a_draft_whose_node_fails() {
+    let mut site = Site(Cluster::stopped(TESSERA, 4));
+    site.environment.push(("TESSERA_FAILPOINTS".into(), "worker-after-round=sleep:3600000".into()));
+    site.start_all();
+    site.init();
+    site.update("--draft edit --no-wait", "INSERT DATA { :a :p 1 }");
+    let urls = [3, 0].map(|node| site.url(node, "")).join(",");
+    let mut reader = site.command(&["query", "--draft", "edit", "--url", &urls, "ASK {}"]).spawn().unwrap();
+    let is_running = |site: &Site| retried(|| site.get(0, "/drafts/edit")).json()["running"][0].is_u64();
+    wait_until("the reader has started a run", || is_running(&site));
+    site.signal(3, Signal::STOP);
+    site.ok("run --cancel --draft edit --url", &site.url(0, ""));
+    site.kill(3);
+    wait_until("the reader has ended or gone on", || {
+        reader.try_wait().unwrap().is_some() || is_running(&site)
+    });
+    reader.kill().unwrap();
+    assert!(!reader.wait().unwrap().success() && !is_running(&site));
 }
 
 #[test]
