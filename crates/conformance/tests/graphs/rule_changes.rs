@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use tessera_conformance::engine::Checkpoint;
+use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{History, union};
 use tessera_conformance::{Case, check_cases};
 use tessera_engine::Header;
@@ -15,8 +15,6 @@ use super::{
     check, cramped, dataset, in_portions, run_night, take_a_few_steps, tangled, under_owl_el_and_owl_rl,
     upper, varied, workers,
 };
-
-const FURTHER_SEEDS: Range<u64> = 10_000..10_500;
 
 /// Some of the case's rules, which differ from the `last` ones in a few. Now and then their order changes, and with it the
 /// numbers of their relations.
@@ -54,10 +52,14 @@ fn check_changing_rules(case: &Case) -> Result<(), String> {
             in_portions(history.changeset(), rng.u64(..))
         }));
         // Without one of the rules of equality, the others are plain rules, which write out all that cliques stood for.
-        // Only among the further seeds are there nights that would then take an exchange for each of millions of matches.
-        let swells = FURTHER_SEEDS.contains(&case.seed)
-            && !rules.equality
-            && case.closure().count(Form::Expanded) > 2500;
+        // A few nights would then take an exchange for each of millions of matches. A trial with the usual limits finds those.
+        let swells = !rules.equality && case.closure().count(Form::Expanded) > 2500 && {
+            let mut trial = Setting::usual(1);
+            trial.tuning.deletion_work_max = f64::INFINITY;
+            let rounds = trial.run_changesets(&rules, &closure, &changesets)?;
+            let matches = rounds.iter().skip(1).map(|it| it.statistics.derived).sum::<u64>();
+            matches > 1_000_000
+        };
         let draw = |rng: &mut Rng| {
             let setting = cramped(case, workers(rng), rng);
             if swells { for_many_matches(setting) } else { setting }
@@ -111,6 +113,6 @@ fn the_upper_layer_follows_its_rules() {
 #[test]
 #[ignore = "takes minutes"]
 fn hundreds_more() {
-    check_the_lower_layer(FURTHER_SEEDS);
-    check_the_upper_layer(FURTHER_SEEDS);
+    check_the_lower_layer(10_000..10_500);
+    check_the_upper_layer(10_000..10_500);
 }
