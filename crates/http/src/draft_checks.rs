@@ -1,7 +1,5 @@
 //! Whether the changes of a draft would do on the latest version what they did when they were made.
 
-use std::cmp::Reverse;
-use std::mem::take;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -62,28 +60,15 @@ impl KeptUpdate {
     }
 }
 
-/// The part that the update at this `position` reads. Those that would take the most loading to make again are kept from one try to the next.
-fn part_before(draft: &Draft, position: usize) -> DraftPart {
-    let (mut loads, mut triples) = (Vec::new(), 0_u64);
-    for (&at, change) in &draft.changes {
-        let DraftChange::Batch { record, update, .. } = &**change else {
-            triples = u64::MAX;
-            continue;
-        };
-        if update.as_ref().and_then(|it| it.request.as_ref()).is_some_and(|it| it != ONLY_EMPTIES) {
-            loads.push((Reverse(take(&mut triples)), at));
+/// Whether the closures that its updates read are too many to be kept from one try to the next.
+pub(crate) fn has_many_updates(draft: &Draft) -> bool {
+    let reading = draft.changes.values().filter(|change| match &***change {
+        DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => {
+            kept != ONLY_EMPTIES
         }
-        triples = triples.saturating_add(if record.source.kind == BatchKind::Replace {
-            u64::MAX
-        } else {
-            record.triples()
-        });
-    }
-    loads.sort_unstable();
-    match loads.iter().take(KEPT_CLOSURES_MAX).any(|it| it.1 == position) {
-        true => DraftPart::First(position),
-        false => DraftPart::Passing(position),
-    }
+        _ => false,
+    });
+    reading.count() > KEPT_CLOSURES_MAX
 }
 
 /// Whether it may be a `DROP` or a `CLEAR` of release 0.4, which kept no note of those. A file that replaces a graph has triples.
@@ -133,8 +118,8 @@ impl Publication<'_> {
     async fn closure_before(&self, position: usize) -> Result<Arc<VersionReader>, Error> {
         let catalog = self.node.consensus.local();
         let draft = catalog.draft(self.name)?;
-        match position > 0 && draft.can_catch_up() {
-            true => self.closure_of(part_before(draft, position)).await,
+        match position > 0 && draft.can_catch_up() && !has_many_updates(draft) {
+            true => self.closure_of(DraftPart::First(position)).await,
             false => self.reads.queries.closure_after(self.name, Some(position)).await,
         }
     }

@@ -16,7 +16,7 @@ use tessera_node::{Error, Node};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
-use crate::draft_checks::Checked;
+use crate::draft_checks::{Checked, has_many_updates};
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -92,15 +92,17 @@ impl Publication<'_> {
             tries.catches_up |= draft.is_slow(QUICK);
             let was_run =
                 draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
+            // Each try would make all the closures that they read again, so none would be any quicker.
+            let free_max = if !self.force && has_many_updates(draft) { 1 } else { FREE_TRIES_MAX };
             drop(catalog);
             if let Some(version) = self.try_once(tries, may_publish).await? {
                 return Ok(version);
             }
             let is_quick = started.elapsed() < QUICK;
-            if tries.job.is_none() && ((is_quick && !was_run) || count >= FREE_TRIES_MAX) {
+            if tries.job.is_none() && ((is_quick && !was_run) || count >= free_max) {
                 // The live run may be a long one, and nothing is to be held up for that.
                 self.finish_live_work().await?;
-                if started.elapsed() < 2 * QUICK || count >= FREE_TRIES_MAX {
+                if started.elapsed() < 2 * QUICK || count >= free_max {
                     tries.job =
                         Some(self.node.consensus.open(Purpose::Publication(self.name.to_owned())).await?);
                 }

@@ -19,8 +19,6 @@ const PARTS_MAX: usize = DRAFTS_MAX / 2;
 pub enum DraftPart {
     /// Its first so many changes.
     First(usize),
-    /// The same, but it is kept only until the next part is opened.
-    Passing(usize),
     /// The graphs of this dataset, under the dataset's rules.
     Dataset(String),
 }
@@ -30,15 +28,9 @@ impl DraftPart {
     pub fn name_in(&self, draft: &str) -> String {
         match self {
             Self::First(count) => format!("{MARK}{draft}/{count}"),
-            Self::Passing(count) => format!("{}{count}", passing_parts_of(draft)),
             Self::Dataset(name) => format!("{MARK}{draft}/datasets/{name}"),
         }
     }
-}
-
-/// How the names of the [passing](DraftPart::Passing) parts of a draft begin.
-fn passing_parts_of(draft: &str) -> String {
-    format!("{MARK}{draft}/passing/")
 }
 
 impl Draft {
@@ -79,10 +71,8 @@ impl Catalog {
         let (whole, own_name) = (self.listed_draft(name)?.clone(), part.name_in(name));
         let (inherited, dataset) = match part {
             _ if self.purge.is_some() => return Err(Refusal::Purging),
-            DraftPart::First(count) | DraftPart::Passing(count) if *count > whole.changes.len() => {
-                return Err(Refusal::Superseded);
-            }
-            DraftPart::First(count) | DraftPart::Passing(count) => (*count, None),
+            DraftPart::First(count) if *count > whole.changes.len() => return Err(Refusal::Superseded),
+            DraftPart::First(count) => (*count, None),
             DraftPart::Dataset(dataset) => {
                 let dataset = self.dataset(dataset)?;
                 let closure = dataset.number_in(whole.base).ok_or(Refusal::Outdated)?;
@@ -114,12 +104,6 @@ impl Catalog {
         self.drafts.insert(own_name.clone(), Arc::new(own));
         if has_moved {
             self.restart_runs_of(&own_name, "the draft was given another base");
-        }
-        let passing = passing_parts_of(name);
-        for (other, draft) in self.drafts.clone().iter().filter(|it| it.0.starts_with(&passing)) {
-            if *other != own_name && draft.running().next().is_none() {
-                self.discard_draft(other, draft.id)?;
-            }
         }
         Ok(())
     }
