@@ -149,12 +149,14 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
         };
         let (mut batches, mut rules) =
             (held_by(state, preview.base), now.rules_of(now.version(preview.base).unwrap()));
+        // A part may end before the withdrawal of one of its batches.
+        let whole = draft.whole().map_or(draft, |name| &now.drafts[name]);
         for change in draft.changes.values().take(preview.changes) {
             match &**change {
                 // A purge has erased it, so not even a closure from before its withdrawal may have it.
                 DraftChange::Batch { id, record, .. }
                     if record.purged.is_some_and(|it| it.triples_left == 0)
-                        && draft.contents().withdrawn.contains(id) => {}
+                        && whole.contents().withdrawn.contains(id) => {}
                 DraftChange::Batch { id, .. } => drop(batches.insert(id.clone())),
                 DraftChange::Withdrawal(id) if now.batches.get(id).is_some_and(|it| it.purged.is_some()) => {}
                 DraftChange::Withdrawal(id) => drop(batches.remove(id)),
