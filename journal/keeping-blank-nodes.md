@@ -60,9 +60,18 @@ that comes before it is saved has it evaluated again, and it needs no catching u
 
 In a dataset the third graph may be hidden, and to ask would tell of it.
 
+## A release that waits in a draft
+| option | outcome |
+|---|---|
+| label it anew at publication | That rewrites an acknowledged batch, breaks the draft's later changes that name its nodes, and repeats the run. Not built. |
+| let each later replacement take the new labels of the drafted one | **Chosen**, for up to 20,000 triples. Publication already refuses a kept node that has got into another graph. |
+
+A discarded draft frees its ids, so the same id could make a lent label again, for another node. A drafted replacement's labels therefore have a random part.
+
 ## What is left
 - What other graphs [once held](bugs/input-withdrawal-merges-blank-nodes.md) now counts too, and [a graph of a dataset](bugs/input-dataset-moves-hidden-fact-to-new-release.md) keeps no node.
 - A release that comes by `COPY`, or by a `MOVE` in a dataset, has the staging graph's nodes.
-- Both releases' triples with blank nodes must fit in memory, as one had to before.
+- Both releases' triples with blank nodes must fit in memory, as one had to before. Pairing them on disk has only been reasoned about. Keeping those that fit is safe, but the stored triples come in the order of their ids, so few structures would be whole.
 - `MOVE` keeps nodes from one staging graph night after night, but not from a new one each night, as 0.4 did. Withdrawing Monday's `MOVE` would put its nodes back into Monday's graph, while Tuesday's release has them too.
-  Only a refusal of that withdrawal would make it safe, and a blank node belongs to its file.
+  Only a refusal of that withdrawal would make it safe, and a blank node belongs to its file. So Tuesday's `MOVE` gives such a structure labels that no staging graph has had, and later nights keep those.
+  To do so on Monday already would change every blank node of a graph that is merely renamed.

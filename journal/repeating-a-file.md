@@ -14,12 +14,13 @@ That rule took a job's own steps for edits, and broke four jobs that 0.4 ran wel
 The first mend asked for evidence that the job itself had done it: its token, its draft, or a copy just before. Where there was none, the file was passed over. So every gap in the evidence was a loss with status 0, and testers found some twenty.
 
 **Now it goes by what the later batches did** (`read/batches/resets`). A graph is *reset* if it is emptied, or gets the content of another file or graph. A file takes effect once in each graph until that is reset, whoever did it.
-If only some of its graphs were reset, only their rows are sent. The sender matters in two places, and a doubt is an error:
+If only some of its graphs were reset, only their rows are sent. The sender matters in these cases, and a doubt is an error:
 
 | what happened | why its effect does not tell | outcome |
 |---|---|---|
 | another token emptied the graph, or somebody added to the emptied graph of a replacement | It may be a quarantine, or an editor that saves in two requests. | refused |
-| the graph was written anew, or deletions by a pattern left nothing of the file | A job starts afresh in that way, and an editor saves a correction. | anew for the same token or draft, an edit for another token, otherwise refused |
+| a deletion by a pattern took the last of the file, or the same sender's file has undone a patch | Two ordinary jobs do that, and want opposite things. | refused, unless another token did it |
+| the graph was written anew | A job starts afresh in that way, and an editor saves a correction. | anew for the same token or draft, an edit for another token, otherwise refused |
 
 An update's record says which graphs it copies, empties and refills, since a purge erases its rows. Where its text does not name the graphs, the node checks that no row of the file is left there.
 "The graph is empty" alone was dropped on paper: that also holds once a curator has corrected a file's only triple, and no longer holds for a job's second file.
@@ -35,7 +36,9 @@ An unchanged replacement must take the place of the job's earlier second file, a
 | pass the replacement over | What the source has retracted stays. That was the bug. |
 | apply it, and then the edits once more | A purge has erased the deletions, and a crash between the steps loses the others. Not built. |
 | delete the earlier file's triples by a patch | It must spare what any other batch gives, so the command would hold whole files in memory. Not built. |
-| withdraw the earlier file | **Chosen.** If the same file comes again, what the edits have left of it is saved anew. A purged batch cannot be withdrawn, so the replacement is then refused. |
+| withdraw the earlier file, and if it comes again, save what the edits have left of it | Built (e1a4694e), and undone. An independent test found six bugs in it: it made deletions final, and brought back somebody who was erased. |
+| withdraw an edited one only when a new file of its name comes | Built next. It mended most of those, but had to guess from a name which file succeeds which. |
+| refuse the replacement | **Chosen.** `ingest` never withdraws a batch. The cost is that one edit stops such a job until its first file changes. |
 
 **What stays.** Without tokens, a second file that went into a later version is taken for a supplement. To refuse there would stop every night after a curator has added a file.
 

@@ -114,24 +114,12 @@ paths:
     get:
       x-confined: [graphs, datasets]
       summary: The later batches that remove something that a batch adds, or add something that it removes
-      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one empty entry.
+      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry, which says only whether there has been an erasure.
       parameters: [{ name: limit, in: query, schema: { type: integer } }]
       responses:
         "200":
           description: The replacements first.
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
-        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
-        default: { $ref: "#/components/responses/Problem" }
-  /batches/{id}/remains:
-    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
-    get:
-      x-confined: [graphs, datasets]
-      summary: What a batch adds, and no later batch removes
-      security: [token: [write]]
-      responses:
-        "200":
-          description: Those rows.
-          content: { application/rdf-patch: {} }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
   /batches/{id}/resets:

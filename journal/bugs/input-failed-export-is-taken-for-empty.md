@@ -6,7 +6,7 @@
 
 **Cause.** No output was an empty file.
 
-**Fix.** A pipe without a byte is refused. A comment says that nothing is meant.
+**Fix.** A pipe without a byte is refused, unless it is a patch: `diff` writes nothing if nothing has changed. A comment says that nothing is meant.
 
 **Test.** `an_empty_pipe_is_not_saved`.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The second patch counted as an edit of the first.
 
-**Fix.** A patch is due again once another of the same name, graph and token has undone it.
+**Fix.** A patch is refused once the same token has undone it by an added file, or by a patch of its name. To apply it anew was tried first, and undid edits for a job that loops over its old patches.
 
-**Test.** `a_patch_that_equals_an_earlier_night_s_takes_effect`.
+**Test.** `a_patch_that_its_own_sender_has_undone_is_refused`.
+
+**Cost.** A purge erases what a patch has deleted, so after that any such later batch in its graph has it refused.

@@ -42,7 +42,6 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(undone_by))
         .route("/batches/{id}/resets", post(crate::repeats::resets))
-        .route("/batches/{id}/remains", get(crate::repeats::remains))
         .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))
@@ -375,22 +374,33 @@ async fn undone_by(
     let is_purged = batch.has_lost_triples() && caller.datasets.is_some();
     if is_purged || (caller.writes_unseen() && !caller.reads_all_of(&node, &batch).await?) {
         // To list the later batches would count the hidden ones, or tell what they did to a hidden graph.
-        return Ok(Json(Vec::from_iter((limit != Some(0)).then(unknown_batch))).into_response());
+        let (mut pages, mut any) = (node.pages(catalog, batch.sequence), unknown_batch());
+        while batch.purged.is_some()
+            && let Some(page) = pages.next().await?
+        {
+            if page.iter().any(|(id, it)| it.source.is_erasure(id)) {
+                any = unknown_erasure();
+            }
+        }
+        return Ok(Json(Vec::from_iter((limit != Some(0)).then_some(any))).into_response());
     }
     let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
     let viewer = caller.clone();
     let view = move |listed: ListedBatch| {
         let is_erasure = listed.source.is_erasure(&listed.batch.batch);
-        let mut shown = caller.view_of(listed, &sequences);
-        // Otherwise its sender would bring back what was erased.
-        if is_erasure && shown.batch.batch.is_empty() {
-            (shown.batch.batch, shown.source.kind) = (tessera_api::ERASURE_PREFIX.into(), BatchKind::Patch);
-        }
-        shown
+        let shown = caller.view_of(listed, &sequences);
+        if is_erasure && shown.batch.batch.is_empty() { unknown_erasure() } else { shown }
     };
     let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
     let list = reads.batches.undoing(catalog, &id, limit, is_known, view).await?;
     Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
+}
+
+/// Even a confined token is told of an erasure, or it would bring back what was erased.
+fn unknown_erasure() -> ListedBatch {
+    let mut shown = unknown_batch();
+    (shown.batch.batch, shown.source.kind) = (tessera_api::ERASURE_PREFIX.into(), BatchKind::Patch);
+    shown
 }
 
 async fn withdraw(

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use tessera_api::{Resets, Source};
 use tessera_node::Node;
@@ -12,7 +10,6 @@ use tessera_rdf::means_unnamed_graph;
 use tessera_read::{Asker, Reads};
 
 use crate::batch_ids::StoredId;
-use crate::output::body;
 use crate::{Caller, InDraft, Problem};
 
 pub(crate) async fn resets(
@@ -33,20 +30,4 @@ pub(crate) async fn resets(
         reset.batch = caller.shown_id(&reset.batch).to_owned();
     }
     Ok(Json(resets))
-}
-
-pub(crate) async fn remains(
-    State(node): State<Arc<Node>>,
-    draft: InDraft,
-    Extension(reads): Extension<Arc<Reads>>,
-    Extension(caller): Extension<Arc<Caller>>,
-    StoredId(id): StoredId,
-    http: axum::http::Version,
-) -> Result<impl IntoResponse, Problem> {
-    let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
-    let batch = caller.batch(&catalog, None, &id)?;
-    if !caller.reads_all_of(&node, batch).await? || !caller.writable.has_all_of(&node, batch).await? {
-        caller.require_unconfined("the content of a batch for other graphs")?;
-    }
-    Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.remains(catalog, &id).await?, http)?))
 }

@@ -4,10 +4,14 @@
 //! A structure is kept only if no other graph has one of its nodes, or can get one back by a withdrawal, since that graph speaks of the earlier release.
 //! For that to hold at the replacement's place in the order, it is saved on condition that it knows of every batch before it.
 //!
+//! The new structures of a release that waits in a draft are offered too, since either release may be published after the other.
+//! Their labels have a random part, so that no batch makes them again if that draft is discarded.
+//!
 //! A graph of a dataset keeps no node, since a new label would then tell the dataset's readers that a hidden graph speaks of it.
 //! Nor does a graph whose structures do not fit in memory.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -17,7 +21,7 @@ use tessera_catalog::{Batch, Catalog, Draft, DraftContents};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_query_error::Error as QueryError;
-use tessera_rdf::{Chunk, Kind, Relabelling, Scope, Structures, graph_iri};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, Structures, graph_iri};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +31,11 @@ use crate::upload::UploadState;
 
 /// So much is read of the batches that wait. Their nodes matter only if a run publishes them before the replacement.
 const WAITING_TRIPLES_MAX: u64 = 5_000_000;
+
+/// So many new triples of drafts are offered, without reserving memory for them.
+const DRAFTED_TRIPLES_MAX: usize = 20_000;
+/// Comes before the random part of a label.
+const DRAFTED: &str = "d";
 
 /// Adds what a graph, given as a term, holds in the latest version to some structures, and withholds those of them that another graph
 /// has a node of. It asks for room for the triples as they come, and also gives the version.
@@ -92,6 +101,32 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
     batches
 }
 
+/// The last replacement of `graph` in each other draft than that of the `view`. One whose draft may speak of its nodes counts only for its twin, `id`.
+fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'a String, &'a Arc<Batch>)> {
+    let iri = graph.map(|term| &term[1..term.len() - 1]);
+    let last = view.drafts.values().filter_map(|draft| {
+        let DraftContents { batches, withdrawn, .. } = draft.contents();
+        let &(other, batch) = batches.iter().rfind(|(other, it)| {
+            it.source.kind == BatchKind::Replace
+                && it.source.graph.as_ref().map(String::as_bytes) == iri
+                && !withdrawn.contains(other)
+        })?;
+        let is_free = other == id || !batches.iter().any(|(_, it)| may_name_stored_nodes(it));
+        (is_free && !view.batches.contains_key(other) && !view.is_batch_lost(batch)).then_some((other, batch))
+    });
+    last.collect()
+}
+
+/// The triples with a blank node whose label has this `start`, unless the `chunk` has no blank nodes at all.
+fn with_labels(chunk: &Chunk, start: &[u8]) -> Option<Chunk> {
+    let (mut triples, mut found) = (chunk.added_with_blank_nodes().peekable(), ChunkBuilder::default());
+    triples.peek()?;
+    for (_, triple) in triples.filter(|(_, triple)| triple.iter().any(|term| term.starts_with(start))) {
+        found.push(Action::Add, None, triple);
+    }
+    Some(found.finish())
+}
+
 /// The hash of each blank node that a chunk adds, with that of the graph.
 #[expect(clippy::needless_pass_by_value, reason = "`with_chunk` hands it over")]
 fn nodes_and_graphs(chunk: Chunk) -> BTreeSet<(u64, u64)> {
@@ -114,9 +149,11 @@ impl Uploads {
         let catalog = self.node.consensus.local().with_draft(draft.as_deref());
         let waiting = waiting_for(&catalog, graph.as_deref());
         let none = || (catalog.latest().version, Structures::default());
-        let (version, stored) = match catalog.is_read_without_others(&graph_iri(graph.as_deref())) {
+        let keeps_none = catalog.is_read_without_others(&graph_iri(graph.as_deref()));
+        let drafted = drafted_for(&catalog, graph.as_deref(), id);
+        let (version, stored) = match keeps_none {
             true => none(),
-            false => match self.stored(&graph, &waiting, &held.room).await {
+            false => match self.stored(&graph, &waiting, &drafted, &held.room).await {
                 Err(error) if is_lasting(&error, &catalog) => {
                     tracing::warn!(%error, "a replacement cannot keep the blank nodes that did not change");
                     none()
@@ -127,6 +164,9 @@ impl Uploads {
         let (scope, waiting) = (Scope::of_batch(id), waiting.iter().map(|batch| batch.sequence).collect());
         let label = move || {
             let mut relabelling = Relabelling::new(&held.chunks, stored);
+            if draft.is_some() && !keeps_none {
+                relabelling.mark = format!("{DRAFTED}{:x}-", RandomState::new().hash_one(()));
+            }
             relabelling.pair();
             failpoint("upload-labelled");
             Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting, draft }
@@ -138,9 +178,24 @@ impl Uploads {
         &self,
         graph: &Option<Vec<u8>>,
         waiting: &[&Batch],
+        drafted: &[(&String, &Arc<Batch>)],
         room: &Reservation,
     ) -> Result<(u64, Structures), Error> {
-        let mut stored = Structures::default();
+        let (mut stored, mut triples_left) = (Structures::default(), DRAFTED_TRIPLES_MAX);
+        for (id, batch) in drafted {
+            let start = Scope::of_batch(id).label(format!("-{DRAFTED}").as_bytes());
+            // The triples with blank nodes come last. A draft that cannot be read must hold up no release.
+            for chunk in batch.chunks.iter().rev() {
+                let start = start.clone();
+                let Ok(Some(new)) = self.with_chunk(chunk, move |chunk| with_labels(&chunk, &start)).await
+                else {
+                    break;
+                };
+                let Some(left) = triples_left.checked_sub(new.triples.len()) else { break };
+                triples_left = left;
+                new.iter().for_each(|triple| stored.add(triple));
+            }
+        }
         for chunk in waiting.iter().flat_map(|batch| &batch.chunks) {
             let (graph, room) = (graph.clone(), room.clone());
             let add = move |chunk: Chunk| {

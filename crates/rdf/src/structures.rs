@@ -9,7 +9,7 @@
 use hashbrown::{HashMap, HashSet};
 
 use crate::ranking::{End, Ranking, components, node};
-use crate::{Action, Chunk, ChunkBuilder, Interner, Kind, Scope, Terms, term_hash};
+use crate::{Action, Chunk, ChunkBuilder, IdentityHash, Interner, Kind, Scope, Terms, term_hash};
 
 impl Chunk {
     /// The triples without a blank node, and those with one; unless there are none of those.
@@ -118,6 +118,10 @@ pub struct Relabelling {
     stored: (Structures, Shapes),
     /// For each new node, the stored node that it is to be.
     kept: Vec<Option<u32>>,
+    /// What the labels of the other nodes have before their numbers.
+    pub mark: String,
+    /// In a move, the new nodes that have no partner only because that is withheld.
+    renamed: HashSet<u32>,
 }
 
 impl Relabelling {
@@ -134,13 +138,34 @@ impl Relabelling {
         let (moved, Shapes { structures, nodes }) = &mut this.new;
         structures.retain(|(_, range)| nodes[range.clone()].iter().all(|&node| moved.is_free(node as usize)));
         this.pair();
+        let (stored, shapes) = &this.stored;
+        let withheld =
+            shapes.iter().filter(|(_, nodes)| !nodes.iter().all(|&node| stored.is_free(node as usize)));
+        let withheld: HashSet<u64> = withheld.map(|(shape, _)| shape).collect();
+        let twins =
+            this.new.1.iter().filter(|(shape, _)| withheld.contains(shape)).flat_map(|(_, nodes)| nodes);
+        this.renamed = twins.copied().filter(|&node| this.kept[node as usize].is_none()).collect();
         this
+    }
+
+    /// What a moved `term` is to be, unless it stays as it is. A structure whose labels must change anyway gets new ones in `scope`.
+    /// No other graph has ever had those, so the next release can keep them.
+    pub fn moved(&self, term: &[u8], scope: &Scope) -> Option<Vec<u8>> {
+        let node = is_blank(term).then(|| self.new.0.nodes.position(term))??;
+        let new = || scope.label(format!("-m{:x}", IdentityHash::of(&[term])).as_bytes());
+        self.partner(term).map(<[u8]>::to_vec).or_else(|| self.renamed.contains(&node).then(new))
     }
 
     fn between(mut new: Structures, mut stored: Structures) -> Self {
         let of_stored = stored.shapes();
         let of_new = if of_stored.nodes.is_empty() { Shapes::default() } else { new.shapes() };
-        Self { kept: vec![None; new.nodes().len()], new: (new, of_new), stored: (stored, of_stored) }
+        Self {
+            kept: vec![None; new.nodes().len()],
+            mark: String::new(),
+            renamed: HashSet::new(),
+            new: (new, of_new),
+            stored: (stored, of_stored),
+        }
     }
 
     /// The stored nodes, of which more may be withheld.
@@ -190,7 +215,7 @@ impl Relabelling {
                 None => terms.push(term),
                 Some((_, Some(kept))) => terms.push(self.stored.0.nodes().get(kept as usize)),
                 // No label of a file begins so.
-                Some((node, None)) => terms.push(&scope.label(format!("-{node}").as_bytes())),
+                Some((node, None)) => terms.push(&scope.label(format!("-{}{node}", self.mark).as_bytes())),
             }
         }
         Chunk { terms, triples: chunk.triples.clone(), operations: chunk.operations.clone(), ..*chunk }

@@ -112,3 +112,44 @@ fn the_labels_that_an_update_gives_in_one_graph_do_not_depend_on_its_other_graph
     };
     assert_eq!(labels(3), labels(17));
 }
+
+#[test]
+fn a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first() {
+    for option in ["", "--draft first"] {
+        let site = Site::start(1);
+        site.deliver("--draft night", 2);
+        site.deliver(option, 1);
+        (!option.is_empty()).then(|| site.ok("draft publish first", ""));
+        site.ok("draft publish night", "");
+        assert!(!site.ok("diff", "").contains("_:"));
+    }
+}
+
+#[test]
+fn the_nodes_that_a_discarded_draft_has_lent_are_not_made_again() {
+    let site = Site::start(1);
+    site.deliver("--draft night", 2);
+    site.deliver("", 1);
+    site.update("", NOTE);
+    assert!(site.fails("draft publish night", "").contains("blank nodes"));
+    site.ok("draft discard night", "");
+    site.deliver("--draft night", 2);
+    site.ok("draft publish night", "");
+    assert_eq!([site.select("", "[] :donor ?x"), site.donors_in_the_lab()], ["ada", ""]);
+}
+
+#[test]
+fn a_staging_graph_with_a_new_name_each_night_changes_a_node_only_once() {
+    let site = Site::start(1);
+    let nodes = ["", "--draft night", "", "--draft night"].into_iter().zip(1..).map(|(draft, day)| {
+        site.update(draft, &format!("INSERT DATA {{ GRAPH :day{day} {{ [] a :Sample }} }}"));
+        site.update(&format!("{draft} --id move{day}"), &format!("MOVE :day{day} TO :lab"));
+        (!draft.is_empty()).then(|| site.ok("draft publish night", ""));
+        site.select("", "?x a :Sample")
+    });
+    let nodes = Vec::from_iter(nodes);
+    assert_eq!([&nodes[2], &nodes[3]], [&nodes[1]; 2]);
+    site.ok("withdraw move1 move2 move3", "");
+    site.ok("run", "");
+    assert_eq!(site.select("", "?x a :Sample").split(' ').count(), 4);
+}

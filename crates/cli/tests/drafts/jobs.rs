@@ -118,8 +118,17 @@ fn a_source_of_several_files_leaves_nothing_of_its_earlier_ones_and_undoes_no_ed
             if seed % 3 == 0 { Site::with_a_job() } else { (Site::start(1), String::new()) };
         let (draft, mut random) = (if seed % 2 == 0 { "--draft night" } else { "" }, Rng::with_seed(seed));
         let (mut model, mut files) = (Graphs::default(), [0; 3].map(|_| String::new()));
+        let mut is_edited = false;
         for night in 0..7 {
-            let is_new = night == 0 || random.u8(..6) == 0;
+            if is_edited {
+                let first = site.file("0.ttl", &triples(&files[0]));
+                assert!(
+                    site.fails(&format!("ingest {draft} --graph x:g0 --replace"), &first)
+                        .contains("without undoing")
+                );
+                site.check_graphs(&model);
+            }
+            let is_new = night == 0 || is_edited;
             for (place, file) in files.iter_mut().enumerate() {
                 let changes = night == 0 || if place == 0 { is_new } else { random.u8(..3) == 0 };
                 if changes {
@@ -140,7 +149,8 @@ fn a_source_of_several_files_leaves_nothing_of_its_earlier_ones_and_undoes_no_ed
                 site.ok("draft publish night", "");
             }
             site.check_graphs(&model);
-            (0..random.u8(..3)).for_each(|_| site.edit(&curator, &mut model, 0, &mut random));
+            is_edited = random.u8(..3) == 0;
+            is_edited.then(|| site.edit(&curator, &mut model, 0, &mut random));
         }
     }
 }

@@ -142,7 +142,10 @@ fn a_source_of_two_files_is_delivered_whole_if_only_one_has_changed() {
         assert_eq!(["ben", "cy", "cy"].map(night), ["ann ben", "ann cy", "ann cy"]);
         if !drops {
             site.update("", "DELETE DATA { :cy :is :here }");
-            assert_eq!(night("cy"), "ann");
+            assert!(
+                site.fails(REPLACE, &site.file("one.ttl", ":ann :is :here .")).contains("without undoing")
+            );
+            assert_eq!(site.in_the_lab(), "ann");
         }
     }
 }
@@ -292,4 +295,57 @@ fn a_graph_that_is_filled_again_alone_still_shares_its_blank_nodes() {
         site.ok("run", "");
         assert_eq!(site.select("", "?tube :of :ann ; :is ?x"), "frozen");
     }
+}
+
+#[test]
+fn a_confined_token_can_go_back_after_a_purge_but_not_after_an_erasure() {
+    let (site, _) = Site::with_a_job();
+    site.ok("dataset create lab --graphs x:lab", "");
+    let replace =
+        format!("{REPLACE} --token {}", site.ok("token --role write --name confined --dataset lab", ""));
+    let files =
+        ["ann", "tube"].map(|it| site.file(&format!("{}.ttl", it.len()), &format!(":{it} :is :here .")));
+    for command in ["admin purge", "erase --yes --grace 0s <x:ann>"] {
+        files.iter().for_each(|file| drop(site.ok(&replace, file)));
+        site.ok(command, "");
+    }
+    assert!(site.fails(&replace, &files[0]).contains("erasure"));
+}
+
+#[test]
+fn a_quiet_night_of_two_files_neither_undoes_a_deletion_nor_makes_it_final() {
+    let (site, curator) = Site::with_a_job();
+    let add = "ingest --draft night --graph x:lab";
+    let deliver = || {
+        site.ok(&format!("{add} --replace"), &site.file("one.ttl", ":ann :is :here ."));
+        site.ok(add, &site.file("two.ttl", ":ben :is :here . :tube :is :frozen ."));
+    };
+    let night = || (deliver(), site.ok("draft publish night", ""), site.in_the_lab()).2;
+    night();
+    deliver();
+    site.update(&format!("{curator} --id slip"), "DELETE DATA { :ben :is :here }");
+    assert!(site.fails("draft publish night", "").contains("batch slip"));
+    site.ok("draft discard night", "");
+    site.ok("withdraw slip", "");
+    site.update("", "INSERT DATA { GRAPH :ward { :cy :bed 3 } }");
+    site.ok("erase --yes --grace 0s <x:cy>", "");
+    assert_eq!([site.in_the_lab(), night()], ["ann ben"; 2]);
+}
+
+#[test]
+fn a_cleanup_by_the_job_is_no_reset_of_a_file_that_a_curator_has_deleted() {
+    let (site, curator) = Site::with_a_job();
+    let file = site.file("ann.ttl", ":ann :is :here ; :phone 1 .");
+    for expected in ["ann", "", ""] {
+        site.ok("ingest --graph x:lab", &file);
+        site.update("", "DELETE WHERE { ?s :phone ?number }");
+        assert_eq!(site.in_the_lab(), expected);
+        site.update(&curator, "DELETE WHERE { :ann ?p ?o }");
+    }
+    site.ok("ingest --graph x:lab --again", &file);
+    site.update("", "DELETE WHERE { ?s :is :here ; ?p ?o }");
+    assert!(site.fails("ingest --graph x:lab", &file).contains("may have been an edit"));
+    site.ok("ingest --graph x:lab --again", &file);
+    site.update(&curator, "INSERT DATA { GRAPH :new { :a :is 1 } }; COPY :lab TO :old; MOVE :new TO :lab");
+    assert!(site.fails("ingest --graph x:lab", &file).contains("may have been an edit"));
 }

@@ -472,7 +472,7 @@ fn a_file_whose_id_has_the_time_of_its_gzip_header_is_known_when_it_is_packed_an
 #[test]
 fn an_empty_pipe_is_not_saved() {
     let scene = Scene::new();
-    for (id, options) in ["", " --patch", " --graph=e:g --replace --force"].into_iter().enumerate() {
+    for (id, options) in ["", " --graph=e:g --replace --force"].into_iter().enumerate() {
         let statuses = ["", "# nothing today\n"].map(|text| {
             let mut ingest =
                 scene.command(&format!("- --id={id}{options}")).stdin(Stdio::piped()).spawn().unwrap();
@@ -484,11 +484,16 @@ fn an_empty_pipe_is_not_saved() {
 }
 
 #[test]
-fn a_patch_that_equals_an_earlier_night_s_takes_effect() {
+fn a_patch_that_its_own_sender_has_undone_is_refused() {
     let scene = Scene::new();
-    for (row, sent, expected) in [("D", 1, ""), ("A", 1, "consent"), ("D", 1, ""), ("D", 0, "")] {
-        scene.write("changes.rdfp", &format!("{row} {}", here("consent")));
-        assert_eq!((scene.ingest("changes.rdfp"), &*published(&scene.0)), ((0, sent), expected));
+    for (name, row) in [("changes.rdfp", "A "), ("tonight.nt", "")] {
+        let revoke = |option| {
+            scene.write("changes.rdfp", &format!("D {}", here("consent")));
+            scene.ingest(&format!("changes.rdfp{option}"))
+        };
+        assert_eq!([" --again", ""].map(revoke), [(0, 1), (0, 0)]);
+        scene.write(name, &format!("{row}{}", here("consent")));
+        assert_eq!([scene.ingest(name), revoke("")], [(0, 1), (2, 0)]);
     }
 }
 
@@ -501,5 +506,17 @@ fn a_patch_that_misses_the_next_file_does_not_make_it_due_even_after_a_purge() {
         assert_eq!((scene.ingest("tonight.rdfp donors.nt").0, &*published(&scene.0)), (0, expected));
         scene.0.tessera(&["update", &format!("DELETE DATA {{ {} }}", here("ann"))]);
         scene.0.tessera(&["admin", "purge"]);
+    }
+}
+
+#[test]
+fn a_patch_follows_the_file_before_it_in_all_graphs_although_one_was_reset() {
+    let (scene, quads) =
+        (Scene::new(), ["lab", "today"].map(|it| format!("<e:ann> <e:is> <e:here> <e:{it}> .\n")));
+    scene.write("out.rdfp", &format!("D {}", quads.join("D ")));
+    for night in 0..2 {
+        scene.0.tessera(&["update", "DROP SILENT GRAPH <e:today>"]);
+        scene.write("tonight.nq", &format!("{}# {night}\n", quads.concat()));
+        assert_eq!((scene.ingest("tonight.nq out.rdfp").0, &*published(&scene.0)), (0, ""));
     }
 }

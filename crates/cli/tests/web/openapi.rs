@@ -82,7 +82,6 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("post /admin/mentions", JSON, r#"["<x:a>"]"#, 200),
     ("get /holdings?graph=x:genes&by-hand=true", "", "", 200),
     ("get /batches/genes/undone-by?limit=5", "", "", 200),
-    ("get /batches/genes/remains", "", "", 200),
     ("post /batches/genes/resets", JSON, r#"["x:g"]"#, 200),
     ("get /batches", "", "", 200),
     ("get /queries", "", "", 200),

@@ -37,14 +37,14 @@ impl Door {
         let role = match parts[..] {
             ["healthz" | "readyz" | "" | "openapi.yaml" | "login"] | ["console", _, ..] => return None,
             ["admin", _, ..] => Role::Admin,
-            ["drafts" | "holdings", ..] | ["batches", _, "remains"] => Role::Write,
+            ["drafts" | "holdings", ..] => Role::Write,
             ["sparql"] | ["queries", _] => Role::Read,
             _ if method.is_safe() => Role::Read,
             _ => Role::Write,
         };
         let shows = match (if method == Method::HEAD { "GET" } else { method.as_str() }, &parts[..]) {
             ("GET", ["whoami" | "status" | "queries" | "batches" | "holdings"] | ["runs", _])
-            | ("GET", ["batches", _, "withdrawal" | "content" | "undone-by" | "remains"])
+            | ("GET", ["batches", _, "withdrawal" | "content" | "undone-by"])
             | ("GET" | "PUT" | "DELETE", ["batches", _])
             | ("PUT" | "POST" | "DELETE", ["store"])
             | ("POST", ["runs"] | ["batches", _, "resets"])

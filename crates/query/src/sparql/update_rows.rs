@@ -205,7 +205,7 @@ impl BatchBuilder<'_> {
         let kept = self.kept.as_ref().filter(|_| action == Action::Add);
         let stored = |text: Vec<u8>| {
             let other = node_of_query(self.scope, &self.step, &text);
-            other.or_else(|| Some(kept?.partner(&text)?.to_vec())).unwrap_or(text)
+            other.or_else(|| kept?.moved(&text, self.scope)).unwrap_or(text)
         };
         for QuadPattern { subject, predicate, object, graph_name } in template {
             let [subject, object] = [subject, object].map(|place| match place {

@@ -4,7 +4,6 @@
 
 use std::io;
 use std::io::Write;
-use std::sync::Arc;
 
 use tessera_catalog::Catalog;
 use tessera_node::Error;
@@ -13,7 +12,6 @@ use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
-use super::undone::Remains;
 use crate::stream::{Output, output};
 
 impl Batches {
@@ -32,21 +30,6 @@ impl Batches {
             let _until_done = permit;
             for stored in &batch.chunks {
                 let chunk = Handle::current().block_on(with_chunk(&node, *stored, |chunk| chunk))?;
-                write_rows(&chunk, out).map_err(tessera_query::Error::from)?;
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    /// The rows by which the batch `id` adds something that no later batch removes.
-    pub async fn remains(&self, catalog: Arc<Catalog>, id: &str) -> Result<Output, Error> {
-        let (node, permit) = (self.versions.node.clone(), self.versions.admission.export().await?);
-        let all = Remains::of(&node, catalog.clone(), (id, catalog.batch(id)?)).await?;
-        output(node.stopped.child_token(), move |out| {
-            let _until_done = permit;
-            for remains in all {
-                let chunk = Handle::current().block_on(remains.read(&node, |chunk| chunk))?;
                 write_rows(&chunk, out).map_err(tessera_query::Error::from)?;
             }
             Ok(())

@@ -63,7 +63,8 @@ fn stored_triples(batch: &Batch) -> u64 {
 }
 
 impl Batches {
-    async fn last_replacement(&self, at: &Prospect<'_>) -> Result<Option<(String, Arc<Batch>)>, Error> {
+    /// The last batch that has replaced the graph, with its id.
+    pub async fn last_replacement(&self, at: &Prospect<'_>) -> Result<Option<(String, Arc<Batch>)>, Error> {
         let (mut pages, mut last) =
             (self.versions.node.pages(at.view(), 0).only_from(|it| it.has_replacements), None);
         while let Some(page) = pages.next().await? {

@@ -71,6 +71,7 @@ impl Batches {
                     true => Vec::from_iter(graphs.keys().copied()),
                     false => [&transfer.copied[..], &transfer.emptied, &transfer.refilled].concat(),
                 };
+                let mut around = None;
                 for hash in concerned {
                     let Some(graph) = graphs.get_mut(&hash).filter(|it| is_known || (asker.reads)(&it.iri))
                     else {
@@ -78,7 +79,7 @@ impl Batches {
                     };
                     let is_reached = is_vague && other.may_reach(&GraphPatterns(vec![graph.iri.clone()]));
                     if is_reached && inhabited.is_none() {
-                        inhabited = Some(self.graphs_with_remains(&catalog, id, &file).await?);
+                        inhabited = Some(self.graphs_with_remains(&catalog, (id, &file), u64::MAX).await?);
                     }
                     let is_wiped = is_reached
                         && match (asker.reads)(&graph.iri) {
@@ -96,14 +97,31 @@ impl Batches {
                         }
                         continue;
                     };
-                    let name = other.source.token_name();
+                    let (name, by_pattern) = (other.source.token_name(), !transfer.refilled.contains(&hash));
                     let is_foreign = ![file.source.token_name(), asker.name].contains(&name);
                     let is_doubtful = match change {
                         Change::Replaced => false,
                         Change::Vacated => is_foreign && file.source.kind != BatchKind::Patch,
+                        Change::Unclear if is_foreign && !by_pattern && !transfer.copied.is_empty() => true,
                         Change::Unclear if is_foreign => continue,
+                        // The rows no longer tell which batch took the last of the file.
+                        Change::Unclear if by_pattern && other.purged_in().is_some() => true,
                         Change::Unclear => {
-                            name.is_none() && catalog.drafts.values().all(|it| it.batch(&other_id).is_none())
+                            if by_pattern && around.is_none() {
+                                let until = |before| self.graphs_with_remains(&catalog, (id, &file), before);
+                                around =
+                                    Some([until(other.sequence).await?, until(other.sequence + 1).await?]);
+                            }
+                            if by_pattern
+                                && around.as_ref().is_some_and(|[before, after]| {
+                                    !before.contains(&hash) || after.contains(&hash)
+                                })
+                            {
+                                continue;
+                            }
+                            by_pattern
+                                || (name.is_none()
+                                    && catalog.drafts.values().all(|it| it.batch(&other_id).is_none()))
                         }
                     };
                     if change != Change::Unclear || !is_doubtful || graph.reset.is_none() {
@@ -117,16 +135,16 @@ impl Batches {
         Ok(Some(graphs.into_values().map(|it| (it.iri, it.reset.map(|it| it.1))).collect()))
     }
 
-    /// The hashes of the graphs in which some triple of a `file` has never been removed.
+    /// The hashes of the graphs in which some triple of a `file` has not been removed `before` a sequence.
     async fn graphs_with_remains(
         &self,
         catalog: &Arc<Catalog>,
-        id: &str,
-        file: &Batch,
+        file: (&str, &Batch),
+        before: u64,
     ) -> Result<HashSet<u64>, Error> {
         let (node, _permit) = (&self.versions.node, self.versions.admission.export().await?);
         let mut graphs = HashSet::new();
-        for remains in Remains::of(node, catalog.clone(), (id, file)).await? {
+        for remains in Remains::of(node, catalog.clone(), file, before).await? {
             let hashes = |chunk: Chunk| {
                 let filled = chunk.changes().filter(|(.., triples)| !triples.is_empty());
                 Vec::from_iter(filled.map(|(_, graph, _)| graph_hash(&chunk.graph_iri(graph))))

@@ -51,8 +51,10 @@ impl Batches {
         if (1..=LATER_BATCHES_MAX).contains(&others.len()) && !batch.has_lost_triples() {
             let _permit = self.versions.admission.export().await?;
             let mut positions = undoing(&self.versions.node, &batch, &others).await?;
-            // Only the last removal of a triple is found, and an erasure deletes only what is asserted. So it counts if anything was undone by then.
-            if let Some(all) = positions.as_mut().filter(|all| !all.is_empty())
+            // Only the last removal of a triple is found, and an erasure deletes only what is asserted. So it counts if anything was removed by then.
+            if let Some(all) = positions
+                .as_mut()
+                .filter(|all| all.iter().any(|&it| others[it as usize].source.kind != BatchKind::Add))
                 && let Some(last) = later.iter().rposition(|(id, it)| it.source.is_erasure(id))
                 && !all.contains(&(last as u32))
                 && undoing(&self.versions.node, &batch, &others[..=last])
@@ -90,6 +92,27 @@ impl Batches {
         };
         self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), view).await
     }
+
+    /// A live batch that has come since a `batch` entered its draft, and that the publication of that would undo.
+    pub async fn edit_since_drafted(
+        &self,
+        catalog: &Arc<Catalog>,
+        batch: &Batch,
+    ) -> Result<Option<String>, Error> {
+        let Some(since) = batch.source.traces.drafted_after else { return Ok(None) };
+        let (node, then) = (&self.versions.node, Batch { sequence: since.get(), ..batch.clone() });
+        let (mut pages, mut later) = (node.pages(catalog.clone(), since.get()), Vec::new());
+        while let Some(page) = pages.next().await? {
+            later.extend(
+                page.into_iter()
+                    .filter(|(_, it)| may_undo(it, &then) && it.content_hash != batch.content_hash),
+            );
+        }
+        let _permit = self.versions.admission.export().await?;
+        let found = undoing(node, batch, &Vec::from_iter(later.iter().map(|it| &*it.1))).await?;
+        let position = found.map_or(Some(0), |all| all.first().copied());
+        Ok(position.and_then(|it| Some(later.get(it as usize)?.0.clone())))
+    }
 }
 
 /// The rows of a chunk that add something which no later batch removes.
@@ -100,18 +123,17 @@ pub(super) struct Remains {
 }
 
 impl Remains {
-    /// Those of each chunk of a batch.
+    /// Those of each chunk of a batch, just `before` some sequence.
     pub async fn of(
         node: &Node,
         catalog: Arc<Catalog>,
         own @ (_, batch): (&str, &Batch),
+        before: u64,
     ) -> Result<Vec<Self>, Error> {
         let (mut pages, mut removing) = (node.pages(catalog, batch.sequence), Vec::new());
         while let Some(mut page) = pages.next().await? {
             page.retain(|(id, other)| {
-                may_undo(other, batch)
-                    && !other.is_twin_of(id, own)
-                    && batch.source.traces.reach.as_ref().is_none_or(|it| other.may_reach(&it.graphs))
+                other.sequence < before && may_undo(other, batch) && !other.is_twin_of(id, own)
             });
             for (_, other) in page {
                 removing.extend(other.chunks.iter().filter(|it| other.may_remove_in(it)));
@@ -158,7 +180,16 @@ fn may_undo(other: &Batch, batch: &Batch) -> bool {
         (BatchKind::Replace, BatchKind::Replace) => batch.source.graph == other.source.graph,
         _ => true,
     };
-    can_clash && other.sequence > batch.sequence && other.withdrawn.is_none()
+    let is_near = || {
+        batch.source.traces.reach.as_ref().is_none_or(|it| {
+            it.everywhere.is_some()
+                || it.graphs.0.is_empty()
+                || other.source.kind == BatchKind::Replace
+                || other.source.traces.is_erasure
+                || other.may_reach(&it.graphs)
+        })
+    };
+    can_clash && is_near() && other.sequence > batch.sequence && other.withdrawn.is_none()
 }
 
 fn is_little(chunks: &[Placed]) -> bool {

@@ -119,6 +119,11 @@ pub fn first_derived_id(id: &str) -> Option<&str> {
     std::iter::successors(Some(id), |id| Some(id.rsplit_once('-')?.0)).take(3).find(is_first)
 }
 
+/// If `id` was derived from a file, what it has of that file's name.
+pub fn file_name(id: &str) -> Option<&str> {
+    Some(first_derived_id(id)?.rsplit_once('-')?.0)
+}
+
 /// The length of the header, if the file is in gzip's format, and that has no more than a time and a name.
 fn gzip_header_bytes(file: &File) -> io::Result<Option<u64>> {
     let mut start = vec![0; file.metadata()?.len().min(4096) as usize];

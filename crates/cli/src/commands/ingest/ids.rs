@@ -14,18 +14,13 @@ use crate::exit::bad_input;
 
 pub enum Choice {
     Send(String),
-    /// Only what edits have left `of` an earlier batch is sent.
-    Remainder {
-        id: String,
-        of: String,
-    },
     /// The file has been saved as this batch, and is not to be applied anew.
     InForce(Batch),
 }
 
 impl Choice {
     pub fn id(&self) -> &str {
-        let (Self::Send(id) | Self::Remainder { id, .. } | Self::InForce(Batch { batch: id, .. })) = self;
+        let (Self::Send(id) | Self::InForce(Batch { batch: id, .. })) = self;
         id
     }
 }
@@ -43,11 +38,6 @@ impl Ingest {
             let Some(batch) = self.client.batch(&id)? else { break id };
             saved.push(batch);
         };
-        if let Some(last) = saved.last()
-            && let Some(choice) = self.choose_if_superseded(upload, &last.batch, &unused)?
-        {
-            return Ok(choice);
-        }
         // Without a repeat that has been withdrawn, the file stands as it did before.
         let (mut last, mut taken_back) = (saved.pop(), None);
         while let Some(batch) = last.as_ref().filter(|_| !upload.is_import && !saved.is_empty())

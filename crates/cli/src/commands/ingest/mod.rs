@@ -177,7 +177,6 @@ impl Ingest {
     fn save(&self, upload: &Upload) -> anyhow::Result<()> {
         let saved = match self.choose_id(upload)? {
             Choice::Send(id) => self.send(upload, &id)?,
-            Choice::Remainder { id, of } => self.send_remainder(upload, &id, &of)?,
             Choice::InForce(batch) => self.pass_over(upload, &batch.batch)?,
         };
         self.report(upload, &saved)
@@ -279,7 +278,8 @@ impl Ingest {
         format: Format,
     ) -> SendResult {
         let mut text = BufReader::new(text);
-        if file_bytes(&upload.path).is_none() && text.fill_buf()?.is_empty() {
+        // `diff` writes nothing if nothing has changed.
+        if format != Format::Patch && file_bytes(&upload.path).is_none() && text.fill_buf()?.is_empty() {
             let message = "nothing has come through the pipe, so its writer may have failed. To save an empty batch, send a line with only #";
             return Err(io::Error::from(tessera_rdf::Error::Unusable {
                 file: String::new(),

@@ -10,7 +10,8 @@ use anyhow::Context;
 use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part, Reset};
 use tessera_rdf::{Action, BadLines, Format, Removals, Source, UNNAMED_GRAPH, graph_iri};
 
-use super::digest::first_derived_id;
+use super::companions::is_added_file;
+use super::digest::file_name;
 use super::dropped::still_imports;
 use super::parts::parts_of;
 use super::{Ingest, Upload};
@@ -32,7 +33,7 @@ impl Ingest {
         if is_withdrawn && !upload.is_import {
             return Ok(false);
         }
-        let (undoing, is_partial) = (self.undoing(upload, &saved.batch)?, self.is_remainder(&record)?);
+        let undoing = self.undoing(upload, &saved.batch)?;
         // A token that is confined to datasets is not told of all batches that might undo it.
         let was_reset = || {
             let is_filled = saved.triples > 0 && record.source.kind != BatchKind::Patch;
@@ -42,7 +43,7 @@ impl Ingest {
                     && self.resets(upload, &saved.batch)?.values().any(Option::is_some),
             )
         };
-        if undoing.is_empty() && !is_withdrawn && !is_partial && !was_reset()? {
+        if undoing.is_empty() && !is_withdrawn && !was_reset()? {
             // Otherwise the reset would count later, against an edit.
             if record.source.kind == BatchKind::Patch && !self.adds_any(upload)? {
                 let resets = self.resets(upload, &saved.batch)?;
@@ -54,8 +55,7 @@ impl Ingest {
                 && (record.source.delivery.is_none()
                     || self.filtering_of(upload, self.target(upload, &saved.batch))?.is_none()));
         }
-        let may_be_erased =
-            self.may_have_erased_terms(upload, &record, &undoing)? && self.adds_any(upload)?;
+        let may_be_erased = self.may_have_erased_terms(&record, &undoing)? && self.adds_any(upload)?;
         // An empty file with `--force` is no delivery, but the way to empty a graph.
         if self.args.again || (self.args.force && saved.triples == 0) {
             if may_be_erased {
@@ -69,11 +69,12 @@ impl Ingest {
         {
             resets.clear();
         }
-        let parts = parts_of(&saved.batch, &resets);
-        let cause = match (self.earlier_file_among(upload, &record, &undoing)?, parts.last()) {
+        let earlier = self.earlier_file_among(upload, &undoing)?;
+        let parts = if earlier.is_some() { Vec::new() } else { parts_of(&saved.batch, &resets) };
+        let cause = match (earlier, parts.last()) {
             _ if is_withdrawn => "its batch has been withdrawn".to_owned(),
-            (Some(id), None) => format!("batch {id} has undone it"),
-            (_, Some(last)) => {
+            (Some(id), _) => format!("batch {id} has undone it"),
+            (None, Some(last)) => {
                 // A new release needs its imports, whoever has emptied them.
                 let is_needed = upload.is_import && self.unchanged_release.get().is_none();
                 if let Some(part) = parts.iter().find(|it| it.reset.is_doubtful && !is_needed) {
@@ -91,10 +92,17 @@ impl Ingest {
                 }
                 last.to_string()
             }
-            (None, None) if self.supersede_companions(upload, &record, &undoing)? => {
+            (None, None) if self.has_companions(upload, &record, &undoing)? => {
                 "it takes the place of the files that were added along with it".to_owned()
             }
             (None, None) => {
+                if let Some(other) = undoing.iter().find(|it| may_be_step_before(it, &record)) {
+                    return Err(bad_input(format!(
+                        "{name} has not changed, and batch {} of the same sender may have undone it. To apply it anew, over any edits or erasures, \
+                         pass --again. Otherwise leave it out, or name both files in one command",
+                        other.batch.batch
+                    )));
+                }
                 let warning = may_be_erased.then(|| format!(". But {}", erasure_risk(upload)));
                 self.progress.line(format!(
                     "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again{}",
@@ -120,25 +128,14 @@ impl Ingest {
     /// The cluster lists an erasure among the batches `undoing` the file's `own` if it may concern that. Any may concern a withdrawn one.
     pub(super) fn may_have_erased_terms(
         &self,
-        upload: &Upload,
         own: &ListedBatch,
         undoing: &[ListedBatch],
     ) -> anyhow::Result<bool> {
-        // A token that is confined to datasets is not told which batches those are.
-        let is_unsure = own.withdrawn.is_some() || undoing.iter().any(|it| it.batch.batch.is_empty());
-        if (is_unsure && own.purged.is_some()) || undoing.iter().any(is_erasure) {
+        if (own.withdrawn.is_some() && own.purged.is_some()) || undoing.iter().any(is_erasure) {
             return Ok(true);
         }
-        let since = match self.is_remainder(own)? {
-            true => self.client.batch(self.derived_id(upload)?)?.map(|first| first.sequence),
-            false => own.withdrawn.and(Some(own.batch.sequence)),
-        };
-        let Some(since) = since else { return Ok(false) };
-        Ok(self
-            .client
-            .batches_beginning(ERASURE_PREFIX)?
-            .iter()
-            .any(|it| is_erasure(it) && it.batch.sequence > since))
+        let is_later = |it: &ListedBatch| is_erasure(it) && it.batch.sequence > own.batch.sequence;
+        Ok(own.withdrawn.is_some() && self.client.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later))
     }
 
     /// A patch that only deletes can bring nothing back.
@@ -171,23 +168,11 @@ impl Ingest {
     }
 
     /// The files of a command take effect in their order. So this looks for an earlier one among the batches `undoing` a file.
-    /// So do the patches that a sender delivers under one name, of which tonight's may equal an older one.
     fn earlier_file_among<'a>(
         &self,
         upload: &Upload,
-        own: &ListedBatch,
         undoing: &'a [ListedBatch],
     ) -> anyhow::Result<Option<&'a str>> {
-        let delivery = |ListedBatch { batch, source, .. }: &ListedBatch| {
-            let name = first_derived_id(&batch.batch)?.rsplit_once('-')?.0.to_owned();
-            Some((name, source.kind, source.graph.clone(), source.token_name().map(str::to_owned)))
-        };
-        if self.format_of(upload)?.0 == Format::Patch
-            && let Some(found) =
-                undoing.iter().find(|it| delivery(it).is_some() && delivery(it) == delivery(own))
-        {
-            return Ok(Some(&found.batch.batch));
-        }
         for file in self.uploads[..upload.position].iter().filter(|_| !self.args.replace) {
             let first = self.derived_id(file)?;
             // Where the cluster cannot compare the rows, it lists all batches that might.
@@ -249,6 +234,15 @@ impl Ingest {
         }
         Ok(graphs)
     }
+}
+
+/// A job may want a `patch` to follow each file that it adds, or each other patch of that name. Or it may only be sending its old files again.
+fn may_be_step_before(other: &ListedBatch, patch: &ListedBatch) -> bool {
+    patch.source.kind == BatchKind::Patch
+        && (other.source.token_name(), &other.source.graph)
+            == (patch.source.token_name(), &patch.source.graph)
+        && (is_added_file(other)
+            || file_name(&other.batch.batch).is_some_and(|name| file_name(&patch.batch.batch) == Some(name)))
 }
 
 fn erasure_risk(upload: &Upload) -> String {

@@ -170,7 +170,7 @@ impl Twin {
             self.fetch("POST /sparql", "application/sparql-update", update);
         }
         for id in [&*own, "hidden-0"] {
-            ["", "/content", "/remains", "/undone-by", "/withdrawal"]
+            ["", "/content", "/undone-by", "/withdrawal"]
                 .iter()
                 .for_each(|end| _ = self.fetch(&format!("GET /batches/{id}{end}"), "", ""));
             self.fetch(
