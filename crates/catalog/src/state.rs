@@ -180,9 +180,11 @@ impl Catalog {
         next.note_older_options();
         next.drafts_below.get_or_insert(self.next_job);
         let outcome = next.dispatch(command)?;
-        next.advance_purges();
-        next.advance_datasets();
-        next.advance_drafts();
+        if next.is_created() {
+            next.advance_purges();
+            next.advance_datasets();
+            next.advance_drafts();
+        }
         next.revision += 1;
         *self = next;
         Ok(outcome)
