@@ -126,6 +126,25 @@ fn no_zone_has_half_the_votes_and_one_that_is_down_loses_them_at_once() {
     assert_eq!(by_zone(&catalog, &policy::voters(&catalog, &meanwhile, &none)), [2, 2, 1]);
 }
 
+#[test]
+fn a_node_that_returns_to_its_zone_never_ends_the_quorum() {
+    let (none, whole) = (BTreeSet::new(), cluster("aaabbbccc"));
+    let seven =
+        policy::voters(&with_zone(&whole, "a", Health::Down), &policy::voters(&whole, &none, &none), &none);
+    for (back, one, other) in
+        (0..3).flat_map(|a| (3..9).flat_map(move |b| (b + 1..9).map(move |c| (a, b, c))))
+    {
+        let mut catalog = whole.clone();
+        for node in (0..3).filter(|it| *it != back).chain([one, other]) {
+            let holder = whole.holder(NodeId(node)).unwrap();
+            catalog.apply(&Command::Silent { holder, health: Health::Down }).unwrap();
+        }
+        let voters = policy::voters(&catalog, &seven, &none);
+        let up = voters.iter().filter(|node| catalog.is_up(**node)).count();
+        assert!(2 * up > voters.len(), "{back} is back, {one} and {other} are down: {voters:?}");
+    }
+}
+
 /// Nodes fail and return at random, and now and then an override takes the votes of those that are down.
 #[test]
 fn none_of_three_zones_gets_a_quorum_while_another_can_vote() {

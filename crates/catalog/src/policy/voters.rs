@@ -45,6 +45,8 @@ pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<No
             (false, ..) => {}
         }
     }
+    // If there are to be fewer voters, those that are down go first.
+    staying.sort_by_key(|node| !catalog.is_up(*node));
     let candidates = staying.iter().chain(&healthy).chain(&leaving);
     let can_share = BTreeSet::from_iter(candidates.map(|id| catalog.zone(*id))).len() > 1;
     let zones =
