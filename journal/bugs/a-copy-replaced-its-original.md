@@ -12,6 +12,11 @@ so nodes that have not moved still find each other when their seeds are out of d
 A first version was symmetric, and broke two tests of lost history: a member that had lost its identity, and voters that had gone on from old disks elsewhere, no longer answered the cluster that called them.
 A cluster that has never moved as a whole knows only the addresses of its own members, so any node now answers that.
 
+That had two holes. The suite's `a_member_that_never_voted_is_asked_before_the_voters_go_on` showed the first, now and then: a disk learnt its site up to 200 ms after its cluster,
+and in between passed for one that had moved. Voters on such old disks went on without the member that knew better. Both are now stored in one write.
+An independent test found the second. A survey also asks the addresses that have once called, such as a removed voter's, and a copy there answered, so production followed it.
+A probe now says whether it is for a member's address, and only then must anyone answer.
+
 Other ways were thought through, and not built.
 - *Refuse the copy's `Join`.* That leaves the mixed group after a full stop.
 - *Let the copy call only its seeds.* Once it has a leader, that must call every member, and a member whose disk was not copied would follow it.

@@ -23,7 +23,14 @@ impl Request for Heartbeat {
     async fn answer(self, node: Consensus) -> Result<HeartbeatReply, Error> {
         let epoch = self.leader.epoch;
         let reach = node.reach_of(&self.leader);
-        node.0.site.lock().check(&self.site).inspect_err(|_| node.note_stranger(&self.leader.address))?;
+        node.0
+            .site
+            .lock()
+            .check(&self.site, true)
+            .inspect_err(|_| node.note_stranger(&self.leader.address))?;
+        if node.0.identity.lock().cluster.is_none() {
+            node.0.site.lock().join(&self.site);
+        }
         node.follow(self.leader.clone()).await?;
         node.0.site.lock().follow(&self.site);
         *node.0.pushed_at.lock() = Some(Instant::now());
@@ -192,7 +199,7 @@ impl Consensus {
         let membership = self.0.copy.borrow().replica.membership.clone();
         let voters: Vec<_> = membership.membership().nodes().map(|(_, it)| it.address.clone()).collect();
         if !voters.is_empty() {
-            let site = self.0.site.lock().chosen.map(|number| (self.0.profile.address.clone(), number));
+            let site = self.site_here();
             self.remember(|identity| (identity.voters, identity.site) = (voters, site)).await.ok();
         }
     }

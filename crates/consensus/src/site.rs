@@ -5,7 +5,7 @@
 //! if one is the other's seed, or if a third is of one site with both. A disk remembers its leader's site, but only for the
 //! address at which it has followed that leader. So a disk that is empty, moved or copied goes by its seeds alone.
 //!
-//! The site in which the cluster was created has inherited no addresses, and calls only its own members. So anyone answers that.
+//! The site in which the cluster was created has inherited no addresses. So anyone answers that, if it calls a member's address.
 //!
 //! No node follows a leader, or counts as a witness, but through one of those two calls.
 
@@ -53,10 +53,11 @@ impl Site {
     }
 
     /// Whether to answer a call from the `other`.
-    pub fn check(&self, other: &Self) -> Result<(), Error> {
+    pub fn check(&self, other: &Self, is_for_member: bool) -> Result<(), Error> {
         let is_apart =
             self.numbers.is_disjoint(&other.numbers) && self.addresses.is_disjoint(&other.addresses);
-        if is_apart && other.chosen != Some(FIRST) { Err(of_another_site()) } else { Ok(()) }
+        let is_claimed = is_for_member && other.chosen == Some(FIRST);
+        if is_apart && !is_claimed { Err(of_another_site()) } else { Ok(()) }
     }
 
     /// Learns from another process of the site.
@@ -91,6 +92,11 @@ fn is_loopback(address: &str) -> bool {
 }
 
 impl Consensus {
+    /// What the disk is to remember.
+    pub(crate) fn site_here(&self) -> Option<(String, u64)> {
+        self.0.site.lock().chosen.map(|number| (self.0.profile.address.clone(), number))
+    }
+
     pub(crate) fn note_stranger(&self, address: &str) {
         *self.0.stranger.lock() = Some((address.to_owned(), Instant::now()));
     }

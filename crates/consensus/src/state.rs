@@ -288,7 +288,9 @@ impl Consensus {
     pub(crate) async fn belong_to(&self, cluster: u64) -> Result<(), Error> {
         self.check_cluster(cluster)?;
         if self.0.identity.lock().cluster.is_none() {
-            self.remember(|identity| identity.cluster = identity.cluster.or(Some(cluster))).await?;
+            // In one write, or the disk could later pass for one that has moved.
+            self.remember(|it| (it.cluster, it.site) = (it.cluster.or(Some(cluster)), self.site_here()))
+                .await?;
             self.wait_for("the leader".into());
         }
         self.check_cluster(cluster)

@@ -26,6 +26,8 @@ pub struct Probe {
     site: Site,
     /// Whether the address that is called is one of the caller's seeds. Its node may name itself otherwise.
     is_for_seed: bool,
+    /// False if the address is known only because a node once called from it. Another may have it by now.
+    is_for_member: bool,
     /// What the caller knows to be committed. A survey may be unable to reach it, so it says that when it calls.
     committed: Option<Rank>,
     /// Whether to name everyone who has called, which only a founder needs.
@@ -46,6 +48,8 @@ pub struct Observation {
     /// It is founding a group, and has not stalled. Another founder would undo its work.
     pub is_founding: bool,
     site: Site,
+    /// The addresses of the voters that it knows of.
+    voters: Vec<String>,
     /// Who else is worth asking.
     others: Vec<String>,
 }
@@ -66,14 +70,15 @@ impl Request for Probe {
         let site = {
             let mut site = node.0.site.lock();
             if may_be_same(self.cluster, identity.cluster) {
-                site.check(&self.site).or_else(|error| self.is_for_seed.then_some(()).ok_or(error))?;
+                site.check(&self.site, self.is_for_member)
+                    .or_else(|error| self.is_for_seed.then_some(()).ok_or(error))?;
                 site.join(&self.site);
             }
             site.clone()
         };
-        let mut others = identity.voters;
-        let voters = log_end.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
-        others.extend(voters.map(|voter| voter.address.clone()));
+        let (mut voters, mut others) = (identity.voters, Vec::new());
+        let logged = log_end.iter().flat_map(|it| &it.voters).flat_map(BTreeMap::values);
+        voters.extend(logged.map(|voter| voter.address.clone()));
         {
             let mut callers = node.0.callers.lock();
             if callers.len() < CALLERS_MAX {
@@ -119,6 +124,7 @@ impl Request for Probe {
             is_orphan,
             is_founding: node.0.founding.try_write().is_err(),
             site,
+            voters,
             others,
         })
     }
@@ -145,16 +151,20 @@ impl Consensus {
             caller: Caller { is_member: cluster.is_some(), has_log: self.log_end().await.is_some() },
             site: self.0.site.lock().clone(),
             is_for_seed: false,
+            is_for_member: false,
             committed: self.committed_here(),
             everyone,
         };
         let mut next: BTreeSet<_> = first.into_iter().chain([probe.from.clone()]).collect();
         let (mut asked, mut observations) = (BTreeSet::new(), BTreeMap::new());
+        let mut members = next.clone();
         while !next.is_empty() {
             let site = self.0.site.lock().clone();
             let answers = join_all(next.iter().map(|to| {
                 let is_for_seed = self.0.config.seeds.contains(to);
-                self.call(to, Probe { site: site.clone(), is_for_seed, ..probe.clone() }, PROBE_TIME_MAX)
+                let is_for_member = members.contains(to);
+                let probe = Probe { site: site.clone(), is_for_seed, is_for_member, ..probe.clone() };
+                self.call(to, probe, PROBE_TIME_MAX)
             }));
             let answers = answers.await;
             if let Some((stranger, _)) =
@@ -166,7 +176,9 @@ impl Consensus {
             for observation in answers.into_iter().flatten() {
                 if may_be_same(cluster, observation.cluster) {
                     self.0.site.lock().join(&observation.site);
-                    next.extend(observation.others.iter().filter(|other| !asked.contains(*other)).cloned());
+                    members.extend(observation.voters.iter().cloned());
+                    let named = observation.voters.iter().chain(&observation.others);
+                    next.extend(named.filter(|other| !asked.contains(*other)).cloned());
                     // A process may answer under several addresses.
                     observations.insert(observation.profile.incarnation, observation);
                 }
