@@ -13,7 +13,12 @@ from rig import Cluster, check, scene
 cluster = Cluster(1, workers=1)
 cluster.put("donors", '<x:ada> <x:name> "Ada" .\n<x:bob> <x:name> "Bob" .\n')
 cluster.run()
-poll = lambda: cluster.call("GET", "/versions/latest/changes?since=1&wait=1")
+
+
+def poll():
+    return cluster.call("GET", "/versions/latest/changes?since=1&wait=1")
+
+
 if CONTROL:
     poll()
 scene(cluster.update('DELETE DATA { <x:ada> <x:name> "Ada" }')[0] == 200, "no deletion")

@@ -14,7 +14,12 @@ from rig import Cluster, check, scene, wait
 cluster = Cluster(3, workers=1)
 cluster.put("donors", '<x:ada> <x:name> "Ada" .\n<x:bob> <x:name> "Bob" .\n')
 cluster.run()
-poll = lambda: cluster.call("GET", "/versions/latest/changes?since=1", timeout=10)
+
+
+def poll():
+    return cluster.call("GET", "/versions/latest/changes?since=1", timeout=10)
+
+
 cluster.put("leaves", 'D <x:ada> <x:name> "Ada" .\n', headers={"Content-Type": "application/rdf-patch"})
 scene(poll()[0] == 200, "the follower does not follow")
 time.sleep(1)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """While one of three nodes is down, a leader whose clock is a day ahead for one run dates that and all later versions in the future.
-With all nodes back and all clocks right, `at=NOW` answers 200 from an old version (P124). This is t1's bug, which 711e8c97 has brought back for two clocks.
+With all nodes back and all clocks right, `at=NOW` answers 200 from an old version (P124).
 
 Cause: checked_ms (node/src/clock.rs) uses the leader's own clock though the only other one is a day off. The test `one_wrong_clock_dates_no_version`
 makes only the follower wrong on two nodes. The wrong clock is a preloaded clock_gettime, and needs cc. CONTROL=1 kills no node.

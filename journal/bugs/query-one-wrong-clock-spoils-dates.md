@@ -8,6 +8,6 @@
 At first two were enough, and an independent test showed that one slow follower then overruled a leader that was right.
 The median alone lags by the time of a call, and could date a version before the request that made it.
 
-**Cost.** The leader asks for those clocks every 10 s. If one of those nodes has just been paused, the coordinator waits up to 1 s for it. With fewer than three nodes up, the leader goes by its own clock.
+**Cost.** The leader asks for those clocks every 10 s. If one of those nodes has just been paused, the coordinator waits up to 1 s for it. With fewer than three nodes up, the leader goes by its own clock, so there [the bug remains](../../known_issues/query-leaders-clock-spoils-dates-with-a-node-down.py). The last median of three could stand in for the third.
 
-**Test.** `kept_changes::one_wrong_clock_dates_no_version`.
+**Test.** `kept_changes::a_clock_that_is_outvoted_dates_no_version`.

@@ -202,7 +202,7 @@ fn large_changes_give_way_if_every_disk_stays_full() {
 }
 
 #[test]
-fn one_wrong_clock_dates_no_version() {
+fn a_clock_that_is_outvoted_dates_no_version() {
     date_a_version(3, "+100y", |leader| leader);
     date_a_version(2, "-40y", |leader| 1 - leader);
 }
