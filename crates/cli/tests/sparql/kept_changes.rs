@@ -223,9 +223,14 @@ fn date_a_version(nodes: usize, offset: &str, wrong: fn(usize) -> usize) {
     }
     cluster.init();
     std::fs::write(&offsets[wrong(cluster.leader())], offset).unwrap();
-    // A node reads the others' clocks only this often.
-    std::thread::sleep(std::time::Duration::from_secs(11));
-    publish(&cluster, "b", "<e:s> <e:p> <e:o> .");
-    let record = retried(|| cluster.get(0, "/versions/1")).json();
-    assert!(record["published_at"].as_str().unwrap().starts_with("20"), "{record}");
+    // Before and after the leader has read the clocks again.
+    for (version, seconds) in [(1, 0), (2, 11)] {
+        std::thread::sleep(std::time::Duration::from_secs(seconds));
+        publish(&cluster, &format!("b{version}"), &format!("<e:s> <e:p> <e:{version}> ."));
+    }
+    let [first, second] = [1, 2].map(|version| {
+        let record = retried(|| cluster.get(0, &format!("/versions/{version}"))).json();
+        record["published_at"].as_str().unwrap().to_owned()
+    });
+    assert!(first.starts_with("20") && second.starts_with("20") && first < second, "{first}, {second}");
 }
