@@ -1,7 +1,8 @@
 """Compares the good answers that a crowd gets with those that a few clients get, with all nodes and without the leader.
 
-A tenth of the clients edit. The others send look-ups with uneven keys and a few heavier queries, and check the
-answers. It prints one line of JSON for each phase. Run `python3 -m benchmarks.crowd`.
+A tenth of the clients edit, one of them with a `WHERE`. The others send look-ups with uneven keys and a few heavier
+queries, and check the answers. Each of four nodes has a core to itself, if that leaves one for the clients.
+It prints one line of JSON for each phase, and then the two shares. Run `python3 -m benchmarks.crowd`.
 """
 
 import argparse
@@ -14,6 +15,8 @@ import time
 import urllib.request
 from collections import Counter
 from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
 
 from faults.crowd import Request, crowd
 
@@ -31,6 +34,11 @@ def draw_edit() -> Request:
     return Request("update", f"INSERT DATA {{ <x:{draw_thing()}> <x:note> {random.getrandbits(32)} }}")
 
 
+def draw_correction() -> Request:
+    thing, new = f"<x:{draw_thing()}>", random.getrandbits(32)
+    return Request("update", f"INSERT {{ ?o <x:checked> {new} }} WHERE {{ {thing} <x:next> ?o }}")
+
+
 def draw_query() -> Request:
     if random.random() < GROUPS_SHARE:
         query = "SELECT (COUNT(*) AS ?n) { ?s <x:next> ?o . ?o <x:label> ?l } GROUP BY ?o ORDER BY ?n LIMIT 1"
@@ -40,9 +48,13 @@ def draw_query() -> Request:
     return Request("query", f"SELECT ?l {{ <x:{thing}> <x:next>/<x:next>/<x:label> ?l }}", label.encode())
 
 
-def measure(nodes: list[str], clients: int, seconds: float) -> dict[str, object]:
+def measure(nodes: list[str], clients: int, seconds: float) -> dict[str, Any]:
     editors = clients // 10
-    with crowd(nodes, clients - editors, draw_query) as answers, crowd(nodes, editors, draw_edit) as edits:
+    with (
+        crowd(nodes, clients - editors, draw_query) as answers,
+        crowd(nodes, editors - 1, draw_edit) as edits,
+        crowd(nodes, 1, draw_correction) as corrections,
+    ):
         time.sleep(WARM_UP_SECONDS)
         told, versions = [time.monotonic()], list[int]()
         while time.monotonic() < told[0] + seconds:
@@ -53,13 +65,35 @@ def measure(nodes: list[str], clients: int, seconds: float) -> dict[str, object]
         told.append(time.monotonic())
     assert not any(answer.is_wrong for answer in answers), "a wrong answer"
     timed = [answer for answer in answers + edits if told[0] <= answer.at < told[-1]]
+    timed += (corrected := [answer for answer in corrections if told[0] <= answer.at < told[-1]])
     return {
         "clients": clients,
         "good_per_second": round(sum(answer.status == 200 for answer in timed) / (told[-1] - told[0])),
         "versions": max(versions, default=0) - min(versions, default=0),
+        "updates_with_where": sum(answer.status == 200 for answer in corrected),
         "seconds_without_status": round(max(told[at] - told[at - 1] for at in range(1, len(told))), 1),
         "refusals": Counter(json.loads(it.body or "{}").get("detail") for it in timed if it.status != 200),
     }
+
+
+def pin(nodes: list[int]) -> None:
+    """Threads and processes that begin later inherit the core."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) > len(nodes):
+        os.sched_setaffinity(0, cores[len(nodes) :])
+        for thread in Path("/proc").glob("[0-9]*/task/*"):
+            with suppress(ProcessLookupError):
+                if (session := os.getsid(int(thread.name))) in nodes:
+                    os.sched_setaffinity(int(thread.name), [cores[nodes.index(session)]])
+
+
+def share_of_peak(name: str, nodes: list[str], options: argparse.Namespace) -> int:
+    """In percent. The crowd comes first, so that it meets whatever has just happened to the cluster."""
+    rates = []
+    for clients in options.clients, FEW:
+        print(json.dumps(phase := {"at": name} | measure(nodes, clients, options.seconds)), flush=True)
+        rates.append(int(phase["good_per_second"]))
+    return 100 * rates[0] // rates[1]
 
 
 def main() -> None:
@@ -82,11 +116,10 @@ def main() -> None:
         with urllib.request.urlopen(f"{cluster.urls[0]}/status") as status:
             members = sorted(json.load(status)["nodes"], key=lambda member: not member["leader"])
         leader, *others = [member["address"] for member in members]
-        for clients in FEW, options.clients:
-            print(json.dumps({"at": "the leader"} | measure([leader], clients, options.seconds)), flush=True)
+        pin(cluster.nodes)
+        whole = share_of_peak("the leader", [leader], options)
         os.killpg(cluster.nodes[cluster.urls.index(f"http://{leader}")], signal.SIGKILL)
-        for clients in options.clients, FEW:
-            print(json.dumps({"at": "the survivors"} | measure(others, clients, options.seconds)), flush=True)
+        print(f"with all nodes {whole}%, without the leader {share_of_peak('the survivors', others, options)}%")
 
 
 if __name__ == "__main__":
