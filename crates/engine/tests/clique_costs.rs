@@ -11,17 +11,24 @@ const PREFIXES: &str = "@prefix : <x:> . @prefix tessera: <urn:tessera:> . @pref
     @prefix string: <http://www.w3.org/2000/10/swap/string#> . @prefix math: <http://www.w3.org/2000/10/swap/math#> .";
 const KEY: &str = "?x :id ?k . ?y :id ?k .";
 
-/// The members come in two nights.
 fn check(sets: &str, own: &str, schema: &str) {
+    let total = costs(sets, own, schema, MEMBERS);
+    assert!(total.derived < 50 * MEMBERS, "{own} {schema}: {}", total.derived);
+    assert!(total.work < 500 * MEMBERS, "{own} {schema}: {}", total.work);
+}
+
+/// The members come in two nights.
+fn costs(sets: &str, own: &str, schema: &str, members: u64) -> Statistics {
     let file = RuleFile { name: "own.n3".into(), text: format!("{PREFIXES} {own}") };
     let rules = RuleSet::parse(&[RuleFile::resolve(sets).unwrap(), vec![file]].concat()).unwrap();
     let (mut closure, mut total) = (StoredClosure::empty(8), Statistics::default());
-    for night in [0..MEMBERS / 2, MEMBERS / 2..MEMBERS] {
+    for night in [0..members / 2, members / 2..members] {
         let records = String::from_iter(night.map(|n| {
-            let serial = (n + 500) * 7919 % MEMBERS;
+            let serial = (n + 500) * 7919 % members;
+ let until = serial + members;
             format!(
                 "<x:r{n}> <x:id> 'K1' ; <x:of> <x:k> ; <x:in> <x:g> ; <x:serial> {serial} ; <x:sample> <x:s{n}> .
-                <x:s{n}> <x:from> <x:k> ; <x:day> {serial} .\n"
+                <x:s{n}> <x:from> <x:k> ; <x:day> {serial} . <x:r{n}> <x:until> {until} .\n"
             )
         }));
         let input = Mutex::new(Some(turtle(&format!("{records} {schema} <x:g> <x:is> <x:open> ."))));
@@ -29,9 +36,8 @@ fn check(sets: &str, own: &str, schema: &str) {
         closure =
             closure.extend(&rules, 2, Tuning::default(), || Ok(input.lock().unwrap().take()), note).unwrap();
     }
-    assert_eq!(total.merged, MEMBERS - 1, "{own} {schema}");
-    assert!(total.derived < 50 * MEMBERS, "{own} {schema}: {}", total.derived);
-    assert!(total.work < 500 * MEMBERS, "{own} {schema}: {}", total.work);
+    assert_eq!(total.merged, members - 1, "{own} {schema}");
+    total
 }
 
 fn check_equation(body: &str) {
@@ -59,6 +65,18 @@ fn a_comparison_of_the_two_records_makes_no_pairs() {
     check_equation(
         "?x :id ?k ; :serial ?a . ?y :id ?l ; :serial ?b . ?k math:equalTo ?l . ?a math:lessThan ?b",
     );
+}
+
+#[test]
+fn several_comparisons_do_not_combine_the_values_of_a_clique() {
+    let periods = "?x :serial ?a ; :until ?b . ?y :serial ?c ; :until ?d .";
+    for [first, second] in [["?b", "?d"], ["?d", "?b"]] {
+        let tests = format!("?a math:lessThan {first} . ?c math:lessThan {second}");
+        let rule = format!("{{ {KEY} {periods} {tests} }} => {{ ?x = ?y }} .");
+        // The trials have a fixed price, so it is the growth that tells.
+        let [few, many] = [MEMBERS, 4 * MEMBERS].map(|members| costs("owl-horst", &rule, "", members).work);
+        assert!(many < 5 * few, "{tests}: {few} and {many}");
+    }
 }
 
 #[test]
