@@ -10,4 +10,4 @@
 
 **Test.** `nightly_replacements_stop_while_a_purge_can_still_free_the_disk`.
 
-**Cost.** Such a cluster refuses large batches sooner, until it is purged. Edits go on. What a purge would free is an estimate: it counts a whole sealed volume that has a replacement, and misses additions that an update has dropped.
+**Cost.** Such a cluster refuses large batches sooner, until it is purged. Edits go on. What a purge would free is an estimate: it counts a whole sealed volume that has a replacement. [A later fix](changing-nights-used-up-the-room-for-a-purge.md) dropped the test of whether a purge fits.

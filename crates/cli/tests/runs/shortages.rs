@@ -73,14 +73,44 @@ fn rows(count: usize) -> String {
 
 #[test]
 fn nightly_replacements_stop_while_a_purge_can_still_free_the_disk() {
+    let release = rows(4000);
+    check_nights_stop_in_time(|site, id| {
+        site.put_batch(0, &format!("{id}?graph=x:lab&replace=true"), &release)
+    });
+}
+
+#[test]
+fn nights_whose_values_change_stop_while_a_purge_can_still_free_the_disk() {
+    check_nights_stop_in_time(|site, id| {
+        site.put_batch(0, &format!("{id}?graph=x:lab&replace=true"), rows(4000))
+    });
+}
+
+#[test]
+fn nights_that_drop_their_graph_stop_while_a_purge_can_still_free_the_disk() {
+    let quads = rows(4000).replace(" .\n", " <x:lab> .\n");
+    check_nights_stop_in_time(|site, id| {
+        let dropped = site.send(
+            0,
+            "POST",
+            "/sparql?wait=false",
+            "application/sparql-update",
+            "DROP SILENT GRAPH <x:lab>",
+        );
+        assert_eq!(dropped.status, 202);
+        site.send(0, "PUT", &format!("/batches/{id}"), "application/n-quads", &quads)
+    });
+}
+
+fn check_nights_stop_in_time(send: impl Fn(&Site, &str) -> tessera_testkit::cluster::Answer) {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     let Some(_disk) = SmallDisk::mount(&cluster.data(0), "96m") else { return };
     cluster.start_all();
     cluster.init();
-    let (site, release) = (Site::of(cluster), rows(4000));
+    let site = Site::of(cluster);
     site.save("first", rows(50_000).as_bytes());
     site.run(false);
-    let send = |night| site.put_batch(0, &format!("night-{night}?graph=x:lab&replace=true"), &release);
+    let send = |night| send(&site, &format!("night-{night}"));
     let mut night = 0;
     while send(night).status == 201 {
         site.run(false);

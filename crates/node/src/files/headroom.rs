@@ -2,7 +2,7 @@
 //!
 //! Only a purge deletes chunks, and it first builds the closure anew beside the old one. So uploads leave room for that. A disk that is
 //! already short of it must still take the next night. There they get a quarter of the room between two versions, down to a tenth of the disk.
-//! They do not while a purge would both free much and still fit, since the last chance of one would pass unnoticed.
+//! They do not while a purge would free much, since the last chance of one would pass unnoticed. Only trying it shows whether it fits.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -25,25 +25,22 @@ const DISK_PER_FREED: u64 = 20;
 pub(super) struct Headroom {
     version: u64,
     closure_bytes: u64,
-    superseded_bytes: u64,
+    /// Whether a purge would free much, and has not been tried in vain.
+    is_purge_due: bool,
     disk_bytes: u64,
     first_room_bytes: u64,
     taken_bytes: u64,
 }
 
 impl Headroom {
-    fn is_purge_due(&self, room_bytes: u64) -> bool {
-        // Runs and edits may have taken some of the room for it.
-        self.superseded_bytes >= self.disk_bytes / DISK_PER_FREED && room_bytes >= self.closure_bytes / 2 * 3
-    }
-
     fn take(&mut self, bytes: u64, room_bytes: u64) -> bool {
         // The chunks of failed uploads and discarded drafts give their room back.
         self.first_room_bytes = self.first_room_bytes.max(room_bytes);
         let taken = self.taken_bytes.min(self.first_room_bytes - room_bytes) + bytes;
         let for_a_purge = REBUILD_OVER_CLOSURE * self.closure_bytes + SLACK_BYTES.min(self.disk_bytes / 16);
-        let kept = match self.is_purge_due(room_bytes) && bytes > SMALL_BYTES {
-            true => for_a_purge,
+        let kept = match self.is_purge_due && bytes > SMALL_BYTES {
+            // The closure grows by about as much as its batches, and so does the rebuild.
+            true => for_a_purge + (1 + REBUILD_OVER_CLOSURE) * taken,
             false => for_a_purge.min((3 * taken).max(self.disk_bytes / 10)),
         };
         let fits = bytes + if bytes <= SMALL_BYTES { kept / 2 } else { kept } <= room_bytes;
@@ -70,14 +67,15 @@ impl FileStore {
         let headroom = headroom.get_or_insert_with(|| Headroom {
             version,
             closure_bytes: closure_bytes_per_node(&catalog),
-            superseded_bytes: superseded_bytes_per_node(&catalog),
+            is_purge_due: superseded_bytes_per_node(&catalog) >= disk_bytes / DISK_PER_FREED
+                && !catalog.is_purge_unfinished(),
             disk_bytes,
             first_room_bytes: room_bytes,
             taken_bytes: 0,
         });
         match headroom.take(bytes, room_bytes) {
             true => Ok(()),
-            false if headroom.is_purge_due(room_bytes) => Err(FileError::PurgeDue),
+            false if headroom.is_purge_due => Err(FileError::PurgeDue),
             false => Err(FileError::Full),
         }
     }
@@ -96,12 +94,23 @@ fn superseded_bytes_per_node(catalog: &Catalog) -> u64 {
     let mut batches =
         Vec::from_iter(catalog.batches.values().filter(|it| it.version <= catalog.latest().version));
     batches.sort_by_key(|batch| Reverse(batch.sequence));
-    let mut replaced = HashSet::new();
+    let (mut replaced, mut are_all_emptied) = (HashSet::new(), false);
     batches.retain(|batch| match batch.source.kind {
-        _ if batch.withdrawn.is_some() => true,
+        _ if batch.withdrawn.is_some() || are_all_emptied => true,
         BatchKind::Replace => !replaced.insert(batch.source.graph.clone()),
         BatchKind::Add => adds_only_to(&batch.source, &replaced),
-        BatchKind::Patch => batch.purged.is_none(),
+        BatchKind::Patch if batch.purged.is_some() => false,
+        BatchKind::Patch => {
+            let traces = &batch.source.traces;
+            if let Some(it) = &traces.transfer {
+                are_all_emptied = it.empties_named;
+                let empties = it.may_empty_more || !it.emptied.is_empty() || !it.refilled.is_empty();
+                let graphs =
+                    traces.reach.iter().flat_map(|it| &it.removes_from.as_ref().unwrap_or(&it.graphs).0);
+                replaced.extend(graphs.filter(|_| empties).cloned().map(Some));
+            }
+            true
+        }
     });
     let open = batches.iter().flat_map(|batch| &batch.chunks).filter_map(|chunk| {
         chunk.part.map(|part| part.bytes.into()).or_else(|| Some(catalog.files.get(&chunk.file)?.bytes))
@@ -141,7 +150,7 @@ fn uploads_leave_room_for_a_purge_or_else_most_of_what_there_is() {
         let mut headroom = Headroom {
             version: 1,
             closure_bytes,
-            superseded_bytes: 0,
+            is_purge_due: false,
             disk_bytes: 1600 << 20,
             first_room_bytes: room_bytes,
             taken_bytes: 0,
