@@ -21,8 +21,8 @@ A restart of all nodes at once forgot one that was down. So did one of three vot
 and one that is damaged or another cluster's counts as none. It holds nothing that a purge would erase. Tests: `a_small_node_that_is_down_still_counts_after_a_restart_of_all` and `only_a_sound_note_of_the_same_cluster_counts`.
 A leader that had lost its note did not learn what its followers knew. Their replies now name the smallest member, and the first of those tests leaves a note on only one disk.
 
-**Still open.** That script's node comes back with less memory than it had, which nobody can foresee, so it remains as `memory-node-smaller-than-catalog`. Refusing to start would keep the node's copies and vote
-from the cluster. A purge or an erasure is never refused, and each adds records (`memory-records-of-erasures`). No limit on them would be safe: a full catalog
+**Still open.** That script's node comes back with less memory than it had, which nobody can foresee, so it remains as `memory-node-smaller-than-catalog`. It [now refuses to start](node-smaller-than-catalog.md)
+if a seed is up. A purge or an erasure is never refused, and each adds records (`memory-records-of-erasures`). No limit on them would be safe: a full catalog
 must not keep anybody's data from being erased.
 The same can befall a node whose memory was cut, and which is down while one leads that was away at the time: that leader's older note replaces the others'.
 Notes bear no age. Taking the least would instead bring back the room of a node that has grown.

@@ -219,3 +219,24 @@ fn long_updates_do_not_have_each_other_killed_either() {
         }
     });
 }
+
+#[test]
+fn a_node_with_no_room_for_the_waiting_batches_refuses_to_start() {
+    const SMALL: &[(&str, &str)] = &[("TESSERA_MEMORY", "256MiB")];
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    (0..3).for_each(|node| cluster.start_node(node, &[("TESSERA_MEMORY", "1GiB")]));
+    cluster.init();
+    let graph = format!("x:{}", "g".repeat(2000));
+    let imports = format!("{graph}+").repeat(4);
+    for number in 0..700 {
+        let id = format!("{number}?graph={graph}&imports={imports}");
+        wait_until("a batch is saved", || matches!(cluster.put_batch(0, &id, "").status, 200 | 201));
+    }
+    cluster.kill(2);
+    cluster.start_node(2, SMALL);
+    assert!(!cluster.wait_for_exit(2).success());
+    assert!(cluster.log(2).contains("raise --memory"));
+    cluster.tessera(&["run"]);
+    cluster.start_node(2, SMALL);
+    cluster.wait_ready();
+}

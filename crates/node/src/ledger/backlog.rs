@@ -2,16 +2,62 @@
 //!
 //! New batches are refused before they are proposed, so those under way may pass the limit a little.
 
-use tessera_catalog::{Batch, JobId};
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::{Error, Node};
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Batch, JobId};
+use tessera_peer::{Call, Network};
+
+use crate::{Config, Error, Node};
 
 /// Measured. A voter has the catalog twice, and encodes it for its disk and for other nodes. The history file is read in memory too.
 const RECORD_COPIES: u64 = 6;
 /// That of a small update. Long records are sealed as soon as they are published.
 const RECORD_BYTES: u64 = size_of::<Batch>() as u64 + 384;
 
+/// A node starts without an answer after this long, since its seeds may be starting too.
+const WEIGHING_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Asks for a node's [`Node::catalog_bytes`] and [`Node::catalog_room_bytes`].
+#[derive(Serialize, Deserialize)]
+struct WeighCatalog;
+
+impl Call for WeighCatalog {
+    const NAME: &'static str = "memory.catalog";
+    type Reply = [u64; 2];
+}
+
+/// Fails if a node with this `config` would be smaller than all members, and has no room for the records that they have taken.
+pub(crate) async fn check_room_to_join(config: &Config, network: &Network) -> anyhow::Result<()> {
+    let others = config.seeds.iter().filter(|seed| **seed != config.advertise);
+    let mut answers = FuturesUnordered::from_iter(
+        others.map(|seed| network.call_anyone(seed, &WeighCatalog, WEIGHING_TIME_MAX)),
+    );
+    while let Some(answer) = answers.next().await {
+        let (Ok([bytes, least_room]), room) = (answer, config.memory().open_records()) else { continue };
+        anyhow::ensure!(
+            room >= bytes.min(least_room),
+            "the records of the unpublished batches take {} MiB, and this node has {} MiB for them: raise --memory, or first do `tessera run`, and publish or discard large drafts",
+            bytes >> 20,
+            room >> 20
+        );
+        break;
+    }
+    Ok(())
+}
+
 impl Node {
+    pub(crate) fn tell_weight_of_catalog(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        self.network.handle(move |WeighCatalog| {
+            std::future::ready(
+                node.upgrade().map_or([0; 2], |it| [it.catalog_bytes(), it.catalog_room_bytes()]),
+            )
+        });
+    }
+
     /// Roughly the memory that the open records take. It is borrowed from reasoning.
     pub fn catalog_bytes(&self) -> u64 {
         let catalog = self.consensus.local();

@@ -3,7 +3,7 @@
 //! One record is *put in view*: the reader gets a copy of the catalog that has it, and treats that like any other. Whoever needs all
 //! batches takes them in [`Pages`], so no reader holds more than a volume at a time.
 
-mod backlog;
+pub(crate) mod backlog;
 mod index;
 mod pages;
 
