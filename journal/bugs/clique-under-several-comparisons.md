@@ -16,11 +16,12 @@ The join that lists pairs first is tried with that much work, and is used if it 
 
 **What it did not mend.**
 - The second row is still quadratic. We meant to drop the values that cannot be compared with themselves, but `"n/a"` can: those records are ties. A mend must join distinct values, and start a star in each kind of value.
-- `engine-clique-of-overlapping-periods` takes the same 15,875 derivations as in 0.4. Only periods that all overlap are linear now.
+- `engine-clique-of-overlapping-periods` takes the same 15,875 derivations as in 0.4.
+- The first row is linear only in a first run. If half of the members come on a second night, 2,000 take 1.5 million units in all, and 8,000 take 18 million.
+  Probably a trial checks its limit only between rows, and one row combines all values of the merged term. `nor_do_they_when_the_clique_grows_on_a_later_night` is expected to fail.
 
 **Tests.** `several_comparisons_do_not_combine_the_values_of_a_clique` counts the work. `a_rule_that_compares_records_and_waits_misses_nothing` holds random rules against the reference.
 
 **Cost.** A rule that leads to equality and has several comparisons is joined twice in small rounds too. The end of a wait costs a scan of the values, an exchange and a trial.
-Trials have a fixed price: 2,000 members in two nights take 1.5 million units of work in all.
 
 **Variable predicates.** A lead said that some such rules take 12 times the work of 0.4. Of four forms that we tried, the worst took four times: 2,410 units against 603 for 600 members, from the stars. That stays.
