@@ -15,7 +15,7 @@ A cluster that has never moved as a whole knows only the addresses of its own me
 That had two holes. The suite's `a_member_that_never_voted_is_asked_before_the_voters_go_on` showed the first, now and then: a disk learnt its site up to 200 ms after its cluster,
 and in between passed for one that had moved. Voters on such old disks went on without the member that knew better. Both are now stored in one write.
 An independent test found the second. A survey also asks the addresses that have once called, such as a removed voter's, and a copy there answered, so production followed it.
-A probe now says whether it is for a member's address, and only then must anyone answer.
+A probe now says whether it is for a member's address, and only then must anyone answer (`a_copy_at_the_address_of_a_removed_voter_is_not_asked`).
 
 Other ways were thought through, and not built.
 - *Refuse the copy's `Join`.* That leaves the mixed group after a full stop.

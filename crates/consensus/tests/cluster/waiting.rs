@@ -248,3 +248,39 @@ async fn a_node_that_only_removed_voters_know_of_must_be_a_seed_to_join_an_only_
     let says_so = || cluster.node(3).status().waiting_for.is_some_and(|it| it.contains("only voter"));
     eventually("the node turned away", says_so).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_at_the_address_of_a_removed_voter_is_not_asked() {
+    let mut cluster = Cluster::new(5);
+    cluster.seeds = vec![0, 1];
+    cluster.create(0..4).await;
+    eventually("four voters", || cluster.voters().len() == 4).await;
+    let before = cluster.node(3).holder().unwrap();
+    // Only a call of its own can tell it of the leader, and the seeds remember that call.
+    cluster.kill([3]).await;
+    cluster.start_unreachable(3).await;
+    eventually("its call", || cluster.node(0).local().holder(before.node) != Some(before)).await;
+    cluster.reopen_port(3);
+    eventually("its return", || cluster.node(3).holder().is_some()).await;
+    let node = cluster.node(3).holder().unwrap().node;
+    crate::remove(&cluster, 0, node).await;
+    cluster.kill([3]).await;
+    let has_forgotten = |node| {
+        let identity = std::fs::read(cluster.disk(node).join("identity")).unwrap();
+        let names = |other| String::from_utf8_lossy(&identity).contains(&cluster.address(other));
+        (0..3).all(names) && !names(3)
+    };
+    eventually("three voters on the disks", || (0..3).all(has_forgotten)).await;
+    cluster.kill([1, 2]).await;
+    [1, 2].into_iter().for_each(|node| cluster.replace_disk(node + 2, &cluster.disk(node)));
+    cluster.seeds = vec![3, 4];
+    cluster.start([3, 4]).await;
+    retry(async || cluster.node(3).force_recovery().await).await;
+    cluster.save(3).await;
+    cluster.seeds = vec![0, 1];
+    cluster.start([1, 2]).await;
+    for node in 0..5 {
+        let catalog = retry(async || cluster.node(node).read().await).await;
+        assert_eq!(catalog.batches.len(), usize::from(node >= 3), "node {node}");
+    }
+}
