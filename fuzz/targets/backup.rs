@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         part,
         backup,
         last_seen,
-        history,
+        history: Box::new(history),
         parts: None,
         accept_loss,
         keep_lost,

@@ -24,6 +24,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let _ = Query { text, base_iri: None, view, dataset }.answer(&CLOSURE, limits, choose, &mut Vec::new());
     let update = Update { text, base_iri: None, view, dataset, deletes_only_unnamed: false };
     let step = Step {
+        numbers_by_graph: true,
         number: text.len() % 2,
         scope: Scope::of_batch("fuzz"),
         has_all_graphs: true,
