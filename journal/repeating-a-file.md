@@ -58,3 +58,8 @@ An unchanged replacement must take the place of the job's earlier second file, a
 - **Whether an import that is not found matters.** Nothing is fetched, and most published ontologies import something that is not beside them, so refusing would refuse ordinary files. It is listed on each run, and it empties nothing.
 
 A replacement whose blank nodes do not fit in memory still gets new ones. Pairing them on disk needs connected components and a join out of core, for both releases. That has not been tried.
+
+## Where this stands
+The guide's own job holds: an independent test ran it for 30 nights on 8 nodes at 50b748cb, under 50 kills, with 67 exact closures and all 437 edits. Jobs with several steps on one graph do not.
+The same test found nine more bugs in 03ae93b1, which are [known issues](../docs/known-issues.md). In each, a case that the rules do not recognise falls through to passing the file over, or to publishing it.
+So the next attempt should turn the default round: pass over only if every later change is known to be somebody else's edit, and refuse all else.

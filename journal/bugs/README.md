@@ -18,6 +18,7 @@ That job uses no drafts, imports or gzip, which have gained checks that were not
 | the second night | 0.59 (0.58 to 0.62) | 0.61 (0.61 to 0.65) |
 
 A second measurement, at ff445e94, was disturbed by other work on its host. The first run took 3.77 (3.44 to 5.07) against 3.61 (3.60 to 4.34), and the first night 0.62 (0.59 to 1.51) against 0.61 (0.60 to 0.62).
+A third, at 50b748cb, was disturbed too. The whole command took 12.1 s (11.9 to 17.6) against 12.0 (11.6 to 13.3), and 134 s of CPU (133 to 196) against 137 (132 to 147).
 
 ## What the fixes since 0.2 cost
 Each entry has its own cost in availability or format. The largest are that [a restart with a dead voter needs an operator](timers-replaced-voters.md),

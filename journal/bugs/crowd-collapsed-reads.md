@@ -54,3 +54,14 @@ The review had also seen a node of 1 GiB reach 1,062 MiB and 844 threads, under 
 
 ## Left
 Runs have a lower priority than look-ups, so under a crowd versions come up to 30 times more rarely, and no update that reads ended within 12 s.
+
+## On a quiet machine
+Three runs of `benchmarks.crowd`, with a core for each node. Each figure is for 1,000 clients, against 30.
+
+| | good answers a second | versions | updates with a `WHERE` | killed sandboxes |
+|---|---|---|---|---|
+| the leader | 524/476, 648/481, 604/345 | 4/35, 3/38, 4/29 | 1/20, 0/19, 0/11 | 1, 1, 3 |
+| its survivors | 1,450/1,444, 1,848/1,629, 1,372/984 | 3/56, 3/59, 2/40 | 0/40, 0/39, 0/24 | 29, 43, 35 |
+
+So good answers do not fall, and the status was never silent for over 2 s. But updates that read starve, and sandboxes are killed in a release build too.
+The next thing to try is fewer look-ups at once (16 for each worker), and a queue of their own for updates.

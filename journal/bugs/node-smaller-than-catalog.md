@@ -11,3 +11,5 @@
 **Cost.** The cluster lacks that node's vote and copies. A start takes up to a second longer if the seeds hang. There is a new call between nodes.
 
 **Left.** With no seed up, the node starts as before, and the script is cut down to that. To refuse by its own files could lock it out for good: they may list batches that have been published since.
+
+**What it caused.** The check has no slack, so [a few KiB less](../../known_issues/memory-slightly-smaller-node-refuses-to-start.py) are refused too. It stays, since the error says what to do, and the old bug could end a node.
