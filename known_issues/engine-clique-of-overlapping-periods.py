@@ -2,8 +2,8 @@
 """A clique costs its square or more if its rule makes two comparisons such as `<` between the records.
 
 Promised: a clique costs its members.
-Instead: the overlapping pairs are listed. If the run ends, its closure is right.
-Cause: a star merges only the periods that overlap one record's. See journal/bugs/clique-under-several-comparisons.md.
+Instead: the merged term has the values of all its members, and the rule tries their combinations. If the run ends, its closure is right.
+Cause: `Template::skipping_known_pairs` (crates/engine/src/plan/template/star.rs) serves only rules with one such comparison.
 """
 
 import json

@@ -3,7 +3,7 @@
 
 Promised: a clique costs its members.
 Cause: keep_one_row_per_key (engine/src/plan/compile/rewrite.rs) keeps one record for a key before it is known that this passes
-the comparison. If it does not, the star merges nothing. And the index offers all pairs of records with one value.
+the comparison. If it does not, the star merges nothing. And records that stay unmerged are still paired before they are tested.
 With CONTROL=1 every record passes, so the clique is larger.
 """
 

@@ -11,24 +11,17 @@ const PREFIXES: &str = "@prefix : <x:> . @prefix tessera: <urn:tessera:> . @pref
     @prefix string: <http://www.w3.org/2000/10/swap/string#> . @prefix math: <http://www.w3.org/2000/10/swap/math#> .";
 const KEY: &str = "?x :id ?k . ?y :id ?k .";
 
+/// The members come in two nights.
 fn check(sets: &str, own: &str, schema: &str) {
-    let total = costs(sets, own, schema, MEMBERS, 2);
-    assert!(total.derived < 50 * MEMBERS, "{own} {schema}: {}", total.derived);
-    assert!(total.work < 500 * MEMBERS, "{own} {schema}: {}", total.work);
-}
-
-/// The members come in equal parts, one each night.
-fn costs(sets: &str, own: &str, schema: &str, members: u64, nights: u64) -> Statistics {
     let file = RuleFile { name: "own.n3".into(), text: format!("{PREFIXES} {own}") };
     let rules = RuleSet::parse(&[RuleFile::resolve(sets).unwrap(), vec![file]].concat()).unwrap();
     let (mut closure, mut total) = (StoredClosure::empty(8), Statistics::default());
-    for night in (0..nights).map(|it| it * members / nights..(it + 1) * members / nights) {
+    for night in [0..MEMBERS / 2, MEMBERS / 2..MEMBERS] {
         let records = String::from_iter(night.map(|n| {
-            let serial = (n + 500) * 7919 % members;
- let until = serial + members;
+            let serial = (n + 500) * 7919 % MEMBERS;
             format!(
                 "<x:r{n}> <x:id> 'K1' ; <x:of> <x:k> ; <x:in> <x:g> ; <x:serial> {serial} ; <x:sample> <x:s{n}> .
-                <x:s{n}> <x:from> <x:k> ; <x:day> {serial} . <x:r{n}> <x:until> {until} .\n"
+                <x:s{n}> <x:from> <x:k> ; <x:day> {serial} .\n"
             )
         }));
         let input = Mutex::new(Some(turtle(&format!("{records} {schema} <x:g> <x:is> <x:open> ."))));
@@ -36,8 +29,9 @@ fn costs(sets: &str, own: &str, schema: &str, members: u64, nights: u64) -> Stat
         closure =
             closure.extend(&rules, 2, Tuning::default(), || Ok(input.lock().unwrap().take()), note).unwrap();
     }
-    assert_eq!(total.merged, members - 1, "{own} {schema}");
-    total
+    assert_eq!(total.merged, MEMBERS - 1, "{own} {schema}");
+    assert!(total.derived < 50 * MEMBERS, "{own} {schema}: {}", total.derived);
+    assert!(total.work < 500 * MEMBERS, "{own} {schema}: {}", total.work);
 }
 
 fn check_equation(body: &str) {
@@ -65,27 +59,6 @@ fn a_comparison_of_the_two_records_makes_no_pairs() {
     check_equation(
         "?x :id ?k ; :serial ?a . ?y :id ?l ; :serial ?b . ?k math:equalTo ?l . ?a math:lessThan ?b",
     );
-}
-
-/// The trials have a fixed price, so it is the growth that tells.
-fn check_growth_under_own_tests(nights: u64) {
-    let periods = "?x :serial ?a ; :until ?b . ?y :serial ?c ; :until ?d .";
-    let rule = format!("{{ {KEY} {periods} ?a math:lessThan ?b . ?c math:lessThan ?d }} => {{ ?x = ?y }} .");
-    let [few, many] =
-        [MEMBERS, 4 * MEMBERS].map(|members| costs("owl-horst", &rule, "", members, nights).work);
-    assert!(many < 5 * few, "the work grew from {few} to {many}");
-}
-
-#[test]
-fn several_comparisons_do_not_combine_the_values_of_a_clique() {
-    check_growth_under_own_tests(1);
-}
-
-/// An open bug: see journal/bugs/clique-under-several-comparisons.md.
-#[test]
-#[should_panic = "the work grew"]
-fn nor_do_they_when_the_clique_grows_on_a_later_night() {
-    check_growth_under_own_tests(2);
 }
 
 #[test]

@@ -145,41 +145,6 @@ fn lopsided_keys(seed: u64) -> Case {
     case
 }
 
-/// A rule links records by up to three comparisons of their values, which may be of one record or of both.
-fn compared_records(seed: u64) -> Case {
-    let mut rng = Rng::with_seed(seed);
-    let mut pick = |choices: &[&'static str]| choices[rng.usize(..choices.len())];
-    let mut body = [
-        pick(&[
-            "?x :in ?k . ?y :in ?k .",
-            "?x :in :0 . ?y :in ?k .",
-            ":0 :key ?p . ?x ?p ?k . ?y ?p ?k .",
-            "",
-        ]),
-        pick(&["?x :p ?a ; :q ?b .", "?x :in [ :p ?a ; :q ?b ] .", "?x ?any ?a ; :q ?b ."]),
-        pick(&["?y :p ?c ; :q ?d .", "?y :q ?d . [] :in ?y ; :p ?c ."]),
-    ]
-    .join(" ");
-    for _ in 0..=seed % 3 {
-        let (left, right) = pick(&["ab", "cd", "ad", "cb", "ac"]).split_at(1);
-        let operator = pick(&["lessThan", "notGreaterThan", "greaterThan", "notEqualTo", "equalTo"]);
-        body += &format!(" ?{left} math:{operator} ?{right} .");
-    }
-    let head = pick(&["?x = ?y", "?y = ?x", "?x :like ?y } . { ?x :like ?y ; :in :0 } => { ?x = ?y"]);
-    let rule = format!(
-        "@prefix : <a:> . @prefix math: <http://www.w3.org/2000/10/swap/math#> . {{ {body} }} => {{ {head} }} ."
-    );
-    let mut text = ":0 :key :in, :p .".to_owned();
-    for record in 0..rng.u8(4..10) {
-        let [group, from, to] = [3, 5, 7].map(|values| rng.u8(..values));
-        let from = if from == 4 { "'n/a'".into() } else { from.to_string() };
-        text += &format!(" :{record} :in :{group} ; :p {from} ; :q {to} .");
-    }
-    let triples = turtle(&format!("@prefix : <a:> . {text}"));
-    let triples = triples.iter().map(|it| it.map(|term| String::from_utf8_lossy(term).into_owned()));
-    Case { seed, rules: vec![rule, "equality".into()], increments: vec![triples.collect()] }
-}
-
 /// Things agree on most of a key of seven or eight properties, whose list may branch or loop.
 fn long_key(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);
@@ -245,11 +210,6 @@ fn a_rule_that_equates_and_waits_misses_nothing() {
 }
 
 #[test]
-fn a_rule_that_compares_records_and_waits_misses_nothing() {
-    check_both_ways(compared_records, 0..24);
-}
-
-#[test]
 fn a_long_key_that_waits_misses_nothing() {
     check_long_keys(4..8);
 }
@@ -260,6 +220,5 @@ fn hundreds_more() {
     check_both_ways(transitive, 10_000..10_150);
     check_both_ways(pairs, 10_000..10_150);
     check_both_ways(lopsided_keys, 10_000..10_150);
-    check_both_ways(compared_records, 10_000..10_150);
     check_long_keys(10_000..10_024);
 }

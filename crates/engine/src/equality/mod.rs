@@ -5,7 +5,6 @@
 //! itself triples, with the predicate [`Id::ALIAS_OF`], which makes it partitioned, checkpointed and rewritten
 //! like any others.
 
-mod combinations;
 mod congruence;
 mod election;
 pub(crate) mod equivalence;
@@ -16,7 +15,6 @@ mod rewrite;
 use tessera_store::{Id, Order, Span};
 
 pub(crate) use self::{
-    combinations::count_combinations,
     congruence::{follow, for_each_value, link_values},
     paths::count_paths,
     rewrite::for_each_live,

@@ -3,12 +3,9 @@
 use std::{ops::Range, rc::Rc};
 
 use hashbrown::HashMap;
-use tessera_store::{Id, Order, Span};
+use tessera_store::{Id, Span};
 
-use super::{
-    instance::{DeltaRule, Instance, Strategy},
-    template::Shape,
-};
+use super::instance::{DeltaRule, Instance, Strategy};
 use crate::state::{Age, Cardinalities, Count};
 
 /// Instances, each with the atoms that can trigger it. A round, a [deletion](super::deletion) and the [upper layer](super::upper)
@@ -124,22 +121,6 @@ impl<'j> Task<'j> {
     /// How many of them it is for.
     pub fn new_triples(&self) -> u64 {
         self.delta_rule.delta.map_or_else(|| self.triples(), |atom| self.delta_rule.sizes[atom])
-    }
-
-    pub fn combines_values(&self) -> bool {
-        self.instance.template.combines_values()
-    }
-
-    /// If it skips known pairs: where the values lie that it then spares, and how many of one term the plain join may combine.
-    pub fn spared_values(&self, cardinalities: &Cardinalities) -> Option<(Vec<(Id, Order)>, u32)> {
-        let template = &self.instance.template;
-        let Shape::ValuesLast { combined, .. } = template.shape else { return None };
-        let lists = template.value_atoms().flat_map(|(atom, order)| {
-            let any = || cardinalities.within(template.data[atom].kind.span()).map(|it| it.0).collect();
-            let predicates = self.instance.predicates[atom].as_deref().map_or_else(any, <[Id]>::to_vec);
-            predicates.into_iter().map(move |predicate| (predicate, order))
-        });
-        Some((lists.collect(), combined))
     }
 
     pub(super) fn double_if_transitive(&mut self) {

@@ -6,12 +6,10 @@
 use std::{collections::BTreeMap, mem};
 
 use super::{JOIN, UPKEEP, Worker};
-use crate::{equality, maintain::Context, operators::SentFilter, plan::Task, state::Age};
+use crate::{equality, maintain::Context, operators::SentFilter, state::Age};
 
 /// A term's links are many if they are this many times the pairs that a triple may make.
 const MANY_LINKS_FACTOR: u64 = 8;
-/// A join that takes less work is not worth replacing by another.
-const TRIAL_WORK_MIN: u64 = 1 << 10;
 
 /// What waiting has cost in the present changeset. The same on every worker.
 #[derive(Default)]
@@ -30,10 +28,6 @@ impl Worker<'_> {
         }
         self.review_waits();
         self.timed(UPKEEP, |it| it.program.update_joins());
-        for position in self.lend(JOIN, better_joined_plainly) {
-            self.program.join_plainly(position);
-            self.timed(UPKEEP, |it| it.program.update_joins());
-        }
         let delta = self.replicated.cardinalities.total.delta;
         let has_fresh_rows = !self.program.unsettled().is_empty();
         if may_merge && (has_fresh_rows || self.execution.tuning.are_many_in_pairs(delta)) {
@@ -81,37 +75,17 @@ impl Worker<'_> {
     }
 }
 
-/// Whether the joins that are on trial take far more work than they have triples, and `more` besides.
+/// Whether the joins that are on trial take far more work than they have triples, and `more` besides. What they derive here is dropped.
 fn fails_trial(more: u64, worker: &mut Context) -> bool {
     let (program, execution) = (worker.program, worker.store.execution);
     let mut tasks = program.tasks_on_trial(&worker.replicated.cardinalities);
-    tasks.retain(|task| task.combines_values() || execution.tuning.are_many_in_pairs(task.new_triples()));
+    tasks.retain(|task| execution.tuning.are_many_in_pairs(task.new_triples()));
     let Some(triples) = tasks.iter().map(|task| task.triples()).max() else { return false };
-    let work_max = execution.tuning.pairs_max(triples / execution.owning_workers() as u64);
-    takes_more_than(work_max.saturating_add(more), tasks, worker)
-}
-
-/// The templates whose wait has just ended, and for which skipping known pairs costs more than it can save.
-fn better_joined_plainly(worker: &mut Context) -> Vec<usize> {
-    let (program, execution) = (worker.program, worker.store.execution);
-    let mut plain = Vec::new();
-    for (position, task) in program.tasks_skipping_known_pairs(&worker.replicated.cardinalities) {
-        let (lists, combined) = task.spared_values(&worker.replicated.cardinalities).expect("it skips them");
-        let saved = equality::count_combinations(&lists, combined, worker.store, worker.exchange);
-        worker.statistics.work += task.triples();
-        let is_little = saved <= task.triples().saturating_mul(execution.tuning.pairs_per_triple_max);
-        let work_max = (saved / execution.owning_workers() as u64).max(TRIAL_WORK_MIN);
-        if is_little || takes_more_than(work_max, vec![task], worker) {
-            plain.push(position);
-        }
-    }
-    plain
-}
-
-/// Whether some worker needs more than `work_max` for these `tasks`. What they derive here is dropped.
-fn takes_more_than(work_max: u64, tasks: Vec<Task>, worker: &mut Context) -> bool {
     let plans = worker.plan_tasks(tasks, None);
+
     let mut statistics = mem::take(worker.statistics);
+    let work_max =
+        execution.tuning.pairs_max(triples / execution.owning_workers() as u64).saturating_add(more);
     let is_given_up = worker.run(&plans, None, None, &mut SentFilter::default(), work_max).is_none();
     statistics.work += worker.statistics.work + worker.statistics.shipped;
     *worker.statistics = statistics;

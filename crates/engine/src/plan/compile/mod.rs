@@ -12,8 +12,8 @@ pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
     rewrite::{
-        bundle, double_paths, gather, keep_one_row_per_key, meet_by_shared_key, merge_rows, take_older,
-        take_sets, unite_rows,
+        bundle, double_paths, gather, gather_until, keep_one_row_per_key, meet_by_shared_key, merge_rows,
+        take_older, take_sets, unite_rows,
     },
 };
 use super::{
@@ -61,8 +61,7 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
     let first = if let Shape::SharedKey { first, .. } = template.shape { Some(first) } else { None };
     let meeting = first.and_then(|first| meet_by_shared_key(&mut plan, first, leading_steps));
     let star = if let Shape::Star { first, second, .. } = template.shape {
-        (0..plan.steps.len()).rev().for_each(|position| gather(&mut plan.steps, position));
-        Some([first, second])
+        Some((first, gather_until(&mut plan.steps, second)))
     } else {
         None
     };
@@ -84,8 +83,8 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
     if let Some((first, position)) = first.zip(meeting) {
         merge_rows(&mut plan.steps[position].row, first, Merge::KeepLeast(1));
     }
-    if let Some(ends) = star {
-        (0..plan.steps.len()).for_each(|at| keep_one_row_per_key(&mut plan.steps[at..], ends, instance));
+    if let Some((first, steps)) = star {
+        (0..steps).for_each(|position| keep_one_row_per_key(&mut plan.steps[position..], first, instance));
     }
     if let Some(trigger) = &mut plan.trigger {
         if trigger.grouping == Grouping::Each {

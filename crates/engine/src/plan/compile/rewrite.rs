@@ -121,22 +121,24 @@ pub(super) fn meet_by_shared_key(plan: &mut Plan, first: Register, leading: usiz
     Some(position)
 }
 
-/// Of the rows that come to the first of a star's `steps`, and for which those would look up the same, keeps one for each `second` term.
-/// Until the `first` terms have passed their own comparisons, it keeps one for each of those.
-pub(super) fn keep_one_row_per_key(steps: &mut [Step], [first, second]: [Register; 2], instance: &Instance) {
-    let is_loose =
-        |it: &Step| matches!(&it.operator, Operator::Compare { comparison, .. } if comparison.is_loose());
-    if is_loose(&steps[0]) {
-        return;
-    }
-    let pairing = steps.iter().position(|step| reads_and_writes(&step.operator).1.contains(&second));
-    let kept = if steps[..pairing.unwrap_or(0)].iter().any(is_loose) { first } else { second };
+/// Has the rows meet before each look-up, up to the one that binds `second`. Returns how many steps that makes.
+pub(super) fn gather_until(steps: &mut Vec<Step>, second: Register) -> usize {
+    let until = |steps: &[Step]| {
+        let binds = |step: &Step| reads_and_writes(&step.operator).1.contains(&second);
+        1 + steps.iter().position(binds).expect("no leading atom binds it")
+    };
+    (0..until(steps)).rev().for_each(|position| gather(steps, position));
+    until(steps)
+}
+
+/// Of the rows that come to the first of a star's `steps`, and for which those would look up the same, keeps the one with the least `first` term.
+pub(super) fn keep_one_row_per_key(steps: &mut [Step], first: Register, instance: &Instance) {
     let searches = steps.iter().filter(|step| match &step.operator {
         Operator::Filter(_) | Operator::MakeTuple { .. } => false,
         Operator::Compare { comparison, .. } => !comparison.is_loose(),
         _ => true,
     });
-    let key = Vec::from_iter(searches.flat_map(|step| reads_and_writes(&step.operator).0).chain([kept]));
+    let key = Vec::from_iter(searches.flat_map(|step| reads_and_writes(&step.operator).0));
     let is_carried = |register: &Register| !key.contains(register) && !instance.is_column(*register);
     let row = &mut steps[0].row;
     row.registers.sort_by_key(|register| is_carried(register).then_some(*register != first));

@@ -92,7 +92,7 @@ impl Search<'_> {
     fn star(&self, centre: Register) -> Option<IndexedStar> {
         let (instance, template) = (self.instance, &self.instance.template);
         let (mut atoms, mut variables) = (Vec::<Access>::new(), vec![centre]);
-        let end = if let Shape::ValuesLast { leading, .. } = template.shape { leading } else { usize::MAX };
+        let end = if let Shape::ValuesLast { leading } = template.shape { leading } else { usize::MAX };
         for &atom in
             self.atoms_left.iter().filter(|&&it| it < end && template.data[it].registers().contains(&centre))
         {

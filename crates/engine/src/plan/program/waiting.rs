@@ -3,8 +3,7 @@
 //! A waiting row is fresh, and is neither joined nor settled. So there is no fixpoint while it waits, it meets all triples afterwards, and a
 //! checkpoint needs nothing more than its rule among the unsettled ones. Which rows wait, and for how long, cannot change the closure.
 //!
-//! Meeting all triples has its price. So a row that has been [released](Program::release) does not wait again in that changeset,
-//! unless it [combines values](Template::combines_values), and so may cost far more once it has merged some terms.
+//! Meeting all triples has its price. So a row that has been [released](Program::release) does not wait again in that changeset.
 
 use std::{mem, rc::Rc};
 
@@ -30,8 +29,6 @@ pub(super) struct Waiting {
     so_far: Table,
     /// Whether the template's [stars](crate::plan::template::Template::stars) have met all triples since the last row began to wait.
     star_is_settled: bool,
-    /// Whether rows have just been released, and are to [skip known pairs](Template::skipping_known_pairs).
-    skips_known_pairs: bool,
 }
 
 impl Program {
@@ -115,25 +112,8 @@ impl Program {
     pub fn release(&mut self) {
         for &position in &self.with_waiting_rows {
             let released = mem::take(&mut self.states[position].waiting.rows);
-            self.states[position].waiting.skips_known_pairs = !released.is_empty();
             self.with_stale_instances.extend((!released.is_empty()).then_some(position));
         }
-    }
-
-    /// The next round's joins that skip known pairs, each with its template's position.
-    pub fn tasks_skipping_known_pairs(&self, cardinalities: &Cardinalities) -> Vec<(usize, Task<'_>)> {
-        let task = |&position: &usize| {
-            let mut fresh = self.states[position].instances[1].iter();
-            let instance = fresh.find(|it| matches!(it.template.shape, Shape::ValuesLast { .. }))?;
-            Some((position, Task::semi_naive(instance, None, cardinalities)?))
-        };
-        self.with_waiting_rows.iter().filter_map(task).collect()
-    }
-
-    /// Has the plain join take the place of one of those.
-    pub fn join_plainly(&mut self, position: usize) {
-        self.states[position].waiting.skips_known_pairs = false;
-        self.with_stale_instances.insert(position);
     }
 
     /// Ends the wait of the transitive rules, but lets them begin another. Their rows stay fresh.
@@ -156,15 +136,10 @@ impl Program {
         }
     }
 
-    /// From now on, the stars of the waiting rows are joined with each delta. The released rows have met all triples.
+    /// From now on, the stars of the waiting rows are joined with each delta.
     pub(super) fn settle_stars(&mut self) {
         for &position in &self.with_waiting_rows {
-            let TemplateState { waiting, written, .. } = &mut self.states[position];
-            waiting.skips_known_pairs = false;
-            if written.combines_values() {
-                waiting.so_far.clone_from(&waiting.rows);
-            }
-            let was_settled = mem::replace(&mut waiting.star_is_settled, true);
+            let was_settled = mem::replace(&mut self.states[position].waiting.star_is_settled, true);
             self.with_stale_instances.extend((!was_settled).then_some(position));
         }
     }
@@ -177,7 +152,8 @@ impl TemplateState {
 
     /// The template by which the fresh rows meet all triples.
     pub(super) fn template_for_fresh_rows(&self) -> Rc<Template> {
-        let special = self.waiting.skips_known_pairs.then(|| self.template.skipping_known_pairs()).flatten();
+        let has_waited = !self.fresh.is_disjoint(&self.waiting.so_far);
+        let special = has_waited.then(|| self.template.skipping_known_pairs()).flatten();
         special.map_or_else(|| self.template.clone(), Rc::new)
     }
 

@@ -25,8 +25,7 @@ pub(in crate::plan) enum Shape {
     /// A [star](super::star) that pairs one `first` term with many `second` ones. The `leading` data atoms are those nearer to the first.
     Star { first: Register, second: Register, leading: usize },
     /// The `leading` data atoms find a pair. The others give values to compare, and are [spared](Template::skipping_known_pairs) if it is known.
-    /// The plain join would try all choices of `combined` values of one term.
-    ValuesLast { leading: usize, combined: u32 },
+    ValuesLast { leading: usize },
 }
 
 impl Template {
@@ -186,7 +185,7 @@ impl Template {
         match self.shape {
             Shape::SharedKey { second_from: leading, .. }
             | Shape::Star { leading, .. }
-            | Shape::ValuesLast { leading, .. } => leading,
+            | Shape::ValuesLast { leading } => leading,
             _ => self.data.len(),
         }
     }

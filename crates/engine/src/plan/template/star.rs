@@ -4,9 +4,8 @@
 //! A star derives only some of its rule's facts, and need not be complete. But if the terms are equal, those are enough to find that out.
 
 use tessera_rules::BuiltIn;
-use tessera_store::Order;
 
-use super::{Atom, Comparison, Condition, Predicate, Register, Shape, Template};
+use super::{Atom, Comparison, Predicate, Register, Shape, Template};
 use crate::plan::steps::Operator;
 
 impl Template {
@@ -44,49 +43,25 @@ impl Template {
         known.filter(|it| self.are_free(&[it.subject, it.object]))
     }
 
-    /// Whether a merged term costs it the square of that term's values or more, even for a single new triple.
-    pub fn combines_values(&self) -> bool {
-        self.comparisons.iter().filter(|it| it.is_loose()).count() > 1
-    }
-
-    /// How many values of one term the plain join may combine: two for each loose comparison between the paired terms, and two at least.
-    fn values_combined(&self) -> u32 {
-        let is_between = |&at: &usize| {
-            self.comparisons[at].is_loose() && !self.stars().any(|star| star.is_leading_comparison(at))
-        };
-        2 * (0..self.comparisons.len()).filter(is_between).count().max(1) as u32
-    }
-
-    /// The atoms that [`Self::skipping_known_pairs`] has put last, each with the order in which it is looked up.
-    pub fn value_atoms(&self) -> impl Iterator<Item = (usize, Order)> {
-        (self.leading_atoms()..self.data.len()).map(|at| {
-            let has_subject =
-                self.data[..at].iter().any(|it| it.registers().contains(&self.data[at].subject));
-            (at, if has_subject { Order::BySubject } else { Order::ByObject })
-        })
-    }
-
-    /// If the rule has [loose](Comparison::is_loose) comparisons: a version for a join over all triples that compares nothing for a pair
+    /// If the rule has one [loose](Comparison::is_loose) comparison: a version for a join over all triples that compares nothing for a pair
     /// which is stored already. A merged clique has the values of all its members, and each would be compared with each.
     ///
-    /// It lists the pairs before it compares them, where the plain join may search an index. So it is not always the cheaper one.
+    /// Two such comparisons, as of periods that overlap, may hold of few pairs. Those are better found through an index.
     pub fn skipping_known_pairs(&self) -> Option<Self> {
         let (loose, others): (Vec<_>, Vec<_>) = self.comparisons.iter().partition(|it| it.is_loose());
-        let ([], Some(ends)) = (&self.tail[..], self.paired()) else { return None };
+        let (&[loose], [], Some(ends)) = (&loose[..], &self.tail[..], self.paired()) else { return None };
         let needed = Vec::from_iter(self.concluded().chain(others.iter().flat_map(|it| it.sides).flatten()));
         let (mut data, mut last) = (self.data.clone(), Vec::new());
-        let mut dead_ends = Vec::from_iter(loose.iter().flat_map(|it| it.sides).flatten());
+        let mut dead_ends = Vec::from_iter(loose.sides.into_iter().flatten());
         while let Some(end) = dead_ends.pop() {
             let atoms = Vec::from_iter((0..data.len()).filter(|&at| data[at].registers().contains(&end)));
             if let (&[only], false) = (&atoms[..], self.is_in_table(end) || needed.contains(&end)) {
                 dead_ends.extend(data[only].registers());
-                last.insert(0, data.remove(only));
+                last.push(data.remove(only));
             }
         }
-        let (shape, tail) = (
-            Shape::ValuesLast { leading: data.len(), combined: self.values_combined() },
-            vec![vec![Operator::Absent(self.head[0])]],
-        );
+        let (shape, tail) =
+            (Shape::ValuesLast { leading: data.len() }, vec![vec![Operator::Absent(self.head[0])]]);
         let finds_pair = ends.iter().all(|end| data.iter().any(|atom| atom.registers().contains(end)));
         (finds_pair && !last.is_empty()).then(|| Self {
             data: [data, last].concat(),
@@ -102,14 +77,7 @@ impl Template {
         let mut atoms = Vec::from_iter(distances.map(|(near, far)| near >= far).zip(self.data.clone()));
         atoms.sort_by_key(|&(is_later, _)| is_later);
         let shape = Shape::Star { first, second, leading: atoms.partition_point(|&(is_later, _)| !is_later) };
-        let conditions = [&self.conditions[..], &[Condition::Different(first, second)]].concat();
-        Self {
-            data: atoms.into_iter().map(|it| it.1).collect(),
-            shape,
-            conditions,
-            ranges: Vec::new(),
-            ..self.clone()
-        }
+        Self { data: atoms.into_iter().map(|it| it.1).collect(), shape, ranges: Vec::new(), ..self.clone() }
     }
 
     /// For each data atom, how many others lie between it and `from`, on a way that does not lead through `avoided`.
