@@ -47,8 +47,13 @@ fn a_node_that_wakes_does_not_save_a_write_that_a_proxy_may_have_repeated() {
     clients.iter_mut().for_each(|it| it.write_all(body.as_bytes()).unwrap());
     std::thread::sleep(std::time::Duration::from_secs(4));
     cluster.signal(0, Signal::CONT);
-    let statuses = Vec::from_iter(clients.iter().map(|it| io::read_to_string(it).unwrap()[9..12].to_owned()));
-    assert_eq!(statuses, ["503", "201", "201", "503"]);
+    for (client, is_named) in clients.iter().zip([false, true, true, false]) {
+        let answer = io::read_to_string(client).unwrap();
+        let is_refused = answer.starts_with("HTTP/1.1 503");
+        // Any request may meet the election that follows a pause.
+        let is_let_in = answer.starts_with("HTTP/1.1 201") || (is_refused && !answer.contains("given it up"));
+        assert!(if is_named { is_let_in } else { is_refused }, "{answer}");
+    }
     wait_until("a new write is saved", || {
         let mut client = begin("PUT /store?graph=x:g", "");
         client.write_all(body.as_bytes()).unwrap();

@@ -275,6 +275,12 @@ fn chunks_without_a_record_raise_the_alarm_only_if_the_upload_that_the_old_catal
             verdicts[usize::from(is_saved)]
         });
         if is_saved {
+            // The node reports the loss first.
+            wait_until("the node has written its history file anew", || {
+                let said = salvage(&cluster, &[0], &["--partial"]).stderr;
+                _ = fs::remove_dir_all(salvaged(&cluster));
+                !String::from_utf8_lossy(&said).contains("has a history file")
+            });
             assert_says(salvage(&cluster, &[0], &["--partial"]), true, "salvaged 0 of 0");
             cluster.tessera(&["restore", &salvaged(&cluster), "--last-seen", "5", "--accept-data-loss"]);
         }
