@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tessera_testkit::cluster::Cluster;
+use tessera_testkit::cluster::{Cluster, wait_until};
 
 use crate::archive::catch_up;
 use crate::archive_faults::wait_for_refusal;
@@ -22,9 +22,15 @@ fn swap_disks(cluster: &mut Cluster) {
 fn forked(changes: [&[&str]; 2]) -> Cluster {
     let mut cluster = Cluster::start(TESSERA, 1);
     cluster.copy_disks(&[0]);
-    cluster.tessera(changes[0]);
+    let change = |cluster: &Cluster, side: usize| {
+        cluster.tessera(changes[side]);
+        // A batch is acknowledged only once the history file has all before it.
+        let save = || cluster.put_batch(0, &format!("side-{side}"), "<x:s> <x:p> <x:o> .\n").status;
+        wait_until("a batch is saved", || matches!(save(), 200 | 201));
+    };
+    change(&cluster, 0);
     swap_disks(&mut cluster);
-    cluster.tessera(changes[1]);
+    change(&cluster, 1);
     cluster
 }
 
@@ -40,9 +46,7 @@ fn a_restore_asks_before_the_clocks_replace_what_the_cluster_has_set_since_the_f
         swap_disks(&mut cluster);
         cluster.wait_ready();
         cluster.command(&["admin", "archive", &place, "--patience", "5"]).output().unwrap();
-        tessera_testkit::cluster::wait_until("the alarm", || {
-            cluster.get(0, "/versions/latest").status != 200
-        });
+        wait_until("the alarm", || cluster.get(0, "/versions/latest").status != 200);
         wait_for_refusal(&cluster, "tessera restore");
         refused(&cluster, &["restore", &place, "--last-seen", "9"], 2, "changed the setting keep-versions");
         cluster.tessera(&["restore", &place, "--last-seen", "9", answer]);

@@ -55,10 +55,13 @@ fn a_node_that_wakes_does_not_save_a_write_that_a_proxy_may_have_repeated() {
         assert!(if is_named { is_let_in } else { is_refused }, "{answer}");
     }
     wait_until("a new write is saved", || {
-        let mut client = begin("PUT /store?graph=x:g", "");
+        let mut client = begin("PUT /store?graph=x:later", "");
         client.write_all(body.as_bytes()).unwrap();
-        io::read_to_string(client).unwrap().starts_with("HTTP/1.1 201")
+        matches!(&io::read_to_string(client).unwrap()[9..12], "200" | "201")
     });
+    for graph in ["x:g", "x:i"] {
+        assert_eq!(retried(|| cluster.get(0, &format!("/store?graph={graph}"))).status, 404);
+    }
 }
 
 /// The next request, whose body is JSON or empty. It asks the node to close the connection after its answer.
