@@ -16,6 +16,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::calls::{Derived, Fault, Names, RoundState};
 
+/// So many rounds may lack a checkpoint, and are saved side by side.
+pub const UNSAVED_ROUNDS_MAX: u32 = 3;
+
 /// All that the process knows of the attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttemptSpec {

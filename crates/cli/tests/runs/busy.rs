@@ -23,6 +23,20 @@ fn a_node_whose_runtime_is_kept_busy_keeps_its_lead_and_its_part_in_the_attempt(
     site.assert_exact(2, 2);
 }
 
+#[test]
+fn a_stall_counts_once_however_many_rounds_are_being_saved() {
+    let mut site = Site::before_a_night(3);
+    // With such disks, rounds 3 to 5 are saved side by side.
+    let disk = "file-before-sync=sleep:500";
+    let stall = format!("{disk},checkpoint-before-copies=sleep:6000@4");
+    let failpoints = [disk, &stall, disk];
+    site.restart(|node| vec![("TOKIO_WORKER_THREADS", "1"), (FAILPOINTS, failpoints[node])]);
+    let report = site.run(false);
+    assert_eq!(report.attempts.len(), 1, "{:?}", report.attempts);
+    assert!(site.log(1).contains("failpoint checkpoint-before-copies"));
+    site.assert_exact(2, 2);
+}
+
 /// A node that is drained gives its vote to the sixth, and so loses the lead, but stays in the attempt.
 #[test]
 fn a_new_leader_takes_the_attempt_over_wherever_the_last_has_stopped() {

@@ -19,9 +19,7 @@ use super::dataset::DatasetInput;
 use super::growth::Meter;
 use super::parent::Parent;
 use super::writer::{Unwritten, Writer};
-use crate::pipe::{AttemptSpec, Event};
-
-pub(super) const UNSAVED_ROUNDS_MAX: u32 = 3;
+use crate::pipe::{AttemptSpec, Event, UNSAVED_ROUNDS_MAX};
 const HUGE_PAGES_FROM_BYTES: u64 = 1 << 20;
 /// Huge pages cost a worker about 50 MB. It gets them only with this much memory, or if the process has four times as much.
 const HUGE_PAGES_MEMORY_MIN: u64 = 512 << 20;

@@ -17,10 +17,9 @@ use tessera_node::files::{FileError, FileStore};
 use tessera_rdf::Kind;
 use tessera_store::{Entry, Id, Order, Partition, Segment, Span, guarded};
 
-use super::host::UNSAVED_ROUNDS_MAX;
 use super::parent::Parent;
 use crate::calls::{RoundState, fault_of_files};
-use crate::pipe::{AttemptSpec, Bundled, Event, FileNames, Written};
+use crate::pipe::{AttemptSpec, Bundled, Event, FileNames, UNSAVED_ROUNDS_MAX, Written};
 use crate::{file_error, stage};
 
 /// A larger segment gets a file at once, since it would be written again with every bundle.

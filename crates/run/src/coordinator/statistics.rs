@@ -10,6 +10,7 @@ use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
 use crate::calls::{Costs, Derived, Names};
+use crate::pipe::UNSAVED_ROUNDS_MAX;
 
 /// A member is a straggler once it has taken this many times as long as the typical one ...
 const STRAGGLER_RATIO: f64 = 4.0;
@@ -39,6 +40,8 @@ pub struct AttemptStatistics {
     work: BTreeMap<NodeId, Vec<u64>>,
     /// For each member the sum, over rounds, of the time of its slowest part: workers, or disk and network.
     member_seconds: BTreeMap<NodeId, f64>,
+    /// How long each member has at least held up the run. Rounds are saved side by side, so one stall shows in several saves.
+    delay_seconds: BTreeMap<NodeId, f64>,
     phase_seconds: Vec<(&'static str, f64)>,
     written_bytes: u64,
     peak_memory_bytes: u64,
@@ -63,6 +66,7 @@ impl AttemptStatistics {
             last: None,
             work: BTreeMap::new(),
             member_seconds: BTreeMap::new(),
+            delay_seconds: BTreeMap::new(),
             phase_seconds: Vec::new(),
             written_bytes: 0,
             peak_memory_bytes: 0,
@@ -135,8 +139,9 @@ impl AttemptStatistics {
     fn find_straggler(&self) -> Option<(NodeId, Duration)> {
         let typical = median(self.member_seconds.values().copied());
         let (member, seconds) = self.member_seconds.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
-        (*seconds > STRAGGLER_RATIO * typical && *seconds > typical + STRAGGLER_SECONDS)
-            .then(|| (*member, Duration::from_secs_f64(seconds - typical)))
+        let cost = self.delay_seconds[member] - median(self.delay_seconds.values().copied());
+        (*seconds > STRAGGLER_RATIO * typical && cost > STRAGGLER_SECONDS)
+            .then(|| (*member, Duration::from_secs_f64(cost)))
     }
 
     /// The parts of the run's report that the catalog does not keep, as JSON.
@@ -186,8 +191,10 @@ impl AttemptStatistics {
             // The median, since one slow sender makes every home look slow to itself.
             let saving = median(saves.remove(member).unwrap_or_default());
             // The median, since a slow machine slows all of its workers, and skewed data mostly one.
-            *self.member_seconds.entry(*member).or_default() +=
-                (own_fault * median(costs.busy_seconds.iter().copied())).max(saving);
+            let working = own_fault * median(costs.busy_seconds.iter().copied());
+            *self.member_seconds.entry(*member).or_default() += working.max(saving);
+            *self.delay_seconds.entry(*member).or_default() +=
+                working.max(saving / f64::from(UNSAVED_ROUNDS_MAX));
         }
         let (part, is_first) = (1.0 / reports.len() as f64, self.phase_seconds.is_empty());
         for costs in reports.values() {
@@ -215,10 +222,10 @@ impl AttemptStatistics {
 
 #[test]
 fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
-    // Seconds for (member, worker), and for saving (from, to). Member 2 is the odd one.
+    // Seconds of three rounds that are saved side by side: for (member, worker), and for saving (from, to). Member 2 is the odd one.
     type Seconds = fn(u32, u32) -> f64;
     let quick: Seconds = |_, _| 1.0;
-    let cases: [(&str, Seconds, Seconds, bool); 6] = [
+    let cases: [(&str, Seconds, Seconds, bool); 7] = [
         ("slow cores", |member, _| if member == 2 { 20.0 } else { 1.0 }, quick, true),
         ("a slow disk", quick, |_, to| if to == 2 { 20.0 } else { 1.0 }, true),
         ("a slow link", quick, |from, to| if (from == 2) != (to == 2) { 20.0 } else { 1.0 }, true),
@@ -230,18 +237,19 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
         ),
         ("a long round", |member, _| if member == 2 { 300.0 } else { 100.0 }, quick, false),
         ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
+        ("one short stall", quick, |_, to| if to == 2 { 8.0 } else { 1.0 }, false),
     ];
     for (case, busy, saving, is_straggler) in cases {
         let mut statistics = AttemptStatistics::new(&Catalog::default(), Slot::Live);
-        for member in 0..3 {
-            let busy_seconds = (0..4).map(|worker| busy(member, worker)).collect();
+        for (round, member) in (0..9).map(|it| (it / 3, it % 3)) {
+            let busy_seconds = (0..4).map(|worker| busy(member, worker) / 3.0).collect();
             let save_seconds = (0..3).map(|to| (NodeId(to), saving(member, to))).collect();
-            statistics.add(0, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
+            statistics.add(round, NodeId(member), Costs { busy_seconds, save_seconds, ..Costs::default() });
         }
-        statistics.fill_in(&mut Checkpoint::default());
+        statistics.fill_in(&mut Checkpoint { round: 2, ..Checkpoint::default() });
         assert_eq!(
-            statistics.straggler,
-            is_straggler.then_some((NodeId(2), Duration::from_secs(19))),
+            statistics.straggler.map(|(member, cost)| (member, cost.as_secs_f64().round())),
+            is_straggler.then_some((NodeId(2), 19.0)),
             "{case}"
         );
     }
