@@ -9,7 +9,10 @@
 The other choice was to treat arithmetic like a regular expression from the data, which only runs last. That loses the early filtering, and would compute each `NOT` and `GROUP` with arithmetic twice.
 Those are worked out for all values whatever the plan, so they fail alike in a night and in a rebuild, and were left alone.
 That was wrong for a `NOT` in a recursive rule, as an independent test showed: its demand keeps values that have been deleted. That one is now computed twice (`a_long_number_that_has_been_deleted_fails_no_later_night`).
-A `SET` whose value is joined on still comes before the later patterns. To match those first would store their product with the earlier ones.
+
+Another test found that a `SET` whose value is joined on came before all later patterns (`rules-long-number-in-set-fails-without-match`). It now comes after those that bind nothing new, such as `?s a :Sample`, which can only make its input smaller.
+A first version moved every pattern that shares a variable with the earlier ones. It was dropped before it was run, since it makes a common rule quadratic: in `?a :of ?p ; :day ?d SET(?n := ?d + 1) ?b :day ?n ; :of ?p` it pairs all visits of a patient.
+That is worse than a loud failure at a number of over 1,100 digits, so the rest stays a known issue.
 
 **Cost.** Only for `.srl` rules whose arithmetic filter comes before another join or test: the rows that pass it are tested once more. No built-in rule set has one. It was not timed.
 

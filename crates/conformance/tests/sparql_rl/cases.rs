@@ -154,6 +154,8 @@ fn a_long_number_that_the_body_does_not_match_fails_no_order_of_joins() {
         ("?s a :Sample FILTER(?v * ?w > 5)", ""),
         ("?s a :Sample FILTER(?v * ?w > 5) NOT { ?s a :Key }", "a :Sample, :Key"),
         ("?s a :Sample ; :year ?y FILTER(?v * ?w > 5) FILTER(?y + 1 > 2000)", "a :Sample ; :year 1"),
+        ("SET(?x := ?v * ?w) ?box :holds ?x . ?s a :Sample", ""),
+        ("SET(?x := ?v * ?w) NOT { ?box :holds ?x } ?s a :Sample", ""),
     ] {
         let text = format!("PREFIX : <x:> RULE {{ ?s :big true }} WHERE {{ ?s :v ?v ; :w ?w . {rest} }}");
         let rules = RuleSet::parse(&[RuleFile { name: "case.srl".into(), text }]).unwrap();

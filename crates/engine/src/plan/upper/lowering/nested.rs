@@ -33,6 +33,8 @@ fn has_formula(element: &Element, test: fn(&Formula) -> bool) -> bool {
 }
 
 /// The `elements` as they are written. But if one can stop the run, the atoms that join on no computed value come first.
+///
+/// Mere arithmetic is too common to pay for a larger join. It waits only for the atoms that bind nothing new.
 pub(super) fn in_order(elements: &[Element]) -> impl Iterator<Item = &Element> {
     let may_stop = elements.iter().any(may_exceed_limits);
     let computed = Vec::from_iter(elements.iter().flat_map(|element| match element {
@@ -40,11 +42,16 @@ pub(super) fn in_order(elements: &[Element]) -> impl Iterator<Item = &Element> {
         Element::Group(group) => group.aggregations.iter().map(|it| it.result).collect(),
         _ => Vec::new(),
     }));
-    let (first, rest): (Vec<_>, Vec<_>) = elements.iter().partition(|element| {
-        may_stop
-            && matches!(element, Element::Atom(_))
-            && !element.binds().iter().any(|it| computed.contains(it))
-    });
+    let is_plain = |element: &&Element| {
+        matches!(element, Element::Atom(_)) && !element.binds().iter().any(|it| computed.contains(it))
+    };
+    let computes = |it| matches!(it, &Element::Set(..)) && has_formula(it, Formula::may_exceed_digits);
+    let leading = elements.iter().take_while(|it| !matches!(it, Element::Set(..) | Element::Group(_)));
+    let bound = Vec::from_iter(leading.filter(is_plain).flat_map(Element::binds));
+    let only_tests =
+        |it: &Element| elements.iter().any(computes) && it.binds().iter().all(|it| bound.contains(it));
+    let (first, rest): (Vec<_>, Vec<_>) =
+        elements.iter().partition(|it| is_plain(it) && (may_stop || only_tests(it)));
     first.into_iter().chain(rest)
 }
 
