@@ -4,6 +4,7 @@
 
 **Cause.** A client stops after two nodes have died of one request, so as not to kill them all. It took a broken connection and a failed probe for a death. A proxy accepts the connection for a node that is down, and then breaks it.
 
-**Fix.** After the first death, the client probes a node before it sends, and counts only one that was up. The cost is one probe for each try after a death.
+**Fix.** The client sends a body only to a node that has lately answered, and probes any other first. The cost is one small request for each node that a command sends a body to.
+The first fix probed only after a death. An independent test showed that a node that was down then still counted as the first of the two (`client-gives-up-after-one-death`).
 
-**Test.** `nodes_that_were_down_behind_their_proxies_did_not_die_of_a_request`. The scripted nodes of `a_request_that_two_nodes_died_of_goes_to_no_third` were dead from the start, and so showed the bug as right. They now live until the request comes.
+**Test.** `nodes_that_were_down_behind_their_proxies_did_not_die_of_a_request` and `one_death_and_a_node_that_was_down_are_not_two_deaths`. The scripted nodes of `a_request_that_two_nodes_died_of_goes_to_no_third` were dead from the start, and so showed the bug as right. They now live until the request comes.

@@ -355,7 +355,7 @@ impl Client {
                 if takes_a_turn && let Some(turn) = self.take_turn(node).await? {
                     request = request.header(TURN_HEADER, &turn[..]);
                 }
-                Ok::<_, Failure>(self.send(request).await?.bytes().await?)
+                Ok::<_, Failure>(self.send(node, request).await?.bytes().await?)
             };
             self.runtime.block_on(self.while_alive(node, Leaving::of(&method, path), exchange))?
         })
@@ -363,7 +363,7 @@ impl Client {
 
     /// With a turn of its own, a try that a proxy delivers after a later one has no effect.
     async fn take_turn(&self, node: usize) -> Result<Option<Bytes>, Failure> {
-        match self.send(self.request(node, Method::GET, &["admin", "turn"])).await {
+        match self.send(node, self.request(node, Method::GET, &["admin", "turn"])).await {
             // If it is the token that is refused, the request itself should be, and so be in the audit log.
             Err(Failure::Final(error)) if error.status() == Some(403) => Ok(None),
             answer => Ok(Some(answer?.bytes().await?)),
@@ -397,7 +397,7 @@ impl Client {
             let response = self.runtime.block_on(self.while_alive(
                 node,
                 Leaving::of(&method, path),
-                self.send(request),
+                self.send(node, request),
             ))??;
             Stream::start(self, node, response)
         })

@@ -43,7 +43,7 @@ impl Client {
     /// `None` if the node does not say so at once.
     async fn busyness(&self, node: usize) -> Option<Busyness> {
         let request = self.request(node, Method::GET, &["uploads"]).timeout(self.settings.silence / 10);
-        let load: UploadLoad = self.send(request).await.ok()?.json().await.ok()?;
+        let load: UploadLoad = self.send(node, request).await.ok()?.json().await.ok()?;
         Some(Busyness {
             uploads_per_thousand_workers: (1000 * u64::from(load.uploads))
                 .div_ceil(load.workers.max(1).into()),

@@ -13,10 +13,11 @@ mod upload;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use calls::{Form, PlanDetail, Query, Update};
 pub use error::Error;
+use parking_lot::Mutex;
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, RequestBuilder};
 pub use reqwest::{Method, Url};
@@ -73,6 +74,8 @@ pub struct Client {
     /// The node whose turn it is to get an upload.
     next_upload: AtomicUsize,
     ever_answered: AtomicBool,
+    /// When each node last answered, unless it has since been found dead.
+    last_answers: Vec<Mutex<Option<Instant>>>,
     /// Keeps a try that a proxy delivers late out of the next draft, once its own has been discarded.
     request_number: u64,
     http: reqwest::Client,
@@ -152,6 +155,7 @@ impl Client {
         let (http, http_in_time) = (connections(false)?, connections(true)?);
         Ok(Self {
             request_number: fastrand::u64(..),
+            last_answers: nodes.iter().map(|_| Mutex::default()).collect(),
             settings,
             nodes,
             preferred: AtomicUsize::new(preferred),

@@ -79,14 +79,12 @@ impl Client {
         let mut dead = Vec::new();
         loop {
             let started = Instant::now();
-            // Behind a TCP proxy, a node that was down already breaks the connection too.
-            let was_up = dead.is_empty() || !self.is_dead(node);
             let (cause, pause) = match attempt(node) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Passing { cause, pause }) => (format!("{}: {cause}", self.name(node)), pause),
                 Err(Failure::Broken(cause)) => {
-                    dead.extend((was_up && self.is_dead(node)).then(|| self.name(node)));
+                    dead.extend(self.is_dead(node).then(|| self.name(node)));
                     if dead.len() == DEATHS_MAX {
                         return Err(Error::NodesDied(dead.join(" and ")));
                     }
@@ -115,7 +113,9 @@ impl Client {
 
     async fn probe(&self, node: usize) -> reqwest::Result<Response> {
         let response =
-            self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence).send().await?;
+            self.request(node, Method::GET, &["healthz"]).timeout(self.settings.silence).send().await;
+        *self.last_answers[node].lock() = response.is_ok().then(Instant::now);
+        let response = response?;
         self.ever_answered.fetch_or(response.status().is_success(), Relaxed);
         Ok(response)
     }
@@ -162,15 +162,24 @@ impl Client {
     }
 
     /// Sends `request`, and gives the response only if it says success.
-    pub(crate) async fn send(&self, request: RequestBuilder) -> Result<Response, Failure> {
+    pub(crate) async fn send(&self, node: usize, request: RequestBuilder) -> Result<Response, Failure> {
         let (http, request) = request.build_split();
         let request = request?;
         let has_body = request.body().is_some();
+        // Behind a TCP proxy, a node that was down already breaks the connection too.
+        if has_body && self.last_answers[node].lock().is_none_or(|it| it.elapsed() > self.settings.silence) {
+            match self.probe(node).await {
+                Ok(answer) => drop(answer.bytes().await?),
+                Err(error) if error.is_redirect() => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         let response = http.execute(request).await.map_err(|error| {
             let is_broken = has_body && !error.is_connect() && !error.is_timeout() && !error.is_builder();
             if is_broken { Failure::Broken(root_cause(&error)) } else { error.into() }
         })?;
         self.ever_answered.store(true, Relaxed);
+        *self.last_answers[node].lock() = Some(Instant::now());
         let status = response.status();
         let header = |name| response.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let foreign = |what: String| Err(Failure::Final(Error::Foreign(what)));

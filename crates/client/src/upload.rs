@@ -239,7 +239,7 @@ impl Client {
                 request = request.header(CONTENT_ENCODING, compression.encoding());
             }
             let exchange = async {
-                let response = self.send(request).await?;
+                let response = self.send(node, request).await?;
                 Ok::<_, Failure>((response.status(), response.bytes().await?))
             };
             let (answered, is_answered) = tokio::sync::watch::channel(());

@@ -125,15 +125,25 @@ fn a_paused_node_is_left_early_but_only_for_a_quicker_one() {
     assert_eq!(version_from([slow(200), slow(400)]), 7);
 }
 
+/// Dies of the first request that is no probe.
+fn mortal() -> String {
+    let is_dead = AtomicBool::new(false);
+    node_with_head(move |head, socket| match head[0].starts_with("GET /healthz") {
+        true if !is_dead.load(SeqCst) => answer(socket, 200, ""),
+        _ => is_dead.store(true, SeqCst),
+    })
+}
+
+#[test]
+fn one_death_and_a_node_that_was_down_are_not_two_deaths() {
+    for [first, second] in [[node(|_| {}), mortal()], [mortal(), node(|_| {})]] {
+        let urls = [first, second, node(|socket| answer(socket, 201, BATCH))];
+        client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#")).unwrap();
+    }
+}
+
 #[test]
 fn a_request_that_two_nodes_died_of_goes_to_no_third() {
-    let mortal = || {
-        let is_dead = AtomicBool::new(false);
-        node_with_head(move |head, socket| match head[0].starts_with("GET /healthz") {
-            true if !is_dead.load(SeqCst) => answer(socket, 200, ""),
-            _ => is_dead.store(true, SeqCst),
-        })
-    };
     let urls = [mortal(), mortal(), node(|socket| answer(socket, 201, BATCH))];
     let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
     assert!(matches!(outcome, Err(Error::NodesDied(_))), "{outcome:?}");
