@@ -28,6 +28,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         number: text.len() % 2,
         scope: Scope::of_batch("fuzz"),
         has_all_graphs: true,
+        moves_to_new_nodes: true,
         now: UNIX_EPOCH,
         made: Default::default(),
         is_last: false,

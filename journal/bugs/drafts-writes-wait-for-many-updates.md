@@ -10,6 +10,12 @@
 But an independent test found it worse. Each try still took a small run for each update, so writes waited 6 to 17 s in place of 2 to 6, and the publication took 43 to 96 s in place of 5 to 13.
 And a publication that reached two nodes never ended, as each dropped the other's closure.
 
-**What might work.** A later try should skip the updates that the live changes since cannot reach. That needs a bound on what those changes imply together with the draft's.
+**Fix, for most such drafts.** Most updates of a long draft are edits of different things. So an update is tried on the closure of an earlier one, if the draft's changes between them cannot reach what it reads.
+That is the bound by which a live update overtakes waiting batches. Only the others need a closure of their own, and count towards the 64.
 
-**Still open.** `known_issues/drafts-writes-wait-for-update.py` shows it.
+**Tests.** `the_last_try_of_a_draft_with_updates_or_datasets_costs_what_the_live_changes_do` has a draft with 69 updates. `each_of_very_many_updates_is_still_tried_after_the_changes_that_reach_it` guards the other side.
+
+**Cost.** Such a draft gets up to three tries before writes wait, in place of one.
+
+**Still open** for over 64 updates that may each read an earlier one's changes, as all of several steps do, and a confined token's deletions from every graph. `known_issues/drafts-writes-wait-for-update.py` shows it.
+A later try could skip those that the live changes cannot reach. That needs a bound on what those changes imply together with the draft's.

@@ -3,7 +3,7 @@
 //! Invariant: a refill changes only where a batch's rows lie, unless it gives its blank nodes other labels. Then no version is
 //! published from a closure that has the old ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -39,11 +39,6 @@ impl Batch {
     }
 }
 
-fn describe_lost(mut lost: impl Iterator<Item = String>) -> Option<LostBatches> {
-    let named = Vec::from_iter(lost.by_ref().take(NAMED_MAX));
-    (!named.is_empty()).then(|| LostBatches::new((named.len() + lost.count()) as u64, named))
-}
-
 impl Catalog {
     /// Whether some chunk of a batch is on no node, or only on nodes that are gone.
     pub fn is_batch_lost(&self, batch: &Batch) -> bool {
@@ -53,7 +48,23 @@ impl Catalog {
     /// The batches of which that is so, live or in drafts, unless there are none.
     pub fn lost_batches(&self) -> Option<LostBatches> {
         let lost = || self.lost_among(self.batches.keys()).chain(self.lost_in_drafts().into_keys().cloned());
-        self.has_lost_a_chunk().then(|| describe_lost(lost()))?
+        self.has_lost_a_chunk().then(|| self.describe_lost(lost()))?
+    }
+
+    fn describe_lost(&self, mut lost: impl Iterator<Item = String>) -> Option<LostBatches> {
+        let named = Some(Vec::from_iter(lost.by_ref().take(NAMED_MAX))).filter(|it| !it.is_empty())?;
+        let mut described = LostBatches::new((named.len() + lost.count()) as u64, named);
+        for (name, draft) in self.listed_drafts() {
+            let own = described
+                .batches
+                .iter()
+                .filter(|id| draft.batch(id).is_some_and(|it| self.is_batch_lost(it)));
+            let own = Vec::from_iter(BTreeSet::from_iter(own.map(String::as_str))).join(", ");
+            if !own.is_empty() {
+                described.ways_out += &format!(". To send or withdraw {own}, add `--draft {name}`");
+            }
+        }
+        Some(described)
     }
 
     /// Those of drafts. Of two with one id, that of the [first draft](Self::draft_that_lost).
@@ -80,7 +91,7 @@ impl Catalog {
         self.run(Slot::Live).filter(|run| run.attempt.is_none())?;
         let to_rewrite = self.purge_to_rewrite().into_iter().flat_map(|_| self.lost_in_drafts().into_keys());
         let to_load = self.with_waiting_draft().lost_among(self.input_of(Slot::Live).batches.iter());
-        describe_lost(to_load.chain(to_rewrite.cloned()))
+        self.describe_lost(to_load.chain(to_rewrite.cloned()))
     }
 
     /// Whether some of these chunks is on no node that is up.

@@ -6,17 +6,18 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tessera_api::BatchKind;
 use tessera_catalog::{
-    Batch, Catalog, Command, Draft, DraftChange, DraftPart, DraftUpdate, JobId, Purpose, Refusal, RulesId,
-    RunState, ToDraft, scratch_draft,
+    Batch, Catalog, Command, DraftChange, DraftPart, DraftUpdate, Event, JobId, Purpose, Refusal, Rules,
+    RulesId, RunState, ToDraft, scratch_draft,
 };
 use tessera_failpoints::failpoint;
 use tessera_ingest::DescribeUpdate;
 use tessera_node::Error;
 use tessera_query::sparql::Outline;
-use tessera_read::{Digests, UpdateRequest, VersionReader};
+use tessera_read::{Digests, EarlierClosure, UpdateRequest, VersionReader};
 use tessera_rules::RuleFile;
 use tokio::time::timeout;
 
+use crate::draft_closures::has_many_updates;
 use crate::publication::Publication;
 use crate::update_steps::{Circumstances, Evaluation};
 use crate::write::CHECK_EVERY;
@@ -24,16 +25,15 @@ use crate::{Problem, Role};
 
 /// What the catalog keeps of a change that empties graphs, and does not read.
 pub(crate) const ONLY_EMPTIES: &str = "null";
-const KEPT_CLOSURES_MAX: usize = 64;
 const SEND_AGAIN: &str = "Withdraw that batch from the draft, and send the update again";
 
 /// What it takes to evaluate an update again as it was evaluated in its draft. The catalog keeps it as JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeptUpdate {
     #[serde(flatten)]
-    request: Arc<UpdateRequest>,
+    pub request: Arc<UpdateRequest>,
     #[serde(default)]
-    circumstances: Circumstances,
+    pub circumstances: Circumstances,
     #[serde(default)]
     digests: Option<Vec<u64>>,
 }
@@ -58,17 +58,6 @@ impl KeptUpdate {
         };
         (reads || outline.clears).then(|| Box::new(describe) as _)
     }
-}
-
-/// Whether the closures that its updates read are too many to be kept from one try to the next.
-pub(crate) fn has_many_updates(draft: &Draft) -> bool {
-    let reading = draft.changes.values().filter(|change| match &***change {
-        DraftChange::Batch { update: Some(DraftUpdate { request: Some(kept), .. }), .. } => {
-            kept != ONLY_EMPTIES
-        }
-        _ => false,
-    });
-    reading.count() > KEPT_CLOSURES_MAX
 }
 
 /// Whether it may be a `DROP` or a `CLEAR` of release 0.4, which kept no note of those. A file that replaces a graph has triples.
@@ -98,30 +87,6 @@ impl Publication<'_> {
         }
         checked.0 = Some((draft.changes.len(), catalog.latest().version));
         Ok(())
-    }
-
-    async fn closure_of(&self, part: DraftPart) -> Result<Arc<VersionReader>, Error> {
-        let name = part.name_in(self.name);
-        let opened = async {
-            self.node.propose(Command::OpenDraftPart { draft: self.name.to_owned(), part }).await?;
-            self.reads.queries.closure_after(&name, None).await
-        };
-        opened.await.map_err(|error| match error {
-            Error::Refused(Refusal::UnknownDraft(_) | Refusal::UnknownDataset(_) | Refusal::Outdated) => {
-                Error::unavailable("the draft's base or a dataset has changed during its checks")
-            }
-            other => other,
-        })
-    }
-
-    /// The closure that the change at this `position` reads.
-    async fn closure_before(&self, position: usize) -> Result<Arc<VersionReader>, Error> {
-        let catalog = self.node.consensus.local();
-        let draft = catalog.draft(self.name)?;
-        match position > 0 && draft.can_catch_up() && !has_many_updates(draft) {
-            true => self.closure_of(DraftPart::First(position)).await,
-            false => self.reads.queries.closure_after(self.name, Some(position)).await,
-        }
     }
 
     /// Has the datasets that the draft changes take it in, beside the live runs.
@@ -194,8 +159,14 @@ impl Publication<'_> {
             Some(replaced) => replaced == RulesId::of(live),
             None => {
                 let (then, base) = self.base_by_date(catalog).await?;
-                then.version(base)
-                    .is_some_and(|it| RuleFile::renewed(then.rules_of(it)) == RuleFile::renewed(live))
+                let are_live = |rules: &Rules| RuleFile::renewed(rules) == RuleFile::renewed(live);
+                // Its own may have been set at any time since it began, in the place of any of these.
+                let changes = catalog.changes().filter_map(Event::change_of_rules);
+                then.version(base).is_some_and(|it| are_live(then.rules_of(it)))
+                    && changes.filter(|it| it.number > draft.created_ms).all(|it| {
+                        it.rules == RulesId::of(live)
+                            || catalog.rule_sets.get(&it.rules).is_some_and(are_live)
+                    })
             }
         };
         if is_sound {
@@ -224,7 +195,8 @@ impl Publication<'_> {
     /// Holds each update against the draft's new base and the changes before it.
     pub async fn check_updates(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
         let draft = catalog.draft(self.name)?;
-        let (withdrawn, mut unnoted) = (draft.contents().withdrawn, None);
+        let (withdrawn, mut unnoted, mut earlier) = (draft.contents().withdrawn, None, None);
+        let shares_closures = has_many_updates(draft);
         for (&position, change) in &draft.changes {
             let DraftChange::Batch { id, record, update } = &**change else { continue };
             let update = match update {
@@ -246,7 +218,8 @@ impl Publication<'_> {
                 continue;
             }
             if !is_current {
-                self.check_update(catalog, position, (id, record), update).await?;
+                earlier.take_if(|_| !shares_closures);
+                self.check_update(catalog, position, (id, record), update, &mut earlier).await?;
             }
             let is_earlier = |other: &str| draft.batch(other).is_none_or(|it| it.sequence < record.sequence);
             let gone =
@@ -278,6 +251,7 @@ impl Publication<'_> {
         position: usize,
         (id, record): (&str, &Batch),
         update @ DraftUpdate { base, .. }: &DraftUpdate,
+        earlier: &mut Option<EarlierClosure>,
     ) -> Result<(), Problem> {
         let (Self { reads, name, .. }, latest) = (self, catalog.latest().version);
         // Whoever names the version has seen what the draft does to it.
@@ -309,7 +283,10 @@ impl Publication<'_> {
         if position == 0 && catalog.is_outdated(latest) {
             return cannot_tell("no run since the upgrade has succeeded in making the input");
         }
-        match self.try_on(self.closure_before(position).await?, (id, record), &kept).await? {
+        match self
+            .try_on(self.input_of(catalog.draft(name)?, position, &kept, earlier).await?, (id, record), &kept)
+            .await?
+        {
             Effect::Same => Ok(()),
             Effect::LeftToChance => cannot_tell("chance decides the solutions"),
             Effect::Other => Err(self.refusal(&format!("{other_effect}. {SEND_AGAIN}"))),
@@ -337,7 +314,8 @@ impl Publication<'_> {
                 if_id: None,
             })
             .await?;
-        match self.try_on(self.reads.queries.closure_after(&name, None).await?, (id, record), kept).await? {
+        let input = self.with_outline(self.reads.queries.closure_after(&name, None).await?, kept).await?;
+        match self.try_on(input, (id, record), kept).await? {
             Effect::Same => Ok(()),
             _ => Err(self.refusal(&format!(
                 "its update {id} may have another effect without the batches that the draft has since withdrawn, such as {}. {SEND_AGAIN}. \
@@ -349,12 +327,11 @@ impl Publication<'_> {
 
     async fn try_on(
         &self,
-        reader: Arc<VersionReader>,
+        (reader, ref outline): (Arc<VersionReader>, Outline),
         (id, record): (&str, &Batch),
         KeptUpdate { request, circumstances, digests: before }: &KeptUpdate,
     ) -> Result<Effect, Problem> {
         let (Self { uploads, reads, caller, .. }, digests) = (self, &Digests::default());
-        let outline = &reads.queries.outline(reader.clone(), request.clone(), &caller.principal()).await?;
         let evaluation = &Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests };
         let changes = |reader| evaluation.chunks(reader).boxed();
         let [removes_the_same, adds_the_same] =

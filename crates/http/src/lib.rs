@@ -17,6 +17,7 @@ mod connection;
 mod console;
 mod datasets;
 mod draft_checks;
+mod draft_closures;
 mod drafts;
 mod gathering;
 mod guards;

@@ -16,7 +16,8 @@ use tessera_node::{Error, Node};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
-use crate::draft_checks::{Checked, has_many_updates};
+use crate::draft_checks::Checked;
+use crate::draft_closures::has_many_updates;
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem};
 
@@ -92,12 +93,18 @@ impl Publication<'_> {
             tries.catches_up |= draft.is_slow(QUICK);
             let was_run =
                 draft.base == catalog.latest().version && catalog.closure_of_draft(draft, None).is_some();
-            // Each try would make all the closures that they read again, so none would be any quicker.
-            let free_max = if !self.force && has_many_updates(draft) { 1 } else { FREE_TRIES_MAX };
+            let has_many = !self.force && has_many_updates(draft);
             drop(catalog);
             if let Some(version) = self.try_once(tries, may_publish).await? {
                 return Ok(version);
             }
+            let free_max = match has_many {
+                false => FREE_TRIES_MAX,
+                // By then their closures are made, and each try still has to evaluate them all.
+                true if self.can_keep_more(&self.node.consensus.local()) => FREE_TRIES_MAX / 2,
+                // Each try has to make some of those again, so none would be any quicker.
+                true => 1,
+            };
             let is_quick = started.elapsed() < QUICK;
             if tries.job.is_none() && ((is_quick && !was_run) || count >= free_max) {
                 // The live run may be a long one, and nothing is to be held up for that.

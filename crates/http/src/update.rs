@@ -158,6 +158,7 @@ impl Update<'_> {
         new.numbers_by_graph = !(outline.has_blank_data && uploads.was_saved_by_0_4(&new).await?);
         let circumstances = &Circumstances {
             numbers_by_graph: new.numbers_by_graph,
+            moves_to_new_nodes: uploads.copies_from_drafted_graph(&new),
             now_ms: now_ms(),
             only_graphs: self.failed_graphs.clone(),
             names_graphs: outline.deletes_everywhere && caller.is_confined(),

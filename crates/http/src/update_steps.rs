@@ -29,6 +29,8 @@ pub(crate) struct Circumstances {
     pub names_graphs: bool,
     #[serde(default)]
     pub numbers_by_graph: bool,
+    #[serde(default)]
+    pub moves_to_new_nodes: bool,
     pub idle_graph: Option<String>,
     /// The graphs of its dataset, if that has no closure, so that the one of all graphs stands in. A draft has no dataset.
     #[serde(skip)]
@@ -103,8 +105,9 @@ impl Evaluation<'_> {
     }
 
     async fn step(&self, number: usize, reader: Arc<VersionReader>) -> Result<Chunks, Error> {
-        let circumstances @ Circumstances { now_ms, names_graphs, numbers_by_graph, .. } =
-            self.circumstances.clone();
+        let circumstances @ Circumstances {
+            now_ms, names_graphs, numbers_by_graph, moves_to_new_nodes, ..
+        } = self.circumstances.clone();
         let (sender, scope) = (self.caller.principal(), Scope::of_batch(self.id));
         let now = UNIX_EPOCH + Duration::from_millis(now_ms);
         let (made, is_last) = (self.digests.made(), number + 1 == self.outline.steps);
@@ -113,6 +116,7 @@ impl Evaluation<'_> {
             scope,
             numbers_by_graph,
             has_all_graphs: reader.name.dataset.is_none(),
+            moves_to_new_nodes,
             now,
             made,
             is_last,

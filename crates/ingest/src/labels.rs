@@ -6,10 +6,13 @@
 //!
 //! The new structures of a release that waits in a draft are offered too, since either release may be published after the other.
 //! Their labels have a random part, so that no batch makes them again if that draft is discarded.
+//! The files that pass through a staging graph are no releases of each other. So none are offered in a graph that has been copied from,
+//! and the first `MOVE` from one leaves its nodes behind.
 //!
 //! A graph of a dataset keeps no node, since a new label would then tell the dataset's readers that a hidden graph speaks of it.
 //! Nor does a graph whose structures do not fit in memory.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -21,13 +24,15 @@ use tessera_catalog::{Batch, Catalog, Draft, DraftContents};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_query_error::Error as QueryError;
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, Structures, graph_iri};
+use tessera_rdf::{
+    Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, Structures, UNNAMED_GRAPH, graph_hash, graph_iri,
+};
 use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Uploads;
 use crate::content::{Held, Reservation};
 use crate::upload::UploadState;
+use crate::{NewBatch, Uploads};
 
 /// So much is read of the batches that wait. Their nodes matter only if a run publishes them before the replacement.
 const WAITING_TRIPLES_MAX: u64 = 5_000_000;
@@ -101,9 +106,13 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
     batches
 }
 
-/// The last replacement of `graph` in each other draft than that of the `view`. One whose draft may speak of its nodes counts only for its twin, `id`.
+/// The last replacement of `graph` in each other draft than that of the `view`. One whose nodes may get into another graph counts only for its twin, `id`.
 fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'a String, &'a Arc<Batch>)> {
     let iri = graph.map(|term| &term[1..term.len() - 1]);
+    let is_staging = LazyCell::new(|| {
+        let (hash, all) = (graph_hash(&graph_iri(graph)), view.batches.iter().chain(view.draft_batches()));
+        all.filter_map(|(_, it)| it.source.traces.transfer.as_ref()).any(|it| it.copied.contains(&hash))
+    });
     let last = view.drafts.values().filter_map(|draft| {
         let DraftContents { batches, withdrawn, .. } = draft.contents();
         let &(other, batch) = batches.iter().rfind(|(other, it)| {
@@ -111,7 +120,8 @@ fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'
                 && it.source.graph.as_ref().map(String::as_bytes) == iri
                 && !withdrawn.contains(other)
         })?;
-        let is_free = other == id || !batches.iter().any(|(_, it)| may_name_stored_nodes(it));
+        let is_free =
+            other == id || !(batches.iter().any(|(_, it)| may_name_stored_nodes(it)) || *is_staging);
         (is_free && !view.batches.contains_key(other) && !view.is_batch_lost(batch)).then_some((other, batch))
     });
     last.collect()
@@ -143,6 +153,19 @@ fn is_lasting(error: &Error, catalog: &Catalog) -> bool {
 }
 
 impl Uploads {
+    /// Whether an `update` copies from a graph that another draft replaces, perhaps with the same blank nodes.
+    pub fn copies_from_drafted_graph(&self, update: &NewBatch) -> bool {
+        let Some(transfer) = update.transfer.as_ref().filter(|it| !it.copied.is_empty()) else {
+            return false;
+        };
+        let (catalog, own) = (self.node.consensus.local(), update.draft.as_ref().map(|it| &it.name));
+        let others = catalog.listed_drafts().filter(|(name, _)| Some(*name) != own);
+        others.flat_map(|(_, draft)| draft.contents().batches).any(|(_, batch)| {
+            let graph = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+            batch.source.kind == BatchKind::Replace && transfer.copied.contains(&graph_hash(graph))
+        })
+    }
+
     /// The labels for what the replacement `id` of `graph` has `held`. They have yet to [catch up](Self::catch_up).
     pub(crate) async fn labels(&self, id: &str, state: &UploadState, held: Held) -> Result<Labels, Error> {
         let (graph, draft) = (state.content.graph.clone(), state.draft.clone());

@@ -109,7 +109,7 @@ impl<'a> Forerunners<'a> {
             _ => earlier.keys(View::Asserted, &[later.names(View::Asserted, vec![graph])?.one(graph)])?[0],
         };
         let paired = only_in(earlier, before, later)
-            .and_then(|gone| Ok(Relabelling::of_move(only_in(later, Some(graph), earlier)?, gone)));
+            .and_then(|gone| Ok(Relabelling::of_move(only_in(later, Some(graph), earlier)?, gone, false)));
         match paired {
             Err(Error::OverLimit(_)) => _ = place.insert(None),
             paired => {

@@ -51,6 +51,7 @@ pub use identity::IdentityHash;
 pub use imports::{Imports, imports_in};
 pub use interner::Interner;
 pub use lines::LineEncoder;
+pub use numbering::Numbering;
 pub use opening::Opening;
 pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};

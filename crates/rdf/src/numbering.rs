@@ -13,13 +13,13 @@ const SERIES_MAX: usize = 1 << 16;
 
 /// The numbers that a file has used.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Numbering {
+pub struct Numbering {
     /// By series. That of the triples that name no graph is 0.
     counts: BTreeMap<u64, usize>,
     /// Whether every series that is to come is among those already.
     is_closed: bool,
     /// Up to release 0.4, all graphs had the series 0.
-    pub has_one_series: bool,
+    pub(crate) has_one_series: bool,
 }
 
 impl Numbering {

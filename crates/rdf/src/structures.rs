@@ -120,7 +120,7 @@ pub struct Relabelling {
     kept: Vec<Option<u32>>,
     /// What the labels of the other nodes have before their numbers.
     pub mark: String,
-    /// In a move, the new nodes that have no partner only because that is withheld.
+    /// In a move, the nodes that have no partner, and yet must not stay as they are.
     renamed: HashSet<u32>,
 }
 
@@ -129,12 +129,15 @@ impl Relabelling {
     pub fn new(chunks: &[Chunk], stored: Structures) -> Self {
         let mut new = Structures::default();
         chunks.iter().flat_map(Chunk::added_with_blank_nodes).for_each(|(_, triple)| new.add(triple));
-        Self::between(new, stored)
+        let shapes = if stored.triples.is_empty() { Shapes::default() } else { new.shapes() };
+        Self::between((new, shapes), stored)
     }
 
     /// For a release that is stored already, and is `moved` over the other. Its withheld structures keep their own nodes.
-    pub fn of_move(moved: Structures, stored: Structures) -> Self {
-        let mut this = Self::between(moved, stored);
+    /// So do those that the other lacks, unless they are to move `to_new_nodes`.
+    pub fn of_move(mut moved: Structures, stored: Structures, to_new_nodes: bool) -> Self {
+        let shapes = moved.shapes();
+        let mut this = Self::between((moved, shapes), stored);
         let (moved, Shapes { structures, nodes }) = &mut this.new;
         structures.retain(|(_, range)| nodes[range.clone()].iter().all(|&node| moved.is_free(node as usize)));
         this.pair();
@@ -142,8 +145,12 @@ impl Relabelling {
         let withheld =
             shapes.iter().filter(|(_, nodes)| !nodes.iter().all(|&node| stored.is_free(node as usize)));
         let withheld: HashSet<u64> = withheld.map(|(shape, _)| shape).collect();
-        let twins =
-            this.new.1.iter().filter(|(shape, _)| withheld.contains(shape)).flat_map(|(_, nodes)| nodes);
+        let twins = this
+            .new
+            .1
+            .iter()
+            .filter(|(shape, _)| to_new_nodes || withheld.contains(shape))
+            .flat_map(|(_, nodes)| nodes);
         this.renamed = twins.copied().filter(|&node| this.kept[node as usize].is_none()).collect();
         this
     }
@@ -156,14 +163,13 @@ impl Relabelling {
         self.partner(term).map(<[u8]>::to_vec).or_else(|| self.renamed.contains(&node).then(new))
     }
 
-    fn between(mut new: Structures, mut stored: Structures) -> Self {
+    fn between(new: (Structures, Shapes), mut stored: Structures) -> Self {
         let of_stored = stored.shapes();
-        let of_new = if of_stored.nodes.is_empty() { Shapes::default() } else { new.shapes() };
         Self {
-            kept: vec![None; new.nodes().len()],
+            kept: vec![None; new.0.nodes().len()],
             mark: String::new(),
             renamed: HashSet::new(),
-            new: (new, of_new),
+            new,
             stored: (stored, of_stored),
         }
     }

@@ -34,7 +34,8 @@ pub use self::{
     batches::{Asker, Batches, Prospect, Ranking},
     explain::ProofFormat,
     queries::{
-        Chunks, Digests, Principal, Queries, QueryOutput, QueryRequest, Running, UpdateRequest, unpack_shapes,
+        Chunks, Digests, EarlierClosure, Principal, Queries, QueryOutput, QueryRequest, Running,
+        UpdateRequest, unpack_shapes,
     },
     stream::Output,
     validation::Failing,

@@ -8,8 +8,13 @@ use std::sync::Arc;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_api::{DraftIds, Link};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, ToDraft};
+use crate::edition::renewed;
+use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, ToDraft, Version};
+
+/// No job has an id from here on.
+const FIRST_MADE_UP_LINK: u64 = 1 << 62;
 
 /// One change of a draft, as a history file has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +164,44 @@ impl Catalog {
         {
             let job = record.labels.first().map(|label| label.id.job.0);
             record.link = job.filter(|id| !self.has_had_in_drafts(*id)).map(|id| Link { id, after: 0 });
+        }
+    }
+
+    /// The same for a withdrawal or rules. Those have no upload, and show that they are lost only if their draft was published without them.
+    pub fn link_unpublished(&self, record: &mut DraftRecord) {
+        if record.link.is_none() && self.was_published_without(record) == Some(true) {
+            let id = FIRST_MADE_UP_LINK
+                + xxh3_64_with_seed(&record.id.to_le_bytes(), record.position as u64) % FIRST_MADE_UP_LINK;
+            record.link = Some(Link { id, after: 0 });
+        }
+    }
+
+    /// `None` if the records that are open do not tell.
+    fn was_published_without(&self, record: &DraftRecord) -> Option<bool> {
+        let from_draft = |it: &&Arc<Version>| it.draft.as_ref().is_some_and(|draft| draft.id == record.id);
+        let mut versions = self.main.versions.values().rev();
+        match &*record.change {
+            DraftChange::Batch { .. } => None,
+            DraftChange::Withdrawal(id) => {
+                let (version, batch) = (versions.find(from_draft)?, self.batches.get(id)?);
+                // The draft may have withdrawn its own twin of the batch.
+                let is_it = |other: &String| {
+                    other == id || Batch::first_id(other).is_some_and(|it| id.starts_with(it))
+                };
+                Some(
+                    batch.withdrawn.is_none()
+                        && batch.purged.is_none()
+                        && !version.withdrawn.iter().any(is_it),
+                )
+            }
+            DraftChange::Rules(rules) => {
+                let (version, before) = (versions.find(from_draft)?, versions.next()?);
+                // A version may have taken over the date of the one before. Any other date is no later than its change of rules.
+                let date = version.published_ms.filter(|date| Some(*date) > before.published_ms)?;
+                let are_overruled =
+                    self.changes().filter_map(Event::change_of_rules).any(|it| it.number >= date);
+                Some(!are_overruled && renewed(rules) != renewed(self.rules_of(version)))
+            }
         }
     }
 

@@ -145,7 +145,7 @@ impl Catalog {
             }
         }
         let mut merge = Merge::new(self, sides);
-        merge.end_drafts();
+        merge.end_drafts(old);
         missing.extend(merge.take_purged(old));
         merge.add_all(old, given_up);
         merge.finish();
@@ -180,9 +180,10 @@ impl<'a> Merge<'a> {
     }
 
     /// Takes out the changes that a lost history has published or discarded.
-    fn end_drafts(&mut self) {
+    fn end_drafts(&mut self, old: &History) {
         let Some(sides) = &self.sides else { return };
         self.drafts.retain_mut(|planned| {
+            let was_published = planned.take_out_published(self.catalog, old, self.first_lost_version);
             let has_ended = |link| sides.iter().any(|ids| ids.has_ended(planned.id, link));
             let awaited = &self.catalog.restore.as_ref().expect("a restore has begun").awaited;
             planned.changes.retain(|PlannedChange { link, change, .. }| {
@@ -196,7 +197,7 @@ impl<'a> Merge<'a> {
                 let of_upload = batch.chunks.first().map(|chunk| Link { id: chunk.file.job.0, after: 0 });
                 !is_repeat && !has_ended(link.or(of_upload))
             });
-            let is_over = has_ended(None);
+            let is_over = was_published || has_ended(None);
             if is_over {
                 planned.id = self.catalog.new_job_id().0;
             }

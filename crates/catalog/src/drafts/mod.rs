@@ -6,6 +6,7 @@
 
 mod catching_up;
 mod history;
+mod lost_publications;
 mod merging;
 mod parts;
 mod previews;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::third_release::{answers, assert_answers, last_closure, old, put, start, unpacked_from};
 use crate::{TESSERA, get, refused};
@@ -247,4 +247,58 @@ fn its_drafts_undo_no_later_live_change() {
             }
         }
     }
+}
+
+fn open_drafts(cluster: &Cluster) -> Vec<String> {
+    let drafts = get(cluster, "/drafts");
+    drafts.as_array().unwrap().iter().map(|it| it["draft"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn a_withdrawal_or_rules_that_its_drafts_were_published_without_raise_the_alarm_and_come_back() {
+    let mut cluster = unpacked_from("0.4", "forked", 3);
+    cluster.set_seeds(2);
+    (0..2).for_each(|node| cluster.start_node(node, &[]));
+    cluster.tessera(&["draft", "publish", "rules"]);
+    cluster.start_node(2, &[]);
+    wait_until("the alarm is raised", || cluster.get(0, "/status").text.contains("change 2 of draft"));
+    let place = old(&cluster, "salvaged");
+    let mut salvage = cluster.command(&["salvage", "--to", &place]);
+    assert!(salvage.args((0..3).map(|node| cluster.data(node))).status().unwrap().success());
+    cluster.tessera(&["restore", &place, "--last-seen", "20"]);
+    let drafts = open_drafts(&cluster);
+    assert_eq!(drafts.len(), 2);
+    for draft in drafts {
+        assert_eq!(get(&cluster, &format!("/drafts/{draft}"))["changes"].as_array().unwrap().len(), 1);
+        cluster.tessera(&["draft", "publish", &draft]);
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    start(&mut cluster);
+    assert!(!cluster.tessera(&["export"]).contains("mistake"));
+    assert_eq!(get(&cluster, "/versions/latest")["rules"], serde_json::json!(["rdfs"]));
+}
+
+#[test]
+fn a_lost_publication_from_its_archive_ends_the_draft() {
+    let mut cluster = unpacked_from("0.4", "behind", 1);
+    cluster.start_all();
+    // The alarm may come before its answer.
+    let mut moving = cluster.command(&["admin", "archive", &old(&cluster, "archive")]).spawn().unwrap();
+    crate::archive_faults::wait_for_refusal(&cluster, "tessera restore");
+    moving.kill().and_then(|()| moving.wait()).unwrap();
+    cluster.tessera(&["restore", &old(&cluster, "archive"), "--last-seen", "20"]);
+    assert_eq!(open_drafts(&cluster), ["stale"]);
+    let export = cluster.tessera(&["export"]);
+    assert!(export.contains("/s9>") && !export.contains("mistake"));
+    assert_eq!(get(&cluster, "/versions/latest")["rules"][1], "consistency");
+}
+
+#[test]
+fn its_draft_does_not_undo_a_return_to_the_rules_that_it_began_with() {
+    let mut cluster = unpacked_from("0.4", "behind", 1);
+    cluster.start_all();
+    cluster.tessera(&["admin", "archive", "--off"]);
+    refused(&cluster, &["draft", "publish", "stale"], 2, "its rules");
+    cluster.tessera(&["admin", "rules", "owl-rl", "consistency", "--draft", "stale"]);
+    cluster.tessera(&["draft", "publish", "stale"]);
 }

@@ -10,6 +10,7 @@ import shutil
 import sys
 import tarfile
 import tempfile
+import time
 from importlib import import_module
 from pathlib import Path
 from typing import Any
@@ -141,6 +142,50 @@ def tidying(cluster: Any) -> None:
     cluster.run("update", "--draft", "notes", notes)
 
 
+def lose(cluster: Any, nodes: list[int], commands: list[str]) -> None:
+    """Stops the cluster after the `commands`, and gives these `nodes` their disks from before."""
+    stop(cluster)
+    for node in nodes:
+        cluster.copy(node, f"old-{node}")
+    cluster.start(range(len(cluster.addresses)))
+    for command in commands:
+        cluster.run(*command.split())
+    time.sleep(10)
+    stop(cluster)
+    for node in nodes:
+        shutil.rmtree(cluster.data(node))
+        (cluster.folder / f"old-{node}").rename(cluster.data(node))
+
+
+def forked(cluster: Any) -> None:
+    """Only node 2 has the last change of two drafts. The others have gone on without it, and published one of those."""
+    cluster.run("init", "--nodes", "3")
+    for name in ["mistake", "slip"]:
+        cluster.update(name, f"INSERT DATA {{ :{name} :p 1 }}")
+    cluster.run("withdraw", "--draft", "tidy", "slip")
+    cluster.ingest("late.ttl", "--draft", "rules")
+    lose(cluster, [0, 1], ["withdraw --draft tidy mistake", "admin rules rdfs --draft rules"])
+    cluster.start([0, 1])
+    third.wait_until(lambda: all("more of the voters" in cluster.get("/readyz", node)[1] for node in [0, 1]))
+    time.sleep(5)
+    cluster.run("admin", "recover", "--accept-data-loss")
+    cluster.run("admin", "copies", "--batch", "2")
+    cluster.run("draft", "publish", "tidy")
+
+
+def behind(cluster: Any) -> None:
+    """Only the `archive` has the publication of `night`. The rules of `stale` were to replace some that have gone."""
+    cluster.run("init", "--nodes", "1", "--rules", "rdfs")
+    cluster.run("admin", "archive", str(cluster.folder / "archive"))
+    cluster.update("mistake", "INSERT DATA { :mistake :p 1 }")
+    cluster.ingest("schema.ttl", "--draft", "stale")
+    for rules in ["owl-rl", "owl-rl consistency --draft stale", "rdfs", "rdfs consistency --draft night"]:
+        cluster.run("admin", "rules", *rules.split())
+    cluster.ingest("late.ttl", "--draft", "night")
+    cluster.run("withdraw", "--draft", "night", "mistake")
+    lose(cluster, [0], ["draft publish night"])
+
+
 def main() -> None:
     os.environ["TESSERA_VOLUME_RECORDS"] = "3"
     with tempfile.TemporaryDirectory() as scratch:
@@ -153,6 +198,8 @@ def main() -> None:
             (cliques, 1, FOURTH_RELEASE),
             (overlong, 1, FOURTH_RELEASE),
             (tidying, 1, FOURTH_RELEASE),
+            (forked, 3, FOURTH_RELEASE),
+            (behind, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
             third.BINARY = binary

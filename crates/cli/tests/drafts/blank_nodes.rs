@@ -153,3 +153,55 @@ fn a_staging_graph_with_a_new_name_each_night_changes_a_node_only_once() {
     site.ok("run", "");
     assert_eq!(site.select("", "?x a :Sample").split(' ').count(), 4);
 }
+
+#[test]
+fn nor_do_labels_count_the_operations_or_the_solutions_of_other_graphs() {
+    let labels = |hidden: usize| {
+        let site = Site::start(1);
+        let cases = format!("VALUES ?c {{ {} }}", ":Case ".repeat(hidden));
+        let recall = format!("INSERT {{ GRAPH :hidden {{ _:b a ?c }} }} WHERE {{ {cases} }};");
+        let either = format!("WHERE {{ {{ {cases} }} UNION {{ VALUES (?g ?sum) {{ (:study :Sum) }} }} }}");
+        let updates = [
+            format!("{recall} INSERT DATA {{ GRAPH :study {{ _:b a :Sum }} }}"),
+            format!("{} INSERT {{ GRAPH :study {{ _:b a :Sum }} }} WHERE {{}}", recall.repeat(hidden)),
+            format!(
+                "{} INSERT DATA {{ [] a :Sum }}; INSERT {{ [] a :Sum }} WHERE {{}}",
+                recall.repeat(hidden)
+            ),
+            format!("INSERT {{ GRAPH :hidden {{ [] a ?c }} GRAPH :study {{ [] a ?sum }} }} {either}"),
+            format!("INSERT {{ GRAPH ?g {{ [] a ?c }} }} {either}; INSERT DATA {{ [] a :Sum }}"),
+        ];
+        Vec::from_iter(updates.iter().enumerate().map(|(id, update)| {
+            site.update(&format!("--id delivery-{id}"), &format!("DROP ALL; {update}"));
+            assert_eq!(site.select("", "?x a :Case, :Sum"), "");
+            site.select("", "?x a :Sum")
+        }))
+    };
+    let few = labels(1);
+    assert_eq!(Vec::from_iter(few.iter().map(|it| it.matches("_:").count())), [1, 1, 2, 1, 1]);
+    assert_eq!(few, labels(3));
+}
+
+#[test]
+fn jobs_that_share_a_staging_graph_are_all_published_with_nodes_of_their_own() {
+    let site = Site::start(1);
+    let nights = [
+        ("one", "--draft drugs", "MOVE :one TO :{}"),
+        ("one", "--draft drugs", "ADD :one TO :{}"),
+        ("one", "--draft drugs", "COPY :one TO :{}"),
+        ("other", "", "MOVE :other TO :{}"),
+        ("other", "", "COPY :other TO :{}"),
+    ];
+    for (night, (staging, first, update)) in (1..).zip(nights) {
+        let jobs = [("drugs", first), ("genes", "--draft genes")];
+        for (name, draft) in jobs.into_iter().rev() {
+            let file = site.file("job.ttl", &format!(":{name} :night {night} . [] a :Sample ."));
+            site.ok(&format!("ingest --replace --graph x:{staging} {draft}"), &file);
+        }
+        for (name, draft) in jobs {
+            site.update(draft, &update.replace("{}", &format!("{name}{night}")));
+        }
+        jobs.iter().filter(|it| !it.1.is_empty()).for_each(|(name, _)| _ = site.ok("draft publish", name));
+        assert_eq!(site.select("", "?x a :Sample").split(' ').count(), 2 * night);
+    }
+}

@@ -20,7 +20,7 @@ impl Site {
 
 #[test]
 fn the_last_try_of_a_draft_with_updates_or_datasets_costs_what_the_live_changes_do() {
-    for has_updates in [true, false] {
+    for (has_updates, edits) in [(true, 0), (true, 22), (false, 0)] {
         let mut site = Site(Cluster::stopped(TESSERA, 4));
         let stops = Vec::from_iter((1..=TRIES).map(|it| format!("draft-before-publication=stop@{it}")));
         (0..PUBLISHER).for_each(|node| site.start_node(node, &[]));
@@ -38,6 +38,12 @@ fn the_last_try_of_a_draft_with_updates_or_datasets_costs_what_the_live_changes_
                 false => format!("INSERT DATA {{ GRAPH :lab {{ :{part}0 a :Tube }} }}"),
             };
             site.update("--draft night --no-wait", &update);
+            for n in 1..=edits {
+                let edit = format!(
+                    "WITH :lab DELETE {{ :{part}{n} :is ?n }} INSERT {{ :{part}{n} :was ?n }} WHERE {{ :{part}{n} :is ?n }}"
+                );
+                site.update("--draft night --no-wait", &edit);
+            }
         }
         let mut command = site.command(&["draft", "publish", "night", "--url", &site.url(PUBLISHER, "")]);
         let publisher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -57,7 +63,7 @@ fn the_last_try_of_a_draft_with_updates_or_datasets_costs_what_the_live_changes_
         let ended = publisher.wait_with_output().unwrap();
         assert!(ended.status.success(), "{ended:?}");
         stored += site.facts_stored_since(last_run);
-        assert!((1..100).contains(&stored), "{stored} facts, with updates: {has_updates}");
+        assert!((1..100).contains(&stored), "{stored} facts, with updates: {has_updates}, and {edits} edits");
         let options = if has_updates { "" } else { "--dataset lab" };
         assert_eq!(site.select(options, "?x a :Thing"), "a0 b0 c0 live1 live2");
         assert_eq!(site.lines(&format!("diff {options}")).len(), 3 * 3402);
@@ -118,4 +124,20 @@ fn a_cancelled_publication_is_not_asked_to_come_back_while_a_node_is_down() {
         site.ok("run --cancel --draft edit", "");
         assert!(publisher.join().unwrap().contains("cancelled"));
     });
+}
+
+#[test]
+fn each_of_very_many_updates_is_still_tried_after_the_changes_that_reach_it() {
+    let site = Site::start(1);
+    site.update("", "INSERT DATA { :Tube rdfs:subClassOf :Thing . :rack :holds :t1 }");
+    let edit = |text: &str| site.update("--draft night --no-wait", text);
+    (0..64)
+        .for_each(|n| _ = edit(&format!("INSERT {{ ?tube :checked {n} }} WHERE {{ :rack :holds ?tube }}")));
+    edit("INSERT DATA { :t2 a :Tube . :t3 a :Vial }");
+    edit("INSERT { ?thing :counted true } WHERE { ?thing a :Thing }");
+    site.update("--id vials", "INSERT DATA { :Vial rdfs:subClassOf :Thing }");
+    assert!(site.fails("draft publish night", "").contains("another effect"));
+    site.ok("withdraw vials", "");
+    site.ok("draft publish night", "");
+    assert_eq!(site.select("", "?x :counted true"), "t2");
 }

@@ -62,6 +62,8 @@ fn a_backup_refills_a_batch_in_every_draft_that_has_it() {
     }
     site.ok("backup", &site.path("backup"));
     site.lose_batch("lab", "only-in-the-chunk");
+    let advice = site.status(0)["lost_batches"]["ways_out"].to_string();
+    assert!(site.draft_names().iter().all(|name| advice.contains(&format!("lab, add `--draft {name}`"))));
     site.ok("restore", &site.path("backup"));
     assert!(site.status(0)["lost_batches"].is_null());
 }

@@ -217,13 +217,16 @@ impl HistoryFile {
         let is_foreign = |it: &Record| it.at.0.cluster != replica.epoch.cluster;
         self.is_in_doubt |= earlier.iter().any(is_foreign);
         self.foreign.extend(earlier.extract_if(.., |it| is_foreign(it)));
+        let draft_ids = last_draft_ids(&earlier);
         for record in &mut earlier {
             if let Item::Draft(record) = &mut record.item {
                 replica.catalog.link_older(record);
+                if !draft_ids.values().any(|(_, ids)| ids.has_ended(record.id, None)) {
+                    replica.catalog.link_unpublished(record);
+                }
             }
         }
         earlier.retain(|it| !(self.is_in_doubt && matches!(it.item, Item::Ended(_))));
-        let draft_ids = last_draft_ids(&earlier);
         let is_outdated = |it: &Record| matches!(it.item, Item::Drafts(_)) && it.at < draft_ids[&it.at.0].0;
         earlier.retain(|it| !is_outdated(it) && !it.item.is_in(&replica.catalog));
         let has_ended = |record: &Record| matches!(&record.item, Item::Draft(it) if draft_ids.values().any(|(_, ids)| ids.has_ended(it.id, it.link)));

@@ -9,7 +9,7 @@ use oxrdf::{Literal, Variable};
 use oxsdatatypes::{DateTime, DayTimeDuration};
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::{GraphNamePattern, QuadPattern, TermPattern};
-use tessera_rdf::Scope;
+use tessera_rdf::{Numbering, Scope};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::algebra::{Subtree, operands_mut};
@@ -156,7 +156,7 @@ impl Deciding {
         self.0.iter().try_fold(1, |hash, (variable, is_drawn)| {
             let value =
                 solution(variable).map(|it| if *is_drawn { b"?".into() } else { it }).unwrap_or_default();
-            match made.0.get(&xxh3_64_with_seed(&value, 0)) {
+            match made.origins.get(&xxh3_64_with_seed(&value, 0)) {
                 Some(origin) => Some(xxh3_64_with_seed(&origin.to_le_bytes(), hash)),
                 None => (!scope.has(&value)).then(|| xxh3_64_with_seed(&value, hash)),
             }
@@ -169,16 +169,20 @@ impl Deciding {
     }
 }
 
-/// The new blank nodes and the values of chance of an update's earlier steps. A later step's digest has, in the place of each, the solution
-/// that it was made for. All are hashes.
+/// The new blank nodes and the values of chance of an update's earlier steps.
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Made(HashMap<u64, u64>);
+pub struct Made {
+    /// A later step's digest has, in the place of each, the solution that it was made for. All are hashes.
+    origins: HashMap<u64, u64>,
+    pub(super) numbering: Numbering,
+}
 
 impl Made {
     const TERMS_MAX: usize = 100_000;
 
     pub(super) fn note(&mut self, solution: u64, terms: impl Iterator<Item = Vec<u8>>) {
-        let terms = terms.take(Self::TERMS_MAX - self.0.len()).zip(0..);
-        self.0.extend(terms.map(|(term, nth)| (xxh3_64_with_seed(&term, 0), solution.wrapping_add(nth))));
+        let terms = terms.take(Self::TERMS_MAX - self.origins.len()).zip(0..);
+        self.origins
+            .extend(terms.map(|(term, nth)| (xxh3_64_with_seed(&term, 0), solution.wrapping_add(nth))));
     }
 }

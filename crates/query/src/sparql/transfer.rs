@@ -82,10 +82,11 @@ pub(super) fn has_source(statement: &UpdateStatement, closure: &Closure) -> Resu
 /// The blank nodes of its target that a `MOVE` keeps, as a replacement would. The `closure` must have all graphs.
 ///
 /// Only structures that no other graph has a node of are paired, so the outcome is the standard's but for labels. That only spares changes,
-/// so none is paired if they do not fit in `memory_bytes`.
+/// so none is paired if they do not fit in `memory_bytes`. The rest of those keep the source's nodes, unless it moves them `to_new_nodes`.
 pub(super) fn nodes_to_keep(
     statement: &UpdateStatement,
     closure: &Closure,
+    to_new_nodes: bool,
     memory_bytes: usize,
 ) -> Result<Option<Relabelling>> {
     let [_, Operation::DeleteInsert { insert, .. }, Operation::DeleteInsert { delete, .. }] =
@@ -107,6 +108,7 @@ pub(super) fn nodes_to_keep(
             read => read.map(|()| (!structures.nodes().is_empty()).then_some(structures)),
         }
     };
-    let Some(stored) = structures_of([&target, &source])? else { return Ok(None) };
-    Ok(structures_of([&source, &target])?.map(|moved| Relabelling::of_move(moved, stored)))
+    let stored = structures_of([&target, &source])?.or_else(|| to_new_nodes.then(Structures::default));
+    let Some(stored) = stored else { return Ok(None) };
+    Ok(structures_of([&source, &target])?.map(|moved| Relabelling::of_move(moved, stored, to_new_nodes)))
 }

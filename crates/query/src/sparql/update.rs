@@ -77,6 +77,8 @@ pub struct Step {
     pub numbers_by_graph: bool,
     /// Whether the closure is that of all graphs, and not that of a dataset.
     pub has_all_graphs: bool,
+    /// Whether a `MOVE` leaves the blank nodes of its source behind, because a release in another draft may have them too.
+    pub moves_to_new_nodes: bool,
     /// What `NOW()` gives.
     pub now: SystemTime,
     /// What the earlier steps have made.
@@ -163,8 +165,11 @@ impl Update<'_> {
             made: (!setting.is_last).then(|| setting.made.clone()),
             digest: Some(0),
             deletes_only_unnamed: self.deletes_only_unnamed,
-            step: if step == 0 { String::new() } else { format!("s{step}x") },
-            blank_nodes: Default::default(),
+            numbering: if setting.numbers_by_graph {
+                setting.made.numbering.clone()
+            } else {
+                Default::default()
+            },
             hex_labels: hex_labels(self.text),
             kept: None,
             chunk: ChunkBuilder::default(),
@@ -185,13 +190,18 @@ impl Update<'_> {
             batch.kept = None;
             batch.digest.take_if(|_| statement.copies);
             if statement.copies && has_all_graphs {
-                batch.kept = nodes_to_keep(&statement, closure, limits.memory_bytes / 2)?;
+                batch.kept =
+                    nodes_to_keep(&statement, closure, setting.moves_to_new_nodes, limits.memory_bytes / 2)?;
             }
             for operation in statement.operations {
                 batch.apply(operation, self.view, given.as_ref(), statement.base_iri.clone())?;
             }
         }
-        batch.flush().map(|()| (batch.digest, batch.made.unwrap_or_default()))
+        batch.flush()?;
+        if let Some(made) = &mut batch.made {
+            made.numbering = batch.numbering;
+        }
+        Ok((batch.digest, batch.made.unwrap_or_default()))
     }
 
     fn parse(self) -> Result<Vec<UpdateStatement>> {

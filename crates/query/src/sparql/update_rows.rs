@@ -8,8 +8,9 @@ use oxrdf::{BlankNode, Term};
 use spargebra::GraphUpdateOperation as Operation;
 use spargebra::algebra::{GraphTarget, QueryDataset};
 use spargebra::term::{GraphNamePattern, GroundQuad, NamedNodePattern, Quad, QuadPattern, TermPattern};
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, check_terms, to_text};
-use xxhash_rust::xxh3::xxh3_64;
+use tessera_rdf::{
+    Action, Chunk, ChunkBuilder, IdentityHash, Kind, Numbering, Relabelling, Scope, check_terms, to_text,
+};
 
 use super::Step;
 use super::budget::Budget;
@@ -34,9 +35,35 @@ pub(super) fn hex_labels(text: &str) -> HashSet<&str> {
 }
 
 /// The batch's own node for one that a query has made, with `BNODE`.
-fn node_of_query(scope: &Scope, step: &str, term: &[u8]) -> Option<Vec<u8>> {
+fn node_of_query(scope: &Scope, term: &[u8]) -> Option<Vec<u8>> {
     let label = term.strip_prefix(b"_:").filter(|label| !Scope::is_stored_label(label))?;
-    Some(scope.label(&[step.as_bytes(), b"q", label].concat()))
+    Some(scope.label(&[b"q", label].concat()))
+}
+
+fn blank_nodes(quad: &QuadPattern) -> impl Iterator<Item = &BlankNode> {
+    [&quad.subject, &quad.object].into_iter().filter_map(|place| match place {
+        TermPattern::BlankNode(node) => Some(node),
+        _ => None,
+    })
+}
+
+/// The quads that an operation adds or deletes.
+struct Template<'t> {
+    quads: &'t [QuadPattern],
+    /// For each blank node its graph, unless it has several. `None` for data, which no `WHERE` repeats.
+    sole_graphs: Option<HashMap<&'t BlankNode, Option<&'t GraphNamePattern>>>,
+}
+
+impl<'t> Template<'t> {
+    fn for_solutions(quads: &'t [QuadPattern]) -> Self {
+        let mut graphs = HashMap::new();
+        for quad @ QuadPattern { graph_name, .. } in quads {
+            for node in blank_nodes(quad) {
+                graphs.entry(node).or_insert(Some(graph_name)).take_if(|it| *it != graph_name);
+            }
+        }
+        Self { quads, sole_graphs: Some(graphs) }
+    }
 }
 
 /// A batch in the making.
@@ -48,10 +75,8 @@ pub(super) struct BatchBuilder<'a> {
     pub made: Option<Made>,
     pub digest: Option<u64>,
     pub deletes_only_unnamed: bool,
-    /// Sets the labels of this step's blank nodes apart.
-    pub step: String,
-    /// How many have been made in each series. Numbering them makes a repeated request give the same content.
-    pub blank_nodes: HashMap<Option<u64>, u64>,
+    /// Numbering the new blank nodes makes a repeated request give the same content.
+    pub numbering: Numbering,
     /// The [`hex_labels`] of the update.
     pub hex_labels: HashSet<&'a str>,
     /// During a `MOVE`, the nodes of its target that are added in the place of its source's.
@@ -106,7 +131,7 @@ impl BatchBuilder<'_> {
             graph_name: quad.graph_name.into(),
         }));
         let mut chunk = take(&mut self.chunk);
-        self.instantiate(action, &template, &|_| None, &mut chunk)?;
+        self.instantiate(action, &Template { quads: &template, sole_graphs: None }, &|_| None, &mut chunk)?;
         self.chunk = chunk;
         self.flush_if_full()
     }
@@ -122,10 +147,8 @@ impl BatchBuilder<'_> {
         let program = compile(query, self.closure, view, dataset, self.budget, Purpose::Run)?;
         let QueryForm::Select(columns) = &program.output else { unreachable!("the query is a SELECT") };
         let columns = HashMap::<_, _>::from_iter(columns.iter().map(|(name, variable)| (name, *variable)));
-        let makes_nodes = insert
-            .iter()
-            .flat_map(|it| [&it.subject, &it.object])
-            .any(|it| matches!(it, TermPattern::BlankNode(_)));
+        let makes_nodes = insert.iter().flat_map(blank_nodes).next().is_some();
+        let [delete, insert] = &[delete, insert].map(Template::for_solutions);
         // All deletions come before all additions, so beside deletions the additions have to wait.
         let (mut additions, mut waiting, mut held) =
             (ChunkBuilder::default(), Vec::new(), self.budget.hold(0)?);
@@ -145,13 +168,12 @@ impl BatchBuilder<'_> {
                 self.budget.tick()?;
                 let nodes = self.instantiate(Action::Add, insert, &solution, &mut additions)?;
                 if let Some(((made, hash), deciding)) = self.made.as_mut().zip(hash).zip(deciding) {
-                    let (scope, step) = (self.scope, &*self.step);
                     let drawn = deciding
                         .drawn(&solution)
-                        .map(|text| node_of_query(scope, step, &text).unwrap_or(text));
+                        .map(|text| node_of_query(self.scope, &text).unwrap_or(text));
                     made.note(hash, drawn.chain(nodes.into_values()));
                 }
-                if additions.bytes() >= CHUNK_BYTES && delete.is_empty() {
+                if additions.bytes() >= CHUNK_BYTES && delete.quads.is_empty() {
                     (self.take)(take(&mut additions).finish())?;
                 } else if additions.bytes() >= CHUNK_BYTES {
                     held.grow(additions.bytes())?;
@@ -165,54 +187,52 @@ impl BatchBuilder<'_> {
         waiting.into_iter().try_for_each(&mut self.take)
     }
 
-    /// The new nodes that `template` makes of `solution`. So that no label tells of a graph that its reader cannot see, there is a *series* of
-    /// numbers for each label in the text, and for the unlabelled nodes of each graph.
-    fn new_nodes<'t>(&mut self, template: &'t [QuadPattern], solution: Solution) -> NewNodes<'t> {
-        let mut sole_graphs = IndexMap::new();
-        for QuadPattern { subject, object, graph_name, .. } in template {
-            for place in [subject, object] {
-                if let TermPattern::BlankNode(node) = place {
-                    sole_graphs.entry(node).or_insert(Some(graph_name)).take_if(|it| *it != graph_name);
-                }
-            }
-        }
-        let label = |(node, graph): (&'t BlankNode, Option<&GraphNamePattern>)| {
-            let is_labelled = node.as_ref().unique_id().is_none() || self.hex_labels.contains(node.as_str());
-            let written = if is_labelled { node.as_str().as_bytes() } else { b"" };
-            let graph = match graph {
-                Some(GraphNamePattern::Variable(variable)) => solution(variable),
-                Some(GraphNamePattern::NamedNode(iri)) if !is_labelled => Some(to_text(iri)),
-                _ => None,
-            };
-            let name = [written, &graph.unwrap_or_default()].concat();
-            let series = (self.setting.numbers_by_graph && !name.is_empty()).then(|| xxh3_64(&name));
-            let number = self.blank_nodes.entry(series).and_modify(|it| *it += 1).or_insert(1);
-            let series = series.map(|it| format!("g{it:x}n")).unwrap_or_default();
-            (node, self.scope.label(format!("{}{series}{number}", self.step).as_bytes()))
+    /// The text for a `node` of `template` that is first put into `graph`. It must not tell of a graph that its reader cannot see.
+    /// So each graph has its own numbers, and only a node that may be in several goes by its label.
+    fn new_node(&mut self, node: &BlankNode, graph: Option<&[u8]>, template: &Template) -> Vec<u8> {
+        let step = self.setting.number;
+        let mut number_in = |series: Option<&[u8]>| match self.numbering.take(series, 1) {
+            (0, number) => (number + 1).to_string(),
+            (series, number) => format!("g{series:x}n{}", number + 1),
         };
-        sole_graphs.into_iter().map(label).collect()
+        let is_labelled = node.as_ref().unique_id().is_none() || self.hex_labels.contains(node.as_str());
+        let label = match &template.sole_graphs {
+            _ if !self.setting.numbers_by_graph && step == 0 => number_in(None),
+            _ if !self.setting.numbers_by_graph => format!("s{step}x{}", number_in(None)),
+            // No other data of the request may have that label.
+            None if is_labelled => format!("d{:x}", IdentityHash::of(&[node.as_str().as_bytes()])),
+            Some(graphs) if graphs[&node].is_none() => number_in(Some(format!("{step}{node}").as_bytes())),
+            _ => number_in(graph),
+        };
+        self.scope.label(label.as_bytes())
     }
 
     /// Puts in `chunk` the quads that `template` makes of `solution`, but for those with a term missing or in the wrong place.
     fn instantiate<'t>(
         &mut self,
         action: Action,
-        template: &'t [QuadPattern],
+        template: &Template<'t>,
         solution: Solution,
         chunk: &mut ChunkBuilder,
     ) -> Result<NewNodes<'t>> {
-        let nodes = self.new_nodes(template, solution);
-        let kept = self.kept.as_ref().filter(|_| action == Action::Add);
-        let stored = |text: Vec<u8>| {
-            let other = node_of_query(self.scope, &self.step, &text);
-            other.or_else(|| kept?.moved(&text, self.scope)).unwrap_or(text)
-        };
-        for QuadPattern { subject, predicate, object, graph_name } in template {
-            let [subject, object] = [subject, object].map(|place| match place {
+        let mut nodes = NewNodes::new();
+        // Release 0.4 also gave a number to a node that came into no quad.
+        if !self.setting.numbers_by_graph {
+            for node in template.quads.iter().flat_map(blank_nodes) {
+                nodes.entry(node).or_insert_with(|| self.new_node(node, None, template));
+            }
+        }
+        for quad @ QuadPattern { predicate, graph_name, .. } in template.quads {
+            let kept = self.kept.as_ref().filter(|_| action == Action::Add);
+            let stored = |text: Vec<u8>| {
+                node_of_query(self.scope, &text).or_else(|| kept?.moved(&text, self.scope)).unwrap_or(text)
+            };
+            let [subject, object] = [&quad.subject, &quad.object].map(|place| match place {
                 TermPattern::NamedNode(iri) => Some(to_text(iri)),
                 TermPattern::Literal(literal) => Some(to_text(literal)),
                 TermPattern::Variable(variable) => solution(variable).map(stored),
-                TermPattern::BlankNode(node) => Some(nodes[&node].clone()),
+                // It is made below, if the quad is.
+                TermPattern::BlankNode(_) => Some(b"_:".to_vec()),
             });
             let iri = |variable| solution(variable).filter(|text| Kind::of(text) == Kind::Iri);
             let predicate = match predicate {
@@ -225,9 +245,15 @@ impl BatchBuilder<'_> {
                 GraphNamePattern::Variable(variable) => iri(variable).map(Some),
             };
             let subject = subject.filter(|text| Kind::of(text) != Kind::Literal);
-            if let (Some(subject), Some(predicate), Some(object), Some(graph)) =
+            if let (Some(mut subject), Some(predicate), Some(mut object), Some(graph)) =
                 (subject, predicate, object, graph)
             {
+                for (text, place) in [(&mut subject, &quad.subject), (&mut object, &quad.object)] {
+                    if let TermPattern::BlankNode(node) = place {
+                        let new = || self.new_node(node, graph.as_deref(), template);
+                        text.clone_from(nodes.entry(node).or_insert_with(new));
+                    }
+                }
                 if action == Action::Add {
                     check_terms(&[&subject, &predicate, &object, graph.as_deref().unwrap_or_default()])
                         .map_err(Error::BadQuery)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_catalog::{Batch, Catalog};
+use tessera_catalog::{Batch, Catalog, Draft};
 use tessera_failpoints::planted;
 use tessera_node::Error;
 use tessera_query::{Footprint, Influence};
@@ -18,11 +18,52 @@ const LATER_TRIPLES_MAX: u64 = 2_000;
 const LATER_BATCHES_MAX: usize = 1_000;
 const VERSIONS_KEPT: usize = 3;
 
-/// For the last few versions and their closures, what the batches after each can do to it, and the sequence of the last that has been noted.
+/// What some batches can do to a closure, and the sequence of the last of them.
+type Noted = (Influence, u64);
+
+/// For the last few versions and their closures, what the batches after each can do to it.
 #[derive(Default)]
-pub(super) struct Influences(Mutex<BTreeMap<(u64, u64), (Influence, u64)>>);
+pub(super) struct Influences(Mutex<BTreeMap<(u64, u64), Noted>>);
+
+/// The closure of a draft's first changes, and what the next ones can do to it.
+pub struct EarlierClosure {
+    /// That of the closure.
+    pub number: u64,
+    changes: usize,
+    influence: Option<Noted>,
+}
+
+impl EarlierClosure {
+    /// For the closure with this `number`, which has so many `changes`.
+    pub fn new(number: u64, changes: usize) -> Self {
+        Self { number, changes, influence: None }
+    }
+}
 
 impl Queries {
+    /// Whether the update at a `position` of a `draft` is sure to `read` the same in an `earlier` closure as in its own.
+    pub async fn reads_the_same(
+        &self,
+        earlier: &mut EarlierClosure,
+        (draft, position): (&Draft, usize),
+        read: &Footprint,
+    ) -> bool {
+        let between = draft.changes.range(earlier.changes..position).map(|(_, change)| {
+            change
+                .as_batch()
+                .map(|(_, batch)| batch)
+                .filter(|it| it.triples() <= LATER_TRIPLES_MAX && it.purged.is_none())
+        });
+        let Some(between) = between.collect::<Option<Vec<_>>>() else { return false };
+        let (catalog, known) = (self.versions.node.consensus.local(), earlier.influence.take());
+        let Ok((may_reach, known)) = self.follow(&catalog, earlier.number, known, &between, read).await
+        else {
+            return false;
+        };
+        earlier.influence = Some(known);
+        !may_reach
+    }
+
     /// Whether the changes in `catalog` that a closure lacks may reach what an update has `read` in it. If it cannot tell, they may.
     pub async fn may_have_changed(&self, catalog: &Catalog, name: &ClosureName, read: &Footprint) -> bool {
         match batches_after(catalog, name.version) {
@@ -43,10 +84,27 @@ impl Queries {
         read: &Footprint,
     ) -> Result<bool, Error> {
         let number = catalog.closure_in(name.version, name.dataset.as_deref())?;
-        let (key, dataset) = ((name.version, number), catalog.dataset_of(number));
+        let (key, mut influences) = ((name.version, number), self.influences.0.lock().await);
+        let (may_reach, known) = self.follow(catalog, number, influences.remove(&key), later, read).await?;
+        influences.insert(key, known);
+        if influences.len() > VERSIONS_KEPT {
+            influences.pop_first();
+        }
+        Ok(may_reach)
+    }
+
+    /// Notes those of the `later` batches that are not `known`. Says whether any may reach what is `read` in the closure with this `number`.
+    async fn follow(
+        &self,
+        catalog: &Catalog,
+        number: u64,
+        known: Option<Noted>,
+        later: &[&Batch],
+        read: &Footprint,
+    ) -> Result<(bool, Noted), Error> {
+        let dataset = catalog.dataset_of(number);
         let open = || self.versions.open_in(catalog, Some(number)).map(|reader| reader.without_hold());
-        let mut influences = self.influences.0.lock().await;
-        let (mut influence, mut noted) = match influences.remove(&key) {
+        let (mut influence, mut noted) = match known {
             Some(known) => known,
             None => {
                 let files = catalog.rules_of(catalog.version(number).ok_or_else(|| dropped(number))?).clone();
@@ -71,11 +129,7 @@ impl Queries {
         let read = read.clone();
         let reach = open()?.run(move |closure| Ok((influence.may_reach(closure, &read)?, influence)));
         let (may_reach, influence) = reach.await?;
-        influences.insert(key, (influence, noted));
-        if influences.len() > VERSIONS_KEPT {
-            influences.pop_first();
-        }
-        Ok(may_reach)
+        Ok((may_reach, (influence, noted)))
     }
 }
 

@@ -21,6 +21,7 @@ use tessera_sandbox::{Entry, entry};
 
 pub use self::{
     answer::{QueryOutput, QueryRequest},
+    interference::EarlierClosure,
     running::{Principal, Running},
     shapes::unpack_shapes,
     shared::Queries,
