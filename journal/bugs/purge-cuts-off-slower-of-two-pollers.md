@@ -10,7 +10,7 @@ A purge begins its rebuild when the latest version is that old. No later request
 
 At first only those who polled `latest` earned 30 seconds, and all others 5. An independent test then cut off a loop of `tessera diff --since`, and a follower that paused between its waits. So all get the same.
 
-**Tests.** `a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it` and `a_version_has_its_grace_from_the_requests_before_it`.
+**Tests.** `a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it` and one that [a later fix](purge-grace-passed-unseen.md) replaced.
 
 **Cost.** One command a minute while anybody follows, for which that request waits up to half a second. With a follower, a purge right after a version always waits 30 s.
 A lone follower that is slower than the grace and the rebuild together is no longer waited for, and needs a longer grace or `--no-purge`, as in 0.4. The test kit sets 5 seconds. The fault scenario `purge-crashes` takes 297 s in a test build; it took 183 s with no wait, and once 597 s with the guess.

@@ -89,6 +89,9 @@ pub struct Reach {
     /// Those of them from which it deletes, if that is on record.
     #[serde(default)]
     pub removes_from: Option<GraphPatterns>,
+    /// How many of its rows delete. Release 0.4 did not record that.
+    #[serde(default)]
+    pub deleted_rows: u64,
     /// If it deletes some triples from every graph.
     pub everywhere: Option<Found>,
     /// The prefixes that it declared, if all its rows are in the graph of its request.

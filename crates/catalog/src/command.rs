@@ -197,6 +197,8 @@ pub enum Command {
     Purge { at_ms: u64, drop_tags: bool },
     /// Somebody has asked for the latest changes, which count as followed until then.
     NoteFollowers { until_ms: u64 },
+    /// So much of the followers' grace for this version has passed.
+    NoteGrace { version: u64, waited_ms: u64 },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.
@@ -211,6 +213,8 @@ pub enum Command {
     Erased { holder: Holder, version: u64 },
     /// As [`Erased`](Self::Erased), but for chunks that may be the last of a lost batch.
     Spared { holder: Holder, version: u64 },
+    /// A node has failed to erase, and tries again.
+    CannotErase { holder: Holder, error: String },
 
     /// The owner of a [`Purpose::Fetch`] has fsynced these of its files. Closes the job.
     Fetched { job: JobId, files: Vec<FileId> },

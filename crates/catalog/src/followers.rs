@@ -1,7 +1,7 @@
 //! Whether anybody follows the changes, so that a purge must leave time to read the latest version.
 //!
-//! Requests do not tell one follower from another, so nothing is known of who has read what. A version that is published while there are
-//! followers gets a fixed *grace*, which no later request can lengthen.
+//! Requests do not tell one follower from another, so nothing is known of who has read what. If there have been followers since the latest
+//! version was published, a purge waits for a fixed *grace*, which no request can lengthen. The leader counts it off, so an outage takes none of it.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,10 @@ const FOLLOWED_MS: u64 = 600_000;
 pub struct Followers {
     /// Until when, in Unix time, the changes count as followed.
     until_ms: u64,
-    /// Whether they did when the latest version was published.
+    /// Whether they did when the latest version was published, or at any time since.
     pub await_latest: bool,
+    /// How long purges have waited for them to read that version.
+    pub waited_ms: u64,
 }
 
 impl Followers {
@@ -26,9 +28,18 @@ impl Followers {
 
     pub(crate) fn note(&mut self, until_ms: u64) {
         self.until_ms = self.until_ms.max(until_ms);
+        self.await_latest = true;
     }
 
     pub(crate) fn are_there(self, at_ms: u64) -> bool {
         at_ms < self.until_ms
+    }
+}
+
+impl crate::Catalog {
+    pub(crate) fn note_grace(&mut self, version: u64, waited_ms: u64) {
+        if version == self.latest().version {
+            self.followers.waited_ms = self.followers.waited_ms.max(waited_ms);
+        }
     }
 }

@@ -61,6 +61,9 @@ pub struct Node {
     pub(crate) has_spared: bool,
     /// Whether it was up when it spared chunks, so that no purge is done until it has erased those too.
     pub(crate) holds_up_purges: bool,
+    /// Why its latest process has yet to erase, if it has tried.
+    #[serde(default)]
+    pub(crate) erasing_error: Option<String>,
     /// How quickly its workers have reasoned lately. The typical node has 100.
     pub speed_percent: u16,
 }
@@ -201,6 +204,7 @@ impl Catalog {
             let node = self.node_mut(id)?;
             node.profile = profile.clone();
             (node.health, node.erased, node.has_spared) = (Health::Down, 0, false);
+            node.erasing_error = None;
         }
         Ok(id)
     }
@@ -246,6 +250,7 @@ impl Catalog {
             erased: 0,
             has_spared: false,
             holds_up_purges: false,
+            erasing_error: None,
             speed_percent: 100,
         };
         self.nodes.insert(id, Arc::new(node));

@@ -135,7 +135,7 @@ impl Catalog {
         self.main.has_old_labels = false;
         let is_followed = self.followers.are_there(at_ms)
             || self.purge.as_ref().is_some_and(|it| it.is_followed && self.running_purge().is_none());
-        self.followers.await_latest = is_followed && self.changes_kept_ms > 0;
+        (self.followers.await_latest, self.followers.waited_ms) = (is_followed, 0);
         version
     }
 }

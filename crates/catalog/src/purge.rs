@@ -18,6 +18,9 @@ use crate::{
     Refusal, Report, Run, RunState, Slot, Volume, planted,
 };
 
+/// A purge that has been extended so often has additions wait, since it might otherwise never end.
+const EXTENSIONS_MAX: u32 = 3;
+
 /// A purge that has been accepted, and has not published yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
@@ -45,7 +48,10 @@ pub struct Purge {
     /// Whether a later batch has taken a conclusion from one of its closures, whose segments still have that.
     #[serde(default)]
     pub(crate) has_retired: bool,
-    /// Whether it has begun again for that reason, so that additions wait too.
+    /// How often it has been extended to later batches.
+    #[serde(default)]
+    pub(crate) extensions: u32,
+    /// Whether it has begun again because of such a conclusion, or has too often been extended, so that additions wait too.
     #[serde(default)]
     pub holds_additions: bool,
 }
@@ -148,6 +154,8 @@ impl Catalog {
         let mut found = self.purge.as_ref().and_then(|purge| purge.found);
         let is_followed = self.followers.are_there(at_ms);
         let gives_way = self.purge.as_ref().is_some_and(|purge| purge.gives_way);
+        let extensions = self.purge.as_ref().map_or(0, |purge| purge.extensions.saturating_add(1));
+        let holds_additions = extensions >= EXTENSIONS_MAX;
         let may_cut_off = self.may_purge_cut_off(is_followed) || (is_followed && self.main.run.is_some());
         if may_cut_off && self.changes_kept_ms > 0 && self.purge.is_none() && self.has_news() {
             found = Some(self.latest().version);
@@ -181,7 +189,16 @@ impl Catalog {
             self.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
         }
         self.make_sealed_final();
-        self.purge = Some(Purge { run, through, found, is_followed, gives_way, ..Purge::default() });
+        self.purge = Some(Purge {
+            run,
+            through,
+            found,
+            is_followed,
+            gives_way,
+            extensions,
+            holds_additions,
+            ..Purge::default()
+        });
         self.accept_purge_of_drafts();
         self.give_way_to_earlier_batches(is_followed);
         Ok(run)
@@ -327,7 +344,20 @@ impl Catalog {
         let node = self.node_mut(holder.node)?;
         node.erased = node.erased.max(version);
         node.holds_up_purges &= !is_last;
+        node.erasing_error = None;
         Ok(())
+    }
+
+    pub(crate) fn cannot_erase(&mut self, holder: Holder, error: &str) -> Result<(), Refusal> {
+        self.check_current(holder)?;
+        self.node_mut(holder.node)?.erasing_error = self.must_erase(holder.node).then(|| error.to_owned());
+        Ok(())
+    }
+
+    /// What an operator is told of a node whose last try at erasing has failed.
+    pub fn erasing_error(&self, node: NodeId) -> Option<String> {
+        let error = self.nodes.get(&node)?.erasing_error.as_ref()?;
+        Some(format!("{} to erase what was purged: {error}", self.name(node)))
     }
 
     /// Begins a purge whose turn has come, and ends those after which every node that is up has erased.

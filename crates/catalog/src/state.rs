@@ -357,12 +357,14 @@ impl Catalog {
             C::Purge { drop_tags: false, .. } if !self.tags.is_empty() => self.check_untagged()?,
             C::Purge { at_ms, .. } => return self.accept_purge(*at_ms).map(Outcome::Run),
             C::NoteFollowers { until_ms } => self.followers.note(*until_ms),
+            C::NoteGrace { version, waited_ms } => self.note_grace(*version, *waited_ms),
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }
             C::NoteKeyedHashes { run, hashes } => self.note_keyed_hashes(*run, hashes)?,
             C::Erased { holder, version } => self.erased(*holder, *version)?,
             C::Spared { holder, version } => self.spared(*holder, *version)?,
+            C::CannotErase { holder, error } => self.cannot_erase(*holder, error)?,
             C::Fetched { job, files } => self.fetched(*job, files)?,
             C::Lost { holder, files } => self.lost(*holder, files)?,
             C::Release { node, files } => self.release(*node, files),

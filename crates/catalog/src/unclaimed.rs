@@ -57,7 +57,7 @@ impl Catalog {
         self.check_current(holder)?;
         if version == self.last_purge.version && self.must_erase(holder.node) {
             let node = self.node_mut(holder.node)?;
-            node.has_spared = true;
+            (node.has_spared, node.erasing_error) = (true, None);
             // The purge may have been done without one that is down.
             node.holds_up_purges |= node.health == Health::Up;
         }

@@ -783,13 +783,18 @@ const PURGE: Command = Purge { at_ms: 0, drop_tags: false };
 const FOLLOW: Command = NoteFollowers { until_ms: 1 };
 
 #[test]
-fn a_version_has_its_grace_from_the_requests_before_it() {
+fn each_version_has_its_own_grace_once_there_are_followers() {
     let mut catalog = running();
     finish_run(&mut catalog);
-    catalog.apply(&FOLLOW).unwrap();
-    assert!(!catalog.followers.await_latest);
+    let grace = |catalog: &Catalog| (catalog.followers.await_latest, catalog.followers.waited_ms);
+    assert_eq!(grace(&catalog), (false, 0));
+    for command in [FOLLOW, NoteGrace { version: 1, waited_ms: 9 }, FOLLOW] {
+        catalog.apply(&command).unwrap();
+    }
+    assert_eq!(grace(&catalog), (true, 9), "no request lengthens it");
     publish_another(&mut catalog);
-    assert!(catalog.followers.await_latest);
+    catalog.apply(&NoteGrace { version: 1, waited_ms: 10 }).unwrap();
+    assert_eq!(grace(&catalog), (true, 0));
 }
 
 #[test]
@@ -871,6 +876,22 @@ fn rewrite_and_rebuild(catalog: &mut Catalog) {
     let (through, (batches, volumes)) = (catalog.purge_to_rewrite().unwrap().through, Default::default());
     catalog.apply(&RewriteBatches { job, run: 2, through, batches, volumes }).unwrap();
     finish_run(catalog);
+}
+
+#[test]
+fn purges_that_are_repeated_beside_additions_do_not_start_over_for_ever() {
+    let mut catalog = purging();
+    let is_refused = (0..9).any(|number| {
+        catalog.apply(&PURGE).unwrap();
+        let Ok(Outcome::Job(job)) = catalog.apply(&Open { owner: holder(0), purpose: Purpose::Write }) else {
+            panic!()
+        };
+        let saved = catalog.apply(&save(job.0, &format!("b{number}"), &[0, 1, 2]));
+        saved.inspect_err(|refusal| assert_eq!(*refusal, Refusal::Purging)).is_err()
+    });
+    let before = catalog.purge.clone();
+    catalog.apply(&PURGE).unwrap();
+    assert!(is_refused && catalog.purge == before);
 }
 
 #[test]

@@ -124,7 +124,9 @@ impl Consensus {
                 let catalog = self.local();
                 self.wait_for(match catalog.has_spared(holder.node) {
                     true => catalog.why_unerased(holder.node),
-                    false => "its disk to be rid of what was purged".into(),
+                    false => catalog
+                        .erasing_error(holder.node)
+                        .unwrap_or_else(|| "its disk to be rid of what was purged".into()),
                 });
                 Ok(())
             }

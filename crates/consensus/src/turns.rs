@@ -161,11 +161,13 @@ impl Ordering {
             // These state what stays true, or can only cost time.
             C::Erased { .. }
             | C::Spared { .. }
+            | C::CannotErase { .. }
             | C::NoteRound { .. }
             | C::StartDraftRun { rebase: false, .. }
             | C::NoteEffect { .. }
             | C::KeepNamed { .. }
             | C::NoteFollowers { .. }
+            | C::NoteGrace { .. }
             | C::NoteChanges { .. }
             | C::ReportLost { .. }
             | C::PassOver { .. }

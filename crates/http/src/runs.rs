@@ -179,6 +179,9 @@ async fn report(
         described.changes.is_none().then(|| why_no_changes(&catalog, run, report)).flatten();
     let keeping =
         catalog.nodes.keys().find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
+    let mut erasing =
+        catalog.nodes.keys().filter(|it| report.state == RunState::Erasing && catalog.is_up(**it));
+    let failing = erasing.find_map(|node| catalog.erasing_error(*node));
     let lost_input = || catalog.lost_input().filter(|_| is_running(&catalog)).map(|lost| lost.to_string());
     let archive = catalog.unerased_archive(report.version).filter(|_| report.state == RunState::Erasing);
     let archive = archive
@@ -186,7 +189,7 @@ async fn report(
     let zone =
         catalog.check_zones().err().filter(|_| is_running(&catalog)).map(|why| format!("a zone: {why}"));
     let waiting_for =
-        keeping.map(|node| catalog.why_unerased(*node)).or(archive).or(zone).or_else(lost_input);
+        keeping.map(|node| catalog.why_unerased(*node)).or(failing).or(archive).or(zone).or_else(lost_input);
     let dataset = catalog.dataset_in(Slot::Live).filter(|_| is_running(&catalog)).map(|it| it.name.clone());
     let dataset = dataset.or_else(|| catalog.dataset_of_run(run).cloned());
     let dataset = dataset.or_else(|| catalog.draft_of_run(run)?.1.dataset().cloned());

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +30,7 @@ use crate::content_hash::ContentHash;
 use crate::packs::NewFiles;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const GRACE_STEP: Duration = Duration::from_secs(1);
 const RECORDING_TIME_MAX: Duration = Duration::from_secs(30);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
 const HASHES_PER_COMMAND_MAX: usize = 1000;
@@ -84,14 +85,21 @@ enum Left {
     ToPack(Stored, Bytes),
 }
 
-/// Waits until the latest version has had its grace. A new leader goes on with the same wait.
+/// Waits until the latest version has had its grace. Only time in which the cluster answers counts, and a new leader goes on with the same wait.
 async fn wait_for_followers(node: &Node, catalog: &Catalog) -> Result<(), Error> {
-    if let Some(published_ms) = catalog.latest().published_ms.filter(|_| catalog.followers.await_latest)
-        && let age = Duration::from_millis(node.agreed_ms().await?.saturating_sub(published_ms))
-        && let Some(left) = node.config.purge_grace.checked_sub(age)
-    {
-        tracing::info!(?left, "the purge waits for followers to read the latest version");
-        tokio::time::sleep(left).await;
+    let (version, grace) = (catalog.latest().version, node.config.purge_grace);
+    let mut waited = Duration::from_millis(catalog.followers.waited_ms);
+    if !catalog.followers.await_latest || catalog.changes_kept_ms == 0 || waited >= grace {
+        return Ok(());
+    }
+    tracing::info!(left = ?grace.saturating_sub(waited), "the purge waits for followers to read the latest version");
+    let mut counted_until = Instant::now();
+    while waited < grace {
+        tokio::time::sleep(GRACE_STEP.min(grace.saturating_sub(waited))).await;
+        node.catalog().await?;
+        // If it has taken longer, this process may have been paused.
+        waited += std::mem::replace(&mut counted_until, Instant::now()).elapsed().min(2 * GRACE_STEP);
+        node.propose(Command::NoteGrace { version, waited_ms: waited.as_millis() as u64 }).await?;
     }
     Ok(())
 }

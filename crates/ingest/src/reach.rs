@@ -25,6 +25,7 @@ pub type FindGraphs = Box<
 pub(crate) struct Reached {
     graphs: Mutex<GraphPatterns>,
     removed_from: Mutex<GraphPatterns>,
+    deleted_rows: Mutex<u64>,
     /// The size of the chunks that delete from every graph, and the first few of them.
     deleting: Mutex<(usize, Vec<Chunk>)>,
 }
@@ -36,6 +37,8 @@ impl Reached {
         for graph in BTreeSet::from_iter(removals.map(|(_, graph, _)| graph)) {
             self.removed_from.lock().add_within(&chunk.graph_iri(graph), GRAPHS_BYTES_MAX);
         }
+        let deletions = chunk.changes().filter(|(action, ..)| *action != Action::Add);
+        *self.deleted_rows.lock() += deletions.map(|(.., triples)| triples.len() as u64).sum::<u64>();
         let targets =
             chunk.changes().map(|(action, graph, _)| (action != Action::DeleteEverywhere).then_some(graph));
         for target in BTreeSet::from_iter(targets) {
@@ -59,6 +62,7 @@ impl Reached {
         let mut reach =
             Box::new(Reach { graphs: std::mem::take(&mut *self.graphs.lock()), ..Reach::default() });
         reach.removes_from = Some(std::mem::take(&mut *self.removed_from.lock()));
+        reach.deleted_rows = std::mem::take(&mut *self.deleted_rows.lock());
         let (bytes, chunks) = std::mem::take(&mut *self.deleting.lock());
         if bytes > 0 {
             let (version, holding) = match find.filter(|_| bytes <= SOUGHT_BYTES_MAX) {

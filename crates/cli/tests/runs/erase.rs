@@ -229,6 +229,32 @@ fn a_purge_erases_a_chunk_that_a_disk_has_put_under_the_name_of_another() {
     assert!(cluster.tessera(&["export"]).contains("Charles"));
 }
 
+#[test]
+fn a_purge_names_a_file_that_cannot_be_deleted_and_deletes_the_others() {
+    ["files", "damaged"].into_iter().for_each(check_purge_names_undeletable_file_in);
+}
+
+fn check_purge_names_undeletable_file_in(folder: &str) {
+    let mut cluster = unscrubbed(1);
+    cluster.start_all();
+    cluster.init();
+    let words = Vec::from_iter((0..6).map(|number| format!("goes-{number}")));
+    let chunks = Vec::from_iter(words.iter().map(|word| chunk_of_new_batch(&cluster, word)));
+    words.iter().for_each(|word| _ = cluster.tessera(&["withdraw", word]));
+    let stuck = |folder: &str| cluster.data(0).join(folder).join(&chunks[3]);
+    _ = std::fs::remove_file(stuck(folder));
+    std::fs::create_dir(stuck(folder)).unwrap();
+    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+    let report = || retried(|| cluster.get(0, &format!("/runs/{run}"))).json();
+    wait_until("the purge says why it waits", || {
+        report()["waiting_for"].as_str().is_some_and(|it| it.contains(chunks[3].to_str().unwrap()))
+    });
+    assert_eq!(files_with(&cluster.data(0).join("files"), "goes-"), [] as [PathBuf; 0]);
+    // It may have been set aside.
+    std::fs::remove_dir(stuck("files")).or_else(|_| std::fs::remove_dir(stuck("damaged"))).unwrap();
+    wait_until("the purge is done", || report()["state"] == "published");
+}
+
 /// A stopped cluster whose scrub finds nothing in time.
 pub fn unscrubbed(nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(TESSERA, nodes);

@@ -231,16 +231,35 @@ fn a_purge_erases_what_an_addition_takes_away_meanwhile_and_followers_go_on() {
 
 #[test]
 fn a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it() {
-    let mut cluster = Cluster::start(BINARY, 3);
+    check_poller_has_time(|cluster, delete| {
+        assert_eq!(cluster.tessera(&["diff", "--since", "1"]), "");
+        delete();
+    });
+}
+
+#[test]
+fn a_purge_leaves_time_to_a_poller_whose_first_request_comes_after_the_version() {
+    check_poller_has_time(|cluster, delete| {
+        delete();
+        cluster.tessera(&["run"]);
+        assert!(cluster.tessera(&["diff", "--since", "1"]).contains("D <x:bob>"));
+    });
+}
+
+fn check_poller_has_time(before_the_purge: impl Fn(&Cluster, &dyn Fn())) {
+    let mut cluster = Cluster::stopped(BINARY, 3);
+    cluster.environment.retain(|(name, _)| name != "TESSERA_PURGE_GRACE");
+    cluster.start_all();
+    cluster.init();
     cluster.tessera(&["update", DONORS]);
     let poll = |cluster: &Cluster, since: u64| {
         retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")))
     };
-    assert_eq!(cluster.tessera(&["diff", "--since", "1"]), "");
     let deletion = "D <x:bob> <x:gave> <x:s2> .";
-    retried(|| cluster.send(0, "PUT", "/batches/fix", "application/rdf-patch", deletion));
+    before_the_purge(&cluster, &|| {
+        retried(|| cluster.send(0, "PUT", "/batches/fix", "application/rdf-patch", deletion));
+    });
     cluster.kill(0);
-    cluster.environment.retain(|(name, _)| name != "TESSERA_PURGE_GRACE");
     cluster.start_node(0, &[]);
     cluster.wait_ready();
     let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
@@ -260,6 +279,29 @@ fn a_purge_leaves_a_poller_time_for_a_waiting_deletion_whoever_else_has_read_it(
     wait_until("the purge has ended, though a reader stays behind", || poll(&cluster, 1).status == 410);
     wait_until("the purge is done", || is_done(&cluster));
     assert_eq!(poll(&cluster, 2).status, 200);
+}
+
+#[test]
+fn an_outage_takes_nothing_of_the_grace() {
+    let mut cluster = Cluster::stopped(BINARY, 1);
+    cluster.start_node(0, &[("TESSERA_PURGE_GRACE", "1h")]);
+    cluster.init();
+    cluster.tessera(&["update", DONORS]);
+    cluster.tessera(&["diff", "--since", "1"]);
+    cluster.tessera(&["erase", "--yes", "--no-purge", "<x:bob>"]);
+    let began = std::time::Instant::now();
+    let run = retried(|| cluster.send(0, "POST", "/admin/purge", "", "")).json()["run"].clone();
+    let waits = |cluster: &Cluster| cluster.log(0).matches("the purge waits for followers").count();
+    wait_until("the purge waits", || waits(&cluster) > 0);
+    cluster.kill(0);
+
+    let (grace_s, before) = (began.elapsed().as_secs() + 2, waits(&cluster));
+    std::thread::sleep(std::time::Duration::from_secs(grace_s));
+    cluster.start_node(0, &[("TESSERA_PURGE_GRACE", &format!("{grace_s}s"))]);
+    wait_until("the purge is done", || {
+        retried(|| cluster.get(0, &format!("/runs/{run}"))).json()["state"] == "published"
+    });
+    assert!(waits(&cluster) > before, "the purge did not wait after the outage");
 }
 
 #[test]

@@ -19,6 +19,7 @@ mod nights;
 mod partitions;
 mod portions;
 mod purge;
+mod purge_room;
 mod random_rules;
 mod resident;
 mod shortages;

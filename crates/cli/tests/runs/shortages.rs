@@ -66,7 +66,7 @@ fn updates_that_wait_to_be_evaluated_leave_room_for_queries() {
 }
 
 /// They cannot be compressed.
-fn rows(count: usize) -> String {
+pub fn rows(count: usize) -> String {
     let noise = || String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(400));
     String::from_iter((0..count).map(|n| format!("<x:{n}> <x:p> \"{}\" .\n", noise())))
 }

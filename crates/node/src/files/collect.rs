@@ -123,6 +123,8 @@ pub(super) fn collect(
     };
     // A run that was stopped may have left the disk too full for the next.
     let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
+    // One file that cannot be deleted must not keep the others.
+    let mut removed = Ok(());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
         let is_due = match is_chunk(catalog, id) {
@@ -144,7 +146,7 @@ pub(super) fn collect(
         } else if is_due && is_unclaimed(FILES, id) {
             store.move_to(UNCLAIMED, FILES, id, "a chunk of a lost history that no node has claimed")?;
         } else if is_due {
-            store.remove(id)?;
+            removed = removed.and(store.delete(FILES, id));
         } else {
             condemned.insert(id, since);
         }
@@ -167,10 +169,16 @@ pub(super) fn collect(
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
     store.clear_damaged(|id| !is_needed(id), |id| catalog.is_purged(id))?;
-    Ok(condemned)
+    Ok(removed.map(|()| condemned)?)
 }
 
 impl FileStore {
+    /// Its error names the file.
+    pub(super) fn delete(&self, folder: &str, id: FileId) -> io::Result<()> {
+        remove_if_present(&self.path(folder, id))
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot delete {folder}/{id}: {error}")))
+    }
+
     /// The chunks here, set aside or not, that were written for this cluster by jobs that its catalog knows nothing of, or not the end.
     /// Each with whether its trailer says so. One that has lost that may be this cluster's too.
     pub(crate) fn unknown_chunks(&self, catalog: &Catalog) -> io::Result<Vec<(FileId, bool)>> {

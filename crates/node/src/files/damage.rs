@@ -44,7 +44,7 @@ impl FileStore {
         let mut outcome = Ok(());
         for id in self.list_folder(DAMAGED)?.into_iter().filter(|id| replaced(*id)) {
             match self.make_way(DAMAGED, id) {
-                Ok(()) => remove_if_present(&self.path(DAMAGED, id))?,
+                Ok(()) => outcome = outcome.and(self.delete(DAMAGED, id)),
                 Err(error) if purged(id) => outcome = Err(error),
                 Err(_) => {}
             }

@@ -61,6 +61,11 @@ pub(super) async fn keep_erasing(node: Arc<Node>, readers: Arc<dyn Readers>) {
             _ = catalogs.changed().await;
         } else if let Err(error) = erase(&node, &*readers).await {
             tracing::warn!(%error, "cannot erase what was purged yet");
+            let (error, catalog) = (error.to_string(), node.consensus.local());
+            let is_news = |me: &Holder| catalog.erasing_error(me.node).is_none_or(|it| !it.ends_with(&error));
+            if let Some(holder) = node.consensus.holder().filter(is_news) {
+                _ = node.propose(Command::CannotErase { holder, error }).await;
+            }
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }

@@ -23,6 +23,7 @@ mod scrub;
 mod store;
 mod stored;
 mod stray;
+mod superseded;
 mod tasks;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,123 @@
+//! Estimates what a purge would free of the published batches, from their records alone.
+//!
+//! Too high a figure has nights refused for nothing. So a batch counts only as far as its record shows that it is out of force.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+
+use tessera_api::{BatchKind, Source};
+use tessera_catalog::{Batch, Catalog, Volume};
+use tessera_consensus::history::volume::decode;
+use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
+
+use super::FileStore;
+
+/// Only the largest are read, since an upload waits meanwhile.
+const VOLUMES_READ_MAX: usize = 8;
+
+/// The graphs that later batches have emptied, by their hashes.
+#[derive(Default)]
+struct Emptied(HashSet<u64>);
+
+impl Emptied {
+    fn has(&self, iri: &str) -> bool {
+        self.0.contains(&graph_hash(iri))
+    }
+
+    /// Quads may name other graphs than that of their request.
+    fn has_all_of(&self, source: &Source) -> bool {
+        match &source.traces.reach {
+            Some(reach) => reach.graphs.0.iter().all(|iri| self.has(iri)),
+            None => source.graph.as_ref().is_some_and(|iri| self.has(iri)),
+        }
+    }
+
+    /// Takes the next older `batch`, whose chunks have so many `bytes`. Returns what is freed on its account.
+    fn pass(&mut self, batch: &Batch, bytes: u64) -> u64 {
+        let Source { kind, graph, traces, .. } = &batch.source;
+        if batch.withdrawn.is_some() {
+            return bytes;
+        }
+        let replaced = (*kind == BatchKind::Replace).then(|| graph.as_deref().unwrap_or(UNNAMED_GRAPH));
+        let is_superseded = replaced.map_or_else(|| self.has_all_of(&batch.source), |iri| self.has(iri));
+        // A purge has carried out its removals.
+        if batch.purged_in().is_some() {
+            return if is_superseded { bytes } else { 0 };
+        }
+        self.0.extend(replaced.map(graph_hash));
+        if let Some(transfer) = &traces.transfer {
+            self.0.extend(transfer.emptied.iter().chain(&transfer.refilled));
+            // Within a dataset, those are not all graphs.
+            let reached = traces.reach.iter().flat_map(|it| &it.removes_from).flat_map(|it| &it.0);
+            self.0.extend(reached.filter(|_| transfer.empties_named).map(|iri| graph_hash(iri)));
+        }
+        // A row that deletes goes, and so does the one that it deletes. Release 0.4 did not count them.
+        let deleted_rows = traces.reach.as_ref().map_or(0, |reach| reach.deleted_rows);
+        let deleting = (bytes as f64 * (deleted_rows as f64 / batch.triples().max(1) as f64).min(1.0)) as u64;
+        if is_superseded && traces.reach.iter().all(|it| it.everywhere.is_none()) {
+            bytes
+        } else {
+            2 * deleting
+        }
+    }
+}
+
+impl FileStore {
+    /// A volume that is not read counts whole if it has a replacement.
+    pub(super) fn superseded_bytes(&self, catalog: &Catalog) -> u64 {
+        let (ledger, mut emptied) = (&catalog.ledger, Emptied::default());
+        let mut freed_by = |batch: &Batch| match batch.version <= catalog.latest().version {
+            true => emptied.pass(batch, bytes_of(catalog, batch)),
+            false => 0,
+        };
+        let mut largest = Vec::from_iter(ledger.volumes.iter());
+        largest.sort_by_cached_key(|volume| Reverse(bytes_in(volume)));
+        largest.truncate(VOLUMES_READ_MAX);
+
+        let mut open = Vec::from_iter(catalog.batches.values());
+        open.sort_by_key(|batch| batch.sequence);
+        let mut bytes = 0;
+        for volume in ledger.volumes.iter().rev() {
+            while let Some(batch) = open.pop_if(|batch| batch.sequence > volume.through.sequence) {
+                bytes += freed_by(batch);
+            }
+            let mut labels = volume.labels.iter().filter(|_| largest.contains(&volume));
+            if let Some(records) = labels.find_map(|label| decode(&self.read(*label).ok()?).ok()) {
+                open.truncate(open.partition_point(|batch| batch.sequence <= volume.after.sequence));
+                let page = catalog.page(volume.sequences(), &records);
+                bytes += page.iter().rev().map(|(_, batch)| freed_by(batch)).sum::<u64>();
+            } else if volume.has_replacements && volume.changed_in > ledger.purged_in {
+                bytes += bytes_in(volume);
+            }
+        }
+        bytes + open.iter().rev().map(|batch| freed_by(batch)).sum::<u64>()
+    }
+}
+
+/// The size of the batches that have come since a purge was last asked for.
+pub(super) fn bytes_since_purge(catalog: &Catalog) -> u64 {
+    let open = catalog.batches.values().filter(|it| it.purged.is_none()).map(|it| bytes_of(catalog, it));
+    let volumes =
+        catalog.ledger.volumes.iter().filter(|it| it.after.sequence >= catalog.ledger.final_through);
+    open.chain(volumes.map(|volume| bytes_in(volume))).sum()
+}
+
+fn bytes_of(catalog: &Catalog, batch: &Batch) -> u64 {
+    let sizes = batch.chunks.iter().filter_map(|chunk| {
+        chunk.part.map(|part| part.bytes.into()).or_else(|| Some(catalog.files.get(&chunk.file)?.bytes))
+    });
+    sizes.sum::<u64>()
+}
+
+fn bytes_in(volume: &Volume) -> u64 {
+    volume.chunk_files.iter().map(|label| label.bytes).sum()
+}
+
+#[test]
+fn quads_are_superseded_once_all_their_graphs_are_replaced() {
+    let mut source = Source { graph: Some("x:a".into()), ..Default::default() };
+    source.traces.reach.insert(Box::default()).graphs.0 = vec!["x:a".into(), "x:b".into()];
+    let is_superseded =
+        |graphs: &[&str]| Emptied(graphs.iter().map(|iri| graph_hash(iri)).collect()).has_all_of(&source);
+    assert_eq!([is_superseded(&["x:a"]), is_superseded(&["x:a", "x:b"])], [false, true]);
+}
