@@ -11,6 +11,7 @@ The review of 0.4 stopped all versions twice with a token that was confined to o
 
 Its next run builds from the batches, since the changes that it missed are no longer waiting. To try it in every run would make each curator's edit pay for a rebuild that fails, so only its own changes, or an idle `tessera run`, do that.
 It is tried once in a run: a build from the batches lifts the seal, so a writer who kept sending would otherwise keep the run from ending.
+A change that comes after that try [starts the next run](bugs/dataset-mended-during-its-run-stays-down.md).
 
 ## The closure of all graphs cannot fit
 This is still open. The flood is in the closure of all graphs too, which then fails as well. Each way out was worked through on paper, and none was built:

@@ -91,6 +91,7 @@ impl Catalog {
         self.publish_purge(version, is_bare_purge);
         self.end_run(Slot::Live, FIXPOINT, state, at_ms);
         self.drop_old_versions();
+        self.run_for_mended_datasets(at_ms);
         version
     }
 

@@ -82,6 +82,14 @@ impl Catalog {
         }
     }
 
+    /// Starts the next run, if the one that has just published had no second try for a dataset that changed after it failed.
+    pub(crate) fn run_for_mended_datasets(&mut self, at_ms: u64) {
+        let is_due = self.datasets.values().any(|it| it.is_failing() && it.tried.is_none());
+        if is_due && self.check_serving().is_ok() && !self.is_restoring() {
+            self.start_run(false, at_ms);
+        }
+    }
+
     /// Spares the waiting `draft` a second try of the failed datasets that it has not mended.
     pub(crate) fn stage_failures_of(&mut self, draft: &str) {
         for (name, dataset) in self.datasets.clone().iter().filter(|(_, it)| it.is_failing()) {

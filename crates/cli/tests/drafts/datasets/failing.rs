@@ -58,6 +58,26 @@ fn a_dataset_whose_run_fails_holds_up_nothing_and_is_unreadable_until_it_is_mend
 }
 
 #[test]
+fn a_dataset_that_is_mended_during_the_run_in_which_it_failed_comes_back_unasked() {
+    let mut site = Site::start(1);
+    site.ok("dataset create study --graphs x:study --rules", &site.file("filters.n3", RULES));
+    site.update("", "INSERT DATA { GRAPH :study { :thing :name 'kinase' . :good :pattern 'kin' } }");
+    site.kill(0);
+    site.start_node(0, &[("TESSERA_FAILPOINTS", "worker-after-round=sleep:1500")]);
+    site.wait_ready();
+    site.update("--no-wait", &format!("INSERT {TOO_LARGE}"));
+    site.json("POST", "/runs");
+    tessera_testkit::cluster::wait_until("the dataset has failed", || {
+        (1..20).any(|run| site.get(0, &format!("/runs/{run}")).json()["state"] == "failed")
+    });
+    site.update("", &format!("DELETE {TOO_LARGE}"));
+    tessera_testkit::cluster::wait_until("the dataset can be read", || {
+        site.get(0, "/datasets/study/versions/latest/triples").status == 200
+    });
+    assert_eq!(site.select("--dataset study", ":good :finds ?x"), "thing");
+}
+
+#[test]
 fn a_dataset_tells_its_rules_and_keeps_the_dates_of_its_versions() {
     let site = Site::start(1);
     let consent =
