@@ -39,7 +39,12 @@ impl<'a> Forerunners<'a> {
     /// For each of some `terms` of [`View::Canonical`] or [`View::Asserted`], the names that its forerunners had there.
     pub fn names(&mut self, view: View, terms: &[&[u8]]) -> Result<Vec<Vec<String>>> {
         let by = if view == View::Asserted { view } else { View::Stored };
-        let keys = self.later.keys(by, terms)?;
+        let mut keys = self.later.keys(by, terms)?;
+        if by != view {
+            // A shape may name an alias, which is no term of the canonical form.
+            let own = self.later.keys(view, terms)?;
+            keys.iter_mut().zip(own).for_each(|(key, own)| *key = key.filter(|it| Some(*it) == own));
+        }
         let (known, texts): (Vec<_>, Vec<_>) =
             keys.iter().zip(terms).filter_map(|(key, text)| Some(((*key)?, *text))).unzip();
         let before = match view {

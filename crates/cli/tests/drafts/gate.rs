@@ -105,6 +105,14 @@ fn the_verdict_on_a_clique_does_not_depend_on_the_names_of_its_members() {
 }
 
 #[test]
+fn the_old_violation_of_a_target_that_is_an_alias_stops_no_draft() {
+    let site = Site::start(1);
+    site.set_shapes("--infer", ":S sh:targetNode :b ; sh:path :consent ; sh:minCount 1 .");
+    site.update("", "INSERT DATA { :a owl:sameAs :b }");
+    assert!(!site.refuses("INSERT DATA { :b owl:sameAs :c }"));
+}
+
+#[test]
 fn a_new_contradiction_is_found_among_any_number_of_old_ones() {
     for (things, rules) in [(300, 300), (120_000, 1)] {
         let site = Site::start(1);
