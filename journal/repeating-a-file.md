@@ -59,7 +59,28 @@ An unchanged replacement must take the place of the job's earlier second file, a
 
 A replacement whose blank nodes do not fit in memory still gets new ones. Pairing them on disk needs connected components and a join out of core, for both releases. That has not been tried.
 
-## Where this stands
-The guide's own job holds: an independent test ran it for 30 nights on 8 nodes at 50b748cb, under 50 kills, with 67 exact closures and all 437 edits. Jobs with several steps on one graph do not.
-The same test found nine more bugs in 03ae93b1, which are [known issues](../docs/known-issues.md). In each, a case that the rules do not recognise falls through to passing the file over, or to publishing it.
-So the next attempt should turn the default round: pass over only if every later change is known to be somebody else's edit, and refuse all else.
+## One rule, with refusal as the default
+The guide's own job held: an independent test ran it for 30 nights on 8 nodes at 50b748cb, under 50 kills, with 67 exact closures and all 437 edits. But it found [nine more bugs](bugs/input-unrecognised-changes-fell-through.md) in jobs with several steps on one graph.
+In each, a case that the rules above did not recognise fell through to passing the file over, or to publishing it. Four mechanisms each looked for one reason to send a file: resets, companions, earlier files of the command, and steps before a patch.
+
+Now the node gives every later batch that undoes the file in a graph a *bearing*: step, edit or unclear. The command sends the file if all are steps, passes it over if all are edits, and otherwise refuses it.
+The sections above are history where they differ from [the manual's table](../docs/guides/loading.md#ingest-the-same-file-again).
+
+The hard choice was a partial change by the job's own token. After "file, deletion", the file comes again. The deletion may be a correction by hand, last night's last step, or tonight's first, and the records are the same.
+
+| such a change is | outcome |
+|---|---|
+| an edit | As before. A cleanup leaves the graph empty, with status 0. |
+| a step | Dropped on paper. An operator who corrects a refused draft with the job's token loses that on the next quiet night. So does every curator of a site with one token. |
+| unclear | **Chosen**, with two exceptions that keep ordinary jobs going. A patch file without an id, in the version of the replacement, is a step. A live change beside a job that replaces in drafts is an edit. |
+
+**The cost.** With a token, a job that corrects its own file by an update is refused on quiet nights, and so is one with a standing patch once a curator has edited the graph. Both work if the corrections have another token.
+A job of `DROP` and load is refused after another token has deleted one of the file's triples. Outside a draft, its graph is then empty until somebody decides.
+
+**What cannot be mended by a rule**
+- *Without tokens, a file added in a later version* (`input-job-taken-for-curator`). Up to the second replacement, its requests are byte for byte those of the guide's job beside a curator who adds a supplement. One needs the replacement sent and the other needs it passed over.
+  A refusal would stop the guide's job. The same holds for a tokenless job whose updates name their triples.
+- *A job of two files after an edit* (`input-job-of-two-files-stops-after-an-edit`) is refused, and loses nothing. To succeed it needs a merge by triples, of which two attempts are above.
+- *An empty pipe as `--patch`.* `tessera diff` writes nothing if nothing has changed, and so does a writer that has failed. The empty patch changes nothing, and a retry with rows under its id gets 409.
+
+The model test `short_jobs` takes all jobs of up to three of 14 steps, live and in a draft, against eight edits at each point. It found one bug in the new rule before that landed: a file with a used `--id` after the job's own patch.

@@ -126,7 +126,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     post:
       x-confined: [graphs, datasets]
-      summary: Which graphs have been emptied or replaced since a batch
+      summary: What the later batches mean for sending a file again
       description: It changes nothing. `tessera ingest` asks this before it sends a file again.
       security: [token: [write]]
       requestBody:
@@ -134,18 +134,20 @@ paths:
         content: { application/json: { schema: { type: array, items: { type: string } } } }
       responses:
         "200":
-          description: The last reset of each graph, or null, by its IRI. The whole is null if no graph was named, and the batch's record does not list its graphs.
+          description: For each graph, by its IRI, the batches that have undone some of this one, in order. Edits may be left out where they decide nothing. The whole is null if no graph was named, and the batch's record does not list its graphs.
           content:
             application/json:
               schema:
                 type: [object, "null"]
                 additionalProperties:
-                  type: [object, "null"]
-                  required: [batch, saved_ms, is_doubtful]
-                  properties:
-                    batch: { type: string, description: The batch that did it. Empty if the token may not know it. }
-                    saved_ms: { type: integer, description: When that was saved. }
-                    is_doubtful: { type: boolean, description: Whether it may have been an edit. }
+                  type: array
+                  items:
+                    type: object
+                    required: [batch, saved_ms, bearing]
+                    properties:
+                      batch: { type: string, description: Its id. Empty if the token may not know it. }
+                      saved_ms: { type: integer, description: "When it was saved, if it makes the file due or has changed the whole graph. Otherwise 0." }
+                      bearing: { enum: [release, reset, step, edit, unclear], description: "The first three make the file due. An edit must stay, and an unclear batch may be either." }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
@@ -1363,7 +1365,6 @@ components:
         withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
         purged: { $ref: "#/components/schemas/Purged" }
         lost: { type: boolean, description: Present if no node has some chunk of it. }
-        has_one_graph: { type: boolean, description: "Only in `undone-by`. Present if all its rows are known to be in the graph of its request." }
     Version:
       type: object
       description: Only a dataset's record lacks `rules` and `triples`, once the version is no longer kept.

@@ -84,23 +84,43 @@ pub struct ListedBatch {
     /// Whether it is among the [`LostBatches`](crate::LostBatches).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
-    /// Only among the batches that undo another: whether all its rows are known to be in the graph of its request.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_one_graph: bool,
 }
 
-/// The answer to `POST /batches/{id}/resets`: the last one of each graph, by its IRI.
-pub type Resets = std::collections::BTreeMap<String, Option<Reset>>;
+/// The answer to `POST /batches/{id}/resets`: for each graph, by its IRI, the later batches that bear on sending the file again, in order.
+pub type Resets = std::collections::BTreeMap<String, Vec<Later>>;
 
-/// A later batch has taken away all that a graph held.
+/// A batch that has undone some of an earlier one in a graph, or may have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reset {
-    /// The id of that batch. It is empty if the asker may not know it.
+pub struct Later {
+    /// Its id. That is empty if the asker may not know it.
     pub batch: String,
-    /// When that was saved, in Unix time.
+    /// When it was saved, in Unix time, if it makes the file due or has changed the whole graph. Otherwise 0.
     pub saved_ms: u64,
-    /// Whether it may be an edit, which the earlier batch would undo if it were applied anew.
-    pub is_doubtful: bool,
+    /// What it means for the file.
+    pub bearing: Bearing,
+}
+
+/// What a later batch means for a file that has not changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Bearing {
+    /// Another file has replaced the graph.
+    Release,
+    /// The job has emptied the graph, or filled it anew.
+    Reset,
+    /// It is another file of the job, which this one is meant to undo.
+    Step,
+    /// It must stay.
+    Edit,
+    /// It may be the job's doing, or an edit.
+    Unclear,
+}
+
+impl Bearing {
+    /// Whether it calls for the file to be applied anew.
+    pub fn is_due(self) -> bool {
+        matches!(self, Self::Release | Self::Reset | Self::Step)
+    }
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

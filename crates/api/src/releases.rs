@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchKind, DROPPED_PREFIX, IMPORT_PREFIX, Source};
+use crate::{BatchKind, DROPPED_PREFIX, ID_DIGITS, ID_DIGITS_OF_0_3, IMPORT_PREFIX, Source};
 
 /// What a batch is to a release.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,17 @@ pub struct Holdings {
 /// Whether so many triples are `left` of those that were `held` that the download has probably not failed.
 pub fn leaves_a_tenth(left: u64, held: u64) -> bool {
     left >= held.div_ceil(10)
+}
+
+/// If `id` was derived from a file, the id of that file's first batch.
+pub fn first_derived_id(id: &str) -> Option<&str> {
+    let is_first = |id: &&str| {
+        let digits = id.rsplit_once('-').map_or("", |it| it.1);
+        let is_hash = [ID_DIGITS, ID_DIGITS_OF_0_3].contains(&digits.len())
+            && digits.bytes().all(|it| it.is_ascii_hexdigit());
+        is_hash && id.contains('.')
+    };
+    std::iter::successors(Some(id), |id| Some(id.rsplit_once('-')?.0)).take(3).find(is_first)
 }
 
 impl Source {

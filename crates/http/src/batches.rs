@@ -374,7 +374,8 @@ async fn undone_by(
     let is_purged = batch.has_lost_triples() && caller.datasets.is_some();
     if is_purged || (caller.writes_unseen() && !caller.reads_all_of(&node, &batch).await?) {
         // To list the later batches would count the hidden ones, or tell what they did to a hidden graph.
-        let (mut pages, mut any) = (node.pages(catalog, batch.sequence), unknown_batch());
+        let sent = batch.source.traces.drafted_after.map_or(batch.sequence, |it| it.get());
+        let (mut pages, mut any) = (node.pages(catalog, sent), unknown_batch());
         while batch.purged.is_some()
             && let Some(page) = pages.next().await?
         {

@@ -17,15 +17,7 @@ use crate::{Caller, Role};
 pub(crate) fn unknown_batch() -> ListedBatch {
     let batch =
         tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0, left_out: None };
-    ListedBatch {
-        batch,
-        source: Source::default(),
-        bytes: 0,
-        withdrawn: None,
-        purged: None,
-        lost: false,
-        has_one_graph: false,
-    }
+    ListedBatch { batch, source: Source::default(), bytes: 0, withdrawn: None, purged: None, lost: false }
 }
 
 impl Caller {

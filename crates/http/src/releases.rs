@@ -246,34 +246,6 @@ impl Publication<'_> {
         Ok(())
     }
 
-    /// A source of several files is sent again although it has not changed. Refuses that if it would undo a later edit.
-    async fn check_repeats(
-        &self,
-        catalog: &Arc<Catalog>,
-        batches: &[(&String, &Batch)],
-    ) -> Result<(), Problem> {
-        let mut unchanged = Vec::new();
-        for &(id, batch) in batches {
-            let is_repeat = id.rsplit('-').nth(1).is_some_and(|hash| hash.len() == tessera_api::ID_DIGITS);
-            if is_repeat && batch.source.kind == BatchKind::Replace {
-                let live = Prospect { draft: None, ..self.before(catalog, batch) };
-                let last = self.reads.batches.last_replacement(&live).await?;
-                unchanged.extend(
-                    last.filter(|it| it.1.content_hash == batch.content_hash).map(|_| &batch.source.graph),
-                );
-            }
-            if is_repeat
-                && unchanged.contains(&&batch.source.graph)
-                && let Some(edit) = self.reads.batches.edit_since_drafted(catalog, batch).await?
-            {
-                return Err(self.refusal(&format!(
-                    "its batch {id} repeats a file that has not changed, and would undo the later batch {edit}. Discard the draft, and repeat the job"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// Refuses a release that has found an import in force, if another release of its graph has since replaced that.
     async fn check_passed_over_imports(
         &self,

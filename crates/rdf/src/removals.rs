@@ -68,12 +68,13 @@ impl Removals {
     }
 
     /// The numbers of the noted chunks that were the last to remove something that `chunk` adds, whichever came first.
-    pub fn removers(&self, chunk: &Chunk) -> BTreeSet<u32> {
+    /// Each comes with the [hash](crate::graph_hash) of each graph in which it did.
+    pub fn removers(&self, chunk: &Chunk) -> BTreeSet<(u32, u64)> {
         let (terms, mut numbers) = (term_hashes(self.seed, chunk), BTreeSet::new());
         for (_, graph, triples) in chunk.changes().filter(|(action, ..)| *action == Action::Add) {
-            let graph = graph_hash(&terms, graph);
+            let (name, graph) = (crate::graph_hash(&chunk.graph_iri(graph)), graph_hash(&terms, graph));
             let last = triples.iter().filter_map(|triple| self.last_removal(&terms, graph, triple));
-            numbers.extend(last.map(|(number, _)| number));
+            numbers.extend(last.map(|(number, _)| (number, name)));
         }
         numbers
     }

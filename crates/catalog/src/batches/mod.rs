@@ -59,7 +59,6 @@ impl Catalog {
             withdrawn: batch.withdrawn,
             purged: batch.purged,
             lost: self.is_batch_lost(batch),
-            has_one_graph: false,
         }
     }
 

@@ -21,6 +21,7 @@ mod repeats;
 mod restored_drafts;
 mod restores;
 mod settings;
+mod short_jobs;
 mod steps;
 mod tags;
 mod twins;

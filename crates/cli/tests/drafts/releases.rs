@@ -141,7 +141,8 @@ fn an_import_stays_however_it_is_needed() {
 fn an_import_that_is_not_found_costs_no_triples() {
     let site = Site::with_imports();
     site.ontology("a", "a1", "units", "");
-    site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
+    let curator = format!("--token {}", site.ok("token --role write --name curator", ""));
+    site.update(&curator, "INSERT DATA { GRAPH :a { :edit :is :here } }");
     site.ok(&site.releasing("b", "b1", "deep").replace("--replace", ""), "");
     ["units.ttl", "deep.ttl"].iter().for_each(|it| fs::remove_file(site.directory().join(it)).unwrap());
     site.ontology("a", "a1", "units", "");
@@ -344,7 +345,8 @@ fn a_dated_name_is_no_change_although_an_import_is_not_found() {
     let site = Site::with_imports();
     let release = |name| site.ok("ingest --replace --graph x:a", &site.file(name, ":a owl:imports :units ."));
     release("a-1.ttl");
-    site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
+    let curator = format!("--token {}", site.ok("token --role write --name curator", ""));
+    site.update(&curator, "INSERT DATA { GRAPH :a { :edit :is :here } }");
     fs::remove_file(site.directory().join("units.ttl")).unwrap();
     release("a-2.ttl");
     assert_eq!(site.here(), "edit units");

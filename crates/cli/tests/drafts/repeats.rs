@@ -97,7 +97,7 @@ fn a_graph_that_the_job_has_emptied_is_filled_again_and_one_that_a_curator_has_e
     ] {
         site.ok(&format!("{REPLACE} --again"), &file);
         site.update(sender, update);
-        if sender == curator {
+        if expected != "ann" {
             assert!(site.fails(REPLACE, &file).contains("may have been an edit"));
         } else {
             site.ok(REPLACE, &file);
@@ -203,7 +203,10 @@ fn an_added_file_comes_back_however_the_job_has_reset_its_graph() {
     ] {
         site.ok("ingest --graph x:lab", &file);
         updates.iter().for_each(|update| drop(site.update("", update)));
-        site.ok("ingest --graph x:lab", &file);
+        match expected {
+            "code" => assert!(site.fails("ingest --graph x:lab", &file).contains("may have been an edit")),
+            _ => drop(site.ok("ingest --graph x:lab", &file)),
+        }
         assert_eq!(site.in_the_lab(), expected, "{updates:?}");
     }
 
@@ -264,7 +267,8 @@ fn what_may_be_a_reset_or_an_edit_is_refused_and_what_misses_the_file_is_neither
     for (command, updates, expected) in [
         ("ingest", &["DELETE WHERE { ?s :is :here ; ?p ?o }"][..], None),
         ("ingest", &["DROP GRAPH :lab; INSERT DATA { GRAPH :lab { :ann :is :here } }"], None),
-        ("ingest", &["DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER (?s = :ben) }"], Some("ann")),
+        ("ingest", &["DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER (?s = :ben) }"], None),
+        (REPLACE, &["DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER (?s = :ben) }"], Some("ann")),
         ("ingest", &["DELETE DATA { :ben :is :here }", "CLEAR DEFAULT"], Some("ann")),
         (REPLACE, &["DROP GRAPH :lab", "INSERT DATA { GRAPH :lab { :cy :is :here } }"], None),
         (
@@ -336,16 +340,79 @@ fn a_quiet_night_of_two_files_neither_undoes_a_deletion_nor_makes_it_final() {
 fn a_cleanup_by_the_job_is_no_reset_of_a_file_that_a_curator_has_deleted() {
     let (site, curator) = Site::with_a_job();
     let file = site.file("ann.ttl", ":ann :is :here ; :phone 1 .");
-    for expected in ["ann", "", ""] {
-        site.ok("ingest --graph x:lab", &file);
+    site.ok("ingest --graph x:lab", &file);
+    site.update(&curator, "DELETE WHERE { :ann ?p ?o }");
+    for _ in 0..2 {
         site.update("", "DELETE WHERE { ?s :phone ?number }");
-        assert_eq!(site.in_the_lab(), expected);
-        site.update(&curator, "DELETE WHERE { :ann ?p ?o }");
+        site.ok("ingest --graph x:lab", &file);
+        assert_eq!(site.in_the_lab(), "");
     }
+    site.ok("ingest --graph x:lab --again", &file);
+    site.update("", "DELETE WHERE { ?s :phone ?number }");
+    site.update(&curator, "DELETE WHERE { :ann ?p ?o }");
+    assert!(site.fails("ingest --graph x:lab", &file).contains("may have been an edit"));
+    assert_eq!(site.in_the_lab(), "");
     site.ok("ingest --graph x:lab --again", &file);
     site.update("", "DELETE WHERE { ?s :is :here ; ?p ?o }");
     assert!(site.fails("ingest --graph x:lab", &file).contains("may have been an edit"));
     site.ok("ingest --graph x:lab --again", &file);
     site.update(&curator, "INSERT DATA { GRAPH :new { :a :is 1 } }; COPY :lab TO :old; MOVE :new TO :lab");
     assert!(site.fails("ingest --graph x:lab", &file).contains("may have been an edit"));
+}
+
+#[test]
+fn a_patch_before_a_file_does_not_end_its_quarantine() {
+    let (site, curator) = Site::with_a_job();
+    let (file, patch) =
+        (site.file("lab.ttl", ":ann :is :here . :ben :is :here ."), site.directory().join("out.rdfp"));
+    std::fs::write(&patch, "D <x:ann> <x:is> <x:here> .\n").unwrap();
+    site.ok("ingest --graph x:lab", &file);
+    site.update(&curator, "DROP GRAPH :lab");
+    assert!(site.fails(&format!("ingest --graph x:lab {}", patch.display()), &file).contains("--again"));
+    assert_eq!(site.in_the_lab(), "");
+}
+
+#[test]
+fn an_update_that_has_left_a_graph_alone_is_no_reset_of_it() {
+    let site = Site::start(1);
+    site.ok("dataset create study --graphs x:study", "");
+    let file = site.file("lab.ttl", ":ann :is :here . :ben :is :here .");
+    let night = || ["ingest", REPLACE].map(|command| site.ok(command, &file));
+    night();
+    site.update("", "INSERT DATA { GRAPH :study { :a :is 1 } }; DELETE DATA { :ann :is :here }");
+    for (options, update) in [("", "MOVE SILENT :nothing TO :lab"), ("--dataset study", "DROP ALL")] {
+        site.update(options, update);
+        night();
+        site.ok("run", "");
+        assert_eq!(site.select("", "?x :is :here"), "ben", "{update}");
+    }
+}
+
+#[test]
+fn a_file_that_an_erasure_has_cut_in_a_draft_is_not_sent_again() {
+    let site = Site::start(1);
+    let file = site.file("lab.ttl", ":ann :is :here . :ben :is :here .");
+    for file in [&file, &site.file("corrected.ttl", ":ben :is :here .")] {
+        site.ok(&format!("{REPLACE} --draft monday"), file);
+    }
+    site.ok("erase --yes --grace 0s <x:ann>", "");
+    for option in ["", "--draft tuesday"] {
+        assert!(site.fails(&format!("{REPLACE} {option}"), &file).contains("before an erasure"));
+    }
+    site.ok("draft publish monday", "");
+    assert!(site.fails(REPLACE, &file).contains("before an erasure"));
+    assert_eq!(site.in_the_lab(), "ben");
+}
+
+#[test]
+fn a_job_in_a_draft_passes_over_live_edits_with_its_own_token() {
+    let (site, _) = Site::with_a_job();
+    let file = site.file("lab.ttl", ":ann :is :here . :ben :is :here .");
+    for expected in ["ann ben", "ben cy"] {
+        site.ok(&format!("{REPLACE} --draft night"), &file);
+        site.ok("draft publish night", "");
+        assert_eq!(site.in_the_lab(), expected);
+        site.update("", "DELETE DATA { :ann :is :here }; INSERT DATA { GRAPH :lab { :cy :is :here } }");
+    }
+    assert!(site.fails(REPLACE, &file).contains("may have been an edit"));
 }

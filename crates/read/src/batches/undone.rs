@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tessera_api::{BatchKind, ListedBatch};
 use tessera_catalog::{Batch, Catalog, Chunk};
 use tessera_node::{Error, Node};
-use tessera_rdf::{ChunkBuilder, Removals, UNNAMED_GRAPH};
+use tessera_rdf::{ChunkBuilder, Removals};
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
@@ -18,7 +18,7 @@ use crate::stream::Output;
 
 /// Beyond these, sending it again is cheaper than finding out.
 const LATER_CHUNKS_MAX: usize = 10_000;
-const LATER_BATCHES_MAX: usize = 20_000;
+pub(super) const LATER_BATCHES_MAX: usize = 20_000;
 const LATER_TRIPLES_MAX: u64 = 20_000_000;
 /// Removals are compared as soon as they take this part of the node's memory.
 const MEMORY_DIVISOR: u64 = 64;
@@ -35,7 +35,7 @@ impl Batches {
         id: &str,
         limit: Option<usize>,
         knows: impl Fn(&Batch) -> bool + Send + 'static,
-        mut view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
+        view: impl FnMut(ListedBatch) -> ListedBatch + Send + 'static,
     ) -> Result<Output, Error> {
         let batch = self.versions.node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
         let (since, mut later) = (batch.sequence, Vec::new());
@@ -54,29 +54,18 @@ impl Batches {
             // Only the last removal of a triple is found, and an erasure deletes only what is asserted. So it counts if anything was removed by then.
             if let Some(all) = positions
                 .as_mut()
-                .filter(|all| all.iter().any(|&it| others[it as usize].source.kind != BatchKind::Add))
+                .filter(|all| all.iter().any(|&it| others[it].source.kind != BatchKind::Add))
                 && let Some(last) = later.iter().rposition(|(id, it)| it.source.is_erasure(id))
-                && !all.contains(&(last as u32))
+                && !all.contains(&last)
                 && undoing(&self.versions.node, &batch, &others[..=last])
                     .await?
                     .is_none_or(|it| !it.is_empty())
             {
-                all.insert(last as u32);
+                all.insert(last);
             }
-            found = positions
-                .map(|all| BTreeSet::from_iter(all.into_iter().map(|it| later[it as usize].0.clone())));
+            found = positions.map(|all| BTreeSet::from_iter(all.into_iter().map(|it| later[it].0.clone())));
         }
         drop(others);
-        let has_one_graph = |it: &Batch| {
-            let graph = it.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-            it.source
-                .traces
-                .reach
-                .as_ref()
-                .is_some_and(|it| it.graphs.0 == [graph] && it.everywhere.is_none())
-        };
-        let of_one_graph =
-            BTreeSet::from_iter(later.into_iter().filter(|it| has_one_graph(&it.1)).map(|it| it.1.sequence));
         let wanted = move |id: &str, other: &Batch| {
             found.as_ref().map_or_else(
                 || may_undo(other, &batch) && (knows(other) || batch.has_lost_triples()),
@@ -87,21 +76,18 @@ impl Batches {
             of_batch: |other| (other.source.kind != BatchKind::Replace, other.sequence),
             of_volume: |volume| (!volume.has_replacements, volume.after.sequence + 1),
         };
-        let view = move |it: ListedBatch| {
-            view(ListedBatch { has_one_graph: of_one_graph.contains(&it.batch.sequence), ..it })
-        };
         self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), view).await
     }
 
-    /// A live batch that has come since a `batch` entered its draft, and that the publication of that would undo.
-    pub async fn edit_since_drafted(
+    /// A live batch after the sequence `since` that the publication of a draft's `batch` would undo.
+    pub async fn edit_since(
         &self,
         catalog: &Arc<Catalog>,
         batch: &Batch,
+        since: u64,
     ) -> Result<Option<String>, Error> {
-        let Some(since) = batch.source.traces.drafted_after else { return Ok(None) };
-        let (node, then) = (&self.versions.node, Batch { sequence: since.get(), ..batch.clone() });
-        let (mut pages, mut later) = (node.pages(catalog.clone(), since.get()), Vec::new());
+        let (node, then) = (&self.versions.node, Batch { sequence: since, ..batch.clone() });
+        let (mut pages, mut later) = (node.pages(catalog.clone(), since), Vec::new());
         while let Some(page) = pages.next().await? {
             later.extend(
                 page.into_iter()
@@ -111,7 +97,7 @@ impl Batches {
         let _permit = self.versions.admission.export().await?;
         let found = undoing(node, batch, &Vec::from_iter(later.iter().map(|it| &*it.1))).await?;
         let position = found.map_or(Some(0), |all| all.first().copied());
-        Ok(position.and_then(|it| Some(later.get(it as usize)?.0.clone())))
+        Ok(position.and_then(|it| Some(later.get(it)?.0.clone())))
     }
 }
 
@@ -198,7 +184,27 @@ fn is_little(chunks: &[Placed]) -> bool {
 }
 
 /// The positions among the `later` batches of those that undo `batch`, unless there is too much to read.
-async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<BTreeSet<u32>>, Error> {
+async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<BTreeSet<usize>>, Error> {
+    Ok(clashes(node, batch, later).await?.map(|all| all.iter().map(|it| it.position).collect()))
+}
+
+/// A later batch undoes some of an earlier one in a graph.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Clash {
+    /// Among the later batches.
+    pub position: usize,
+    /// Its hash.
+    pub graph: u64,
+    /// Whether it removes what the earlier one adds, and not the other way round.
+    pub removes: bool,
+}
+
+/// How the `later` batches undo `batch`, unless there is too much to read.
+pub(super) async fn clashes(
+    node: &Node,
+    batch: &Batch,
+    later: &[&Batch],
+) -> Result<Option<BTreeSet<Clash>>, Error> {
     let theirs =
         (0..).zip(later).flat_map(|(position, other)| other.chunks.iter().map(move |it| (position, it)));
     let theirs = Vec::from_iter(theirs);
@@ -227,7 +233,8 @@ async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<
             return Ok(None);
         }
         for &(position, chunk) in &theirs {
-            found.extend((!removers(node, &noted, chunk).await?.is_empty()).then_some(position));
+            let graphs = removers(node, &noted, chunk).await?.into_iter().map(|it| it.1);
+            found.extend(graphs.map(|graph| Clash { position: position as usize, graph, removes: false }));
         }
         removals = Removals::new(fastrand::u64(..));
     }
@@ -235,7 +242,8 @@ async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<
     let mut removing = removing.into_iter();
     while let Some(noted) = gather(node, Removals::new(fastrand::u64(..)), &mut removing).await? {
         for chunk in &batch.chunks {
-            found.extend(removers(node, &noted, chunk).await?);
+            let all = removers(node, &noted, chunk).await?.into_iter();
+            found.extend(all.map(|(at, graph)| Clash { position: at as usize, graph, removes: true }));
         }
     }
     Ok(Some(found))
@@ -259,7 +267,11 @@ async fn gather(
     Ok((removals.bytes() > 0).then(|| Arc::new(removals)))
 }
 
-async fn removers(node: &Node, removals: &Arc<Removals>, chunk: &Chunk) -> Result<BTreeSet<u32>, Error> {
+async fn removers(
+    node: &Node,
+    removals: &Arc<Removals>,
+    chunk: &Chunk,
+) -> Result<BTreeSet<(u32, u64)>, Error> {
     let removals = removals.clone();
     Ok(with_chunk(node, *chunk, move |chunk| removals.removers(&chunk)).await?)
 }

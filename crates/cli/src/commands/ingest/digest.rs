@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 
-use tessera_api::IMPORT_PREFIX;
+use tessera_api::{IMPORT_PREFIX, first_derived_id};
 use tessera_rdf::IdentityHash;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -106,17 +106,6 @@ impl<'a> Digests<'a> {
         let (prefix, of_0_3, of_0_2) = (&self.prefix, of_0_3.finish(), of_0_2.digest());
         Ok([format!("{prefix}{of_0_3:0DIGITS_OF_0_3$x}"), format!("{prefix}{of_0_2:0DIGITS_OF_0_2$x}")])
     }
-}
-
-/// If `id` was derived from a file, the id of that file's first batch.
-pub fn first_derived_id(id: &str) -> Option<&str> {
-    let is_first = |id: &&str| {
-        let digits = id.rsplit_once('-').map_or("", |it| it.1);
-        let is_hash = [DIGITS, DIGITS_OF_0_3].contains(&digits.len())
-            && digits.bytes().all(|it| it.is_ascii_hexdigit());
-        is_hash && id.contains('.')
-    };
-    std::iter::successors(Some(id), |id| Some(id.rsplit_once('-')?.0)).take(3).find(is_first)
 }
 
 /// If `id` was derived from a file, what it has of that file's name.

@@ -4,11 +4,11 @@
 //! saved is passed over. If it is to be [applied anew](super::repeat), it gets `-2`, `-3` and so on after that id, and keeps its blank nodes.
 
 use anyhow::Context;
-use tessera_api::{Batch, BatchKind, ListedBatch, Part};
+use tessera_api::{Batch, BatchKind, ListedBatch, Part, first_derived_id};
 use tessera_client::Target;
 use tessera_rdf::{Compression, means_unnamed_graph};
 
-use super::digest::{Digests, first_derived_id};
+use super::digest::Digests;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
@@ -28,9 +28,7 @@ impl Choice {
 impl Ingest {
     pub(super) fn choose_id(&self, upload: &Upload) -> anyhow::Result<Choice> {
         if let Some(id) = &upload.id {
-            self.check_not_replaced(upload, id)?;
-            // Only the cluster can tell whether an id of the user's was saved with this content.
-            return Ok(Choice::Send(id.clone()));
+            return self.choose_named(upload, id).map(Choice::Send);
         }
         let (mut ids, mut saved) = (self.possible_ids(upload)?, Vec::new());
         let unused = loop {
@@ -38,6 +36,9 @@ impl Ingest {
             let Some(batch) = self.client.batch(&id)? else { break id };
             saved.push(batch);
         };
+        if saved.is_empty() {
+            self.check_not_erased_in_drafts(upload, &unused)?;
+        }
         // Without a repeat that has been withdrawn, the file stands as it did before.
         let (mut last, mut taken_back) = (saved.pop(), None);
         while let Some(batch) = last.as_ref().filter(|_| !upload.is_import && !saved.is_empty())
@@ -58,26 +59,6 @@ impl Ingest {
             None => (self.derived_id(upload)?.to_owned(), u64::MAX),
         };
         Ok((1..=last).map(move |count| if count == 1 { first.clone() } else { format!("{first}-{count}") }))
-    }
-
-    /// To send a file under the id that it had before its graph was replaced would succeed, and do nothing.
-    fn check_not_replaced(&self, upload: &Upload, id: &str) -> anyhow::Result<()> {
-        let Some(saved) = self.client.batch(id)? else { return Ok(()) };
-        let replaces_it = |it: &ListedBatch| {
-            it.batch.sequence > saved.sequence
-                && it.withdrawn.is_none()
-                && it.source.graph.as_deref() == upload.named_graph()
-        };
-        match self.client.replacements()?.into_iter().find(replaces_it) {
-            // The file may have had nothing in that graph.
-            Some(ListedBatch { batch, .. }) if !self.client.undone_by(id, 1)?.is_empty() => {
-                let (name, later) = (upload.path.display(), batch.batch);
-                Err(bad_input(format!(
-                    "{name}: batch {id} was saved before, and batch {later} has replaced it. To go back, give a new --id"
-                )))
-            }
-            _ => Ok(()),
-        }
     }
 
     pub(super) fn derived_id<'a>(&self, upload: &'a Upload) -> anyhow::Result<&'a str> {

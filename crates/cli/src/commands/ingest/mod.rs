@@ -2,10 +2,10 @@
 //!
 //! Each file becomes one batch, and the same command again sends only what is missing: see [`ids`].
 
-mod companions;
 mod digest;
 mod dropped;
 mod ids;
+mod named;
 mod parsed;
 mod parts;
 mod refill;
@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use tessera_api::{Batch, Problem};
+use tessera_api::{Batch, Draft, Problem};
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
@@ -99,8 +99,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Scope::of_file(0).in_graph(args.graph.as_deref()).map_err(|error| error.in_file("--graph"))?;
     let jobs = if args.files.iter().any(|path| is_patch(path)) { 1 } else { args.jobs };
     let uploads = uploads(&args)?;
+    let client = args.connection.client()?;
+    let drafts = match args.id.is_none().then(|| client.drafts()).transpose() {
+        // A confined token may not list them.
+        Err(error) if error.status() == Some(403) => Vec::new(),
+        drafts => drafts?.unwrap_or_default(),
+    };
     let ingest = Ingest {
-        client: args.connection.client()?,
+        drafts,
+        client,
         progress: Progress::start(),
         total_bytes: uploads.iter().map(|upload| file_bytes(&upload.path)).sum(),
         done_bytes: AtomicU64::new(0),
@@ -164,6 +171,8 @@ struct Ingest {
     args: Args,
     uploads: Vec<Upload>,
     client: Client,
+    /// Those that were open at the start.
+    drafts: Vec<Draft>,
     progress: Progress,
     total_bytes: Option<u64>,
     done_bytes: AtomicU64,
@@ -190,8 +199,8 @@ impl Ingest {
 
     fn send(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
         // What was not undone of it is still there, and must not be doubled. A replacement leaves nothing of that.
-        let again =
-            upload.derived_id.get().map(String::as_str).filter(|first| *first != id && !self.args.replace);
+        let first = upload.id.as_ref().or(upload.derived_id.get());
+        let again = first.map(String::as_str).filter(|first| *first != id && !self.args.replace);
         let has_lines = self.has_lines(upload)?;
         // Filtering gives blank nodes other labels, so the file must go the way that it first went.
         let first_way = match again.filter(|_| has_lines) {

@@ -3,10 +3,9 @@
 //! What one reset has taken goes back as one batch, whose id names that reset. So the same command again finds it saved.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::io::{self, Write};
 
-use tessera_api::{Reset, Resets};
+use tessera_api::{Later, Resets};
 use tessera_client::Target;
 use tessera_rdf::{Action, BadLines, Chunk, Format, Scope, Source, UNNAMED_GRAPH};
 
@@ -15,48 +14,46 @@ use super::{Ingest, Upload};
 /// So many fit in a request, however long their IRIs are.
 const GRAPHS_PER_REQUEST: usize = 500;
 
-/// The graphs of a file that one batch was the last to reset.
+/// The graphs of a file that one batch was the last to make it due in.
 pub(super) struct FilePart<'a> {
     /// That of the batch which fills them again.
     id: String,
-    pub reset: &'a Reset,
+    pub cause: &'a Later,
     pub graphs: BTreeSet<&'a str>,
-}
-
-impl fmt::Display for FilePart<'_> {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (id, graph) = (&self.reset.batch, self.graphs.first().unwrap_or(&""));
-        write!(
-            out,
-            "{}{id} has emptied or replaced <{graph}>",
-            if id.is_empty() { "somebody else" } else { "batch " }
-        )
-    }
 }
 
 /// What these `resets` have taken of the batch `id`.
 pub(super) fn parts_of<'a>(id: &str, resets: &'a Resets) -> Vec<FilePart<'a>> {
     let mut parts = BTreeMap::new();
-    for (graph, reset) in resets.iter().filter_map(|(graph, it)| Some((graph, it.as_ref()?))) {
-        let new = || FilePart { id: format!("{id}-after{}", reset.saved_ms), reset, graphs: BTreeSet::new() };
-        parts.entry(reset.saved_ms).or_insert_with(new).graphs.insert(graph);
+    for (graph, later) in resets {
+        let Some(cause) = later.iter().rfind(|it| it.bearing.is_due()) else { continue };
+        let new = || FilePart { id: part_id(id, cause), cause, graphs: BTreeSet::new() };
+        parts.entry(cause.saved_ms).or_insert_with(new).graphs.insert(graph);
     }
     parts.into_values().collect()
 }
 
+fn part_id(id: &str, cause: &Later) -> String {
+    format!("{id}-after{}", cause.saved_ms)
+}
+
 impl Ingest {
-    /// For each graph of a file, the last reset since the batch `id` or a part of it went there.
+    /// For each graph of a file, what has come since the batch `id` or a part of it went there.
     pub(super) fn resets(&self, upload: &Upload, id: &str) -> anyhow::Result<Resets> {
         let mut resets = match self.client.resets(id, &[])? {
             Some(resets) => resets,
             None => self.resets_of(id, &Vec::from_iter(self.graphs_of(upload)?))?,
         };
         let mut saved = self.client.batches_beginning(&format!("{id}-after"))?;
+        saved.retain(|it| it.withdrawn.is_none());
         saved.sort_by_key(|it| it.batch.sequence);
-        for filling in saved.iter().filter(|it| it.withdrawn.is_none()) {
-            let part = parts_of(id, &resets).into_iter().filter(|it| it.id == filling.batch.batch);
-            let graphs = Vec::from_iter(part.flat_map(|it| it.graphs).map(str::to_owned));
-            resets.extend(self.resets_of(&filling.batch.batch, &graphs)?);
+        let filled_by = |resets: &Resets, part: &str| {
+            let is_cause = |it: &Later| it.bearing.is_due() && part_id(id, it) == part;
+            Vec::from_iter(resets.iter().filter(|it| it.1.iter().any(is_cause)).map(|it| it.0.clone()))
+        };
+        while let Some(at) = saved.iter().rposition(|it| !filled_by(&resets, &it.batch.batch).is_empty()) {
+            let part = saved.remove(at).batch.batch;
+            resets.extend(self.resets_of(&part, &filled_by(&resets, &part))?);
         }
         Ok(resets)
     }

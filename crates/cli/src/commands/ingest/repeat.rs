@@ -1,20 +1,22 @@
 //! Whether a file that has been saved is applied anew.
 //!
-//! A file is due in each graph that has been *reset* since: emptied, or given the content of another file or graph. An edit, a correction
-//! or an erasure is no reset, since the same file would only take it back. A file is refused if the cluster cannot tell the two apart,
-//! or if an erasure may have touched it. See `journal/repeating-a-file.md`.
+//! In each of its graphs, a file is applied anew if only steps of its own job have undone it, and passed over if only edits have.
+//! If both have, or a batch may be either, it is refused. So it is if it is due and an erasure may have touched it.
+//! The cluster tells steps from edits, but for the other files of the command. See `journal/repeating-a-file.md`.
 
 use std::collections::BTreeSet;
 
 use anyhow::Context;
-use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part, Reset};
+use tessera_api::{
+    Batch, BatchKind, Bearing, DraftChange, ERASURE_PREFIX, Later, ListedBatch, Part, Resets,
+    first_derived_id,
+};
 use tessera_rdf::{Action, BadLines, Format, Removals, Source, UNNAMED_GRAPH, graph_iri};
 
-use super::companions::is_added_file;
 use super::digest::file_name;
 use super::dropped::still_imports;
 use super::parts::parts_of;
-use super::{Ingest, Upload};
+use super::{Ingest, Upload, file_bytes};
 use crate::exit::bad_input;
 
 impl Ingest {
@@ -40,14 +42,19 @@ impl Ingest {
             anyhow::Ok(
                 is_filled
                     && self.client.own_datasets()?.is_some()
-                    && self.resets(upload, &saved.batch)?.values().any(Option::is_some),
+                    && self
+                        .resets(upload, &saved.batch)?
+                        .values()
+                        .flatten()
+                        .any(|it| it.bearing != Bearing::Edit),
             )
         };
         if undoing.is_empty() && !is_withdrawn && !was_reset()? {
             // Otherwise the reset would count later, against an edit.
             if record.source.kind == BatchKind::Patch && !self.adds_any(upload)? {
                 let resets = self.resets(upload, &saved.batch)?;
-                return Ok(!resets.is_empty() && resets.values().all(Option::is_some));
+                return Ok(!resets.is_empty()
+                    && resets.values().all(|it| it.last().is_some_and(|it| it.bearing.is_due())));
             }
             // An earlier release may have read the file otherwise.
             let may_differ = self.args.again && self.args.replace && !self.has_lines(upload)?;
@@ -63,54 +70,33 @@ impl Ingest {
             }
             return Ok(true);
         }
-        let mut resets = self.resets(upload, &saved.batch)?;
-        if let Some(reset) = resets.values().flatten().next().filter(|_| upload.is_import && !is_withdrawn)
-            && self.is_edition_of_another(upload, reset)?
-        {
-            resets.clear();
+        let resets = if is_withdrawn { Resets::new() } else { self.judge(upload, &record)? };
+        let risk = if may_be_erased { format!(". But {}", erasure_risk(upload)) } else { String::new() };
+        if let Some(doubt) = resets.iter().find_map(|(graph, later)| doubt(graph, later)) {
+            return Err(bad_input(format!(
+                "{name} has not changed, and {doubt}. To apply it over all later changes, pass --again. To keep them, leave it out{risk}"
+            )));
         }
-        let earlier = self.earlier_file_among(upload, &undoing)?;
-        let parts = if earlier.is_some() { Vec::new() } else { parts_of(&saved.batch, &resets) };
-        let cause = match (earlier, parts.last()) {
+        let parts = parts_of(&saved.batch, &resets);
+        if !is_withdrawn
+            && (parts.is_empty() || resets.values().flatten().any(|it| it.bearing == Bearing::Edit))
+        {
+            self.progress.line(format!(
+                "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again{risk}"
+            ));
+        }
+        let cause = match parts.last() {
             _ if is_withdrawn => "its batch has been withdrawn".to_owned(),
-            (Some(id), _) => format!("batch {id} has undone it"),
-            (None, Some(last)) => {
-                // A new release needs its imports, whoever has emptied them.
-                let is_needed = upload.is_import && self.unchanged_release.get().is_none();
-                if let Some(part) = parts.iter().find(|it| it.reset.is_doubtful && !is_needed) {
-                    let warning =
-                        may_be_erased.then(|| format!(". But {}: take that out first", erasure_risk(upload)));
-                    return Err(bad_input(format!(
-                        "{name} has not changed, and {part}, which may have been an edit. To load the file anew, pass --again. Otherwise leave it out{}",
-                        warning.unwrap_or_default()
-                    )));
-                }
-                if let Some(repeat) = taken_back
-                    && self.resets(upload, &repeat.batch)?.values().all(Option::is_none)
-                {
-                    self.check_not_withdrawn(upload, &repeat.batch)?;
-                }
-                last.to_string()
-            }
-            (None, None) if self.has_companions(upload, &record, &undoing)? => {
-                "it takes the place of the files that were added along with it".to_owned()
-            }
-            (None, None) => {
-                if let Some(other) = undoing.iter().find(|it| may_be_step_before(it, &record)) {
-                    return Err(bad_input(format!(
-                        "{name} has not changed, and batch {} of the same sender may have undone it. To apply it anew, over any edits or erasures, \
-                         pass --again. Otherwise leave it out, or name both files in one command",
-                        other.batch.batch
-                    )));
-                }
-                let warning = may_be_erased.then(|| format!(". But {}", erasure_risk(upload)));
-                self.progress.line(format!(
-                    "{name} has not changed, so later changes to its triples stay. To apply it over them, pass --again{}",
-                    warning.unwrap_or_default()
-                ));
-                return Ok(false);
-            }
+            Some(part) => format!("{} has undone it", sender(part.cause)),
+            None => return Ok(false),
         };
+        // Only going back from a later release ends a withdrawal.
+        let is_release = |it: &Later| it.bearing == Bearing::Release;
+        if let Some(repeat) = taken_back
+            && !(self.args.replace && self.resets(upload, &repeat.batch)?.values().flatten().any(is_release))
+        {
+            self.check_not_withdrawn(upload, &repeat.batch)?;
+        }
         if may_be_erased {
             return Err(erasure_refusal(upload));
         }
@@ -119,6 +105,72 @@ impl Ingest {
             return Ok(true);
         }
         parts.iter().try_for_each(|part| self.send_part(upload, part)).map(|()| false)
+    }
+
+    /// What bears on a file that is saved as `own`, by what the cluster and this command know.
+    fn judge(&self, upload: &Upload, own: &ListedBatch) -> anyhow::Result<Resets> {
+        let mut resets = self.resets(upload, &own.batch.batch)?;
+        let only_deletes = !self.adds_any(upload)?;
+        // The files of a command take effect in their order.
+        for file in self.uploads.iter().filter(|it| !self.args.replace && it.id.is_none()) {
+            let first = self.derived_id(file)?;
+            let is_of_file = |it: &Later| it.batch.starts_with(first);
+            let is_step = file.position < upload.position
+                && resets.values().flatten().any(is_of_file)
+                && (self.deletes_from(file, upload)? || self.deletes_from(upload, file)?);
+            let saved = if is_step { self.client.batches_beginning(first)? } else { Vec::new() };
+            for later in resets.values_mut() {
+                later.retain(|it| is_step || !is_of_file(it));
+                for it in later {
+                    if let Some(step) = saved.iter().find(|step| step.batch.batch == it.batch) {
+                        (it.bearing, it.saved_ms) = (Bearing::Step, step.source.saved_ms);
+                    } else if it.bearing == Bearing::Edit
+                        && file_name(&it.batch).is_some_and(|name| file_name(first) == Some(name))
+                    {
+                        // It may be what that file held on an earlier night.
+                        it.bearing = Bearing::Unclear;
+                    }
+                }
+            }
+        }
+        for later in resets.values_mut() {
+            let last_due =
+                later.iter().rposition(|it| matches!(it.bearing, Bearing::Release | Bearing::Reset));
+            if only_deletes {
+                // It brings back nothing that was taken away before.
+                later.drain(..last_due.unwrap_or(0));
+            } else if upload.is_import && self.unchanged_release.get().is_none() {
+                // A new release needs its imports, whoever has emptied them.
+                let is_gone = |it: &Later| it.bearing == Bearing::Unclear && it.saved_ms > 0;
+                later.iter_mut().filter(|it| is_gone(it)).for_each(|it| it.bearing = Bearing::Reset);
+                later.retain(|it| matches!(it.bearing, Bearing::Release | Bearing::Reset));
+            } else if let Some(at) = last_due.filter(|_| upload.is_import) {
+                if self.is_edition_of_another(upload, &later[at])? {
+                    later.clear();
+                }
+            } else if self.args.replace && self.were_first_release(own, later)? {
+                later.iter_mut().for_each(|it| it.bearing = Bearing::Step);
+            }
+        }
+        Ok(resets)
+    }
+
+    /// Whether all the `later` batches are of files with which the sender of `own` first filled its graph, before any replacement.
+    /// They are then an earlier release of it, and no supplement.
+    fn were_first_release(&self, own: &ListedBatch, later: &[Later]) -> anyhow::Result<bool> {
+        let repeated = later.iter().map(|it| first_derived_id(&it.batch).filter(|first| *first != it.batch));
+        let Some(files) = repeated.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else {
+            return Ok(false);
+        };
+        let mut earlier = self.client.batches(usize::MAX)?;
+        earlier.retain(|it| it.source.graph == own.source.graph && it.withdrawn.is_none());
+        earlier.sort_by_key(|it| it.batch.sequence);
+        let added = earlier.iter().take_while(|it| it.source.kind != BatchKind::Replace);
+        let is_own = |it: &&ListedBatch| {
+            it.source.kind == BatchKind::Add && it.source.token_name() == own.source.token_name()
+        };
+        let added = Vec::from_iter(added.filter(is_own).map(|it| &*it.batch.batch));
+        Ok(added.first().is_some_and(|id| files.contains(id)) && files.iter().all(|id| added.contains(id)))
     }
 
     pub(super) fn record_of(&self, id: &str) -> anyhow::Result<Option<ListedBatch>> {
@@ -134,8 +186,43 @@ impl Ingest {
         if (own.withdrawn.is_some() && own.purged.is_some()) || undoing.iter().any(is_erasure) {
             return Ok(true);
         }
-        let is_later = |it: &ListedBatch| is_erasure(it) && it.batch.sequence > own.batch.sequence;
-        Ok(own.withdrawn.is_some() && self.client.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later))
+        // A draft's batches get their places when it is published, which may be after an erasure has cut them.
+        let may_concern = |it: &ListedBatch| match it.batch.sequence > own.batch.sequence {
+            true => own.withdrawn.is_some(),
+            false => it.source.saved_ms >= own.source.saved_ms,
+        };
+        Ok((own.withdrawn.is_some() || has_lost_triples(own))
+            && self
+                .client
+                .batches_beginning(ERASURE_PREFIX)?
+                .iter()
+                .any(|it| is_erasure(it) && may_concern(it)))
+    }
+
+    /// Refuses a file that is to get its `first` id, if another draft has it, and an erasure has touched it there.
+    pub(super) fn check_not_erased_in_drafts(&self, upload: &Upload, first: &str) -> anyhow::Result<()> {
+        let hash = first.rsplit('-').next().unwrap_or(first);
+        for draft in self.drafts.iter().filter(|_| !self.args.again) {
+            for change in &draft.changes {
+                let DraftChange::Batch { batch: id, saved_ms, .. } = change else { continue };
+                if !id.ends_with(hash) {
+                    continue;
+                }
+                let there = self.client.in_draft(&draft.draft)?;
+                let Some(own) = there.batches_beginning(id)?.into_iter().find(|it| it.batch.batch == *id)
+                else {
+                    continue;
+                };
+                let is_later = |it: &ListedBatch| is_erasure(it) && it.source.saved_ms >= *saved_ms;
+                let is_touched = there.undone_by(id, usize::MAX)?.iter().any(is_erasure)
+                    || (has_lost_triples(&own)
+                        && there.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later));
+                if is_touched && self.adds_any(upload)? {
+                    return Err(erasure_refusal(upload));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A patch that only deletes can bring nothing back.
@@ -167,24 +254,6 @@ impl Ingest {
         Ok(undoing)
     }
 
-    /// The files of a command take effect in their order. So this looks for an earlier one among the batches `undoing` a file.
-    fn earlier_file_among<'a>(
-        &self,
-        upload: &Upload,
-        undoing: &'a [ListedBatch],
-    ) -> anyhow::Result<Option<&'a str>> {
-        for file in self.uploads[..upload.position].iter().filter(|_| !self.args.replace) {
-            let first = self.derived_id(file)?;
-            // Where the cluster cannot compare the rows, it lists all batches that might.
-            if let Some(found) = undoing.iter().find(|it| it.batch.batch.starts_with(first))
-                && (self.deletes_from(file, upload)? || self.deletes_from(upload, file)?)
-            {
-                return Ok(Some(&found.batch.batch));
-            }
-        }
-        Ok(None)
-    }
-
     /// Whether one file deletes a triple that the `other` adds.
     fn deletes_from(&self, one: &Upload, other: &Upload) -> anyhow::Result<bool> {
         if self.format_of(one)?.0 != Format::Patch {
@@ -210,7 +279,7 @@ impl Ingest {
     }
 
     /// Two ontologies may each have their own edition of an `import`, and must not take turns while neither changes.
-    fn is_edition_of_another(&self, import: &Upload, reset: &Reset) -> anyhow::Result<bool> {
+    fn is_edition_of_another(&self, import: &Upload, reset: &Later) -> anyhow::Result<bool> {
         let Some(release) = self.unchanged_release.get() else { return Ok(false) };
         let replacements = self.client.replacements()?;
         let source = |id: &str| replacements.iter().find(|it| it.batch.batch == id).map(|it| &it.source);
@@ -223,7 +292,10 @@ impl Ingest {
 
     /// The graphs that the file has rows for.
     pub(super) fn graphs_of(&self, upload: &Upload) -> anyhow::Result<BTreeSet<String>> {
-        if matches!(self.format_of(upload)?.0, Format::NTriples | Format::Turtle) {
+        // A pipe can be read only once.
+        if matches!(self.format_of(upload)?.0, Format::NTriples | Format::Turtle)
+            || file_bytes(&upload.path).is_none()
+        {
             return Ok([upload.named_graph().unwrap_or(UNNAMED_GRAPH).to_owned()].into());
         }
         let mut graphs = BTreeSet::new();
@@ -236,13 +308,24 @@ impl Ingest {
     }
 }
 
-/// A job may want a `patch` to follow each file that it adds, or each other patch of that name. Or it may only be sending its old files again.
-fn may_be_step_before(other: &ListedBatch, patch: &ListedBatch) -> bool {
-    patch.source.kind == BatchKind::Patch
-        && (other.source.token_name(), &other.source.graph)
-            == (patch.source.token_name(), &patch.source.graph)
-        && (is_added_file(other)
-            || file_name(&other.batch.batch).is_some_and(|name| file_name(&patch.batch.batch) == Some(name)))
+/// Why a file can neither be applied anew in a `graph` nor passed over, after these `later` batches.
+fn doubt(graph: &str, later: &[Later]) -> Option<String> {
+    let find = |bearing| later.iter().find(|it| it.bearing == bearing).map(sender);
+    if let Some(unclear) = later.iter().find(|it| it.bearing == Bearing::Unclear) {
+        let (other, done) =
+            (sender(unclear), if unclear.saved_ms > 0 { "emptied or replaced" } else { "changed" });
+        return Some(format!(
+            "{other} has {done} <{graph}>, which may have been an edit or a step of this job"
+        ));
+    }
+    let (step, edit) = (sender(later.iter().rfind(|it| it.bearing.is_due())?), find(Bearing::Edit)?);
+    Some(format!(
+        "cannot be applied to <{graph}> after {step} without undoing the change by {edit}, which may have been an edit"
+    ))
+}
+
+pub(super) fn sender(later: &Later) -> String {
+    if later.batch.is_empty() { "somebody else".to_owned() } else { format!("batch {}", later.batch) }
 }
 
 fn erasure_risk(upload: &Upload) -> String {
@@ -258,4 +341,8 @@ pub(super) fn erasure_refusal(upload: &Upload) -> anyhow::Error {
 
 fn is_erasure(ListedBatch { batch, source, .. }: &ListedBatch) -> bool {
     source.is_erasure(&batch.batch)
+}
+
+fn has_lost_triples(listed: &ListedBatch) -> bool {
+    listed.purged.is_some_and(|it| it.triples_left < it.triples_sent)
 }
