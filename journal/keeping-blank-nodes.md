@@ -68,6 +68,24 @@ In a dataset the third graph may be hidden, and to ask would tell of it.
 
 A discarded draft frees its ids, so the same id could make a lent label again, for another node. A drafted replacement's labels therefore have a random part.
 
+## Looking for one mechanism for the rest
+Four ways to load a release still change its labels. For three, we ran each way to keep them on a real node, with one triple in each file. None was built into the product.
+For `COPY`, a patch brought the rows that it would write. The other two are what release 0.4 does, so we ran that.
+
+| way to load | how it keeps the labels | what then happened |
+|---|---|---|
+| `COPY` | The target keeps its own nodes. | A join of the two graphs gave no row, where the standard gives one. |
+| `COPY` | The source gets the target's nodes too. | The join was right. But withdrawing the staged file left its triple in the staging graph, since the `COPY` now asserts it. |
+| a graph of a dataset | It ignores hidden graphs. | A hidden consent about Monday's sample held of Tuesday's. |
+| `MOVE` from a new staging graph | It ignores the last one. | After Monday's `MOVE` was withdrawn, Monday's and Tuesday's graphs had one node. |
+
+No other mechanism can do better while a node has one label:
+- Before a `COPY` its two graphs have different nodes, and afterwards the same. So one graph's labels change, and the source's triples belong to their file.
+- A dataset's label must change if a hidden graph speaks of the node, or two files are joined. If it changed only then, it would tell of that graph. So it always changes.
+- Monday's `MOVE` into an empty graph cannot be told from a renaming, which should keep its labels. So one of the two nights changes them, once.
+
+The larger diff is the right cost in all three. The fourth way, a release beyond the memory, has no such obstacle. It needs connected components and a join on disk, and has not been tried.
+
 ## What is left
 - What other graphs [once held](bugs/input-withdrawal-merges-blank-nodes.md) now counts too, and [a graph of a dataset](bugs/input-dataset-moves-hidden-fact-to-new-release.md) keeps no node.
 - A release that comes by `COPY`, or by a `MOVE` in a dataset, has the staging graph's nodes.

@@ -450,7 +450,7 @@ async fn start_purge(
     State(node): State<Arc<Node>>,
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    node.catalog().await?;
+    crate::twins::withdraw_left_over(&node, &node.catalog().await?).await?;
     match node.propose(Command::Purge { at_ms: now_ms(), drop_tags }).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),

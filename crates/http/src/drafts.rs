@@ -11,7 +11,7 @@ use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
-use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal};
+use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, Version};
 use tessera_consensus::{after_cancellation, last_cancellation};
 use tessera_node::{Node, now_ms};
 use tessera_read::{Reads, until_ended};
@@ -22,9 +22,6 @@ use crate::publication::Publication;
 use crate::publishers::{Asked, Occasion, Publishers};
 use crate::status::{names, record};
 use crate::{Caller, InDraft, Problem, Role};
-
-/// A repeated publication is recognised among so many of the latest versions.
-const VERSIONS_SEARCHED: usize = 1_000;
 
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
@@ -197,15 +194,39 @@ async fn publish(
             {
                 catalog = until_ended(&node, run).await?;
             }
-            let mut recent = catalog.main.versions.values().rev().take(VERSIONS_SEARCHED);
-            let made = recent.find(|it| it.draft.as_deref().is_some_and(is_ours)).map(|it| it.version);
-            let version = made.or_else(|| catalog.main.empty_drafts.get(&id?).copied()).ok_or(problem)?;
+            let version = match id.filter(|id| id_of(&catalog, &name, Some(*id)).is_err()) {
+                Some(id) => version_from(&node, &catalog, id, is_ours).await?.ok_or(problem)?,
+                None => return Err(problem),
+            };
             node.consensus.confirm_history(None).await?;
             version
         }
     };
     Ok((
         [(HeaderName::from_static(VERSION_HEADER), version)],
-        record(&node.consensus.local(), Some(version))?,
+        record(&*node.with_version(node.consensus.local(), version).await?, Some(version))?,
     ))
+}
+
+/// The version as which the draft with this `id` was published, if it was.
+async fn version_from(
+    node: &Node,
+    catalog: &Catalog,
+    id: u64,
+    is_ours: impl Fn(&PublishedDraft) -> bool,
+) -> Result<Option<u64>, Problem> {
+    let number = |it: &Arc<Version>| it.draft.as_deref().is_some_and(&is_ours).then_some(it.version);
+    let mut found = catalog
+        .main
+        .empty_drafts
+        .get(&id)
+        .copied()
+        .or_else(|| catalog.main.versions.values().rev().find_map(number));
+    let mut volumes = catalog.ledger.volumes.iter().rev();
+    while found.is_none()
+        && let Some(volume) = volumes.next()
+    {
+        found = node.read_volume(catalog, volume).await?.versions.iter().find_map(number);
+    }
+    Ok(found)
 }

@@ -18,7 +18,7 @@ use tessera_rdf::{Scope, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::{Prospect, Reads};
 
 use crate::publication::Publication;
-use crate::twins::{is_idle_twin, withdraw_all};
+use crate::twins::{idle_twins, withdraw_all};
 use crate::{Caller, InDraft, Problem};
 
 /// A graph, after all the batches that a caller's next one would follow.
@@ -159,6 +159,7 @@ impl Publication<'_> {
     pub(crate) async fn settle_releases(&self, catalog: &Arc<Catalog>) -> Result<bool, Problem> {
         let (draft, view) = (catalog.draft(self.name)?, catalog.clone().with_draft(Some(self.name)));
         let (contents, batches) = (draft.contents(), &self.reads.batches);
+        let idle = idle_twins(self.node, catalog, draft, u64::MAX).await?;
         let (mut going, mut staying, mut needed) = (BTreeSet::new(), Vec::new(), None);
         for &(id, _) in &contents.batches {
             let batch = view.batch(id)?;
@@ -167,7 +168,7 @@ impl Publication<'_> {
             if batch.withdrawn.is_some() {
                 continue;
             }
-            let mut goes = is_idle_twin(self.node, self.name, catalog, id, batch).await?;
+            let mut goes = idle.contains(id);
             if !goes
                 && part != Part::Own
                 && let Some((other, _)) = batches.by_hand(&self.before(catalog, batch)).await?

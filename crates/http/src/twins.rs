@@ -10,18 +10,9 @@ use tessera_read::start_draft_run;
 /// Moves a draft onto the latest version, and gives its run.
 pub(crate) async fn run_on_latest(node: &Node, name: &str) -> Result<u64, Error> {
     let (run, catalog) = (start_draft_run(node, name, true, None).await?, node.consensus.local());
-    let (Ok(draft), mut going) = (catalog.draft(name), BTreeSet::new()) else { return Ok(run) };
-    let contents = draft.contents();
-    for &(id, batch) in &contents.batches {
-        // Until the base has the live batch, the twin stands in for it.
-        let is_waiting = |first| catalog.batches.get(first).is_some_and(|it| it.version > draft.base);
-        if !contents.withdrawn.contains(id)
-            && !Batch::first_id(id).is_none_or(is_waiting)
-            && is_idle_twin(node, name, &catalog, id, batch).await?
-        {
-            going.insert(id.clone());
-        }
-    }
+    let Ok(draft) = catalog.draft(name) else { return Ok(run) };
+    // Until the base has the live batch, the twin stands in for it.
+    let going = idle_twins(node, &catalog, draft, draft.base).await?;
     if withdraw_all(node, (name, draft), going).await? {
         start_draft_run(node, name, true, None).await
     } else {
@@ -29,27 +20,51 @@ pub(crate) async fn run_on_latest(node: &Node, name: &str) -> Result<u64, Error>
     }
 }
 
-/// Whether the draft's batch `id` has gone live in another way, and so is not to take effect again.
-pub(crate) async fn is_idle_twin(
+/// The batches of a `draft` that have gone live in another way, and so are not to take effect again. Those are the ones that have been
+/// withdrawn there, and the ones that this `version` has after all that the draft puts before them.
+pub(crate) async fn idle_twins(
     node: &Node,
-    name: &str,
     catalog: &Arc<Catalog>,
-    id: &str,
-    batch: &Batch,
-) -> Result<bool, Error> {
-    let Some(first_id) = Batch::first_id(id) else { return Ok(false) };
-    let (draft, catalog) = (catalog.draft(name)?, node.with_batch(catalog.clone(), first_id).await?);
-    let first = catalog.batches.get(first_id).filter(|first| batch.is_twin_of(id, (first_id, first)));
-    let Some(first) = first else { return Ok(false) };
-    match first.withdrawn {
-        None => Ok(!draft.may_undo_before(id)),
-        // To take a batch out of one draft says nothing about another.
-        Some(version) if version == first.version => {
-            let catalog = node.with_version(catalog.clone(), version).await?;
-            Ok(catalog.version(version).is_none_or(|it| it.draft.is_none()))
+    draft: &Draft,
+    version: u64,
+) -> Result<BTreeSet<String>, Error> {
+    // Each earlier batch that takes effect, and where in the live order it does.
+    let (contents, mut idle, mut earlier) = (draft.contents(), BTreeSet::new(), Vec::<(&Batch, u64)>::new());
+    for &(id, batch) in &contents.batches {
+        let mut place = (!contents.withdrawn.contains(id)).then_some(u64::MAX);
+        if let Some(first_id) = Batch::first_id(id)
+            && let view = node.with_batch(catalog.clone(), first_id).await?
+            && let Some((first_id, first)) = view.batches.get_key_value(first_id)
+            && batch.is_twin_of(id, (first_id, first))
+        {
+            let goes = match first.withdrawn {
+                Some(version) => node.with_version(view.clone(), version).await?.takes_twins_along(first),
+                None => {
+                    first.version <= version
+                        && !earlier
+                            .iter()
+                            .any(|(other, at)| *at > first.sequence && batch.may_clash_with(other))
+                }
+            };
+            idle.extend(place.take_if(|_| goes).map(|_| id.clone()));
+            let is_live = first.withdrawn.is_none() && !contents.withdrawn.contains(first_id);
+            place = place.or(is_live.then_some(first.sequence));
         }
-        Some(_) => Ok(true),
+        earlier.extend(place.map(|at| (&**batch, at)));
     }
+    Ok(idle)
+}
+
+/// For a purge. A withdrawal by release 0.4 has left the twins in drafts, and the catalog does not see it once it is sealed.
+pub(crate) async fn withdraw_left_over(node: &Node, catalog: &Arc<Catalog>) -> Result<(), Error> {
+    for (name, draft) in Vec::from_iter(catalog.listed_drafts()) {
+        match withdraw_all(node, (name, draft), idle_twins(node, catalog, draft, 0).await?).await {
+            // The draft has ended, or takes no changes. That must not hold up a purge.
+            Ok(_) | Err(Error::Refused(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// Withdraws in a draft the batches that are `going`, and says whether there were any.

@@ -216,7 +216,10 @@ impl Update<'_> {
     async fn first_outcome(&self) -> Result<Option<Batch>, Error> {
         let (catalog, id) = (self.node.catalog_with_batch(&self.write.id).await?, &self.write.id);
         let Some(batch) = catalog.batch_seen_from(self.write.draft.name(), id) else { return Ok(None) };
-        if batch.source.traces.request != Some(self.request.digest())
+        let has_digest = |to| batch.source.traces.request == Some(self.request.digest(to));
+        // Release 0.4 left the dataset out.
+        if !(has_digest(self.write.dataset.as_deref())
+            || !batch.source.traces.numbers_by_graph && has_digest(None))
             || !self.write.caller.knows(&batch.source)
         {
             return Err(Refusal::Conflict(id.clone()).into());
@@ -243,7 +246,7 @@ impl Update<'_> {
                 opened => opened?,
             };
             let new = NewBatch {
-                request: Some(self.request.digest()),
+                request: Some(self.request.digest(self.write.dataset.as_deref())),
                 draft: Some(ToDraft { if_closure: Some(reader.version), ..draft.clone() }),
                 ..self.batch()
             };
@@ -281,7 +284,7 @@ impl Update<'_> {
             )?);
             if !self.reads.queries.may_have_changed(&catalog, &reader.name, read).await {
                 let mut new = self.batch();
-                new.request = Some(self.request.digest());
+                new.request = Some(self.request.digest(self.write.dataset.as_deref()));
                 new.condition = Some(self.unchanged(reader.name.clone(), read));
                 // The test needs the version too, so it stays held.
                 match self.save(reader.clone(), new).await {

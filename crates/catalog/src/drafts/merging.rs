@@ -86,7 +86,11 @@ impl Catalog {
             HashMap::<_, _>::from_iter(old.batches.iter().map(|(id, it)| ((id, it.source.saved_ms), it)));
         let in_open_drafts = ours.iter().filter(|&(&(draft, id), &(batch, withdrawal))| {
             let live = live_there.get(&(id, batch.source.saved_ms));
+            // A twin can be withdrawn after a purge, so only one since the fork tells against that.
+            let is_twin = Batch::first_id(id).is_some();
             match withdrawal {
+                Some(_) if is_twin && self.lost_purge().is_none() => false,
+                None if is_twin && !self.is_since_fork(self.last_purge_of_drafts, old) => false,
                 Some(is_new) => is_new && live.is_some_and(|it| it.has_removed_for_good()),
                 None => {
                     batch.has_removed_for_good()

@@ -4,7 +4,7 @@
 
 use tessera_api::BatchKind;
 
-use super::{Draft, renamed};
+use super::{DraftChange, renamed};
 use crate::{Batch, Catalog};
 
 impl Batch {
@@ -20,6 +20,13 @@ impl Batch {
         self.content_hash == first.content_hash
             && Self::first_id(id).is_some_and(|start| renamed(start, 0, 0) == renamed(first_id, 0, 0))
     }
+
+    /// Whether it may matter if this batch comes before or after the `other`.
+    pub fn may_clash_with(&self, other: &Self) -> bool {
+        let reach = self.source.traces.reach.as_ref().filter(|it| it.everywhere.is_none());
+        (self.source.kind, other.source.kind) != (BatchKind::Add, BatchKind::Add)
+            && reach.is_none_or(|it| other.may_reach(&it.graphs))
+    }
 }
 
 impl Catalog {
@@ -31,17 +38,36 @@ impl Catalog {
         let twins = alike.filter(|(other, it)| it.purged.is_none() && it.is_twin_of(other, (id, first)));
         twins.map(|(other, _)| other.clone()).collect()
     }
-}
 
-impl Draft {
-    /// Whether a change that comes before its batch `id` may undo some of that.
-    pub fn may_undo_before(&self, id: &str) -> bool {
-        let (contents, Some(own)) = (self.contents(), self.batch(id)) else { return false };
-        let earlier = contents.batches.iter().take_while(|(other, _)| *other != id);
-        earlier.filter(|(other, _)| !contents.withdrawn.contains(other)).any(|(_, other)| {
-            let reach = own.source.traces.reach.as_ref().filter(|it| it.everywhere.is_none());
-            (own.source.kind, other.source.kind) != (BatchKind::Add, BatchKind::Add)
-                && reach.is_none_or(|it| other.may_reach(&it.graphs))
+    /// Whether the live batch `first` has been withdrawn with its twins. To take a batch out of one draft says nothing about another.
+    pub fn takes_twins_along(&self, first: &Batch) -> bool {
+        first.withdrawn.is_some_and(|version| {
+            version != first.version
+                || version > self.latest().version
+                || self.version(version).is_some_and(|it| it.draft.is_none())
         })
+    }
+
+    /// Withdraws the twins of such batches in all drafts. Otherwise a purge would keep their triples, and carry out their removals.
+    pub(crate) fn withdraw_twins_in_drafts(&mut self) {
+        // No draft withdraws anything meanwhile. The next purge catches up, or the publication.
+        if self.purge.is_some() || self.is_restoring() {
+            return;
+        }
+        for (name, draft) in self.drafts.clone().iter().filter(|(_, it)| it.scratch.is_none()) {
+            let contents = draft.contents();
+            for (id, batch) in contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id)) {
+                if let Some((first_id, first)) =
+                    Batch::first_id(id).and_then(|it| self.batches.get_key_value(it))
+                    && batch.is_twin_of(id, (first_id, first))
+                    && self.takes_twins_along(first)
+                {
+                    self.draft_changes += 1;
+                    self.link_next_change(name);
+                    self.draft_mut(name).push(DraftChange::Withdrawal(String::clone(id)));
+                    self.give_up_in_draft(name, id);
+                }
+            }
+        }
     }
 }

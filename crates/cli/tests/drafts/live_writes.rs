@@ -62,6 +62,8 @@ fn the_last_try_of_a_draft_with_updates_or_datasets_costs_what_the_live_changes_
         }
         let ended = publisher.wait_with_output().unwrap();
         assert!(ended.status.success(), "{ended:?}");
+        let runs = site.status(0)["last_run"].as_u64().unwrap() - last_run;
+        assert!(runs < 30, "{runs} runs");
         stored += site.facts_stored_since(last_run);
         assert!((1..100).contains(&stored), "{stored} facts, with updates: {has_updates}, and {edits} edits");
         let options = if has_updates { "" } else { "--dataset lab" };

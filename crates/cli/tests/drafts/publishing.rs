@@ -165,3 +165,17 @@ fn only_a_new_violation_stops_a_draft() {
     site.update("--draft faulty", "INSERT DATA { :b :donor :d }");
     site.ok("draft publish faulty", "");
 }
+
+#[test]
+fn a_repeated_publication_gets_its_answer_from_a_sealed_record() {
+    let site = Site::sealing(1);
+    site.update("--draft night", "INSERT DATA { :a :p 1 }");
+    let path =
+        format!("/drafts/night/publish?id={}", site.json("GET", "/drafts/night")["id"].as_str().unwrap());
+    let first = site.json("POST", &path);
+    // Its version would be kept for ten minutes.
+    site.ok("admin purge", "");
+    site.seal_first();
+    assert_eq!(site.json("POST", &path), first);
+    assert_eq!(site.ask("POST", &format!("{path}0"), "", "").status, 404);
+}

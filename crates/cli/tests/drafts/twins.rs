@@ -39,3 +39,66 @@ fn a_draft_on_the_latest_version_shows_it_no_longer_than_that_does() {
         assert_eq!(site.select("--draft night", "?x :is :here"), "");
     }
 }
+
+#[test]
+fn a_withdrawal_takes_it_out_of_the_draft_before_a_purge_can_carry_it_out() {
+    for option in ["", "--draft undo"] {
+        let site = Site::start(1);
+        site.update("--draft trial", "INSERT DATA { GRAPH :g { :note :is :here } }");
+        let release = site.file("release.ttl", ":bad :is :here .");
+        for draft in ["--draft trial", ""] {
+            site.ok(&format!("ingest --id bad --replace --graph x:g {draft}"), &release);
+        }
+        site.ok("run", "");
+        site.ok(&format!("withdraw bad {option}"), "");
+        (!option.is_empty()).then(|| site.ok("draft publish undo", ""));
+        assert_eq!(site.select("--draft trial", "?x :is :here"), "note");
+        site.ok("admin purge", "");
+        site.ok("draft publish trial", "");
+        assert_eq!(site.select("", "?x :is :here"), "note");
+    }
+}
+
+#[test]
+fn a_draft_keeps_its_order_in_whichever_its_batches_have_gone_live() {
+    let site = Site::start(1);
+    for order in ["012", "021", "102", "120", "201", "210", "10", "21", "2"] {
+        let send = |draft: &str, number: char| {
+            let (verb, rows) = match number {
+                '0' => ("INSERT", ":a :is 1 . :b :is 1 . :c :is 1"),
+                '1' => ("DELETE", ":b :is 1 . :c :is 1"),
+                _ => ("INSERT", ":c :is 1"),
+            };
+            site.update(
+                &format!("{draft} --no-wait --id {order}-{number}"),
+                &format!("{verb} DATA {{ GRAPH :g{order} {{ {rows} }} }}"),
+            );
+        };
+        "012".chars().for_each(|number| send("--draft night", number));
+        order.chars().for_each(|number| send("", number));
+        // Batches that are live in the draft's order take no effect again.
+        let is_idle = order == "012";
+        is_idle.then(|| site.update("", "DELETE DATA { :c :is 1 }"));
+        site.ok("draft publish night", "");
+        let left = site.select("", &format!("GRAPH :g{order} {{ ?x :is 1 }}"));
+        assert_eq!(left, if is_idle { "a" } else { "a c" }, "{order}");
+    }
+}
+
+#[test]
+fn a_lost_publication_that_has_left_out_a_purged_twin_comes_back() {
+    let common = |site: &Site| {
+        let send = |name: &str, draft: &str| {
+            let file = site.file("release.ttl", &format!(":{name} :is :here ."));
+            site.ok(&format!("ingest --id {name} --replace --graph x:g {draft}"), &file);
+        };
+        send("first", "--draft night");
+        site.ok("admin purge", "");
+        send("next", "--draft night");
+        send("first", "");
+        site.ok("run", "");
+    };
+    let (site, place) = Site::forked(common, |site| _ = site.ok("draft publish night", ""), |_| {});
+    site.ok(crate::restores::TAKE_BACK, &place);
+    assert_eq!(site.select("", "?x :is :here"), "next");
+}

@@ -319,3 +319,15 @@ fn an_update_whose_solutions_do_not_show_which_share_a_drawn_value_needs_a_revie
         assert!(site.refusal_of("edit").is_some_and(|it| it.contains("--if-match")), "{pattern}");
     }
 }
+
+#[test]
+fn the_same_update_at_another_dataset_is_no_retry() {
+    let site = Site::start(1);
+    ["a", "b"].iter().for_each(|name| _ = site.ok(&format!("dataset create {name} --graphs x:{name}"), ""));
+    site.update("", "INSERT DATA { GRAPH :a { :ann :consent 1 } GRAPH :b { :ann :consent 2 } }");
+    let update = "DELETE WHERE { GRAPH ?g { <x:ann> <x:consent> ?it } }";
+    (0..2).for_each(|_| _ = site.ok("update --id ticket --dataset a", update));
+    for option in ["--dataset b", ""] {
+        assert!(site.fails(&format!("update --id ticket {option}"), update).contains("409"));
+    }
+}

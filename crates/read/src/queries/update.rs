@@ -62,11 +62,14 @@ pub struct UpdateRequest {
 }
 
 impl UpdateRequest {
-    /// A hash of all that decides what it changes in a given version.
-    pub fn digest(&self) -> String {
+    /// A hash of all that decides what it changes in a given version, if it is sent `to` this dataset.
+    pub fn digest(&self, to: Option<&str>) -> String {
         let Self { text, base_iri: _, view, dataset, deletes_only_unnamed, time_limit: _ } = self;
         let bytes = postcard::to_stdvec(&(text, view, dataset, deletes_only_unnamed)).expect("plain data");
-        Sha256::digest(bytes).iter().map(|byte| format!("{byte:02x}")).collect()
+        Sha256::digest([&bytes, to.unwrap_or_default().as_bytes()].concat())
+            .iter()
+            .map(|byte| format!("{byte:02x}"))
+            .collect()
     }
 
     fn update(&self) -> Update<'_> {
