@@ -17,7 +17,7 @@ and derived a triple from unbound variables. The random histories caught that.
 **Left open.** A rule with two such comparisons, as of periods that overlap, still combines all values of the merged term: `engine-clique-of-overlapping-periods`. To find the pair first would mend that,
 but would compare every two things of a large group in which few overlap, where an index now finds those at once. Nor does a rule wait that has lost its table, as those for long property chains may in a cluster of over 256 workers.
 
-An independent test of this fix found two more, for which nothing has been tried yet:
+An independent test of this fix found two more. They and the periods were [mended later](clique-compares-all-its-values.md):
 - `engine-clique-quadratic-if-least-record-fails-test`. A star that starts from a record whose value cannot be compared merges nothing. And records that stay apart are now paired before they are compared, where an index could skip them.
 - `engine-clique-quadratic-under-two-own-tests`. With `from < to` on each record, 2,000 members take 52 million units of work, where 0.4 took 12.
 

@@ -1,4 +1,6 @@
-# Two forms of clique take four times the work of 0.4 (not mended)
+# Two forms of clique took four times the work of 0.4: an attempt that was undone
+
+[The next attempt](clique-compares-all-its-values.md) mended them.
 
 **Found by** an independent test of [the last fix](clique-by-any-rule.md).
 

@@ -120,6 +120,7 @@ impl Setting {
             stored_state_members_min: [0, 1, 2, 3, u64::MAX][placement as usize % 5],
             few_groups_max: [0, 0, 1, usual.few_groups_max][placement as usize / 5 % 4],
             pairs_per_triple_max: [0, 1, usual.pairs_per_triple_max][placement as usize / 20 % 3],
+            short_list_max: [0, 0, 1, usual.short_list_max][placement as usize / 60 % 4],
             schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4],
             ..tuning
         };

@@ -27,6 +27,16 @@ impl BuiltIn {
         }
     }
 
+    /// If the test [has ranges](Self::starts_first), it holds only between two terms for which this is the same.
+    pub fn family(self, term: &Operand) -> u8 {
+        match term.value().filter(|_| self != Self::StartsWith) {
+            Some(Value::String { .. }) => 1,
+            Some(Value::Typed { .. }) => 2,
+            Some(value) if value.is_number() => 3,
+            _ => 0,
+        }
+    }
+
     /// The start and the end of the range of `term`, as the left side (0) or the right (1).
     pub fn range(self, side: usize, term: &Operand) -> [SortKey; 2] {
         let everything = || [SortKey::new(), SortKey::from_slice(&HIGHEST)];

@@ -75,6 +75,11 @@ impl BuiltIn {
         }
     }
 
+    /// Whether it fails between two terms by their values alone.
+    pub fn fails_by_values(self, left: &Operand, right: &Operand) -> bool {
+        left.value().zip(right.value()).and_then(|(left, right)| self.by_values(left, right)) == Some(false)
+    }
+
     /// Whether it holds between two literals, if it is one of those that go by their values alone.
     fn by_values(self, left: &Value, right: &Value) -> Option<bool> {
         Some(match self {

@@ -145,6 +145,69 @@ fn lopsided_keys(seed: u64) -> Case {
     case
 }
 
+/// Rules link records by up to three comparisons of their values, which may be of one record, of both, or of linked nodes.
+fn compared_records(seed: u64) -> Case {
+    let mut rng = Rng::with_seed(seed);
+    let mut pick = |choices: &[&'static str]| choices[rng.usize(..choices.len())];
+    let atoms = [
+        pick(&[
+            "?x :in ?k . ?y :in ?k .",
+            "?x :in ?k . ?y :in ?k .",
+            "?x :in :0 . ?y :in ?k .",
+            ":0 :key ?p . ?x ?p ?k . ?y ?p ?k .",
+            "",
+        ]),
+        pick(&["?x :p ?a ; :q ?b .", "?x :p ?a, ?b .", "?x :v [ :p ?a ; :q ?b ] .", "?x ?any ?a ; :q ?b ."]),
+        pick(&["?y :p ?c ; :q ?d .", "?y :v [ :p ?c ; :q ?d ] .", "?y :q ?d . [] :v ?y ; :p ?c ."]),
+    ];
+    let sides = ["?a ?b", "?c ?d", "?a ?d", "?c ?b", "?a ?d", "?c ?b", "?a ?c", "?c 4", "?b ?b"];
+    let sides = Vec::from_iter((0..=seed % 3).map(|_| pick(&sides)));
+    let head = pick(&[
+        "?x = ?y",
+        "?y = ?x",
+        "?x :like ?y",
+        "?x :like ?c",
+        "?x :like ?y } . { ?x :like ?y ; :in :0 ; :v :1 } => { ?x = ?y",
+        "?y :like ?x } . { ?x :like ?y ; :is :never } => { ?x = ?y",
+    ]);
+    // Two rules that differ only in their operators share a template.
+    let rule = |_| {
+        let operators = [
+            "lessThan",
+            "lessThan",
+            "notGreaterThan",
+            "greaterThan",
+            "notLessThan",
+            "notEqualTo",
+            "equalTo",
+            "",
+        ];
+        let tests = String::from_iter(sides.iter().map(|sides| match pick(&operators) {
+            "" => sides.replace(' ', " <urn:tessera:differentValue> ") + " . ",
+            name => sides.replace(' ', &format!(" <http://www.w3.org/2000/10/swap/math#{name}> ")) + " . ",
+        }));
+        format!("@prefix : <a:> . {{ {} {tests} }} => {{ {head} }} .", atoms.join(" "))
+    };
+    let rules = (0..=u8::from(seed % 5 == 4)).map(rule).chain(["equality".into()]).collect();
+    let (mut text, records) = (":0 :key :in, :p .".to_owned(), rng.u8(4..14));
+    for record in 0..records {
+        text += &format!(" :{record} :in :{} .", rng.u8(..3));
+        for predicate in ["p", "q", "v"] {
+            for _ in 0..[1, 1, 1, 2, 7][rng.usize(..5)] {
+                let value = match (predicate, rng.usize(..30)) {
+                    ("v", _) => format!(":{}", rng.u8(..records)),
+                    (_, odd @ ..7) => ["'n/a'", "'x'", "'x'@en", "4.0", "4e0", "'x'^^:t", ":1"][odd].into(),
+                    _ => (record + rng.u8(..4)).to_string(),
+                };
+                text += &format!(" :{record} :{predicate} {value} .");
+            }
+        }
+    }
+    let triples = turtle(&format!("@prefix : <a:> . {text}"));
+    let triples = triples.iter().map(|it| it.map(|term| String::from_utf8_lossy(term).into_owned()));
+    Case { seed, rules, increments: vec![triples.collect()] }
+}
+
 /// Things agree on most of a key of seven or eight properties, whose list may branch or loop.
 fn long_key(seed: u64) -> Case {
     let mut rng = Rng::with_seed(seed);
@@ -210,6 +273,11 @@ fn a_rule_that_equates_and_waits_misses_nothing() {
 }
 
 #[test]
+fn a_rule_that_compares_records_and_waits_misses_nothing() {
+    check_both_ways(compared_records, 0..48);
+}
+
+#[test]
 fn a_long_key_that_waits_misses_nothing() {
     check_long_keys(4..8);
 }
@@ -220,5 +288,6 @@ fn hundreds_more() {
     check_both_ways(transitive, 10_000..10_150);
     check_both_ways(pairs, 10_000..10_150);
     check_both_ways(lopsided_keys, 10_000..10_150);
+    check_both_ways(compared_records, 10_000..10_150);
     check_long_keys(10_000..10_024);
 }

@@ -46,6 +46,8 @@ pub struct Tuning {
     pub join_cells_per_triple: f64,
     /// How many matches of one look-up are held at a time.
     pub matches_max: usize,
+    /// A look-up that finds more values than this, which are only to be compared, goes on with just their extremes.
+    pub short_list_max: usize,
     /// A cyclic body is joined by intersection unless a key is expected to have no more matches than this.
     pub plain_matches_max: f64,
     /// An atom with up to so many triples may be part of a schema, however small the closure.
@@ -98,6 +100,7 @@ impl Default for Tuning {
             join_cells_min: 1 << 20,
             join_cells_per_triple: 1.0,
             matches_max: 1 << 16,
+            short_list_max: 3,
             plain_matches_max: 4.0,
             schema_triples_min: 1 << 14,
             index_cost: 10_000.0,

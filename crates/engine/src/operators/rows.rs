@@ -151,7 +151,7 @@ pub(crate) fn combine<P>(layout: &RowLayout, messages: &mut [Rows<P>]) -> (Vec<u
     cells.reserve_exact(messages.iter().map(|rows| rows.cells.len()).sum());
     messages.iter_mut().for_each(|rows| cells.extend(mem::take(&mut rows.cells)));
     sort(&mut cells, width(layout));
-    if let Merge::KeepLeast(last) = layout.merge {
+    if let (Merge::KeepLeast(last), []) = (layout.merge, &layout.extremes[..]) {
         // Every partition keeps the same row for a key, so that row's term gets linked to the matches of all partitions.
         let (key, mut before) = (0..layout.registers.len() - last, None);
         let kept = cells.chunks_exact(width(layout)).filter(|&row| {

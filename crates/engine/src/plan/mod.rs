@@ -33,7 +33,7 @@ pub(crate) use self::{
     program::{Equivalence, Functional, Program},
     steps::{
         Bound, Computation, Evaluation, Grouping, Head, IndexKey, Intersection, Merge, OLDER, Operator, Plan,
-        Probe, Reduction, RowLayout, Seek, Side, Step, Take, Trigger, Visit,
+        Probe, Reduction, RowLayout, Seek, Side, Step, Take, Thinning, Trigger, Visit,
     },
     table::Index,
     template::{Atom, Comparison, Predicate, RangeIndex},

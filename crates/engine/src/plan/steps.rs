@@ -10,14 +10,14 @@
 //! | look up | [`Lookup`](Operator::Lookup), [`Table`](Operator::Table), [`SearchIndex`](Operator::SearchIndex), [`Seek`](Operator::Seek) |
 //! | intersect | [`Intersect`](Operator::Intersect) |
 //! | filter | [`Filter`](Operator::Filter), [`Compare`](Operator::Compare) |
-//! | anti-join | [`Absent`](Operator::Absent) |
+//! | anti-join | [`Absent`](Operator::Absent), [`AbsentIfLoop`](Operator::AbsentIfLoop) |
 //! | map | [`Collect`](Operator::Collect), [`MakeTuple`](Operator::MakeTuple), [`Replace`](Operator::Replace), [`Evaluate`](Operator::Evaluate) |
 //! | reduce | [`Bundle`](Operator::Bundle), [`Gather`](Operator::Gather), [`AddToIndex`](Operator::AddToIndex), [`Reduce`](Operator::Reduce) |
 
 use std::rc::Rc;
 
 use tessera_expression::Formula;
-use tessera_rules::UpperRule;
+use tessera_rules::{Deciding, UpperRule};
 use tessera_store::{Flags, Id, Order};
 
 use super::{
@@ -131,6 +131,8 @@ pub(crate) enum Operator {
     },
     /// Goes on unless the triple is stored.
     Absent(Atom),
+    /// Goes on unless the triple links a term to itself, and is stored.
+    AbsentIfLoop(Atom),
     /// Gives the atom's object the one value that is stored for its subject, or else the subject itself.
     Replace(Atom),
     Evaluate(Evaluation),
@@ -188,6 +190,8 @@ impl Computation {
 #[derive(Clone, Debug)]
 pub(crate) enum Take {
     Each,
+    /// Each, but if they are many, the row first makes a second visit.
+    Thinned(Rc<Thinning>),
     /// Each that is asserted, or was born before the birth in the register.
     Older(Register),
     /// Each that the `table` pairs with a member of the [bundle](Operator::Bundle), which then has that `member` as its one value.
@@ -202,6 +206,14 @@ pub(crate) enum Take {
     /// As a set, of all paths while there is credit for [doubling](crate::operators::Doubling), and after that of only
     /// the direct triples.
     DoubledPaths(Side),
+}
+
+/// What becomes of the rows that find a long list, and of that list.
+#[derive(Debug)]
+pub(crate) struct Thinning {
+    pub row: RowLayout,
+    /// Which of its values are needed, if not all.
+    pub list: Option<Deciding>,
 }
 
 /// Atoms that each have one end bound, and the same open variable at the other. Unless their matches are all at hand, a row
@@ -268,6 +280,8 @@ pub(crate) struct RowLayout {
     pub merge: Merge,
     /// The registers whose texts are at hand where the row arrives.
     pub texts: Vec<Register>,
+    /// Those among them whose values are only compared once. Of rows that differ in nothing else, a few are enough.
+    pub extremes: Vec<(Register, Deciding)>,
     /// Whether the rows may well have duplicates.
     pub may_repeat: bool,
 }
@@ -278,7 +292,7 @@ pub(crate) enum Merge {
     KeepAll,
     /// It is the [carried set](Plan::carried_set), and they become one row.
     Unite,
-    /// Only the least is kept. That goes for rows that differ only in so many of the last registers.
+    /// Only the least is kept, or those with the [extremes](RowLayout::extremes). That goes for rows that differ only in so many of the last registers.
     KeepLeast(usize),
 }
 
@@ -291,6 +305,10 @@ pub(crate) struct IndexKey {
     pub bounds: [Option<Bound>; 2],
     /// Whether every worker holds all rows. Otherwise they are spread by the terms that must be `equal`.
     pub is_replicated: bool,
+    /// A search ends when it has found so many rows.
+    pub found_max: usize,
+    /// The variable of a term that may have many rows, and the step that is [enough](Step::enough) for all the rows of one such term.
+    pub paired: Option<(Register, usize)>,
 }
 
 /// A comparison between a variable in an index and one that is given, by their [ranges](tessera_rules::BuiltIn::range).
@@ -301,6 +319,8 @@ pub(crate) struct Bound {
     pub side: usize,
     pub indexed: Register,
     pub given: Register,
+    /// Whether the rule makes this very test, and not one that only has the same ranges.
+    pub is_exact: bool,
 }
 
 impl Operator {
@@ -319,9 +339,13 @@ impl Step {
         Self { operator, row: RowLayout::default(), is_per_key: false, enough: usize::MAX }
     }
 
-    /// What is shipped for one `visit`. Only an intersection has more than the first.
+    /// What is shipped for one `visit`. Most steps have only the first.
     #[inline]
     pub fn row_for(&self, visit: usize) -> &RowLayout {
-        if let Operator::Intersect(it) = &self.operator { &it.visits[visit].row } else { &self.row }
+        match &self.operator {
+            Operator::Intersect(it) => &it.visits[visit].row,
+            Operator::Lookup(_, Take::Thinned(it)) if visit > 0 => &it.row,
+            _ => &self.row,
+        }
     }
 }

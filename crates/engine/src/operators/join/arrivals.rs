@@ -3,7 +3,9 @@
 use tessera_store::Id;
 
 use super::{
-    Join, functions,
+    Join,
+    extremes::thin_rows,
+    functions,
     lookup::Site,
     matcher::Matcher,
     sink::{Sink, StepId},
@@ -63,6 +65,10 @@ impl Join<'_, '_, '_> {
     fn match_slice(&mut self, step_id: StepId, cells: &[u128], sets: &Sets, sites: &[Site]) {
         let (plan, layout) = (self.plans[step_id.plan], step_id.row(self.plans));
         let (step, width) = (&plan.steps[step_id.step], rows::width(layout));
+        let thinned = (!layout.extremes.is_empty()).then(|| thin_rows(layout, cells, &self.texts));
+        let dropped = thinned.as_ref().map_or(0, |left| (cells.len() - left.len()) / width);
+        sites.iter().take(1).for_each(|site| site.count(dropped));
+        let cells = thinned.as_deref().unwrap_or(cells);
         if let (Operator::AddToIndex { .. }, Some(site)) = (&step.operator, sites.first()) {
             site.count(cells.len() / width);
             for literal in texts::of_rows(plan, layout, cells) {

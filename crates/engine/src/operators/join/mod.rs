@@ -19,6 +19,7 @@ mod arrivals;
 mod bundles;
 mod costs;
 mod doubling;
+mod extremes;
 mod functions;
 mod head;
 mod index;
@@ -37,7 +38,7 @@ mod values;
 
 use std::{mem, rc::Rc};
 
-use tessera_rules::Operand;
+use tessera_rules::{Deciding, Operand};
 use tessera_store::{Entry, Id};
 
 pub(crate) use self::{
@@ -50,6 +51,7 @@ pub(crate) use self::{
 };
 use self::{
     costs::Costs,
+    extremes::{ListId, Lists},
     index::{IndexRows, JoinIndex},
     lookup::{JoinProgress, Site},
     sink::{Sink, StepId},
@@ -104,6 +106,8 @@ pub(crate) fn join(
         candidates: Candidates::none(store),
         doubling,
         texts: Default::default(),
+        long_lists: Lists::default(),
+        thinned_lists: Lists::default(),
         indexing: None,
         index_rows: IndexRows::default(),
         index_needs_parts: false,
@@ -171,6 +175,9 @@ struct Join<'a, 'd, 'e> {
     candidates: Candidates,
     doubling: &'a mut Doubling,
     texts: RowTexts,
+    /// For the rows that are on their way out, and for those that are being matched.
+    long_lists: Lists,
+    thinned_lists: Lists,
     /// The plan that is building an index, and the one that searches it.
     indexing: Option<[usize; 2]>,
     index_rows: IndexRows,
@@ -230,6 +237,8 @@ impl Join<'_, '_, '_> {
             requests.add(texts::needed(plan, layout, &rows.cells), to, self.exchange);
             self.exchange.send(ROWS, to, rows);
         });
+        let mut lists = mem::take(&mut self.long_lists);
+        lists.request_texts(&mut requests, self.exchange);
         let votes = (
             Any(is_paused),
             Any(self.is_exhausted()),
@@ -256,11 +265,13 @@ impl Join<'_, '_, '_> {
             let brought = requests.map(|it| texts::answer(it, self.store, self.exchange)).unwrap_or_default();
             let (sites, paused_texts) =
                 (self.sites, mem::replace(&mut self.texts, RowTexts { brought, ..RowTexts::default() }));
+            lists.thin(&mut self.texts, self.store);
+            let paused_lists = mem::replace(&mut self.thinned_lists, lists);
             for (site, (_, own)) in sites.iter().zip(rows.by_partition()) {
                 self.carry_on(own, std::slice::from_ref(site));
             }
             self.carry_on(rows.take(Address::Everyone), sites);
-            self.texts = paused_texts;
+            (self.texts, self.thinned_lists) = (paused_texts, paused_lists);
             while self.trade_rows(false) {}
         }
         if any_index_full {
@@ -346,6 +357,17 @@ impl Sink for Join<'_, '_, '_> {
 
     fn text(&self, literal: Id) -> Option<&Operand> {
         self.texts.get(literal).or_else(|| self.index.texts.get(&literal))
+    }
+
+    fn thin_list(&mut self, id: ListId, deciding: Deciding, values: impl Iterator<Item = Id>) {
+        if self.long_lists.values >= self.quotas.cells_max && self.long_lists.get(id).is_none() {
+            self.trade_rows(true);
+        }
+        self.long_lists.add(id, deciding, values);
+    }
+
+    fn thinned_list(&self, id: ListId) -> Option<Rc<[Id]>> {
+        self.thinned_lists.get(id)
     }
 
     fn index(&self) -> &JoinIndex {

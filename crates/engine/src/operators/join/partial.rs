@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     dataflow::Address,
-    plan::{Comparison, Index, IndexKey, Operator, Plan, Probe, Side, Step, Take},
+    plan::{Comparison, Index, Operator, Plan, Probe, Side, Step, Take},
     state::DIRECT,
 };
 
@@ -65,7 +65,7 @@ fn tries_among(matches: usize) -> usize {
 #[derive(Clone, Copy)]
 pub(super) struct Position {
     pub step: usize,
-    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
+    /// As in a [`StepId`].
     pub visit: usize,
     /// Whether it was shipped here for this very step and visit.
     pub has_arrived: bool,
@@ -165,12 +165,7 @@ impl<'a> PartialMatch<'a> {
             }
             Operator::Gather(_) if at.has_arrived => go_on(self, sink),
             Operator::SearchIndex { key, outputs } if at.has_arrived => {
-                self.search_index(key, lookup, sink);
-                let try_row = |&row: &usize| {
-                    self.set(outputs, sink.index().outputs(row, outputs.len()));
-                    go_on(self, sink)
-                };
-                until_enough(step, at.step, lookup.found.iter().map(try_row))
+                self.search_index(at.step, (key, outputs), &mut lookup.found, sink, go_on)
             }
             Operator::Seek(probe, seek) if at.has_arrived => {
                 let text = |literal| sink.text(literal).expect("it came with the row");
@@ -188,13 +183,17 @@ impl<'a> PartialMatch<'a> {
                 }
                 go_on(self, sink)
             }
-            Operator::Absent(_) | Operator::Replace(_) | Operator::Evaluate(_) => {
-                match self.apply(at, lookup, sink) {
-                    Outcome::Holds => go_on(self, sink),
-                    Outcome::Fails => nothing,
-                    Outcome::Elsewhere(partition) => self.ship(at, Address::Partition(partition), sink),
-                }
+            Operator::AbsentIfLoop(it) if self.registers[it.subject] != self.registers[it.object] => {
+                go_on(self, sink)
             }
+            Operator::Absent(_)
+            | Operator::AbsentIfLoop(_)
+            | Operator::Replace(_)
+            | Operator::Evaluate(_) => match self.apply(at, lookup, sink) {
+                Outcome::Holds => go_on(self, sink),
+                Outcome::Fails => nothing,
+                Outcome::Elsewhere(partition) => self.ship(at, Address::Partition(partition), sink),
+            },
             Operator::Reduce(reduction) => {
                 sink.reduce(reduction, &self.registers);
                 at.step
@@ -213,7 +212,9 @@ impl<'a> PartialMatch<'a> {
         let (finder, registers, site) =
             (lookup.finder.get_or_insert_default(), &mut self.registers, self.site);
         match &self.plan.steps[at.step].operator {
-            &Operator::Absent(atom) => finder.absent(atom, registers, site, at.has_arrived),
+            &(Operator::Absent(atom) | Operator::AbsentIfLoop(atom)) => {
+                finder.absent(atom, registers, site, at.has_arrived)
+            }
             &Operator::Replace(atom) => finder.replace(atom, registers, site, at.has_arrived),
             Operator::Evaluate(it) => {
                 functions::evaluate(it, registers, (site, at.has_arrived), |it| Some(sink.text(it)?))
@@ -269,12 +270,6 @@ impl<'a> PartialMatch<'a> {
         Some(lookup.compared?.1)
     }
 
-    fn search_index(&self, key: &IndexKey, lookup: &mut Lookup<'a>, sink: &impl Sink) {
-        let text = |literal| sink.text(literal).expect("it came with the row");
-        sink.index().search(key, &self.registers, text, &mut lookup.found);
-        self.site.count(lookup.found.len());
-    }
-
     /// Calls `go_on` for the matches of `probe`, a portion at a time. If they lie elsewhere, it ships the row there.
     #[inline(always)]
     pub(super) fn look_up<S: Sink>(
@@ -289,12 +284,22 @@ impl<'a> PartialMatch<'a> {
         if matches!(take, Take::DoubledPaths(_)) && *sink.doubling_credit() <= 0 {
             lookup.require(DIRECT);
         }
+        if let (Take::Thinned(_), 1) = (take, at.visit)
+            && let Some(reached) = self.take_thinned(at, (probe, wanted), sink, &mut go_on)
+        {
+            return reached;
+        }
         if !lookup.is_for(wanted) {
             if sink.is_exhausted() {
                 return SKIP_KEY;
             }
             lookup.aim(self.site, probe, wanted, at.has_arrived);
             lookup.fetch(self.site, probe);
+        }
+        if let (Take::Thinned(thinning), 0) = (take, at.visit)
+            && let Some(reached) = self.ship_if_long(at.step, (probe, thinning), lookup, sink)
+        {
+            return reached;
         }
         let mut furthest = at.step;
         match lookup.route {
@@ -329,7 +334,9 @@ impl<'a> PartialMatch<'a> {
         let matches = lookup.matches().iter();
         let tries = if probe.tries_few { tries_among(matches.len()) } else { usize::MAX };
         match take {
-            Take::Each => until_enough(step, position, matches.filter_map(try_match).take(tries)),
+            Take::Each | Take::Thinned(_) => {
+                until_enough(step, position, matches.filter_map(try_match).take(tries))
+            }
             &Take::Older(birth) => {
                 let mut wants_younger = true;
                 let try_match = |&entry: &Entry| {

@@ -1,10 +1,12 @@
 //! What a matcher needs from its caller: a place for what it derives and ships, and the texts and the index that came with
 //! the rows.
 
-use tessera_rules::Operand;
+use std::rc::Rc;
+
+use tessera_rules::{Deciding, Operand};
 use tessera_store::{Entry, Id};
 
-use super::{index::JoinIndex, values::SetValues};
+use super::{extremes::ListId, index::JoinIndex, values::SetValues};
 use crate::{
     dataflow::{Address, Channel, Payload},
     operators::rows::Rows,
@@ -18,7 +20,7 @@ pub(crate) const ROWS: Channel<Rows<StepId>> = Channel::new("rows");
 pub(crate) struct StepId {
     pub plan: usize,
     pub step: usize,
-    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection.
+    /// Which [visit](crate::plan::Intersection::visits), if the step is an intersection. A [thinned](crate::plan::Take::Thinned) look-up has two.
     pub visit: usize,
 }
 
@@ -70,6 +72,13 @@ pub(super) trait Sink {
 
     /// The text of a literal, if it has been fetched for the rows that are being matched.
     fn text(&self, literal: Id) -> Option<&Operand>;
+
+    /// Has the `values` of a list thinned by the time that the row which is shipped next arrives, if it can.
+    fn thin_list(&mut self, _id: ListId, _deciding: Deciding, _values: impl Iterator<Item = Id>) {}
+
+    fn thinned_list(&self, _id: ListId) -> Option<Rc<[Id]>> {
+        None
+    }
 
     /// The index that the running plan searches.
     fn index(&self) -> &JoinIndex;

@@ -187,7 +187,7 @@ pub(super) fn load_slice(
     (count, texts)
 }
 
-fn by_partition(mut terms: Vec<Id>) -> Vec<Id> {
+pub(super) fn by_partition(mut terms: Vec<Id>) -> Vec<Id> {
     terms.sort_unstable_by_key(|&term| (term.partition(), term));
     terms.dedup();
     terms

@@ -7,7 +7,7 @@ use tessera_store::Flags;
 use crate::{
     plan::{
         instance::{Instance, Source},
-        steps::{Grouping, Intersection, Operator, Probe, Step, Take},
+        steps::{Grouping, IndexKey, Intersection, Operator, Probe, Step, Take},
         template::Register,
     },
     state::Age,
@@ -61,7 +61,9 @@ pub(in crate::plan) fn reads_and_writes(operator: &Operator) -> (Vec<Register>, 
         Operator::Compare { comparison, rule } => {
             (comparison.sides.iter().rev().flatten().chain([rule]).copied().collect(), Vec::new())
         }
-        Operator::Absent(atom) => (vec![atom.predicate, atom.subject, atom.object], Vec::new()),
+        Operator::Absent(atom) | Operator::AbsentIfLoop(atom) => {
+            (vec![atom.predicate, atom.subject, atom.object], Vec::new())
+        }
         Operator::Replace(atom) => (vec![atom.subject], vec![atom.object]),
         Operator::Evaluate(evaluation) => (evaluation.inputs.clone(), Vec::from_iter(evaluation.output)),
         Operator::Reduce(reduction) => (reduction.terms.clone(), Vec::new()),
@@ -101,7 +103,17 @@ pub(super) fn mark_needs(steps: &mut [Step], concluded: Registers, instance: &In
     }
     for position in 0..steps.len() {
         let bound = reads_and_writes(&steps[position].operator).1;
-        steps[position].enough = enough(bound, position + 1, steps, &needed);
+        steps[position].enough = enough(bound.clone(), position + 1, steps, &needed);
+        if let Operator::SearchIndex { key: key @ IndexKey { paired: Some((term, _)), .. }, .. } =
+            &steps[position].operator
+        {
+            let others = bound.iter().copied().filter(|it| it != term).collect();
+            let key = IndexKey {
+                paired: Some((*term, enough(others, position + 1, steps, &needed))),
+                ..key.clone()
+            };
+            steps[position].operator = Operator::SearchIndex { key, outputs: bound };
+        }
     }
     needed
 }

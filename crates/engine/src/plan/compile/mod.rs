@@ -2,6 +2,7 @@
 //! [works out](analysis) what each step must keep.
 
 mod analysis;
+mod extremes;
 mod rewrite;
 
 use tessera_expression::Formula;
@@ -11,6 +12,7 @@ use tessera_store::{Flags, Id};
 pub(super) use self::analysis::{inputs, reads_and_writes};
 use self::{
     analysis::{Registers, enough, grouping, mark_needs, mark_per_key},
+    extremes::keep_extremes,
     rewrite::{
         bundle, double_paths, gather, gather_until, keep_one_row_per_key, meet_by_shared_key, merge_rows,
         take_older, take_sets, unite_rows,
@@ -93,6 +95,7 @@ pub(super) fn compile(Task { instance, delta_rule }: &Task, order: Option<&JoinO
         trigger.enough = enough(vec![trigger.probe.registers[2]], 0, &plan.steps, &needed);
         mark_per_key(&mut plan.steps, &trigger.probe, instance);
     }
+    keep_extremes(&mut plan.steps, &[], template);
     for stage in order.iter().flat_map(|order| &order.stages) {
         if let Operation::SearchIndex(star) = &stage.operation {
             plan.index_builder = Some(Compiler::new(instance, delta_rule).index_builder(star, &plan).into());
@@ -174,21 +177,34 @@ impl<'a> Compiler<'a> {
 
     /// The plan that indexes the matches of `star`, with the variables that the `searcher` takes from them.
     fn index_builder(mut self, star: &IndexedStar, searcher: &Plan) -> Plan {
-        let outputs = searcher.steps.iter().find_map(|step| match &step.operator {
+        let mut later = searcher.steps.iter();
+        let outputs = later.find_map(|step| match &step.operator {
             Operator::SearchIndex { outputs, .. } => Some(outputs.clone()),
             _ => None,
         });
         let outputs = outputs.expect("it searches an index");
         let trigger = self.trigger(star.atoms[0]);
+        let mut untested = star.own_comparisons.clone();
         for &access in &star.atoms[1..] {
+            self.compare_bound(&mut untested);
             let probe = self.probe(access);
             self.push(Operator::Lookup(probe, Take::Each));
         }
+        self.compare_bound(&mut untested);
+        assert!(untested.is_empty(), "the index has all that it tests");
         self.consult_table([]);
         let texts = self.compared(star).filter(|it| outputs.contains(it)).collect();
         self.push(Operator::AddToIndex { key: star.key.clone(), outputs }).row.texts = texts;
         mark_needs(&mut self.steps, Registers::new(), self.instance);
+        keep_extremes(&mut self.steps, later.as_slice(), &self.instance.template);
         self.into_plan(Some(trigger), Vec::new())
+    }
+
+    /// Takes those off the `comparisons` that can be made now, and makes them.
+    fn compare_bound(&mut self, comparisons: &mut Vec<usize>) {
+        let all = &self.instance.template.comparisons;
+        let is_ready = |it: &mut usize| all[*it].sides.iter().flatten().all(|side| self.bound.contains(side));
+        Vec::from_iter(comparisons.extract_if(.., is_ready)).into_iter().for_each(|it| self.compare(it));
     }
 
     fn compared(&self, star: &IndexedStar) -> impl Iterator<Item = Register> + use<> {
@@ -270,6 +286,10 @@ impl<'a> Compiler<'a> {
         self.push(Operator::SearchIndex { key: star.key.clone(), outputs: star.open.clone() }).row.texts =
             texts;
         self.bound.extend(&star.open);
+        // What the index has compared is a literal, and need not be kept in it just to be tested for that.
+        let tested = star.own_comparisons.iter().flat_map(|&it| self.instance.template.comparisons[it].sides);
+        let tested = Vec::from_iter(tested.flatten().map(|it| Condition::Kind(it, Kind::Literal)));
+        self.conditions.retain(|it| !tested.contains(it));
     }
 
     fn seek(&mut self, access @ (atom, order): Access, seek: Seek) {

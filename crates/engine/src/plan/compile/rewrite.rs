@@ -132,9 +132,15 @@ pub(super) fn gather_until(steps: &mut Vec<Step>, second: Register) -> usize {
 }
 
 /// Of the rows that come to the first of a star's `steps`, and for which those would look up the same, keeps the one with the least `first` term.
+/// A step that costs little for each row keeps them all.
 pub(super) fn keep_one_row_per_key(steps: &mut [Step], first: Register, instance: &Instance) {
+    match &steps[0].operator {
+        Operator::Compare { comparison, .. } if comparison.is_loose() => return,
+        Operator::SearchIndex { key, .. } if key.found_max < usize::MAX => return,
+        _ => {}
+    }
     let searches = steps.iter().filter(|step| match &step.operator {
-        Operator::Filter(_) | Operator::MakeTuple { .. } => false,
+        Operator::Filter(_) | Operator::MakeTuple { .. } | Operator::AbsentIfLoop(_) => false,
         Operator::Compare { comparison, .. } => !comparison.is_loose(),
         _ => true,
     });

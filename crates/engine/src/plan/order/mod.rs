@@ -11,6 +11,7 @@
 //! The arithmetic is exactly rounded, so all workers come to the same order.
 
 mod index;
+mod pairing;
 mod rows;
 mod search;
 mod stages;
@@ -31,6 +32,9 @@ use crate::state::Age;
 /// The cost of starting from the delta is the best known. So another start must seem this many times cheaper: the first if
 /// degrees have been measured, and else the second.
 const MARGINS: [f64; 2] = [1.5, 16.0];
+/// A rule that [pairs terms](pairing) would read a merged term's values for each of its keys. So it starts from the values, unless those
+/// are this many times more.
+const KEY_START_MARGIN: f64 = 16.0;
 /// The atoms that are tried as a start: the delta, and this many of the smallest.
 const STARTS_MAX: usize = 8;
 /// A long body gets fewer, so that their number times its atoms stays within this.
@@ -48,6 +52,11 @@ pub(super) fn choose(
     }
     let matches =
         |atom: &usize| estimates[*atom].ends.iter().fold(estimates[*atom].triples, |n, end| n * end.share);
+    if let (Some(pairing), false) = (&template.pairing, delta_rule.starts_with_delta) {
+        let is_for_values = |atom: &usize| pairing.value_atoms.contains(atom);
+        let fewest = starts.iter().filter(|it| is_for_values(it)).map(matches).fold(f64::INFINITY, f64::min);
+        starts.retain(|atom| is_for_values(atom) || matches(atom) * KEY_START_MARGIN < fewest);
+    }
     starts.sort_by(|a, b| {
         (Some(*a) != delta_rule.delta)
             .cmp(&(Some(*b) != delta_rule.delta))

@@ -57,6 +57,17 @@ impl Search<'_> {
             && template.conditions.iter().all(|condition| !condition.registers().contains(&value))
     }
 
+    /// Whether one end of `atom` gives values of which only the extremes are needed.
+    pub fn is_only_compared(&self, atom: usize, value: Register) -> bool {
+        let template = &self.instance.template;
+        let mut comparisons = template.comparisons.iter().filter(|it| it.sides.contains(&Some(value)));
+        comparisons.next().is_some_and(|it| it.deciding(value).is_some())
+            && comparisons.next().is_none()
+            && template.concluded().all(|it| it != value)
+            && (0..template.data.len())
+                .all(|it| it == atom || !template.data[it].registers().contains(&value))
+    }
+
     /// Whether all that still needs the variable is one end of the head.
     pub fn is_left_to_head(&self, variable: Register) -> bool {
         let is_one_end = |head: &Atom| (head.subject == variable) != (head.object == variable);

@@ -1,5 +1,7 @@
 //! Builds one join order from a given start, a step at a time, and adds up its cost.
 
+use std::rc::Rc;
+
 use tessera_store::Order;
 
 use super::{
@@ -42,6 +44,8 @@ pub(super) struct Search<'a> {
     pub execution: &'a Execution,
     pub range_indexes: &'a [u64],
     pub order: JoinOrder,
+    /// For each data atom, whether it is [connected to the head](Instance::connected_to_head).
+    is_connected: Rc<[bool]>,
     pub atoms_left: Vec<usize>,
     pub comparisons_left: Vec<usize>,
     /// The set variable, and how many of its values the steps treat at once.
@@ -74,6 +78,7 @@ impl<'a> Search<'a> {
             execution,
             range_indexes,
             order: JoinOrder { start, stages: Vec::new(), peak_cells: 0.0, cost: 0.0 },
+            is_connected: instance.connected_to_head().into(),
             atoms_left: (0..template.data.len()).filter(|&other| other != atom).collect(),
             comparisons_left: (0..template.comparisons.len()).collect(),
             set: None,
@@ -100,27 +105,10 @@ impl<'a> Search<'a> {
     }
 
     pub fn finish(mut self) -> JoinOrder {
-        let (template, is_connected) = (&self.instance.template, self.instance.connected_to_head());
         let mut with_index = Vec::new();
         loop {
             with_index.extend(self.with_index());
-            // Match first any part of the body that is not connected to the head. It leaves one row, and later it would be
-            // matched for each row.
-            let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
-            let may_wait = |atom: usize| {
-                is_connected[atom] && !template.data[atom].registers().iter().any(|&it| self.is_joined(it))
-            };
-            let atoms = self.atoms_due().filter(|&atom| !(has_separate_part && may_wait(atom)));
-            let lookups = atoms.map(|atom| self.operation(atom));
-            let is_ready = |&&it: &&usize| {
-                self.instance.template.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
-            };
-            let is_last = |&it: &usize| template.comparisons[it].may_exceed_limits();
-            let is_all_matched = self.atoms_left.is_empty() && self.comparisons_left.iter().all(is_last);
-            let comparisons =
-                self.comparisons_left.iter().filter(is_ready).filter(|it| is_all_matched || !is_last(it));
-            let comparisons = comparisons.map(|&it| Operation::Compare(it));
-            let outcomes = lookups.chain(comparisons).map(|operation| self.clone().then(operation));
+            let outcomes = self.operations_due().into_iter().map(|operation| self.clone().then(operation));
             let outlook = |search: &Self| {
                 search.order.cost + search.shipping() * (search.distinct_rows() / search.rows).min(1.0)
             };
@@ -148,6 +136,31 @@ impl<'a> Search<'a> {
             JoinOrder { cost, ..self.order },
             |best, other| if other.cost < best.cost { other } else { best },
         )
+    }
+
+    /// What may come next.
+    pub fn operations_due(&self) -> Vec<Operation> {
+        let (template, is_connected) = (&self.instance.template, &self.is_connected);
+        // Match first any part of the body that is not connected to the head. It leaves one row, and later it would be
+        // matched for each row.
+        let has_separate_part = self.atoms_due().any(|atom| !is_connected[atom]);
+        let may_wait = |atom: usize| {
+            is_connected[atom] && !template.data[atom].registers().iter().any(|&it| self.is_joined(it))
+        };
+        let atoms = self.atoms_due().filter(|&atom| !(has_separate_part && may_wait(atom)));
+        let lookups = atoms.map(|atom| self.operation(atom));
+        let is_ready = |&&it: &&usize| {
+            self.instance.template.comparisons[it].sides.iter().flatten().all(|&side| self.is_known(side))
+        };
+        let is_last = |&it: &usize| template.comparisons[it].may_exceed_limits();
+        let is_all_matched = self.atoms_left.is_empty() && self.comparisons_left.iter().all(is_last);
+        let comparisons =
+            self.comparisons_left.iter().filter(is_ready).filter(|it| is_all_matched || !is_last(it));
+        let comparisons = comparisons.map(|&it| Operation::Compare(it));
+        let mut due = Vec::from_iter(lookups.chain(comparisons));
+        let urgency = due.iter().filter_map(|it| self.urgency(it)).min();
+        due.retain(|it| has_separate_part || self.urgency(it) == urgency);
+        due
     }
 
     /// The atoms that may come next.

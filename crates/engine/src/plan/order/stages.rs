@@ -33,6 +33,8 @@ pub(crate) struct IndexedStar {
     /// The variables that it binds, and the comparisons that can then be made.
     pub open: Vec<Register>,
     pub comparisons: Vec<usize>,
+    /// Those that are made before a match goes into the index.
+    pub own_comparisons: Vec<usize>,
     pub matches: f64,
 }
 

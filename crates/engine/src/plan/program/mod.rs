@@ -258,18 +258,17 @@ impl Program {
         for position in mem::take(&mut self.with_stale_instances) {
             let state @ TemplateState { template, table, fresh, .. } = &self.states[position];
             let due = fresh.iter().filter(|row| !self.is_held_back(state, row));
-            let both = [
-                (template.clone(), Vec::from_iter(table.difference(fresh).cloned())),
-                (state.template_for_fresh_rows(), Vec::from_iter(due.cloned())),
-            ];
-            self.states[position].instances = both.map(|(template, mut rows)| {
+            let both = [Vec::from_iter(table.difference(fresh).cloned()), Vec::from_iter(due.cloned())];
+            let template = self.for_joining(position, template.clone());
+            let mut instances: [Vec<_>; 2] = both.map(|mut rows| {
                 rows.retain(|row| !self.is_closed(template.shape, row));
                 let groups = self.group(template.shape, rows).into_iter();
                 groups
                     .map(|(rows, strategy)| Rc::new(Instance::new(template.clone(), rows, strategy)))
                     .collect()
             });
-            self.states[position].add_stars();
+            instances[usize::from(!state.waiting.star_is_settled)].extend(self.stars(position));
+            self.states[position].instances = instances;
         }
         self.joins = Default::default();
         for (joins, instances) in self.joins.iter_mut().zip(0..) {

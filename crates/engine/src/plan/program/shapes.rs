@@ -75,7 +75,7 @@ impl Program {
                         (row[carried] == row[along]).then_some((row[carried], template.rules[0].position)),
                     );
                 }
-                Shape::Plain | Shape::SharedKey { .. } | Shape::Star { .. } | Shape::ValuesLast { .. } => {}
+                Shape::Plain | Shape::SharedKey { .. } | Shape::Star { .. } => {}
             }
         }
         // A chain without its table may carry any predicate. So no other chain can be sure that it is the only one.

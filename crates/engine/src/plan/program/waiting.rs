@@ -5,7 +5,7 @@
 //!
 //! Meeting all triples has its price. So a row that has been [released](Program::release) does not wait again in that changeset.
 
-use std::{mem, rc::Rc};
+use std::{mem, ptr, rc::Rc};
 
 use tessera_store::Id;
 
@@ -28,7 +28,7 @@ pub(super) struct Waiting {
     /// Those that have waited in this changeset, or still do.
     so_far: Table,
     /// Whether the template's [stars](crate::plan::template::Template::stars) have met all triples since the last row began to wait.
-    star_is_settled: bool,
+    pub star_is_settled: bool,
 }
 
 impl Program {
@@ -54,9 +54,10 @@ impl Program {
 
     /// The next round's joins of the other rules that could wait. No count of triples says how many pairs they would make.
     pub fn tasks_on_trial(&self, cardinalities: &Cardinalities) -> Vec<Task<'_>> {
-        let templates = Vec::from_iter(self.on_trial().map(|it| Rc::as_ptr(&self.states[it].template)));
-        let mut tasks = if templates.is_empty() { Vec::new() } else { self.tasks(cardinalities, false) };
-        tasks.retain(|task| templates.contains(&Rc::as_ptr(&task.instance.template)));
+        let instances = self.on_trial().flat_map(|it| self.states[it].instances.iter().flatten());
+        let instances = Vec::from_iter(instances.map(Rc::as_ptr));
+        let mut tasks = if instances.is_empty() { Vec::new() } else { self.tasks(cardinalities, false) };
+        tasks.retain(|task| instances.contains(&ptr::from_ref(task.instance)));
         tasks
     }
 
@@ -136,6 +137,27 @@ impl Program {
         }
     }
 
+    /// The version of `template` by which the rule at `position` is joined.
+    pub(super) fn for_joining(&self, position: usize, template: Rc<Template>) -> Rc<Template> {
+        let leads_to_equality =
+            |row: &Row| self.shapes.leading_to_equality.contains(&template.head[0].relation(row));
+        let TemplateState { written, table, .. } = &self.states[position];
+        let may_merge = !template.comparisons.is_empty()
+            && self.with_stars.binary_search(&position).is_ok()
+            && table.iter().any(leads_to_equality);
+        may_merge.then(|| template.for_cliques(written.paired()?)).flatten().map_or(template, Rc::new)
+    }
+
+    /// The instances that stand in for the waiting rows, if the template at `position` has stars.
+    pub(super) fn stars(&self, position: usize) -> Vec<Rc<Instance>> {
+        let TemplateState { written, waiting, .. } = &self.states[position];
+        let instance = |star| {
+            let rows = Vec::from_iter(waiting.rows.iter().cloned());
+            Rc::new(Instance::new(self.for_joining(position, Rc::new(star)), rows, Strategy::Plain))
+        };
+        if waiting.rows.is_empty() { Vec::new() } else { written.stars().map(instance).collect() }
+    }
+
     /// From now on, the stars of the waiting rows are joined with each delta.
     pub(super) fn settle_stars(&mut self) {
         for &position in &self.with_waiting_rows {
@@ -148,24 +170,5 @@ impl Program {
 impl TemplateState {
     fn rows_that_may_wait(&self) -> impl Iterator<Item = &Row> {
         self.table.difference(&self.waiting.so_far)
-    }
-
-    /// The template by which the fresh rows meet all triples.
-    pub(super) fn template_for_fresh_rows(&self) -> Rc<Template> {
-        let has_waited = !self.fresh.is_disjoint(&self.waiting.so_far);
-        let special = has_waited.then(|| self.template.skipping_known_pairs()).flatten();
-        special.map_or_else(|| self.template.clone(), Rc::new)
-    }
-
-    /// Adds the instances that stand in for the waiting rows, if the template has stars.
-    pub(super) fn add_stars(&mut self) {
-        if self.waiting.rows.is_empty() {
-            return;
-        }
-        for star in self.written.stars() {
-            let rows = Vec::from_iter(self.waiting.rows.iter().cloned());
-            let instance = Rc::new(Instance::new(Rc::new(star), rows, Strategy::Plain));
-            self.instances[usize::from(!self.waiting.star_is_settled)].push(instance);
-        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tessera_rdf::Kind;
-use tessera_rules::{BuiltIn, ValueTest};
+use tessera_rules::{BuiltIn, Deciding, ValueTest};
 use tessera_store::{Id, Order, Span};
 
 /// Where a value is kept while a rule is matched: one for each variable and constant, and last the rule's position.
@@ -107,6 +107,19 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
+    /// Whether it holds of a large share of all pairs of values, so that neither value is part of a key.
+    pub fn is_loose(&self) -> bool {
+        self.sides.iter().all(Option::is_some)
+            && self.tests.values().all(|it| it.operator.deciding(0).is_some())
+    }
+
+    /// Which values of `register` decide it, if that is just one of its sides.
+    pub fn deciding(&self, register: Register) -> Option<Deciding> {
+        let side =
+            self.sides.iter().position(|&it| it == Some(register) && self.sides[0] != self.sides[1])?;
+        self.tests.values().map(|test| test.operator.deciding(side)).reduce(|a, b| a?.with(b?))?
+    }
+
     /// Whether it takes a regular expression from the data, which stops the run if it is too large. Such a test comes last,
     /// so that the join order does not decide whether it is made.
     pub fn may_exceed_limits(&self) -> bool {

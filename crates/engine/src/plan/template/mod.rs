@@ -19,7 +19,7 @@ pub(crate) use self::{
     atom::{Atom, Comparison, Condition, Predicate, Register},
     ranges::RangeIndex,
 };
-pub(super) use self::{ranges::RangeAtoms, shape::Shape};
+pub(super) use self::{ranges::RangeAtoms, shape::Shape, star::Pairing};
 use super::{compile::inputs, constants::Constants, steps::Operator};
 
 /// A head with more atoms than this is planned in groups of several.
@@ -59,6 +59,7 @@ pub(super) struct Template {
     pub shape: Shape,
     /// Whether all that its rules conclude is that two terms are the same.
     pub equates: bool,
+    pub pairing: Option<Pairing>,
 }
 
 /// The templates of `all` rules.

@@ -67,7 +67,13 @@ impl Template {
                 continue;
             }
             let (side, starts_first) = (usize::from(open.contains(&right)), operator.starts_first());
-            let bound = Bound { operator, side, indexed: [left, right][side], given: [right, left][side] };
+            let bound = Bound {
+                operator,
+                side,
+                indexed: [left, right][side],
+                given: [right, left][side],
+                is_exact: !comparison.is_in_tail,
+            };
             for (known, applies) in bounds.iter_mut().zip([starts_first[side], starts_first[1 - side]]) {
                 if applies && (known.is_none() || starts_first == [true; 2]) {
                     *known = Some(bound);

@@ -24,8 +24,6 @@ pub(in crate::plan) enum Shape {
     SharedKey { first: Register, second_from: usize },
     /// A [star](super::star) that pairs one `first` term with many `second` ones. The `leading` data atoms are those nearer to the first.
     Star { first: Register, second: Register, leading: usize },
-    /// The `leading` data atoms find a pair. The others give values to compare, and are [spared](Template::skipping_known_pairs) if it is known.
-    ValuesLast { leading: usize },
 }
 
 impl Template {
@@ -183,9 +181,7 @@ impl Template {
     /// How many of the data atoms, counted from the first, can set the rule off. The others are joined after those.
     pub fn leading_atoms(&self) -> usize {
         match self.shape {
-            Shape::SharedKey { second_from: leading, .. }
-            | Shape::Star { leading, .. }
-            | Shape::ValuesLast { leading } => leading,
+            Shape::SharedKey { second_from: leading, .. } | Shape::Star { leading, .. } => leading,
             _ => self.data.len(),
         }
     }

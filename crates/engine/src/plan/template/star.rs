@@ -3,10 +3,16 @@
 //!
 //! A star derives only some of its rule's facts, and need not be complete. But if the terms are equal, those are enough to find that out.
 
-use tessera_rules::BuiltIn;
-
-use super::{Atom, Comparison, Predicate, Register, Shape, Template};
+use super::{Atom, Predicate, Register, Shape, Template};
 use crate::plan::steps::Operator;
+
+/// What the planner needs to know of a rule that compares two terms in order to equate them.
+#[derive(Clone, Debug)]
+pub(in crate::plan) struct Pairing {
+    pub ends: [Register; 2],
+    /// The data atoms that only lead to the values which are compared.
+    pub value_atoms: Vec<usize>,
+}
 
 impl Template {
     /// One for each of the two terms that the rule pairs, if it does.
@@ -43,33 +49,29 @@ impl Template {
         known.filter(|it| self.are_free(&[it.subject, it.object]))
     }
 
-    /// If the rule has one [loose](Comparison::is_loose) comparison: a version for a join over all triples that compares nothing for a pair
-    /// which is stored already. A merged clique has the values of all its members, and each would be compared with each.
+    /// If the rule has [loose](super::Comparison::is_loose) comparisons: its version for pairing `ends` that may be merged cliques, which
+    /// have the values of all their members.
     ///
-    /// Two such comparisons, as of periods that overlap, may hold of few pairs. Those are better found through an index.
-    pub fn skipping_known_pairs(&self) -> Option<Self> {
+    /// Under several comparisons the extremes of those values do not always suffice. A term is then not compared with itself once that link is stored.
+    pub fn for_cliques(&self, ends: [Register; 2]) -> Option<Self> {
         let (loose, others): (Vec<_>, Vec<_>) = self.comparisons.iter().partition(|it| it.is_loose());
-        let (&[loose], [], Some(ends)) = (&loose[..], &self.tail[..], self.paired()) else { return None };
-        let needed = Vec::from_iter(self.concluded().chain(others.iter().flat_map(|it| it.sides).flatten()));
-        let (mut data, mut last) = (self.data.clone(), Vec::new());
-        let mut dead_ends = Vec::from_iter(loose.sides.into_iter().flatten());
+        let keys = others.iter().filter(|it| !it.sides.contains(&None)).flat_map(|it| it.sides).flatten();
+        let needed = Vec::from_iter(self.concluded().chain(keys));
+        let (mut dead_ends, mut value_atoms) =
+            (Vec::from_iter(loose.iter().flat_map(|it| it.sides).flatten()), Vec::new());
         while let Some(end) = dead_ends.pop() {
-            let atoms = Vec::from_iter((0..data.len()).filter(|&at| data[at].registers().contains(&end)));
+            let has_it = |at: &usize| !value_atoms.contains(at) && self.data[*at].registers().contains(&end);
+            let atoms = Vec::from_iter((0..self.data.len()).filter(has_it));
             if let (&[only], false) = (&atoms[..], self.is_in_table(end) || needed.contains(&end)) {
-                dead_ends.extend(data[only].registers());
-                last.push(data.remove(only));
+                dead_ends.extend(self.data[only].registers());
+                value_atoms.push(only);
             }
         }
-        let (shape, tail) =
-            (Shape::ValuesLast { leading: data.len() }, vec![vec![Operator::Absent(self.head[0])]]);
-        let finds_pair = ends.iter().all(|end| data.iter().any(|atom| atom.registers().contains(end)));
-        (finds_pair && !last.is_empty()).then(|| Self {
-            data: [data, last].concat(),
-            shape,
-            tail,
-            ranges: Vec::new(),
-            ..self.clone()
-        })
+        let mut version = Self { pairing: Some(Pairing { ends, value_atoms }), ..self.clone() };
+        if loose.len() > 1 && self.tail.is_empty() && !others.iter().any(|it| it.may_exceed_limits()) {
+            version.tail.push(vec![Operator::AbsentIfLoop(self.head[0])]);
+        }
+        (!loose.is_empty()).then_some(version)
     }
 
     fn star(&self, first: Register, second: Register) -> Self {
@@ -95,14 +97,5 @@ impl Template {
             }
         }
         distances
-    }
-}
-
-impl Comparison {
-    /// Whether it holds of a large share of all pairs of values, so that neither value is part of a key.
-    pub fn is_loose(&self) -> bool {
-        use BuiltIn::{DifferentValue, GreaterThan, LessThan, NotEqualTo, NotGreaterThan, NotLessThan};
-        let loose = [GreaterThan, LessThan, NotGreaterThan, NotLessThan, NotEqualTo, DifferentValue];
-        self.sides.iter().all(Option::is_some) && self.tests.values().all(|it| loose.contains(&it.operator))
     }
 }
