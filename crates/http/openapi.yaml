@@ -347,6 +347,7 @@ paths:
     get:
       x-confined: [graphs]
       summary: The tags whose versions were lost, or did not come through a restore
+      description: One that `GET /tags` lists too lacks a file, gives 503, and comes back with that file.
       responses:
         "200": { $ref: "#/components/responses/Tags", description: The number that each tag's version had. }
         default: { $ref: "#/components/responses/Problem" }

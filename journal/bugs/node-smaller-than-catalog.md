@@ -4,12 +4,13 @@
 
 **Cause.** Only the members' earlier memory limited the waiting batches. A node that came with less took the catalog all the same.
 
-**Fix.** Before it loads anything, a node asks its seeds what the records take. If it has less room than that, and less than every member, it ends with an error that says what to do. A restart with the same memory is never refused.
+**First fix.** A node asked its seeds what the records take, and refused to start if it had less room than that, and less than every member. An independent test showed that 4 KiB less than before were refused too. And if no seed answered within a second, the node started unchecked.
 
-**Test.** `a_node_with_no_room_for_the_waiting_batches_refuses_to_start`.
+**Fix.** The catalog itself refuses such a node's `Join`, and the process ends with an error that says what to do (`catalog/weight`). No timing is involved. A node whose room is within an eighth of the smallest member's is let in, and reasoning lends it the difference.
 
-**Cost.** The cluster lacks that node's vote and copies. A start takes up to a second longer if the seeds hang. There is a new call between nodes.
+A node loads its own copy before it joins. So while the records take over 32 MiB, it notes that in the file `weight`, and a start with too little memory ends before anything is loaded.
+We had feared that such a note could lock a node out for good. It does not: a seed that is ready overrules it, and so does the former `--memory`.
 
-**Left.** With no seed up, the node starts as before, and the script is cut down to that. To refuse by its own files could lock it out for good: they may list batches that have been published since.
+**Tests.** `a_node_with_no_room_for_the_waiting_batches_refuses_to_start`, `a_node_that_is_too_small_refuses_to_start_though_no_seed_answers` and `a_full_catalog_keeps_no_node_out_that_has_slightly_less_memory_than_before`.
 
-**What it caused.** The check has no slack, so [a few KiB less](../../known_issues/memory-slightly-smaller-node-refuses-to-start.py) are refused too. It stays, since the error says what to do, and the old bug could end a node.
+**Cost.** The cluster lacks that node's vote and copies. If all nodes are too small it stays down, where it used to go past `--memory`. An empty disk at a member's address may be sent the catalog in the moment before it is refused.

@@ -8,6 +8,21 @@
 At first two were enough, and an independent test showed that one slow follower then overruled a leader that was right.
 The median alone lags by the time of a call, and could date a version before the request that made it.
 
-**Cost.** The leader asks for those clocks every 10 s. If one of those nodes has just been paused, the coordinator waits up to 1 s for it. With fewer than three nodes up, the leader goes by its own clock, so there [the bug remains](../../known_issues/query-leaders-clock-spoils-dates-with-a-node-down.py). The last median of three could stand in for the third.
+**Cost.** The leader asks for those clocks every 10 s. If one of those nodes has just been paused, the coordinator waits up to 1 s for it.
 
-**Test.** `kept_changes::a_clock_that_is_outvoted_dates_no_version`.
+**Test.** `clocks::a_clock_that_is_outvoted_dates_no_version`.
+
+## With fewer than three clocks
+An independent test of that fix showed the bug again with one of three nodes down, when the leader went by its own clock.
+
+**Fix** (`node/clock`). The last time that two clocks agreed on is carried on by the monotonic clock, and stands in for the third. Every node keeps it, since the one that is down may have been the leader. A node that has restarted takes the other's.
+
+A single node, or two that have never agreed, cannot know which time is right. So `at=` now gets 409 if its answer rests on a date that lies in the future. Once that date has passed, `at=` goes by the dates on record again.
+To let dates fall back was the other way. But then one clock in 1970 would spoil `at=` for all earlier versions, for good.
+
+**The same kind.** A node with a slow clock had a named version kept until a time in the past, so the next publication dropped it. It now uses the checked time.
+`advance_datasets` was suspected too. Its time was checked, but old: a draft that had waited for a dataset's failing run was dated when its publication began. It now takes the time of that failure. This part has no test.
+
+**Tests.** The three others in `cli/tests/sparql/clocks.rs`.
+
+**Cost.** Each node makes up to five small calls every 10 s.

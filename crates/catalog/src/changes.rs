@@ -105,10 +105,9 @@ impl Catalog {
         require(numbers.all(|number| number < EXACT_IN_JSON), "a number that JSON can carry")?;
         let is_decided =
             |it: &&Overruled| keep_lost || rules.is_some() && matches!(it, Overruled::Rules { .. });
-        old.overruled
-            .iter()
-            .filter(|it| !is_decided(it))
-            .try_for_each(|it| self.check_overruled(it, changes))?;
+        let mut questions = crate::doubts::Questions::default();
+        let open = old.overruled.iter().filter(|it| !is_decided(it));
+        questions.extend(open.filter_map(|it| self.check_overruled(it, changes).err()));
         let winner = match (self.has_lost_history(), keep_lost, accept_loss) {
             // What an operator has set for a new cluster stays, whenever that was.
             (false, ..) | (true, false, true) => Winner::Cluster,
@@ -116,7 +115,8 @@ impl Catalog {
             (true, false, false) => Winner::Undecided,
         };
         if self.has_lost_history() {
-            self.take_back_rules(&old, changes, if rules.is_some() { Winner::Cluster } else { winner })?;
+            let winner = if rules.is_some() { Winner::Cluster } else { winner };
+            questions.extend(self.take_back_rules(&old, changes, winner).err());
             // The batches of these are taken from the backup, since they count as versions that were lost.
             let purges = changes.iter().filter(|event| matches!(event, Event::Purged { .. }));
             let reported = Vec::from_iter(purges.filter(|event| self.lost.events.contains(event)).cloned());
@@ -124,9 +124,16 @@ impl Catalog {
         } else if self.restore.is_none() {
             of_rules.for_each(|event| self.settle(event.clone()));
         }
-        self.restore_shapes(&old.shapes, winner)?;
-        let kinds = self.restore_settings(changes, winner)?;
-        self.begin_restore(backup, last_seen, (old, part), accept_loss, place)?;
+        questions.extend(self.restore_shapes(&old.shapes, winner).err());
+        let kinds = self.restore_settings(changes, winner, &mut questions)?;
+        let begun = self.begin_restore(backup, last_seen, (old, part), (accept_loss, place), &mut questions);
+        match begun {
+            Err(question @ (Refusal::TwoHistories(_) | Refusal::TwoOrders(_) | Refusal::StillLost(_))) => {
+                questions.extend([question])
+            }
+            begun => begun?,
+        }
+        questions.ask()?;
         kinds.into_iter().try_for_each(|kind| self.take_effect(kind))?;
         // The batches that have come may have been saved under any patterns.
         self.follow_protected();

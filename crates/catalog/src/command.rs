@@ -283,6 +283,14 @@ impl Command {
         }
     }
 
+    /// The time, if it ends a run that has not finished.
+    pub(crate) fn end_of_run_ms(&self) -> Option<u64> {
+        match *self {
+            Self::FailRun { at_ms, .. } | Self::StopRunaway { at_ms, .. } => Some(at_ms),
+            _ => None,
+        }
+    }
+
     /// Whether it brings changes or text for a report, which may quote terms.
     pub fn may_quote_terms(&self) -> bool {
         if let Self::InTurn(commands) = self {

@@ -1,12 +1,45 @@
 //! What a restore of lost history must ask an operator. A purge or an erasure has seen only its own side of the fork, and cannot be repeated
 //! on the other. Where that may matter, the restore is refused unless it is to accept a loss, or to keep the lost batches anyway.
+//!
+//! Invariant: one option answers several questions, so a refusal has all those that are open.
 
 use std::collections::{BTreeSet, HashMap};
+use std::mem::discriminant;
 
 use tessera_api::{BatchKind, SettingKind};
 
 use crate::fork::{Fork, LostPlace, Place, has_lost_removals, removes};
 use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
+
+/// The first few of each kind.
+#[derive(Default)]
+pub(crate) struct Questions(Vec<Refusal>);
+
+impl Extend<Refusal> for Questions {
+    fn extend<T: IntoIterator<Item = Refusal>>(&mut self, questions: T) {
+        for question in questions {
+            let alike = self.0.iter().filter(|it| discriminant(*it) == discriminant(&question)).count();
+            // The others speak of "such batches".
+            let most = if matches!(question, Refusal::ChangedOnBothSides(_) | Refusal::TwoValues(_)) {
+                20
+            } else {
+                1
+            };
+            self.0.extend((alike < most).then_some(question));
+        }
+    }
+}
+
+impl Questions {
+    /// Refuses the restore if there are any.
+    pub fn ask(&self) -> Result<(), Refusal> {
+        match &self.0[..] {
+            [] => Ok(()),
+            [only] => Err(only.clone()),
+            all => Err(Refusal::Several(Vec::from_iter(all.iter().map(Refusal::to_string)).join(". Also, "))),
+        }
+    }
+}
 
 impl Batch {
     /// Whether a purge has carried out its removals, if only within its draft. No withdrawal can then undo them.
@@ -33,24 +66,23 @@ impl Catalog {
         &self,
         fork: &mut Fork<'a>,
         (old, forks): (&'a History, &HashMap<u64, u64>),
-        accept_loss: bool,
-        place: Place,
-    ) -> Result<(), Refusal> {
-        self.check_removals(fork, old, accept_loss, place)?;
+        (accept_loss, place): (bool, Place),
+        questions: &mut Questions,
+    ) {
+        let of_losses = if accept_loss { &mut Questions::default() } else { &mut *questions };
+        self.check_removals(fork, old, place, of_losses);
         if place == Place::Fork {
-            self.check_erasures(fork, old, forks, accept_loss)?;
-            self.check_lost_withdrawals(fork, old, accept_loss)?;
-            if let Some(id) = self.withdrawn_and_purged_in_draft(old).filter(|_| !accept_loss) {
-                return Err(Refusal::WithdrawnAndPurged(id.clone()));
-            }
-            if let Some(id) = self.missed_by_lost_erasure(fork, old).filter(|_| !accept_loss) {
-                return Err(Refusal::ErasedBefore(id.clone()));
-            }
-            if let Some(id) = self.purged_in_ended_draft(old).filter(|_| !accept_loss) {
-                return Err(Refusal::PurgedInEndedDraft(id.clone()));
-            }
+            self.check_erasures(fork, old, forks, of_losses);
+            self.check_lost_withdrawals(fork, old, of_losses);
+            of_losses
+                .extend(self.withdrawn_and_purged_in_draft(old).cloned().map(Refusal::WithdrawnAndPurged));
         }
-        Ok(())
+        // No loss settles these, since the triples in doubt are the cluster's own.
+        if place == Place::Fork {
+            let missed = self.missed_by_lost_erasure(fork, old).cloned();
+            questions.extend(missed.map(Refusal::ErasedBefore));
+            questions.extend(self.purged_in_ended_draft(old).cloned().map(Refusal::PurgedInEndedDraft));
+        }
     }
 
     /// The cluster's batches, less those that were purged only in their drafts, and before the fork.
@@ -61,13 +93,7 @@ impl Catalog {
     }
 
     /// Holds the lost batches against the patches and replacements that the cluster has saved since, and purged.
-    fn check_removals(
-        &self,
-        fork: &mut Fork,
-        old: &History,
-        accept_loss: bool,
-        place: Place,
-    ) -> Result<(), Refusal> {
+    fn check_removals(&self, fork: &mut Fork, old: &History, place: Place, questions: &mut Questions) {
         for (id, ours) in
             self.batches_in_doubt(old).filter(|(_, it)| has_lost_removals(it) || it.has_lost_deletions())
         {
@@ -89,16 +115,13 @@ impl Catalog {
                     continue;
                 }
                 fork.given_up.insert(*lost);
-                if !accept_loss {
-                    let (lost, by) = (lost.to_string(), id.clone());
-                    return Err(match is_replaced {
-                        true => Refusal::ReplacedSince { lost, by },
-                        false => Refusal::RemovedSince { lost, by },
-                    });
-                }
+                let (lost, by) = (lost.to_string(), id.clone());
+                questions.extend([match is_replaced {
+                    true => Refusal::ReplacedSince { lost, by },
+                    false => Refusal::RemovedSince { lost, by },
+                }]);
             }
         }
-        Ok(())
     }
 
     /// An erasure patches the live graphs and the drafts, wherever it finds its term. So one in either place, or a purged patch,
@@ -108,14 +131,13 @@ impl Catalog {
         fork: &mut Fork<'a>,
         old: &'a History,
         forks: &HashMap<u64, u64>,
-        accept_loss: bool,
-    ) -> Result<(), Refusal> {
-        let give_up = |lost: &String, by: Option<(&String, &Batch)>| match by {
-            _ if accept_loss => Ok(()),
+        questions: &mut Questions,
+    ) {
+        let question = |lost: &String, by: Option<(&String, &Batch)>| match by {
             Some((by, patch)) if patch.has_lost_deletions() => {
-                Err(Refusal::RemovedSince { lost: lost.clone(), by: by.clone() })
+                Refusal::RemovedSince { lost: lost.clone(), by: by.clone() }
             }
-            _ => Err(Refusal::ErasedSince(lost.clone())),
+            _ => Refusal::ErasedSince(lost.clone()),
         };
         let (in_draft, has_blocked) =
             (self.erasures_in_drafts_since(old).pop(), self.is_since_fork(self.last_block, old));
@@ -128,7 +150,7 @@ impl Catalog {
         for (lost, _) in fork.lost.iter().filter(|(_, it)| !it.source.traces.is_erasure) {
             let by = erasure_after(fork.places[lost].after);
             if by.is_some() || has_blocked {
-                give_up(lost, by)?;
+                questions.extend([question(lost, by)]);
                 fork.given_up.insert(lost);
             }
         }
@@ -150,11 +172,10 @@ impl Catalog {
                 erasure_after(after.copied().unwrap_or(shared)).filter(|_| !batch.source.traces.is_erasure);
             // A blocked term keeps a draft from being published.
             if by.is_some() && !withdrawn.contains(&(theirs.record.id, lost)) {
-                give_up(lost, by)?;
+                questions.extend([question(lost, by)]);
                 fork.given_up_in_drafts.insert(&theirs.key);
             }
         }
-        Ok(())
     }
 
     /// One of the cluster's later batches that a lost block might have refused, or an update that may have copied what a lost erasure deletes.
@@ -181,12 +202,7 @@ impl Catalog {
     }
 
     /// A withdrawal cannot bring back what a purge on the other side has erased.
-    fn check_lost_withdrawals<'a>(
-        &self,
-        fork: &mut Fork<'a>,
-        old: &'a History,
-        accept_loss: bool,
-    ) -> Result<(), Refusal> {
+    fn check_lost_withdrawals<'a>(&self, fork: &mut Fork<'a>, old: &'a History, questions: &mut Questions) {
         for (id, theirs) in &old.batches {
             let Some(ours) = self.saved_or_awaited(id).filter(|it| it.content_hash == theirs.content_hash)
             else {
@@ -201,11 +217,8 @@ impl Catalog {
                 Some(version) if ours.withdrawn.is_some() && is_purged_there => Some(version),
                 _ => continue,
             };
-            if !accept_loss {
-                return Err(Refusal::WithdrawnAndPurged(id.clone()));
-            }
+            questions.extend([Refusal::WithdrawnAndPurged(id.clone())]);
             fork.missing.extend(lost.map(|version| Event::Rewritten { batch: id.clone(), version }));
         }
-        Ok(())
     }
 }

@@ -13,7 +13,8 @@ use tessera_api::{BatchKind, Link};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::EXACT_IN_JSON;
-use crate::{Batch, Catalog, Event, History, Refusal};
+use crate::doubts::Questions;
+use crate::{Batch, Catalog, Event, History};
 
 /// The batches of a large draft skip more sequence numbers than this.
 const SKIPPED_MIN: u64 = 1 << 19;
@@ -167,9 +168,9 @@ impl Catalog {
     pub(crate) fn find_fork<'a>(
         &self,
         old: &'a History,
-        accept_loss: bool,
-        place: Place,
-    ) -> Result<Fork<'a>, Refusal> {
+        answers: (bool, Place),
+        questions: &mut Questions,
+    ) -> Fork<'a> {
         let theirs = BTreeMap::from_iter(old.batches.iter().map(|(id, batch)| (id, batch)));
         let (taken, forks) = (theirs.values().map(|batch| batch.sequence).collect(), self.forks_by_link(old));
         let mut lost = theirs.clone();
@@ -212,8 +213,8 @@ impl Catalog {
         again.retain(|_, it| ends.range((it.after, it.sequence)..=(it.after, u64::MAX)).next().is_some());
         places.extend(again);
         let mut fork = Fork { lost, places, reordered_after, absent, ..Fork::default() };
-        self.check_doubts(&mut fork, (old, &forks), accept_loss, place)?;
-        Ok(fork)
+        self.check_doubts(&mut fork, (old, &forks), answers, questions);
+        fork
     }
 
     /// Has the cluster's later batches follow the lost ones, which are awaited by now, unless the order makes no difference.

@@ -66,6 +66,7 @@ mod tags;
 mod two_zones;
 mod unclaimed;
 mod versions;
+mod weight;
 
 #[cfg(test)]
 use simulation::planted;
@@ -113,3 +114,4 @@ pub use state::Catalog;
 pub use stored::read_map;
 pub use tessera_api::DraftIds;
 pub use versions::{ClosureFiles, Placement, Version};
+pub use weight::Weight;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tessera_api::{DraftIds, Link, Setting};
 
+use crate::doubts::Questions;
 use crate::fork::Place;
 use crate::refusal::require;
 use crate::{
@@ -278,8 +279,8 @@ impl Catalog {
         backup: &str,
         last_seen: u64,
         old: &History,
-        accept_loss: bool,
-        place: Place,
+        (accept_loss, place): (bool, Place),
+        questions: &mut Questions,
     ) -> Result<(), Refusal> {
         self.forget_volumes()?;
         let pending = self.next_version();
@@ -295,7 +296,7 @@ impl Catalog {
         };
         old.rule_sets.iter().filter(named).for_each(|rules| _ = self.add_rule_set(rules.clone()));
         let before = self.clone();
-        let mut fork = self.find_fork(old, accept_loss, place)?;
+        let mut fork = self.find_fork(old, (accept_loss, place), questions);
         let mut rewritten = self.rewritten_there(old, forked_at);
         fork.keep_consistent(self, &mut rewritten, next);
         rewritten.retain(|id, _| !fork.not_withdrawn.contains(id));
@@ -357,7 +358,7 @@ impl Catalog {
         let lacking = self.lost.events.iter().filter(|event| self.lacks(event)).cloned();
         let left = Vec::from_iter(lacking.chain(fork.missing));
         if !left.is_empty() && !accept_loss {
-            return Err(Refusal::StillLost(summary(left.iter())));
+            questions.extend([Refusal::StillLost(summary(left.iter()))]);
         }
         let lost = Arc::make_mut(&mut self.lost);
         lost.settled.extend(left);

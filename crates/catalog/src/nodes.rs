@@ -189,6 +189,7 @@ impl Catalog {
         if self.removed_disks.contains(&profile.disk) {
             return Err(Refusal::Removed);
         }
+        profile.room_bytes.map_or(Ok(()), |room| self.weight().check_room(room))?;
         let known = (self.nodes.iter().find(|(_, node)| node.profile.disk == profile.disk))
             .or_else(|| self.nodes.iter().find(|(_, node)| node.profile.address == profile.address))
             .map(|(id, node)| (*id, node.clone()));

@@ -198,6 +198,18 @@ pub enum Refusal {
     TagDuringPurge,
     #[error("draft {0} is being published, and other changes wait for that")]
     Publishing(String),
+    #[error("{0}")]
+    Several(String),
+    #[error(
+        "no node can read a part of version {0}. It has a tag, and so is kept for when a disk has that part again"
+    )]
+    VersionUnreadable(u64),
+    #[error(
+        "the records of the unpublished batches take {} MiB, and this node has {} MiB for them: raise --memory, or first do `tessera run`, and publish or discard large drafts",
+        bytes.div_ceil(1 << 20),
+        room_bytes >> 20
+    )]
+    NoRoomForRecords { bytes: u64, room_bytes: u64 },
 }
 
 impl Refusal {
@@ -249,6 +261,8 @@ impl Refusal {
                 | Self::PurgedInEndedDraft(_)
                 | Self::WithdrawnAndPurged(_)
                 | Self::NeedsWholeHistory
+                | Self::Several(_)
+                | Self::NoRoomForRecords { .. }
                 | Self::HasBatches(_)
                 | Self::Invalid(_)
         )

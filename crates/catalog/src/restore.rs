@@ -10,6 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tessera_api::{DraftIds, PastPlace, Purged, RestorePart};
 
+use crate::doubts::Questions;
 use crate::drafts::RestoredDrafts;
 use crate::fork::Place;
 use crate::refusal::require;
@@ -179,15 +180,15 @@ impl Catalog {
         backup: &str,
         last_seen: u64,
         (mut old, part): (History, Option<RestorePart>),
-        accept_loss: bool,
-        place: Place,
+        (accept_loss, place): (bool, Place),
+        questions: &mut Questions,
     ) -> Result<(), Refusal> {
         require(last_seen < 1 << 53, "a version number that JSON can carry")?;
         if self.has_lost_history() {
             if part.is_some() {
                 return Err(Refusal::NeedsWholeHistory);
             }
-            return self.restore_lost(backup, last_seen, &old, accept_loss, place);
+            return self.restore_lost(backup, last_seen, &old, (accept_loss, place), questions);
         }
         if let Some(begun) = &self.restore {
             let other = Refusal::OtherRestore { backup: begun.backup.clone(), last_seen: begun.last_seen };
@@ -352,6 +353,6 @@ fn a_restore_that_release_0_4_began_gets_its_drafts_even_during_its_run() {
     catalog.start_run(false, 0);
     let empty_drafts = vec![(ToDraft { name: "night".into(), ..ToDraft::default() }, 7)];
     let old = History { empty_drafts, ..History::default() };
-    catalog.begin_restore("backup", 9, (old, None), false, Place::Fork).unwrap();
+    catalog.begin_restore("backup", 9, (old, None), (false, Place::Fork), &mut Questions::default()).unwrap();
     assert!(catalog.main.run.is_some() && catalog.drafts.contains_key("night"));
 }

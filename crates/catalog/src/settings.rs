@@ -144,6 +144,7 @@ impl Catalog {
         &mut self,
         changes: &[Event],
         winner: Winner,
+        questions: &mut crate::doubts::Questions,
     ) -> Result<Vec<SettingKind>, Refusal> {
         let mut kinds = Vec::new();
         for theirs in changes.iter().filter_map(Event::setting) {
@@ -156,7 +157,10 @@ impl Catalog {
                 let [own, other] = [&**ours, theirs].map(|it| it.seen.or_of(it.number));
                 kept.seen = own.with(&other);
                 if ours.value != theirs.value
-                    && !winner.is_backup([&own, &other], || name_of([ours, theirs]))?
+                    && !winner
+                        .is_backup([&own, &other], || name_of([ours, theirs]))
+                        .map_err(|it| questions.extend([it]))
+                        .unwrap_or(false)
                 {
                     let number = theirs.number + 1;
                     kept = Setting {

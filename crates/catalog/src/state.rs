@@ -182,7 +182,7 @@ impl Catalog {
         let outcome = next.dispatch(command)?;
         if next.is_created() {
             next.advance_purges();
-            next.advance_datasets();
+            next.advance_datasets(command.end_of_run_ms());
             next.advance_drafts();
         }
         next.revision += 1;

@@ -36,7 +36,10 @@ impl Catalog {
 
     /// The version that a tag reads.
     pub fn tagged(&self, tag: &str) -> Result<u64, Refusal> {
-        self.kept_for(tag).ok_or_else(|| match self.lost_tags().remove_entry(tag) {
+        if let Some(&version) = self.tags.get(tag) {
+            return self.check_readable(version).map(|()| version);
+        }
+        Err(match self.lost_tags().remove_entry(tag) {
             Some((tag, version)) => Refusal::TagLost { tag, version },
             None => Refusal::UnknownTag(tag.to_owned()),
         })
@@ -114,7 +117,12 @@ impl Catalog {
         }
     }
 
-    fn check_readable(&self, version: u64) -> Result<(), Refusal> {
-        if self.is_readable(version) { Ok(()) } else { Err(Refusal::VersionDropped(version)) }
+    /// Says why clients cannot read a version that has been published.
+    pub fn check_readable(&self, version: u64) -> Result<(), Refusal> {
+        match self.is_readable(version) {
+            true => Ok(()),
+            false if self.broken_versions.contains(&version) => Err(Refusal::VersionUnreadable(version)),
+            false => Err(Refusal::VersionDropped(version)),
+        }
     }
 }

@@ -53,6 +53,10 @@ impl Consensus {
             })?,
             Command::Purge { .. }
             | Command::Set { .. }
+            | Command::SetCopies { .. }
+            | Command::SetPartitions { .. }
+            | Command::KeepVersions { .. }
+            | Command::KeepChanges { .. }
             | Command::SetArchive { .. }
             | Command::SetTag { .. }
             | Command::CreateDataset { .. }

@@ -29,7 +29,7 @@ impl Request for Heartbeat {
             .check(&self.site, true)
             .inspect_err(|_| node.note_stranger(&self.leader.address))?;
         if node.0.identity.lock().cluster.is_none() {
-            node.0.site.lock().join(&self.site);
+            node.0.site.lock().join(&self.site, false);
         }
         node.follow(self.leader.clone()).await?;
         node.0.site.lock().follow(&self.site);
@@ -74,6 +74,11 @@ impl Consensus {
             fault.inspect(|fault| tracing::error!("the disk {fault}; the others will do without this node"));
             self.wait_for("the catalog to accept this node".into());
         }
+    }
+
+    /// Returns if the catalog turns this node away for lack of memory. The process should then end, since it may be sent the catalog all the same.
+    pub async fn until_too_small(&self) -> Refusal {
+        self.0.too_small.wait().await.clone()
     }
 
     /// Keeps the catalog's record of this node true, and `ready` up to date.
@@ -162,6 +167,9 @@ impl Consensus {
         // A copy of this disk may have been started while this node was down.
         if matches!(joined, Err(Error::Refused(Refusal::DiskInUse(_)))) {
             joined = self.propose_after(after, Command::Reclaim { profile: self.0.profile.clone() }).await;
+        }
+        if let Err(Error::Refused(refusal @ Refusal::NoRoomForRecords { .. })) = &joined {
+            _ = self.0.too_small.set(refusal.clone());
         }
         // Its disk may have history that the cluster lacks all the same.
         if matches!(joined, Err(Error::Refused(_))) {

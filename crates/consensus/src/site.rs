@@ -5,7 +5,10 @@
 //! if one is the other's seed, or if a third is of one site with both. A disk remembers its leader's site, but only for the
 //! address at which it has followed that leader. So a disk that is empty, moved or copied goes by its seeds alone.
 //!
-//! The site in which the cluster was created has inherited no addresses. So anyone answers that, if it calls a member's address.
+//! The site in which the cluster was created has inherited no addresses. So anyone answers its leader, which knows the members. A probe may go by
+//! an old disk, whose members have given up their addresses. That is answered only by a node whose disk remembers no site.
+//!
+//! An old disk may also have seeds in two sites. So a process that has a chosen number passes on no other.
 //!
 //! No node follows a leader, or counts as a witness, but through one of those two calls.
 
@@ -36,6 +39,8 @@ pub struct Site {
     numbers: BTreeSet<u64>,
     /// The one that a leader has chosen.
     pub chosen: Option<u64>,
+    /// Whether a seed has another. The leader that it has heard of may then be of that site.
+    pub has_foreign_seed: bool,
 }
 
 impl Site {
@@ -49,21 +54,30 @@ impl Site {
         // Such a seed is another node on each machine.
         let seeds = config.seeds.iter().filter(|seed| is_loopback(own) || !is_loopback(seed));
         let addresses = seeds.take(SEEDS_SENT_MAX).chain([own]).map(|it| xxh3_64(it.as_bytes())).collect();
-        Self { addresses, numbers: [chosen.unwrap_or_else(random)].into(), chosen }
+        Self { addresses, numbers: [chosen.unwrap_or_else(random)].into(), chosen, has_foreign_seed: false }
     }
 
     /// Whether to answer a call from the `other`.
     pub fn check(&self, other: &Self, is_for_member: bool) -> Result<(), Error> {
         let is_apart =
-            self.numbers.is_disjoint(&other.numbers) && self.addresses.is_disjoint(&other.addresses);
+            self.numbers.is_disjoint(&self.numbers_of(other)) && self.addresses.is_disjoint(&other.addresses);
         let is_claimed = is_for_member && other.chosen == Some(FIRST);
         if is_apart && !is_claimed { Err(of_another_site()) } else { Ok(()) }
     }
 
-    /// Learns from another process of the site.
-    pub fn join(&mut self, other: &Self) {
-        self.numbers.extend(&other.numbers);
+    fn numbers_of(&self, other: &Self) -> BTreeSet<u64> {
+        other.chosen.filter(|_| self.chosen.is_some()).map_or_else(|| other.numbers.clone(), |it| [it].into())
+    }
+
+    /// Learns from another process of the site. Once a number has been chosen, only a seed of its own can tell it of another site.
+    pub fn join(&mut self, other: &Self, is_own_seed: bool) {
+        match other.chosen {
+            None => self.numbers.extend(&other.numbers),
+            Some(number) if self.chosen.is_none() || is_own_seed => _ = self.numbers.insert(number),
+            Some(_) => {}
+        }
         self.chosen = self.chosen.or(other.chosen);
+        self.has_foreign_seed |= is_own_seed && other.chosen.is_some() && other.chosen != self.chosen;
     }
 
     /// For a founder of a new cluster.
@@ -79,6 +93,7 @@ impl Site {
     }
 
     pub fn follow(&mut self, leaders: &Self) {
+        self.has_foreign_seed = false;
         (self.chosen, self.numbers) = (leaders.chosen, leaders.chosen.into_iter().collect());
     }
 }

@@ -68,6 +68,7 @@ impl Consensus {
             has_given_way: Default::default(),
             is_leaving: Default::default(),
             restart_for: Default::default(),
+            too_small: Default::default(),
             other_leader: Default::default(),
             identity: identity.into(),
             saving_identity: Default::default(),

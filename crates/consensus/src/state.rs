@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub is_leaving: AtomicBool,
     /// The leader whose group only a [new process](crate::afresh) can join.
     pub restart_for: watch::Sender<Option<Leader>>,
+    /// Set if the catalog has found this node too small.
+    pub too_small: tokio::sync::SetOnce<tessera_catalog::Refusal>,
     /// A leader of this cluster whose group this node cannot join, and who may lack some of its history.
     pub other_leader: watch::Sender<Option<Leader>>,
     /// Who has probed this node, by address.

@@ -16,7 +16,7 @@ const AUDIT_CHECK_BYTES: u64 = 256 << 20;
 /// What reasoning keeps for itself before it shares the rest with the catalog.
 const WORKER_BYTES_MIN: u64 = 192 << 20;
 /// The least in which a cluster is of any use, whatever its nodes' memory.
-const CATALOG_BYTES_MIN: u64 = 32 << 20;
+pub(crate) const CATALOG_BYTES_MIN: u64 = 32 << 20;
 
 /// How many audits a node takes part in at once.
 pub(crate) const AUDITS_MAX: usize = 2;
@@ -87,7 +87,7 @@ impl MemoryShares {
 
     /// Once reasoning has lent its room to a catalog of so many `bytes`. A small one makes no difference.
     pub(crate) fn beside_catalog(self, bytes: u64) -> Self {
-        Self { reasoning: self.reasoning - (bytes >> 20 << 20).min(self.reasoning / 2), ..self }
+        Self { reasoning: self.reasoning - (bytes >> 20 << 20).min(self.reasoning / 16 * 9), ..self }
     }
 
     /// For the segment that a merge builds. A larger one is built in files.

@@ -46,7 +46,7 @@ impl Node {
     /// Opens a data directory that has been [claimed](data_directory::claim), and joins the cluster.
     pub async fn open(config: Config, network: Network) -> anyhow::Result<Arc<Self>> {
         config.link_bytes_per_second.inspect(|&speed| network.throttle.set_link(speed));
-        crate::ledger::backlog::check_room_to_join(&config, &network).await?;
+        crate::ledger::backlog::check_room_to_start(&config, &network).await?;
         let store = FileStore::open(&config.data, config.disk_reserve_bytes)?;
         store.clear_incoming(Duration::ZERO)?;
         let (disk, listed, marked) = (store.clone(), store.clone(), store.clone());
@@ -90,6 +90,7 @@ impl Node {
             at_attempt: Default::default(),
         });
         node.tell_weight_of_catalog();
+        node.spawn("clock", node.clone().keep_time());
         _ = opened.set(Arc::downgrade(&node));
         Ok(node)
     }

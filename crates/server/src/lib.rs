@@ -73,6 +73,7 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
         () = &mut stop => {}
         // As in a crash, the requests under way are broken off.
         () = node.consensus.until_restart_is_due() => return Ok(Sequel::StartAfresh),
+        refusal = node.consensus.until_too_small() => return Err(refusal.into()),
         error = data_directory::until_lost(&node.config.data, &claim) => {
             return Err(error).context("the data directory is lost");
         }

@@ -102,6 +102,9 @@ impl Catalog {
     pub fn closure_in(&self, version: u64, dataset: Option<&str>) -> Result<u64, Refusal> {
         let Some(name) = dataset else { return Ok(version) };
         let number = self.dataset_since(name, version)?.number_in(version);
+        if number.into_iter().chain([version]).any(|it| self.broken_versions.contains(&it)) {
+            return Err(Refusal::VersionUnreadable(version));
+        }
         let is_kept = |number: &u64| self.kept_closure(version).and(self.kept_closure(*number)).is_some();
         number.filter(is_kept).ok_or(Refusal::VersionDropped(version))
     }

@@ -130,10 +130,11 @@ impl Catalog {
     }
 
     /// Gives the slot to the next dataset that has yet to have its first run, until the live run has a checkpoint of its own.
-    pub(crate) fn advance_datasets(&mut self) {
+    /// If a dataset's run has `ended_ms` without a closure, the draft that has waited for it may be published now.
+    pub(crate) fn advance_datasets(&mut self, ended_ms: Option<u64>) {
         self.note_mended_datasets();
         if self.main.next_draft.is_some() {
-            let at_ms = self.report_mut(Live).started_ms;
+            let at_ms = ended_ms.unwrap_or(self.report_mut(Live).started_ms);
             self.advance_publication(at_ms);
             return;
         }

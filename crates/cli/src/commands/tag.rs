@@ -59,7 +59,11 @@ fn versions_of_lost_tags(client: &tessera_client::Client) -> anyhow::Result<BTre
 
 /// A line for each tag that reads no version any more.
 pub fn lost_tags(client: &tessera_client::Client) -> anyhow::Result<impl Iterator<Item = String>> {
-    Ok(versions_of_lost_tags(client)?.into_iter().map(|(tag, version)| {
+    let kept = client.tags()?;
+    Ok(versions_of_lost_tags(client)?.into_iter().map(move |(tag, version)| {
+        if kept.contains_key(&tag) {
+            return format!("{tag}: {}", tessera_catalog::Refusal::VersionUnreadable(version));
+        }
         let advice = format!("`tessera tag {tag} --delete` frees the name");
         format!("{}; {advice}", tessera_catalog::Refusal::TagLost { tag, version })
     }))

@@ -269,8 +269,32 @@ fn a_restore_asks_if_a_later_batch_may_have_what_the_lost_side_has_erased() {
         );
         let refusal = site.command(&["restore", &place, "--last-seen", "50"]).output().unwrap();
         assert!(String::from_utf8_lossy(&refusal.stderr).contains("lost history has erased"), "{refusal:?}");
+        let refusal = site.fails("restore --last-seen 50 --accept-data-loss", &place);
+        assert!(refusal.contains("lost history has erased"), "{refusal}");
         site.ok("restore --last-seen 50 --keep-lost-batches", &place);
     }
+}
+
+#[test]
+fn a_restore_asks_all_that_an_option_would_answer() {
+    let (site, place) = forked_from_archive(
+        Site::start(1),
+        &|site| _ = site.update("", "INSERT DATA { :ada :is :held . :bob :is :held }"),
+        &|site| {
+            site.ok("erase --block --yes", "<x:ada>");
+            site.update("--id lost", "INSERT DATA { :bob :is :back }");
+            site.update("--id twice", "INSERT DATA { :one :is :held }");
+        },
+        &|site| {
+            site.ok("erase --yes", "<x:bob>");
+            site.update("--id twice", "INSERT DATA { :ada :is :back }");
+        },
+    );
+    let refusal = site.fails("restore --last-seen 50", &place);
+    for question in ["the lost batch", "lost history has erased", "would still lack batch twice"] {
+        assert!(refusal.contains(question), "{question}: {refusal}");
+    }
+    site.ok("restore --last-seen 50 --keep-lost-batches --accept-data-loss", &place);
 }
 
 #[test]

@@ -200,37 +200,3 @@ fn large_changes_give_way_if_every_disk_stays_full() {
     fill_disk(&mut cluster, 0);
     wait_until("they are gone", || status_of_old_step(&cluster) == 410);
 }
-
-#[test]
-fn a_clock_that_is_outvoted_dates_no_version() {
-    date_a_version(3, "+100y", |leader| leader);
-    date_a_version(2, "-40y", |leader| 1 - leader);
-}
-
-fn date_a_version(nodes: usize, offset: &str, wrong: fn(usize) -> usize) {
-    let Some(library) = tessera_testkit::faketime() else { return };
-    let mut cluster = Cluster::stopped(BINARY, nodes);
-    let offsets = Vec::from_iter((0..nodes).map(|node| cluster.directory().join(format!("offset-{node}"))));
-    for (node, offset) in offsets.iter().enumerate() {
-        std::fs::write(offset, "+0d").unwrap();
-        let clock = [
-            ("LD_PRELOAD", library.to_str().unwrap()),
-            ("FAKETIME_TIMESTAMP_FILE", offset.to_str().unwrap()),
-            ("FAKETIME_NO_CACHE", "1"),
-            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
-        ];
-        cluster.start_node(node, &clock);
-    }
-    cluster.init();
-    std::fs::write(&offsets[wrong(cluster.leader())], offset).unwrap();
-    // Before and after the leader has read the clocks again.
-    for (version, seconds) in [(1, 0), (2, 11)] {
-        std::thread::sleep(std::time::Duration::from_secs(seconds));
-        publish(&cluster, &format!("b{version}"), &format!("<e:s> <e:p> <e:{version}> ."));
-    }
-    let [first, second] = [1, 2].map(|version| {
-        let record = retried(|| cluster.get(0, &format!("/versions/{version}"))).json();
-        record["published_at"].as_str().unwrap().to_owned()
-    });
-    assert!(first.starts_with("20") && second.starts_with("20") && first < second, "{first}, {second}");
-}

@@ -2,6 +2,7 @@
 
 mod as_sent;
 mod clients;
+mod clocks;
 mod endpoint;
 mod fairness;
 mod first_questions;

@@ -259,6 +259,22 @@ fn a_change_is_not_acknowledged_while_only_two_machines_can_write_their_history_
 }
 
 #[test]
+fn no_setting_is_acknowledged_before_a_salvage_would_find_it() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let obstacle = block_history_file(&cluster, 0);
+    let settings = [
+        ("revoked/leaver", ""),
+        ("versions-kept", "7"),
+        ("changes-kept", "60"),
+        ("copies", r#"{"batch": 1}"#),
+    ];
+    let set = |(name, value)| cluster.send(0, "PUT", &format!("/admin/{name}"), "application/json", value);
+    assert_eq!(settings.map(|it| set(it).status), [503; 4]);
+    fs::remove_dir(obstacle).unwrap();
+    assert_eq!(settings.map(|it| retried(|| set(it)).status), [200; 4]);
+}
+
+#[test]
 fn an_update_that_is_on_record_is_not_acknowledged_with_only_two_history_files() {
     let cluster = Cluster::start(TESSERA, 3);
     let obstacle = block_history_file(&cluster, 2);

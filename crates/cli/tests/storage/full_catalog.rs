@@ -145,3 +145,40 @@ fn a_small_node_that_is_down_still_counts_after_a_restart_of_all() {
     cluster.start_node(3, &[]);
     wait_until("it has grown", || (0..4).all(|node| room(&cluster, node) > small));
 }
+
+#[test]
+fn a_full_catalog_keeps_no_node_out_that_has_slightly_less_memory_than_before() {
+    let mut cluster = Cluster::stopped(TESSERA, 2);
+    (0..2).for_each(|node| cluster.start_node(node, &[("TESSERA_MEMORY", "256MiB")]));
+    cluster.init();
+    assert!((0..BATCHES_MAX).any(|number| !save(&cluster, 0, number, "")));
+    cluster.kill(1);
+    cluster.start_node(1, &[("TESSERA_MEMORY", "250MiB")]);
+    cluster.wait_ready();
+    cluster.tessera(&["run"]);
+}
+
+#[test]
+fn a_node_that_is_too_small_refuses_to_start_though_no_seed_answers() {
+    let [small, large] = ["256MiB", "1GiB"].map(|it| [("TESSERA_MEMORY", it)]);
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    (0..3).for_each(|node| cluster.start_node(node, &large));
+    cluster.init();
+    assert!((0..800).all(|number| save(&cluster, 0, number, "")));
+    wait_until("it has noted their weight", || {
+        let note = std::fs::read_to_string(cluster.data(2).join("weight")).unwrap_or_default();
+        note.starts_with(&format!("{} ", metric(&cluster, 0, "catalog_bytes")))
+    });
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start_node(2, &small);
+    assert!(!cluster.wait_for_exit(2).success() && cluster.log(2).contains("raise --memory"));
+
+    // An empty disk learns it only from the others.
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    cluster.start_node(2, &small);
+    wait_until("it has started", || cluster.get(2, "/healthz").status == 200);
+    (0..2).for_each(|node| cluster.start_node(node, &large));
+    assert!(!cluster.wait_for_exit(2).success());
+    cluster.start_node(2, &large);
+    cluster.wait_ready();
+}

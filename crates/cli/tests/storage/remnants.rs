@@ -125,7 +125,16 @@ fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
     let away = |path: &std::path::PathBuf| cluster.directory().join(path.file_name().unwrap());
     segments.retain(|path| !chunks.contains(path) && fs::rename(path, away(path)).is_ok());
     let read = || cluster.get(0, "/versions/cited/triples?dataset=all");
-    wait_until("the tag is lost", || read().status == 410);
+    wait_until("the tag is lost", || {
+        read().status != 200 && cluster.get(0, "/lost-tags").text.contains("cited")
+    });
+    for path in ["cited/triples", "cited/triples?dataset=all", "1/triples", "cited/changes"] {
+        wait_until("it says why", || {
+            let answer = cluster.get(0, &format!("/versions/{path}"));
+            assert_eq!(answer.status, 503, "{path}");
+            answer.text.contains("no node can read")
+        });
+    }
     cluster.tessera(&["tag", "another"]);
     segments.iter().for_each(|path| fs::rename(away(path), path).unwrap());
     wait_until("the tag is back", || read().status == 200);

@@ -70,9 +70,9 @@ impl Request for Probe {
         let site = {
             let mut site = node.0.site.lock();
             if may_be_same(self.cluster, identity.cluster) {
-                site.check(&self.site, self.is_for_member)
+                site.check(&self.site, self.is_for_member && identity.site.is_none())
                     .or_else(|error| self.is_for_seed.then_some(()).ok_or(error))?;
-                site.join(&self.site);
+                site.join(&self.site, false);
             }
             site.clone()
         };
@@ -138,13 +138,14 @@ impl Consensus {
     fn committed_here(&self) -> Option<Rank> {
         // A node says that it leads only once it has committed in its term.
         let led = self.0.leader.borrow().as_ref().map(|leader| (leader.epoch, (leader.term, 0)));
+        let led = led.filter(|_| !self.0.site.lock().has_foreign_seed);
         self.0.history_progress.borrow().committed.max(led)
     }
 
     /// Asks this node, `first`, and whoever their answers lead to. Nodes of other sites are left out, and so are those of other
     /// clusters, unless this node is of none.
     pub(super) async fn survey(&self, first: Vec<String>, everyone: bool) -> Vec<Observation> {
-        let cluster = self.identity().cluster;
+        let (cluster, committed) = (self.identity().cluster, self.committed_here());
         let probe = Probe {
             cluster,
             from: self.0.profile.address.clone(),
@@ -152,7 +153,7 @@ impl Consensus {
             site: self.0.site.lock().clone(),
             is_for_seed: false,
             is_for_member: false,
-            committed: self.committed_here(),
+            committed,
             everyone,
         };
         let mut next: BTreeSet<_> = first.into_iter().chain([probe.from.clone()]).collect();
@@ -172,10 +173,12 @@ impl Consensus {
             {
                 self.note_stranger(stranger);
             }
+            let are_seeds = Vec::from_iter(next.iter().map(|to| self.0.config.seeds.contains(to)));
             asked.append(&mut next);
-            for observation in answers.into_iter().flatten() {
+            for (answer, is_seed) in answers.into_iter().zip(are_seeds) {
+                let Ok(observation) = answer else { continue };
                 if may_be_same(cluster, observation.cluster) {
-                    self.0.site.lock().join(&observation.site);
+                    self.0.site.lock().join(&observation.site, is_seed);
                     members.extend(observation.voters.iter().cloned());
                     let named = observation.voters.iter().chain(&observation.others);
                     next.extend(named.filter(|other| !asked.contains(*other)).cloned());

@@ -1,69 +1,82 @@
 //! The records of batches that wait for a run cannot be sealed, so only so many may wait.
 //!
 //! New batches are refused before they are proposed, so those under way may pass the limit a little.
+//!
+//! The catalog does not let a node join that is too small for them. But a node loads its own copy first, so it notes beside that
+//! what a large one weighs. The note is only a hint, and a seed's answer overrules it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Batch, JobId};
+use tessera_catalog::{JobId, Weight};
 use tessera_peer::{Call, Network};
 
+use crate::memory::CATALOG_BYTES_MIN;
 use crate::{Config, Error, Node};
 
-/// Measured. A voter has the catalog twice, and encodes it for its disk and for other nodes. The history file is read in memory too.
-const RECORD_COPIES: u64 = 6;
-/// That of a small update. Long records are sealed as soon as they are published.
-const RECORD_BYTES: u64 = size_of::<Batch>() as u64 + 384;
+/// The seeds may be starting too.
+const WEIGHING_TIME_MAX: Duration = Duration::from_secs(10);
+const NOTE: &str = "weight";
+const NOTE_EVERY: Duration = Duration::from_secs(1);
 
-/// A node starts without an answer after this long, since its seeds may be starting too.
-const WEIGHING_TIME_MAX: Duration = Duration::from_secs(1);
-
-/// Asks for a node's [`Node::catalog_bytes`] and [`Node::catalog_room_bytes`].
+/// A node that is not ready does not know.
 #[derive(Serialize, Deserialize)]
 struct WeighCatalog;
 
 impl Call for WeighCatalog {
     const NAME: &'static str = "memory.catalog";
-    type Reply = [u64; 2];
+    type Reply = Option<Weight>;
 }
 
-/// Fails if a node with this `config` would be smaller than all members, and has no room for the records that they have taken.
-pub(crate) async fn check_room_to_join(config: &Config, network: &Network) -> anyhow::Result<()> {
+/// Fails if a node with this `config` is too small for the catalog on its disk, and no seed knows that it has shrunk.
+pub(crate) async fn check_room_to_start(config: &Config, network: &Network) -> anyhow::Result<()> {
+    let note = tokio::fs::read_to_string(config.data.join(NOTE)).await.unwrap_or_default();
+    let Some((Ok(bytes), Ok(least_room_bytes))) = note.split_once(' ').map(|it| (it.0.parse(), it.1.parse()))
+    else {
+        return Ok(());
+    };
+    let room = config.memory().open_records();
+    let Err(refusal) = (Weight { bytes, least_room_bytes }).check_room(room) else { return Ok(()) };
     let others = config.seeds.iter().filter(|seed| **seed != config.advertise);
-    let mut answers = FuturesUnordered::from_iter(
+    let answers = FuturesUnordered::from_iter(
         others.map(|seed| network.call_anyone(seed, &WeighCatalog, WEIGHING_TIME_MAX)),
     );
-    while let Some(answer) = answers.next().await {
-        let (Ok([bytes, least_room]), room) = (answer, config.memory().open_records()) else { continue };
-        anyhow::ensure!(
-            room >= bytes.min(least_room),
-            "the records of the unpublished batches take {} MiB, and this node has {} MiB for them: raise --memory, or first do `tessera run`, and publish or discard large drafts",
-            bytes >> 20,
-            room >> 20
-        );
-        break;
-    }
-    Ok(())
+    let fits_now = answers.any(async |it| matches!(it, Ok(Some(weight)) if weight.check_room(room).is_ok()));
+    if fits_now.await { Ok(()) } else { Err(refusal.into()) }
 }
 
 impl Node {
     pub(crate) fn tell_weight_of_catalog(self: &Arc<Self>) {
         let node = Arc::downgrade(self);
-        self.network.handle(move |WeighCatalog| {
-            std::future::ready(
-                node.upgrade().map_or([0; 2], |it| [it.catalog_bytes(), it.catalog_room_bytes()]),
-            )
-        });
+        self.network
+            .handle(move |WeighCatalog| std::future::ready(node.upgrade().and_then(|it| it.weight())));
+        self.spawn("weight", self.clone().keep_noting_weight());
+    }
+
+    fn weight(&self) -> Option<Weight> {
+        self.consensus.is_ready().then(|| self.consensus.local().weight())
+    }
+
+    async fn keep_noting_weight(self: Arc<Self>) {
+        let (path, mut noted) = (self.config.data.join(NOTE), None);
+        loop {
+            let large = self.weight().map(|it| (it.bytes > CATALOG_BYTES_MIN).then_some(it));
+            _ = match large.filter(|it| noted.replace(*it) != Some(*it)) {
+                Some(Some(it)) => {
+                    tokio::fs::write(&path, format!("{} {}", it.bytes, it.least_room_bytes)).await
+                }
+                Some(None) => tokio::fs::remove_file(&path).await,
+                None => Ok(()),
+            };
+            tokio::time::sleep(NOTE_EVERY).await;
+        }
     }
 
     /// Roughly the memory that the open records take. It is borrowed from reasoning.
     pub fn catalog_bytes(&self) -> u64 {
-        let catalog = self.consensus.local();
-        let in_drafts: usize = catalog.draft_batches().map(|(id, batch)| batch.record_bytes(id)).sum();
-        let live = catalog.pending_bytes().max(catalog.batches.len() as u64 * RECORD_BYTES);
-        RECORD_COPIES * (live + in_drafts as u64)
+        self.consensus.local().weight().bytes
     }
 
     /// The least that any member has for them. One that is down counts until it is removed.

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use tessera_catalog::{Catalog, Command};
-use tessera_node::{Error, Node, now_ms};
+use tessera_node::{Error, Node};
 use tokio::time::timeout;
 
 const KEEPING_TIME_MAX: Duration = Duration::from_millis(100);
+/// Two clocks that each pass for right may differ by some seconds.
+const AHEAD_MS_MAX: u64 = 10_000;
 
 /// How a client names a version.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,18 +38,26 @@ async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
     let date = |catalog: &Catalog, version| catalog.version(version).and_then(|record| record.published_ms);
     let is_earlier = |version: &&u64| date(&catalog, **version).is_some_and(|published| published <= time_ms);
     let version = catalog.main.closures.keys().rfind(is_earlier).copied().unwrap_or(0);
-    let is_latest = version == catalog.latest().version && !catalog.is_restoring();
-    if is_latest || date(&*node.with_version(catalog, version + 1).await?, version + 1) > Some(time_ms) {
+    if version == catalog.latest().version && !catalog.is_restoring() {
         return Ok(version);
     }
-    Err(Error::Gone("the version that was the latest at that time has been dropped, or has no date".into()))
+    let next = version + 1;
+    match date(&*node.with_version(catalog, next).await?, next) {
+        Some(date) if date > node.last_checked_ms() + AHEAD_MS_MAX => Err(Error::Conflict(format!(
+            "version {next} is dated in the future, so a clock is or was wrong; name the version by its number"
+        ))),
+        Some(date) if date > time_ms => Ok(version),
+        _ => Err(Error::Gone(
+            "the version that was the latest at that time has been dropped, or has no date".into(),
+        )),
+    }
 }
 
 /// Has a version kept for a while, since a request has named it. Each command asks for a tenth more than is due, so that few are needed.
 pub(super) async fn keep(node: &Node, catalog: &Catalog, version: u64) {
-    let kept_ms = node.config.keep_named.as_millis() as u64;
-    if version > 0 && kept_ms > 0 && catalog.named_until(version) < now_ms() + kept_ms {
-        let command = Command::KeepNamed { version, until_ms: now_ms() + kept_ms + kept_ms / 10 };
+    let (kept_ms, now_ms) = (node.config.keep_named.as_millis() as u64, node.last_checked_ms());
+    if version > 0 && kept_ms > 0 && catalog.named_until(version) < now_ms + kept_ms {
+        let command = Command::KeepNamed { version, until_ms: now_ms + kept_ms + kept_ms / 10 };
         let consensus = node.consensus.clone();
         // The read itself does not depend on it, and so does not wait for an election.
         drop(timeout(KEEPING_TIME_MAX, tokio::spawn(async move { consensus.propose(command).await })).await);

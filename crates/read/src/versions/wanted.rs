@@ -63,7 +63,12 @@ impl Wanted {
         };
         catalog.check_serving()?;
         match find_version(&catalog, version)?.version {
-            number if version.is_some() && !catalog.is_readable(number) => Err(dropped(number)),
+            number
+                if version.is_some()
+                    && let Err(refusal) = catalog.check_readable(number) =>
+            {
+                Err(if refusal.retry_may_help() { refusal.into() } else { dropped(number) })
+            }
             number => {
                 if version.is_some() && !matches!(self.version, Some(VersionName::Tag(_))) {
                     keep(node, &catalog, number).await;
