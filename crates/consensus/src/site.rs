@@ -39,7 +39,7 @@ pub struct Site {
     numbers: BTreeSet<u64>,
     /// The one that a leader has chosen.
     pub chosen: Option<u64>,
-    /// Whether a seed has another. The leader that it has heard of may then be of that site.
+    /// Whether a seed has another. What it has heard of leaders and commits may then be of that site.
     pub has_foreign_seed: bool,
 }
 

@@ -81,6 +81,33 @@ impl Leader {
         }
     }
 
+    /// Fails if only an operator can tell whether the archive's history is this cluster's, or that of its original.
+    pub(super) async fn check_not_a_copy(&self, archive: &Arc<Archive>) -> anyhow::Result<()> {
+        match self.claim() {
+            ArchiveClaim::Held => Ok(()),
+            _ => self.check_addresses(archive.with(Archive::claim).await?.as_ref()),
+        }
+    }
+
+    fn check_addresses(&self, last: Option<&Claim>) -> anyhow::Result<()> {
+        let (node, place) = (&self.archiver.node, &self.place);
+        let group = node.consensus.group();
+        let of_0_4 = node.consensus.local().archive.clone().filter(|it| it.mark.is_none());
+        let earlier = match last {
+            Some(last) => (last.group != group).then_some(&last.addresses),
+            None => of_0_4.as_ref().map(|it| &it.first_addresses),
+        };
+        if let Some(other) =
+            earlier.filter(|it| it.is_disjoint(&own_addresses(node))).and_then(|it| it.first())
+        {
+            bail!(
+                "{place} was last written from other addresses, such as {other}. If this cluster has moved from there, \
+                         repeat `tessera admin archive {place}`. If it is a copy, name another place, or --off",
+            );
+        }
+        Ok(())
+    }
+
     /// Fails unless this group may change the archive.
     pub(super) async fn hold(&self, archive: &Arc<Archive>) -> anyhow::Result<()> {
         let (node, place) = (&self.archiver.node, &self.place);
@@ -106,19 +133,7 @@ impl Leader {
                 true
             }
             ArchiveClaim::Due => {
-                let of_0_4 = node.consensus.local().archive.clone().filter(|it| it.mark.is_none());
-                let earlier = match &last {
-                    Some(last) => (last.group != group).then_some(&last.addresses),
-                    None => of_0_4.as_ref().map(|it| &it.first_addresses),
-                };
-                if let Some(other) =
-                    earlier.filter(|it| it.is_disjoint(&own_addresses(node))).and_then(|it| it.first())
-                {
-                    bail!(
-                        "{place} was last written from other addresses, such as {other}. If this cluster has moved from there, \
-                         repeat `tessera admin archive {place}`. If it is a copy, name another place, or --off",
-                    );
-                }
+                self.check_addresses(last.as_ref())?;
                 archive.with(move |it| it.set_claim(&own)).await?;
                 if last.is_some() {
                     sleep(TIME_TO_OBJECT).await;

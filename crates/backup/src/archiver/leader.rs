@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Command, Refusal};
@@ -228,6 +228,9 @@ impl Leader {
             "backup {} is damaged, and may have changes that the cluster lacks; to do without it, delete its manifest",
             last.unwrap_or_default()
         );
+        if let Some(first) = lacking.first() {
+            self.check_not_a_copy(archive).await.with_context(|| format!("the cluster lacks {first}"))?;
+        }
         for events in lacking.chunks(EVENTS_PER_REPORT) {
             let (address, events) = (self.place.clone(), events.to_vec());
             node.propose(Command::ReportLost { address, events, at_ms: now_ms() }).await?;

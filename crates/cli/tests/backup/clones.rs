@@ -5,6 +5,7 @@ use std::process::Command;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::archive::{archiving, assert_restores_alike, catch_up};
+use crate::archive_faults::wait_for_refusal;
 use crate::{MISTAKE, TESSERA, save};
 
 fn copy_disk(from: &Cluster, to: &Cluster, node: usize) {
@@ -58,6 +59,29 @@ fn a_cluster_that_has_moved_keeps_its_archive_once_an_operator_says_so() {
     moved.tessera(&["admin", "archive", &place]);
     catch_up(&moved);
     assert_restores_alike(&moved, &place);
+}
+
+#[test]
+fn a_copy_that_is_behind_the_archive_asks_whether_it_is_a_copy() {
+    let (mut original, place) = archiving(1);
+    catch_up(&original);
+    original.kill(0);
+    let [mut copy, mut moved] = [(); 2].map(|()| Cluster::stopped(TESSERA, 1));
+    [&copy, &moved].into_iter().for_each(|to| copy_disk(&original, to, 0));
+    original.start_all();
+    save(&original, "later", MISTAKE);
+    original.tessera(&["run"]);
+    catch_up(&original);
+    original.kill(0);
+    for cluster in [&mut copy, &mut moved] {
+        cluster.start_all();
+        wait_for_refusal(cluster, "If it is a copy");
+    }
+    copy.tessera(&["admin", "archive", "--off"]);
+    assert_eq!(retried(|| copy.get(0, "/batches/later")).status, 404);
+    // The alarm may come before its answer.
+    moved.command(&["admin", "archive", &place, "--patience", "5"]).output().unwrap();
+    wait_for_refusal(&moved, "has lost batch later");
 }
 
 /// The fourth disk is not copied, so the copy needs an override, outranks the original, and keeps calling that node.

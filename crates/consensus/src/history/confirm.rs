@@ -87,7 +87,12 @@ impl Consensus {
     pub(crate) async fn confirm_on_most(&self) -> Result<(), Error> {
         let catalog = self.local();
         let up = catalog.machines_up(catalog.nodes.keys().copied());
-        self.confirm_on(catalog.copies.batch.min(up) / 2 + 1, None).await
+        let needed = catalog.copies.batch.min(up) / 2 + 1;
+        match self.confirm_on(needed, None).await {
+            // Just after a recovery no node may count as up, not even this one.
+            Err(_) if needed == 1 && Confirm(self.position()).answer(self.clone()).await.is_ok() => Ok(()),
+            confirmed => confirmed,
+        }
     }
 
     /// Asks as many machines as a batch has copies, and fails if fewer than `needed` answer.

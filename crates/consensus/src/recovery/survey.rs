@@ -104,7 +104,9 @@ impl Request for Probe {
             let mut heard = node.0.callers_committed.lock();
             *heard = heard.max(self.committed.filter(is_ours));
             // A node that has lost its identity still has its history.
-            heard.max(node.committed_here().filter(|entry| identity.cluster.is_none() || is_ours(entry)))
+            heard
+                .filter(|_| !site.has_foreign_seed)
+                .max(node.committed_here().filter(|entry| identity.cluster.is_none() || is_ours(entry)))
         };
         let is_orphan = identity.cluster.is_none() && node.with_history(|file| file.has_batches()).await?;
         let witness = Witness {

@@ -251,41 +251,48 @@ async fn a_node_that_only_removed_voters_know_of_must_be_a_seed_to_join_an_only_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_old_disk_of_a_removed_voter_does_not_connect_a_copy_with_its_original() {
-    for its_seeds in [vec![0, 1], vec![0, 3]] {
-        let mut cluster = Cluster::new(6);
-        cluster.seeds = vec![0, 1];
-        cluster.create(0..5).await;
-        let names = |cluster: &Cluster, node, other| {
-            let identity = std::fs::read(cluster.disk(node).join("identity")).unwrap();
-            String::from_utf8_lossy(&identity).contains(&cluster.address(other))
-        };
-        eventually("five voters", || cluster.voters().len() == 5 && names(&cluster, 4, 3)).await;
-        let [third, fourth] = [3, 4].map(|node| cluster.node(node).holder().unwrap().node);
-        cluster.kill([4]).await;
-        crate::remove(&cluster, 0, fourth).await;
-        crate::remove(&cluster, 0, third).await;
-        cluster.kill([3]).await;
-        let has_forgotten = |node| (0..5).all(|other| names(&cluster, node, other) == (other < 3));
-        eventually("three voters on the disks", || (0..3).all(has_forgotten)).await;
-        cluster.kill([1, 2]).await;
-        [(1, 3), (2, 5)].into_iter().for_each(|(from, to)| cluster.replace_disk(to, &cluster.disk(from)));
-        cluster.seeds = vec![3, 5];
-        cluster.start([3, 5]).await;
-        retry(async || cluster.node(3).force_recovery().await).await;
-        cluster.save(3).await;
-        cluster.seeds = its_seeds;
-        cluster.start([4]).await;
-        eventually("it has asked around", || {
-            let waits_for = cluster.node(4).status().waiting_for.unwrap();
-            waits_for.contains("removed") || waits_for.contains("of the voters")
-        })
-        .await;
-        cluster.seeds = vec![0, 1];
-        cluster.start([1, 2]).await;
-        for node in [0, 1, 2, 3, 5] {
-            let catalog = retry(async || cluster.node(node).read().await).await;
-            assert_eq!(catalog.batches.len(), usize::from(node >= 3), "node {node}");
-        }
+    start_old_disk_beside_copy(vec![0, 1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_has_a_seed_in_each() {
+    start_old_disk_beside_copy(vec![0, 3]).await;
+}
+
+async fn start_old_disk_beside_copy(its_seeds: Vec<usize>) {
+    let mut cluster = Cluster::new(6);
+    cluster.seeds = vec![0, 1];
+    cluster.create(0..5).await;
+    let names = |cluster: &Cluster, node, other| {
+        let identity = std::fs::read(cluster.disk(node).join("identity")).unwrap();
+        String::from_utf8_lossy(&identity).contains(&cluster.address(other))
+    };
+    eventually("five voters", || cluster.voters().len() == 5 && names(&cluster, 4, 3)).await;
+    let [third, fourth] = [3, 4].map(|node| cluster.node(node).holder().unwrap().node);
+    cluster.kill([4]).await;
+    crate::remove(&cluster, 0, fourth).await;
+    crate::remove(&cluster, 0, third).await;
+    cluster.kill([3]).await;
+    let has_forgotten = |node| (0..5).all(|other| names(&cluster, node, other) == (other < 3));
+    eventually("three voters on the disks", || (0..3).all(has_forgotten)).await;
+    cluster.kill([1, 2]).await;
+    [(1, 3), (2, 5)].into_iter().for_each(|(from, to)| cluster.replace_disk(to, &cluster.disk(from)));
+    cluster.seeds = vec![3, 5];
+    cluster.start([3, 5]).await;
+    retry(async || cluster.node(3).force_recovery().await).await;
+    cluster.save(3).await;
+    cluster.seeds = its_seeds;
+    cluster.start([4]).await;
+    eventually("it has asked around", || {
+        let waits_for = cluster.node(4).status().waiting_for.unwrap();
+        waits_for.contains("removed") || waits_for.contains("of the voters")
+    })
+    .await;
+    cluster.seeds = vec![0, 1];
+    cluster.start([1, 2]).await;
+    for node in [0, 1, 2, 3, 5] {
+        let catalog = retry(async || cluster.node(node).read().await).await;
+        assert_eq!(catalog.batches.len(), usize::from(node >= 3), "node {node}");
     }
 }
 
