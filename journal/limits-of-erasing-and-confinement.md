@@ -12,8 +12,7 @@ The review of 0.4 listed these. Each mend below was worked through against the c
 A running node now reads it within seconds. But a damaged last copy still has to be either kept, or deleted with the rest of its batch. [The entry](bugs/purge-missed-stray-sectors.md) says why it is kept.
 
 ## Tokens
-- **Unnamed tokens with the same rights share their batches.** With a holder each, a renewed token would send every file a second time, and double its blank nodes. A renewal and a second person's token come from the very same command, so only `--name` can tell them apart.
-  To share only the ids, and not the right to see and withdraw, would keep a renewed token from withdrawing its own batches.
+- **Unnamed tokens with the same rights shared their batches.** Such a token [now needs a name](bugs/access-unnamed-writers-share-batches.md).
 - **One grant without `--dataset` opens everything.** Grants add up. If the narrowest won, an administrator who joined a study's group would be locked out.
 
 ## An alias that only a hidden graph gave

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tessera_http::{Rights, issue_token};
+use tessera_http::{Rights, Role, issue_token};
 use tessera_peer::Secret;
 
 use crate::exit::bad_input;
@@ -17,7 +17,7 @@ pub struct Args {
     secret_file: PathBuf,
     #[command(flatten)]
     rights: Rights,
-    /// Whose it is, for the audit log and the list of batches. NAME~2 is revoked apart from NAME, and has the same batches [default: a random name]
+    /// Whose it is, for the audit log and the list of batches. NAME~2 is revoked apart from NAME, and has the same batches. A writer with --dataset needs one [default: a random name]
     #[arg(long, value_parser = parse_name)]
     name: Option<String>,
     /// How long it is accepted, such as 12h or 90d
@@ -28,6 +28,12 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let secret = read_secret(&args.secret_file)?;
     let rights = args.rights.checked().map_err(bad_input)?;
+    // Nothing else tells a renewed token, which must keep its batches, from another writer's, which must not get them.
+    if args.name.is_none() && rights.role >= Role::Write && !rights.datasets.is_empty() {
+        return Err(bad_input(
+            "a token that writes to a dataset needs a --name, which owns its batches. To renew one that had none, give the name that `tessera batches` shows",
+        ));
+    }
     let mut output = Output::stdout();
     writeln!(output, "{}", issue_token(&secret, rights, args.name, args.expires_in))?;
     output.finish()

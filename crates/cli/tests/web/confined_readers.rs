@@ -29,7 +29,7 @@ fn cluster_with_datasets() -> Cluster {
 #[test]
 fn a_writer_neither_learns_of_nor_changes_what_is_outside_its_dataset() {
     let cluster = cluster_with_datasets();
-    let writer = Holder::new(&cluster, "write --dataset lab");
+    let writer = Holder::new(&cluster, "write --name lims --dataset lab");
     for case in [
         "GET /batches/@",
         "GET /batches/@/content",
@@ -81,7 +81,7 @@ fn imports_and_conditional_replacements_name_nothing_hidden() {
         TRIPLE,
         201,
     )]);
-    let writer = Holder::new(&cluster, "write --dataset lab --graphs x:lab* x:public");
+    let writer = Holder::new(&cluster, "write --name lims --dataset lab --graphs x:lab* x:public");
     writer.expect(&[
         ("PUT /batches/a?graph=x:lab/a&replace=true&since=0", QUADS, "", 201),
         ("PUT /batches/b?graph=x:public&replace=true&since=0", QUADS, TRIPLE, 201),
@@ -102,7 +102,8 @@ fn imports_and_conditional_replacements_name_nothing_hidden() {
 fn a_writer_cannot_count_hidden_batches() {
     let told = [0, 3].map(|hidden| {
         let cluster = cluster_with_datasets();
-        let (admin, writer) = (Holder::new(&cluster, "admin"), Holder::new(&cluster, "write --dataset lab"));
+        let (admin, writer) =
+            (Holder::new(&cluster, "admin"), Holder::new(&cluster, "write --name lims --dataset lab"));
         let first = writer.send("PUT /batches/a?graph=x:lab/a", QUADS, TRIPLE).json();
         for it in 0..hidden {
             admin.expect(&[(&format!("PUT /batches/h{it}?graph=x:secret&replace=true"), QUADS, TRIPLE, 201)]);
@@ -139,7 +140,7 @@ fn a_follower_goes_on_across_a_purge_that_withdraws_a_hidden_deletion() {
 #[test]
 fn a_writer_of_several_datasets_names_one_to_read_and_none_to_ingest() {
     let cluster = cluster_with_datasets();
-    let writer = Holder::new(&cluster, "write --dataset lab --dataset public");
+    let writer = Holder::new(&cluster, "write --name lims --dataset lab --dataset public");
     assert_eq!(["/graphs", "/datasets/lab/graphs"].map(|it| writer.get(it).status), [403, 200]);
     let file = cluster.directory().join("release.nt");
     for (triples, is_saved) in [(500, true), (400, true), (1, false)] {
@@ -163,8 +164,8 @@ fn a_writer_of_several_datasets_names_one_to_read_and_none_to_ingest() {
 fn the_console_shows_a_confined_token_its_datasets() {
     let Some(mut script) = crate::console::script("datasets.py") else { return };
     let cluster = cluster_with_datasets();
-    let tokens =
-        ["read --dataset public", "write --dataset public --dataset lab"].map(|it| token(&cluster, it));
+    let tokens = ["read --dataset public", "write --name lims --dataset public --dataset lab"]
+        .map(|it| token(&cluster, it));
     assert!(
         script.arg(cluster.url(0, "/")).args(tokens).status().unwrap().success(),
         "the script failed, as it says above"

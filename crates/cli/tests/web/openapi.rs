@@ -284,7 +284,7 @@ fn every_route_is_described_with_its_methods_and_its_role() {
 fn a_confined_token_may_use_only_the_operations_that_say_so() {
     let api = Described::start();
     api.cluster.tessera(&["init", "--nodes", "3"]);
-    let cases = [("graphs", "write --graphs x:own"), ("datasets", "write --dataset name")];
+    let cases = [("graphs", "write --graphs x:own"), ("datasets", "write --dataset name --name lims")];
     for (kind, token) in cases.map(|(kind, rights)| (kind, token(&api.cluster, rights))) {
         let is_closed = |method: &str, target: &str| {
             let answer = retried(|| api.send(method, target, &token, "", ""));

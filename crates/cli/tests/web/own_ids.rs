@@ -27,13 +27,13 @@ fn holders_take_no_ids_from_each_other_and_a_retry_outlasts_a_renewal_and_a_rest
     let cluster = cluster_with_a_dataset();
     let first = [
         "write --dataset lab --name alice",
-        "write --dataset lab",
+        "write --dataset lab --name token-0a1b2c~3d4e",
         "write --dataset lab --name bob",
         "admin",
     ];
     let renewed = [
         "write --dataset lab --name alice~2",
-        "write --dataset lab",
+        "write --dataset lab --name token-0a1b2c~3d4e",
         "write --dataset lab --graphs x:* --name bob",
         "write",
     ];
@@ -71,6 +71,15 @@ fn holders_take_no_ids_from_each_other_and_a_retry_outlasts_a_renewal_and_a_rest
 }
 
 #[test]
+fn a_writer_of_a_dataset_gets_no_token_without_a_name() {
+    let cluster = cluster_with_a_dataset();
+    for (role, status) in [("read", 0), ("write", 2)] {
+        let output = cluster.command(&["token", "--role", role, "--dataset", "lab"]).output().unwrap();
+        assert_eq!((output.status.code(), output.stdout.is_empty()), (Some(status), status != 0));
+    }
+}
+
+#[test]
 fn chunks_that_the_command_makes_get_blank_nodes_of_their_own() {
     let cluster = cluster_with_a_dataset();
     let file = cluster.directory().join("large.nt");
@@ -82,7 +91,7 @@ fn chunks_that_the_command_makes_get_blank_nodes_of_their_own() {
         )
     };
     std::fs::write(&file, String::from_iter((0..500_000).map(line))).unwrap();
-    for rights in ["write --dataset lab", "write"] {
+    for rights in ["write --dataset lab --name lims", "write"] {
         let holder = Holder::new(&cluster, rights);
         for (id, path) in [("file", file.to_str().unwrap()), ("stream", "-")] {
             for compress in ["true", "false"] {
@@ -94,6 +103,7 @@ fn chunks_that_the_command_makes_get_blank_nodes_of_their_own() {
         }
     }
     assert_eq!(subjects(&cluster), 20);
-    let verified = Holder::new(&cluster, "write --dataset lab").command(&["verify"]).output().unwrap();
+    let verified =
+        Holder::new(&cluster, "write --dataset lab --name lims").command(&["verify"]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&verified.stdout), cluster.tessera(&["verify", "--dataset", "lab"]));
 }

@@ -1,12 +1,10 @@
 //! Tessera's own tokens: JSON Web Tokens (RFC 7519), signed with HMAC-SHA-256 under a key derived from the cluster's secret,
 //! so any node can check one without asking another.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jsonwebtoken::{DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use tessera_peer::Secret;
 
 use super::rights::{Entitlement, Identity, Rights, Role};
@@ -36,25 +34,13 @@ pub(super) fn holder_of(name: &str) -> &str {
 
 /// Makes a token that the cluster with this secret accepts for `lifetime`. Without a `name` it gets a random one.
 pub fn issue_token(secret: &Secret, rights: Rights, name: Option<String>, lifetime: Duration) -> String {
-    let name = name.unwrap_or_else(|| random_name(&rights));
+    let name = name.unwrap_or_else(|| format!("token-{:08x}", fastrand::u32(..)));
     sign(secret, rights, Some(name), lifetime)
 }
 
 /// A token for one command of somebody who has the secret. It has no name, so a node need not ask whether it has been revoked.
 pub fn token_of_the_secret(secret: &Secret, lifetime: Duration) -> String {
     sign(secret, Role::Admin.into(), None, lifetime)
-}
-
-/// Writers for the same datasets and graphs get one holder, so that a retry is still known as one after a renewal. A reader has no batches.
-fn random_name(Rights { role, datasets, graphs }: &Rights) -> String {
-    let rights = [datasets, graphs].map(BTreeSet::from_iter);
-    let hash = Sha256::digest(serde_json::to_vec(&rights).expect("they are lists of texts"));
-    let holder = if datasets.is_empty() || *role < Role::Write {
-        String::new()
-    } else {
-        hex::encode(&hash[..6]) + "~"
-    };
-    format!("token-{holder}{:08x}", fastrand::u32(..))
 }
 
 fn sign(secret: &Secret, rights: Rights, name: Option<String>, lifetime: Duration) -> String {
@@ -88,14 +74,4 @@ impl OwnTokens {
             jsonwebtoken::decode(token, &self.key, &self.validation)?.claims;
         Ok(Identity::new(sub, Entitlement::Own(Rights { role, datasets, graphs }), exp))
     }
-}
-
-#[test]
-fn a_reader_without_a_name_has_none_of_a_writers_batches() {
-    let holder = |role| {
-        let name = random_name(&Rights { role, datasets: vec!["study".into()], graphs: Vec::new() });
-        holder_of(&name).to_owned()
-    };
-    assert_eq!(holder(Role::Write), holder(Role::Write));
-    assert_ne!(holder(Role::Read), holder(Role::Write));
 }
