@@ -33,4 +33,16 @@ It sent each write to a draft, ran that, discarded it, and saved the write only 
 
 To close the second case, all waiting batches would have to be published before each confined write, which would then wait for a whole night's run. No trial closes the third. So it was not built into the nodes.
 
+### Withdrawing the suspects
+A second script in front of a real node withdrew the confined batches that the failed run named, and ran again. Beside the links, the writer had sent a donor's opt-out.
+
+| case | outcome |
+|---|---|
+| the axioms and the links in one batch | the night is published, but the acknowledged opt-out is withdrawn too |
+| a curator's axioms, and later the links | the same |
+| the links, and later a curator's axioms | only the opt-out is withdrawn, and the next run fails too |
+
+Bisecting would spare the opt-out, for a run that fills the disks at each step, unless it is in the same batch as the links. In the third case no waiting batch of a confined writer is to blame.
+So this turns a delay into a loss that the sender is not told of, and was not built into the nodes either.
+
 The cluster stays writable, and the error now names the waiting batches of the datasets that failed in that run, with their senders.

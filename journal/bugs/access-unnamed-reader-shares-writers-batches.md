@@ -9,6 +9,6 @@
 **What remains.** Writers with the same rights [still share their batches](../limits-of-erasing-and-confinement.md#tokens). That gives none of them a triple beyond its rights: the content of a batch needs the rights to read and to write all its graphs.
 A provider's users share nothing, since each has a name. Their grants add up for reading and for writing apart, so a grant to read everything opens no graph to writes.
 
-**Test.** `a_reader_without_a_name_has_none_of_a_writers_batches`.
+**Test.** It went with those names, when [writers came to need their own](access-unnamed-writers-share-batches.md).
 
 **Cost.** None.

@@ -111,6 +111,20 @@ impl Influence {
         Ok(Self { clauses, same_as, search: Search::default(), is_unbounded: false })
     }
 
+    /// Whether `other` rules, applied to some of its graphs, may equate terms that `closure` keeps apart. That follows `rules`.
+    /// A rule that both have concludes nothing new from its triples, so the changes begin with the heads of the rest.
+    pub fn may_equate_more(closure: &Closure, rules: &RuleSet, other: &RuleSet) -> Result<bool> {
+        if !other.equality || !rules.equality {
+            return Ok(other.equality);
+        }
+        let is_common = |rule: &Rule| rules.rules.contains(rule) && !rule.tells_terms_apart();
+        let heads = other.rules.iter().filter(|rule| !is_common(rule)).flat_map(|rule| &rule.head);
+        let terms = terms_by_text(closure, heads.clone().flatten().filter_map(Slot::constant))?;
+        let constant = |place| if let Place::Constant(term) = place { Some(term) } else { None };
+        let patterns = atoms(heads, &terms).into_iter().map(|atom| atom.map(constant)).collect();
+        Ok(unless_too_costly(Self::new(closure, other)?.follow(closure, patterns))? != Some(true))
+    }
+
     /// Notes the changes of a batch's `chunk`. Whether a triple is added or deleted makes no difference.
     pub fn note(&mut self, closure: &Closure, chunk: &Chunk) -> Result<()> {
         if self.is_unbounded || chunk.changes().any(|(action, ..)| action == Action::Clear) {

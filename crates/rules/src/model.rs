@@ -53,7 +53,7 @@ impl Rule {
     }
 
     /// Whether it could conclude something of one term and not of an equal one.
-    pub(crate) fn tells_terms_apart(&self) -> bool {
+    pub fn tells_terms_apart(&self) -> bool {
         let tells = |test: &Test| match *test {
             Test::Iri(_) | Test::Blank(_) => true,
             Test::Different(a, b) => !self.equates(a, b),

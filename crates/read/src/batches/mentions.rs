@@ -14,8 +14,9 @@ use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
-use tessera_query::{Closure, Error as QueryError, Mentioned};
+use tessera_query::{Closure, Error as QueryError, Influence, Mentioned};
 use tessera_rdf::{Chunk, Terms, UNNAMED_GRAPH};
+use tessera_rules::{RuleFile, RuleSet};
 use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
@@ -190,7 +191,11 @@ impl Batches {
             let (reader, terms) =
                 (self.versions.open(Wanted::default()).await?, Vec::from_iter(terms | &known));
             let why = dataset.failure().expect("it has failed");
-            if reader.run(move |closure| may_give_aliases(&dataset, closure, &terms)).await? {
+            let catalog =
+                self.versions.node.with_version(self.versions.node.catalog().await?, reader.version).await?;
+            let rules =
+                catalog.version(reader.version).map(|it| catalog.rules_of(it).clone()).unwrap_or_default();
+            if reader.run(move |closure| may_give_aliases(&dataset, closure, &rules, &terms)).await? {
                 return Err(Error::Conflict(format!("not all aliases can be found: {why}")));
             }
         }
@@ -198,10 +203,18 @@ impl Batches {
     }
 }
 
-/// For a `dataset` without a closure, going by that of `all` graphs. It equates only terms that its graphs or its rules have.
-fn may_give_aliases(dataset: &Dataset, all: &Closure, terms: &[String]) -> Result<bool, QueryError> {
+/// For a `dataset` without a closure, going by that of `all` graphs, which follows the `common` rules. The dataset adds aliases only if
+/// its other rules can lead to an equality, and only to terms that its graphs or its rules have.
+fn may_give_aliases(
+    dataset: &Dataset,
+    all: &Closure,
+    common: &[RuleFile],
+    terms: &[String],
+) -> Result<bool, QueryError> {
     let rules = dataset.rules.clone().unwrap_or_default();
-    if tessera_rules::RuleSet::parse(&rules).is_ok_and(|rules| !rules.equality) {
+    if let (Ok(common), Ok(own)) = (RuleSet::parse(common), RuleSet::parse(&rules))
+        && !Influence::may_equate_more(all, &common, &own)?
+    {
         return Ok(false);
     }
     let wanted = terms.iter().cloned().collect();

@@ -143,7 +143,13 @@ fn a_confined_writer_mends_her_dataset_and_others_are_erased_meanwhile() {
         site.update("", &format!("INSERT {TOO_LARGE}; INSERT DATA {{ :ben :bed 1 }}"));
         assert!(as_ann(&["status"]).contains("until it is mended"));
         site.ok("erase --yes <x:ben>", "");
-        assert!(site.fails("erase --yes <x:thing>", "").contains("not all aliases"));
+        site.update("", "INSERT DATA { GRAPH :study { :cy :name 'Cy' } }");
+        site.ok("erase --yes <x:cy>", "");
+        for axiom in ["a owl:FunctionalProperty", "rdfs:subPropertyOf owl:sameAs"] {
+            site.update("", &format!("INSERT DATA {{ GRAPH :study {{ :finds {axiom} }} }}"));
+            assert!(site.fails("erase --yes <x:thing>", "").contains("not all aliases"));
+            site.update("", &format!("DELETE DATA {{ GRAPH :study {{ :finds {axiom} }} }}"));
+        }
         as_ann(&["update", &format!("{PREFIXES}{mend}")]);
         assert_eq!(site.select("--dataset study", "?x :name []"), "thing");
         assert_eq!(site.select("", "GRAPH ?x { :bad ?p ?o }"), "hidden");
