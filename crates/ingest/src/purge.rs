@@ -250,16 +250,13 @@ impl Rewriter<'_> {
     }
 
     async fn apply(&self, pass: &Pass, at: u32, stored: Stored) -> Result<Left, Error> {
-        let is_new = self.files.get(stored.file).is_some();
-        if at >= pass.end && stored.part.is_none() && is_new {
+        if at >= pass.end && stored.part.is_none() {
             return Ok(Left::InFile(stored));
         }
         let (bytes, removals) = (self.files.read_chunk(stored).await?, pass.removals.clone());
         let apply =
             move |chunk| removals.apply(at, &chunk).map(|left| (left.triples.len() as u64, left.encode()));
         let changed = if at < pass.end { decoded(bytes.clone(), apply).await? } else { None };
-        let changed =
-            changed.or_else(|| (!is_new && stored.part.is_none()).then(|| (stored.triples, bytes.to_vec())));
         let Some((triples, content)) = changed else {
             return Ok(if stored.part.is_some() {
                 Left::ToPack(stored, bytes)
