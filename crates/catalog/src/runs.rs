@@ -118,9 +118,7 @@ impl Catalog {
             return run.id;
         }
         self.renew_rules();
-        if !self.has_news() {
-            self.retry_failed_datasets();
-        }
+        self.retry_failed_datasets(at_ms);
         if !rebuild && !self.has_news() && !self.needs_recomputing() {
             return self.add_idle_report(at_ms);
         }

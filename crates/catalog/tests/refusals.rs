@@ -1116,3 +1116,45 @@ fn a_withdrawal_takes_a_twin_that_its_node_did_not_know_of() {
     catalog.apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None }).unwrap();
     assert!(catalog.live_batches().eq(["a-again-2-1"]));
 }
+
+#[test]
+fn a_dataset_whose_failure_may_pass_is_tried_again_unasked_and_ever_more_rarely() {
+    fn begin_attempt(catalog: &mut Catalog) -> (u64, JobId) {
+        let run = catalog.run(Slot::Live).unwrap().id;
+        let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
+        catalog.apply(&StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }).unwrap();
+        (run, catalog.attempt(Slot::Live).unwrap().id)
+    }
+    let (mut catalog, now, mut at_ms) = (running(), Instant::now(), 0);
+    let graphs = tessera_api::GraphPatterns(vec!["x:g".into()]);
+    let definition = tessera_catalog::DatasetDefinition { name: "study".into(), graphs, rules: None }.into();
+    for command in [CreateDataset { definition, at_ms }, end_attempt()] {
+        catalog.apply(&command).unwrap();
+    }
+    for (cause, pause) in [("disks", Some(15)), ("crashes", Some(30)), ("disks", Some(60)), ("data", None)] {
+        assert!(catalog.dataset_in(Slot::Live).is_some());
+        let ((run, attempt), reason) = (begin_attempt(&mut catalog), cause.to_owned());
+        if cause == "crashes" {
+            catalog.apply(&EndAttempt { term: 0, attempt, reason: reason.clone() }).unwrap();
+        }
+        let failure = match cause {
+            "disks" => StopRunaway { term: 0, attempt, reason, at_ms },
+            _ => FailRun { term: 0, run, reason, at_ms },
+        };
+        catalog.apply(&failure).unwrap();
+        let (_, attempt) = begin_attempt(&mut catalog);
+        catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
+        catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms }).unwrap();
+        assert!(catalog.datasets["study"].failure().is_some());
+
+        let asks_for_run = |seconds: &u64| {
+            let observed =
+                Observation { now, at_ms: at_ms + seconds * 1000, slow: [].into(), straggler: None };
+            let step = Coordinator::new(Slot::Live, 0, None, now).next(&catalog, &observed);
+            matches!(step, Step::Propose(StartRun { .. }))
+        };
+        assert_eq!((0..1000).find(asks_for_run), pause, "{cause}");
+        at_ms += pause.unwrap_or(0) * 1000;
+        catalog.apply(&StartRun { rebuild: false, at_ms }).unwrap();
+    }
+}

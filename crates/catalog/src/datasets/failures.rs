@@ -1,6 +1,7 @@
 //! A dataset whose run fails holds up no other closure. The versions from then on have no closure of it, and its readers are told why.
 //!
 //! It is built anew from the batches by the first run after a change to its graphs or rules, or by one that has nothing else to do.
+//! If the cause may pass, it is also tried again unasked, ever more rarely.
 //! It fails at most once in a run, so no stream of changes can keep that run from publishing.
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::{Batch, Catalog, Refusal, Report, RulesId, RunState, Slot};
 /// Stands for the closure of a dataset whose run has failed.
 pub(super) const NO_CLOSURE: u64 = u64::MAX;
 const SUSPECTS_NAMED_MAX: usize = 5;
+/// The pause before a try that nobody has asked for is as long as the last took, and doubles with each, within these bounds.
+const RETRY_PAUSES_MS: (u64, u64) = (15_000, 86_400_000);
 
 /// What the last run of a dataset began with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +37,17 @@ impl Dataset {
         let refusal =
             || Refusal::DatasetFailed { name: self.definition.name.clone(), reason: self.error.clone() };
         self.has_failed_in(u64::MAX).then(refusal)
+    }
+
+    /// Whether it has failed for a cause that may have passed by now.
+    pub(crate) fn is_retry_due(&self, at_ms: u64) -> bool {
+        let (Some(earlier), Some((_, report))) = (self.passing_failures.checked_sub(1), &self.last_run)
+        else {
+            return false;
+        };
+        let ended_ms = report.ended_ms.unwrap_or(at_ms);
+        let pause = ended_ms.saturating_sub(report.started_ms).max(RETRY_PAUSES_MS.0) << earlier.min(16);
+        self.is_failing() && at_ms.abs_diff(ended_ms) >= pause.min(RETRY_PAUSES_MS.1)
     }
 
     pub(super) fn is_failing(&self) -> bool {
@@ -106,9 +120,11 @@ impl Catalog {
         }
     }
 
-    /// Has the next run try them all.
-    pub(crate) fn retry_failed_datasets(&mut self) {
-        for (name, _) in self.datasets.clone().iter().filter(|(_, it)| it.is_failing()) {
+    /// Has the next run try those that are due, or all if it has nothing else to do.
+    pub(crate) fn retry_failed_datasets(&mut self, at_ms: u64) {
+        let tries_all = !self.has_news();
+        let is_tried = |it: &Dataset| if tries_all { it.is_failing() } else { it.is_retry_due(at_ms) };
+        for (name, _) in self.datasets.clone().iter().filter(|(_, it)| is_tried(it)) {
             self.dataset_mut(name).tried = None;
         }
     }
@@ -116,10 +132,13 @@ impl Catalog {
     /// Ends the run in a slot in this `state`. A draft that would break a sound dataset is not published.
     pub(crate) fn end_failed_run(&mut self, slot: Slot, reason: &str, mut state: RunState, at_ms: u64) {
         let goes_on = |it: &&Dataset| slot == Live && (self.main.next_draft.is_none() || it.is_failing());
+        // A member that blames the data does so during its attempt.
+        let may_pass = matches!(state, RunState::Runaway(_)) || self.attempt(slot).is_none();
         match (self.running_dataset().filter(goes_on).map(|it| it.definition.name.clone()), &mut state) {
             (Some(name), RunState::Failed(why) | RunState::Runaway(why)) => {
                 let dataset = self.dataset_mut(&name);
                 (dataset.staged, dataset.error) = (Some(NO_CLOSURE), why.clone());
+                dataset.passing_failures = if may_pass { dataset.passing_failures + 1 } else { 0 };
                 self.end_run_in(Live, reason, state, at_ms);
                 self.reopen_live_run();
                 return self.drop_old_previews();

@@ -173,7 +173,8 @@ impl Catalog {
     pub(crate) fn stage_dataset(&mut self, triples: u64, at_ms: u64) {
         let dataset = self.running_dataset().expect("a dataset has the slot").definition.clone();
         let preview = self.preview_of_live_run(triples, at_ms);
-        self.dataset_mut(&dataset.name).staged = Some(preview.record.version);
+        let own = self.dataset_mut(&dataset.name);
+        (own.staged, own.passing_failures) = (Some(preview.record.version), 0);
         // It may be a purge's stand-in too.
         self.previews.entry(preview.record.version).or_insert(Arc::new(preview));
         self.end_run_in(Live, crate::runs::FIXPOINT, RunState::Running, at_ms);
