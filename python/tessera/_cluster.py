@@ -27,7 +27,6 @@ _READS = ("query", "search", "export", "diff", "explain", "graphs", "validate", 
 _UNNAMED = "urn:tessera:unnamed"
 # A row of `tessera batches BATCH`. It captures the graph, or that it is any, or the graph that is cleared.
 _ROW = re.compile(r'(?:[AD] \S+ \S+ (?:".*"\S*|\S+)(?: <?([^\s>]+)>?)? \.( #.*)?|# clears (?:the .*|<?(.*?)>?))\n')
-_QUADS = re.compile(r"\.(nq|trig|jsonld)(\.\w+)?$", re.IGNORECASE)
 
 
 def connect(
@@ -95,8 +94,9 @@ class Cluster(Closure):
         An rdflib graph is passed over only if it might bring back what has been erased.
         """
         for is_graph, items in groupby(as_list(data), lambda it: isinstance(it, rdflib.Graph)):
+            options = _options(again=again, over_edits=is_graph)
             with as_files(items) as files:
-                self._ingest(files, None if graph is None else str(graph), imports, _options(again=again), is_graph)
+                self._ingest(files, None if graph is None else str(graph), imports, options)
         self._take_effect()
 
     def replace(
@@ -107,11 +107,13 @@ class Cluster(Closure):
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
         `again` is as for `extend`.
         """
-        options = _options(replace=True, force=force, again=again)
-        with as_files(data) as files:
+        items = as_list(data)
+        is_graph = all(isinstance(it, rdflib.Graph) for it in items)
+        options = _options(replace=True, force=force, again=again, over_edits=is_graph)
+        with as_files(items) as files:
             if not files:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
-            self._ingest(files, str(graph), imports, options, isinstance(data, rdflib.Graph))
+            self._ingest(files, str(graph), imports, options)
         self._take_effect()
 
     def withdraw(self, *batches: str) -> None:
@@ -242,23 +244,10 @@ class Cluster(Closure):
             with open(path, encoding="utf-8", newline="\n") as report:
                 return report.read()
 
-    def _ingest(
-        self, files: list[str], graph: str | None, imports: bool | Path, options: list[str], over_edits: bool
-    ) -> None:
+    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
         trusted = None if isinstance(imports, bool) else os.fspath(imports)
         options = options + _options(graph=graph, no_imports=not imports, imports_from=trusted)
-
-        def is_due_again(said: str) -> bool:
-            return over_edits and _PASSED_OVER in said and _ERASURE not in said
-
-        try:
-            said = self._change(["ingest", *options, *files], warns=False).stderr.decode()
-        except InputError as refusal:
-            if not is_due_again(said := str(refusal)):
-                raise
-        if is_due_again(said):
-            said = self._change(["ingest", "--again", *options, *files], warns=False).stderr.decode()
-        _warn(said)
+        self._change(["ingest", *options, *files])
 
     def _take_effect(self) -> None:
         self.run()
@@ -266,12 +255,11 @@ class Cluster(Closure):
     def _export(self, path: str, canonical: bool) -> None:
         self._printed("export", *self._version, *_options(output=path, canonical=canonical))
 
-    def _change(self, arguments: list[str], stdin: str = "", warns: bool = True) -> subprocess.CompletedProcess[bytes]:
+    def _change(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         if self._version:
             raise InputError("a published version never changes: connect without `version`")
         done = self._run(arguments, stdin)
-        if warns:
-            _warn(done.stderr.decode())
+        _warn(done.stderr.decode())
         return done
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
@@ -337,12 +325,14 @@ class Dataset(Cluster):
                 self._require_own([record["graph"]] if record["kind"] == "replace" else self._graphs_of(record))
         super().withdraw(*batches)
 
-    def _ingest(
-        self, files: list[str], graph: str | None, imports: bool | Path, options: list[str], over_edits: bool
-    ) -> None:
-        if graph or not all(map(_QUADS.search, files)):
+    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
+        try:
             self._require_own([graph])
-        super()._ingest(files, graph, imports, options, over_edits)
+        except InputError:
+            if graph:
+                raise
+            options = options + _options(named_graphs_only=True)
+        super()._ingest(files, graph, imports, options)
 
     def _graphs_of(self, record: dict[str, Any]) -> set[str | None]:
         """Reads the batch a row at a time, since it may be large. A deletion from every graph gives `*`."""
@@ -369,7 +359,7 @@ class Dataset(Cluster):
 def _warn(stderr: str) -> None:
     for line in stderr.splitlines():
         if line.startswith(("not found", "left out")) or _PASSED_OVER in line or _ERASURE in line:
-            warnings.warn(line.replace("--again", "again=True"), stacklevel=4)
+            warnings.warn(line.replace("--again", "again=True"), stacklevel=5)
 
 
 def _options(**values: str | int | bool | None) -> list[str]:

@@ -132,3 +132,47 @@ def test_the_same_rdflib_graph_brings_back_nobody_who_was_erased(url):
     with pytest.warns(UserWarning, match="before an erasure"):
         cluster.replace("x:donors", data)
     assert not cluster.ask("ASK { <x:ann> ?p ?o }")
+
+
+def test_each_rdflib_graph_of_a_list_is_judged_alone(url):
+    cluster = tessera.connect(url)
+    texts = ["<x:shelf> <x:stock> 17 .", "<x:cy> <x:has> <x:gout> . <x:di> <x:has> <x:flu> ."]
+    night = [rdflib.Graph().parse(data=text) for text in texts]
+    for graph in night:
+        cluster.extend(graph, graph="x:night")
+    cluster.erase("<x:cy>")
+    cluster.update("DELETE WHERE { ?shelf <x:stock> ?count }")
+    with pytest.warns(UserWarning, match="before an erasure"):
+        cluster.extend(night, graph="x:night")
+    assert cluster.ask("ASK { <x:shelf> <x:stock> 17 }") and not cluster.ask("ASK { <x:cy> ?p ?o }")
+
+
+def test_an_rdflib_dataset_is_sent_again_whole(url):
+    cluster, data = tessera.connect(url), rdflib.Dataset()
+    data.parse(data="<x:one> { <x:f> <x:holds> 17 } <x:two> { <x:s1> <x:on> <x:f> . <x:s2> <x:on> <x:f> }", format="trig")
+    cluster.extend(data)
+    cluster.update("DELETE DATA { <x:s1> <x:on> <x:f> }")
+    cluster.update("DROP GRAPH <x:one>")
+    cluster.extend(data)
+    assert cluster.ask("ASK { <x:s1> <x:on> <x:f> . <x:f> <x:holds> 17 }")
+
+
+def test_an_rdflib_graph_can_be_sent_again_after_its_withdrawal(url):
+    cluster, data = tessera.connect(url), rdflib.Graph().parse(data="<x:door> <x:is> <x:open> .")
+    for _ in range(3):
+        before = set(cluster.batches().get("batch", []))
+        cluster.replace("x:doors", data)
+        assert cluster.ask("ASK { <x:door> <x:is> <x:open> }")
+        cluster.withdraw(*set(cluster.batches()["batch"]) - before)
+
+
+def test_a_dataset_refuses_quads_that_leave_out_their_graph(url, tmp_path):
+    study, file = tessera.connect(url).create_dataset("study", "x:study"), tmp_path / "a.trig"
+    file.write_text("<x:study> { <x:eve> <x:has> 1 } <x:eve> <x:has> 2 .")
+    with pytest.raises(tessera.InputError, match="is not in"):
+        study.extend(file)
+    assert not tessera.connect(url).ask("ASK { <x:eve> ?p ?o }")
+    file.write_text("<x:study> { <x:eve> <x:has> 1 }")
+    study.extend(file)
+    assert study.ask("ASK { <x:eve> <x:has> 1 }")
+    study.drop()

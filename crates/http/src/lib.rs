@@ -52,6 +52,7 @@ mod update;
 mod update_steps;
 mod validation;
 mod versions;
+mod withdrawn_edits;
 mod write;
 
 use std::sync::Arc;

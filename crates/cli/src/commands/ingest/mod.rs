@@ -64,6 +64,12 @@ pub struct Args {
     /// Apply a file that has been saved before anew, over the edits, corrections and erasures since
     #[arg(long, conflicts_with = "id")]
     again: bool,
+    /// As --again, but not over an erasure, nor for imports. The Python package sends the graphs of a program so
+    #[arg(long, hide = true, conflicts_with = "id")]
+    over_edits: bool,
+    /// Refuse triples that name no graph. The Python package asks for that at a dataset which lacks the unnamed one
+    #[arg(long, hide = true)]
+    named_graphs_only: bool,
     /// Stdin is an RDF Patch, and not N-Triples
     #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
     patch: bool,
@@ -116,6 +122,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args,
         uploads,
     };
+    for upload in ingest.uploads.iter().filter(|_| ingest.args.named_graphs_only) {
+        if ingest.graphs_of(upload)?.contains(tessera_rdf::UNNAMED_GRAPH) {
+            return Err(bad_input(format!(
+                "{} has triples for the unnamed graph, which is not in the dataset: name one that is",
+                upload.path.display()
+            )));
+        }
+    }
     if !ingest.refill_lost()? {
         match ingest.args.replace {
             true => ingest.save_release()?,

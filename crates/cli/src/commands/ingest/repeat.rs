@@ -32,7 +32,7 @@ impl Ingest {
         let (record, name) = (record.context("its batch is no longer listed")?, upload.path.display());
         let is_withdrawn = record.withdrawn.is_some();
         // It is refused, with the advice to give it an `--id`.
-        if is_withdrawn && !upload.is_import {
+        if is_withdrawn && !upload.is_import && !self.args.over_edits {
             return Ok(false);
         }
         let undoing = self.undoing(upload, &saved.batch)?;
@@ -63,6 +63,9 @@ impl Ingest {
                     || self.filtering_of(upload, self.target(upload, &saved.batch))?.is_none()));
         }
         let may_be_erased = self.may_have_erased_terms(&record, &undoing)? && self.adds_any(upload)?;
+        if self.args.over_edits && !upload.is_import && !may_be_erased {
+            return Ok(true);
+        }
         // An empty file with `--force` is no delivery, but the way to empty a graph.
         if self.args.again || (self.args.force && saved.triples == 0) {
             if may_be_erased {
