@@ -178,6 +178,12 @@ fn a_curator_goes_from_files_to_answers_and_back() {
     }
     assert!(cluster.tessera(&["query", "--plan", select]).contains("e:Locus"));
     assert_eq!(failure(&cluster, &["query", "SELECT"]).0, 2);
+    let marked = cluster.directory().join("marked.rq");
+    std::fs::write(&marked, "\u{feff}ASK {}\r\n").unwrap();
+    assert_eq!(
+        cluster.tessera(&["query", "-f", marked.to_str().unwrap()]),
+        cluster.tessera(&["query", "ASK {}"])
+    );
 }
 
 #[test]

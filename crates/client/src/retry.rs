@@ -85,6 +85,8 @@ impl Client {
                 Err(Failure::Passing { cause, pause }) => (format!("{}: {cause}", self.name(node)), pause),
                 Err(Failure::Broken(cause)) => {
                     dead.extend(self.is_dead(node).then(|| self.name(node)));
+                    // Others may have gone down with it.
+                    self.last_answers.iter().for_each(|it| *it.lock() = None);
                     if dead.len() == DEATHS_MAX {
                         return Err(Error::NodesDied(dead.join(" and ")));
                     }

@@ -143,6 +143,23 @@ fn one_death_and_a_node_that_was_down_are_not_two_deaths() {
 }
 
 #[test]
+fn nodes_that_went_down_together_after_answering_did_not_die_of_the_next_request() {
+    static ARE_DOWN: AtomicBool = AtomicBool::new(false);
+    let doomed = || {
+        node(|socket| {
+            if !ARE_DOWN.load(SeqCst) {
+                answer(socket, 201, BATCH);
+            }
+        })
+    };
+    let client = client(&[doomed(), doomed(), node(|socket| answer(socket, 201, BATCH))], 0);
+    for upload in 0..6 {
+        ARE_DOWN.store(upload >= 3, SeqCst);
+        client.upload("b", N_TRIPLES, |body| body.write_all(b"#")).unwrap();
+    }
+}
+
+#[test]
 fn a_request_that_two_nodes_died_of_goes_to_no_third() {
     let urls = [mortal(), mortal(), node(|socket| answer(socket, 201, BATCH))];
     let outcome = client(&urls, 0).upload("b", N_TRIPLES, |body| body.write_all(b"#"));
