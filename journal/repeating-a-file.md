@@ -83,4 +83,6 @@ A job of `DROP` and load is refused after another token has deleted one of the f
 - *A job of two files after an edit* (`input-job-of-two-files-stops-after-an-edit`) is refused, and loses nothing. To succeed it needs a merge by triples, of which two attempts are above.
 - *An empty pipe as `--patch`.* `tessera diff` writes nothing if nothing has changed, and so does a writer that has failed. The empty patch changes nothing, and a retry with rows under its id gets 409.
 
-The model test `short_jobs` takes all jobs of up to three of 14 steps, live and in a draft, against eight edits at each point. It found one bug in the new rule before that landed: a file with a used `--id` after the job's own patch.
+Judging a file and saving it are two requests. An edit that comes between them is undone if the file is due anyway. To close that, the upload would need a condition; that has not been tried.
+
+The model test `short_jobs` takes all jobs of up to three of 14 steps, live and in a draft, against nine edits at each point. It found one bug in the new rule before that landed: a file with a used `--id` after the job's own patch.

@@ -15,4 +15,6 @@
 **Fix.** [One rule, with refusal as the default](../repeating-a-file.md#one-rule-with-refusal-as-the-default), where the costs are too. A publication knows a repeat by its id, and compares it with all that happened live since the draft
 first changed the graph. A file with an id that only a repeated replacement has taken out goes back as a twin of its batch.
 
+A rereading of that fix found that a purge while the draft is open erases the rows of a deletion, so that nothing clashed. Now any purged deletion counts if the file's live batch has lost triples.
+
 **Tests.** `drafts/short_jobs.rs`, and `a_patch_before_a_file_does_not_end_its_quarantine`.

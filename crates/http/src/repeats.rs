@@ -58,9 +58,11 @@ impl Publication<'_> {
                     "its batch {shown} repeats a file that has not changed, and would undo {what}. Discard the draft, and repeat the job"
                 ))
             };
+            let mut is_cut = false;
             for earlier in earlier {
                 let stored = format!("{earlier}{}", id.strip_prefix(shown).unwrap_or_default());
                 let live = self.node.with_batch(catalog.clone(), &stored).await?;
+                is_cut = live.batches.get(&stored).is_some_and(|it| it.has_lost_triples());
                 if let Some(version) = live.batches.get(&stored).and_then(|it| it.withdrawn)
                     && version > self.base_by_date(catalog).await?.1
                 {
@@ -72,7 +74,7 @@ impl Publication<'_> {
             let steps =
                 before.filter(|step| reach.is_none_or(|it| step.may_reach(&it.graphs))).chain([batch]);
             if let Some(since) = steps.filter_map(|it| it.source.traces.drafted_after).min()
-                && let Some(edit) = self.reads.batches.edit_since(catalog, batch, since.get()).await?
+                && let Some(edit) = self.reads.batches.edit_since(catalog, batch, since.get(), is_cut).await?
             {
                 let live = self.node.with_batch(catalog.clone(), &edit).await?;
                 return Err(refusal(match self.caller.batch(&live, None, &edit) {

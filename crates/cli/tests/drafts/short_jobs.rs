@@ -41,6 +41,7 @@ const UPDATES: [Step; 5] = [Drop, DeleteWhere, DeleteSubject, MoveAway, CopyAndM
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Edit {
     Delete(&'static str),
+    DeleteAndPurge(&'static str),
     Insert,
     Put,
     Drop,
@@ -163,6 +164,10 @@ impl Scene<'_> {
         let rows = |subject: &str| self.rows(&[subject.to_owned()].into(), "", "");
         match edit {
             Edit::Delete(subject) => site.update(curator, &format!("DELETE DATA {{ {} }}", rows(subject))),
+            Edit::DeleteAndPurge(subject) => {
+                self.edit(Edit::Delete(subject), batch);
+                site.ok("admin purge", "")
+            }
             Edit::Insert => {
                 site.update(curator, &format!("INSERT DATA {{ GRAPH :{name} {{ {} }} }}", rows("edit")))
             }
@@ -273,8 +278,18 @@ fn a_job_that_succeeds_leaves_what_its_steps_say() {
 fn a_job_that_succeeds_has_undone_no_edit() {
     use Edit::*;
     check_all(
-        &[Delete("al"), Delete("ben"), Delete("cy"), Insert, Put, Edit::Drop, Edit::Replace, Withdraw]
-            .map(Some),
+        &[
+            Delete("al"),
+            Delete("ben"),
+            Delete("cy"),
+            DeleteAndPurge("ben"),
+            Insert,
+            Put,
+            Edit::Drop,
+            Edit::Replace,
+            Withdraw,
+        ]
+        .map(Some),
     );
 }
 
@@ -295,7 +310,13 @@ fn no_step_of_a_job_is_taken_for_an_edit() {
 
 #[test]
 fn a_draft_that_repeats_its_files_conflicts_with_live_changes() {
-    let edits = [(Edit::Delete("al"), 2), (Edit::Delete("ben"), 1), (Edit::Put, 2), (Edit::Withdraw, 2)];
+    let edits = [
+        (Edit::Delete("al"), 2),
+        (Edit::Delete("ben"), 1),
+        (Edit::DeleteAndPurge("ben"), 2),
+        (Edit::Put, 2),
+        (Edit::Withdraw, 2),
+    ];
     let cases = edits.map(|edit| case(&[Replace, Add], true, Some(edit)));
     for outcome in outcomes(Site::with_a_job(), &cases) {
         assert!(outcome.unwrap_err().contains("repeats a file that has not changed"));
