@@ -13,3 +13,6 @@ That is so. On one node of 0.4, with 4,000 triples and one patch that adds and d
 
 A term gets its id when its chunk is loaded, before anything knows whether its triple stays, and a rebuilt version shares no segment with the one before. So the cost is those terms once for each kept version that was a rebuild.
 No answer is wrong, and a purge frees it. It was left as it is, since the mend is to collect terms from the dictionary.
+
+A later reading of the loader found that most such terms are not dead. The graphs keep the last change by each batch, even one without effect, so that a withdrawal needs no rebuild. Those changes name the terms by their ids.
+What one chunk both adds and deletes could be left out, with its deletions only looked up, as a dataset's are (`engine/load/known`). That would cost every changeset another exchange, and help no patch of several chunks. It was not built.

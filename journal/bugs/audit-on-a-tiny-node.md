@@ -10,3 +10,5 @@ With `--fingerprint-only` it took 40, so the peak lies in what only a full audit
 
 **Second attempt.** The node's memory over time shows three peaks. Pages of 131,072 terms or entries take it to 55 MiB, applying the rules again to 100, and checking a chunk to 121. A chunk's triples are now looked for in portions,
 after which the audit takes 95 MiB. To reach 48, owners would need smaller pages, and chunks would have to be decoded in parts. Neither was built.
+
+Neither attempt shrank the cache of look-ups (`proof/lookups`, 2 million items) or the triples to which the rules are applied at once. Those are the likely cause of the second peak, and have not been tried.
