@@ -86,3 +86,8 @@ A job of `DROP` and load is refused after another token has deleted one of the f
 Judging a file and saving it are two requests. An edit that comes between them is undone if the file is due anyway. To close that, the upload would need a condition; that has not been tried.
 
 The model test `short_jobs` takes all jobs of up to three of 14 steps, live and in a draft, against nine edits at each point. It found one bug in the new rule before that landed: a file with a used `--id` after the job's own patch.
+
+## What an independent test found in the one rule
+A patch by the job's token in the same version or draft as a file counts as a step (`came_along` in `of_partial`). If the job does not send it again, a quiet night undoes it with status 0 (`input-quiet-night-undoes-correction-by-patch`).
+So it is for imports, and for a base file with nightly deltas. The commit before 949350afd kept such a patch, and release 0.4 did not. The next thing to try is to take such a patch for unclear, and so refuse, unless the same command sends it.
+Two tests in `releases.rs` now edit with a curator's token, and should get the job's own back with that fix.

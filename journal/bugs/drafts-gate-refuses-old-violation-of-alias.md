@@ -8,3 +8,5 @@ It was renamed too, and then matched nothing.
 **Fix.** Only canonical names are renamed. That costs one more look-up for each page of violations.
 
 **Test.** `the_old_violation_of_a_target_that_is_an_alias_stops_no_draft`.
+
+A test of this fix found the reverse still open: a target that was an alias only in the earlier version (`drafts-gate-refuses-old-violation-of-former-alias`).

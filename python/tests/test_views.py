@@ -149,7 +149,9 @@ def test_each_rdflib_graph_of_a_list_is_judged_alone(url):
 
 def test_an_rdflib_dataset_is_sent_again_whole(url):
     cluster, data = tessera.connect(url), rdflib.Dataset()
-    data.parse(data="<x:one> { <x:f> <x:holds> 17 } <x:two> { <x:s1> <x:on> <x:f> . <x:s2> <x:on> <x:f> }", format="trig")
+    data.parse(
+        data="<x:one> { <x:f> <x:holds> 17 } <x:two> { <x:s1> <x:on> <x:f> . <x:s2> <x:on> <x:f> }", format="trig"
+    )
     cluster.extend(data)
     cluster.update("DELETE DATA { <x:s1> <x:on> <x:f> }")
     cluster.update("DROP GRAPH <x:one>")
