@@ -9,7 +9,6 @@ import { prove } from "./proof.js";
 import { suggest, typedTerm } from "./search.js";
 
 const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple's subject meanwhile. Load this page again.";
-const BUILT_ON = "Nothing was undone, as somebody has changed the same triples since.";
 const VERSION_GONE = "Nothing was saved, as the version that this page shows is no longer kept. Load this page again.";
 
 export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
@@ -25,21 +24,13 @@ const discard = (draft) => request(`drafts/${draft}`, { method: "DELETE", keepal
 
 async function undo(batch) {
   const path = `batches/${encodeURIComponent(batch)}`;
-  async function check() {
-    if ((await get(`${path}/undone-by?limit=1`)).length > 0) throw new Error(BUILT_ON);
-  }
-  // A draft is checked like an edit, and may change a protected graph. Its publication sees to the edits that come after it began.
+  if ((await get(`${path}/undone-by?limit=1`)).length > 0) throw new Error("Nothing was undone, as somebody has changed the same triples since.");
+  // A draft is checked like an edit, and may change a protected graph.
   async function inDraft(draft) {
     await send("DELETE", `${path}?draft=${draft}`);
-    try {
-      await check();
-      return await send("POST", `drafts/${draft}/publish`);
-    } catch (error) {
-      await discard(draft);
-      throw error.message.includes("has changed the same triples") ? new Error(BUILT_ON) : error;
-    }
+    return send("POST", `drafts/${draft}/publish`).catch((refusal) => discard(draft).then(() => Promise.reject(refusal)));
   }
-  const atOnce = () => check().then(() => send("DELETE", path)).then(async () => untilRun(await send("POST", "runs")));
+  const atOnce = () => send("DELETE", path).then(async () => untilRun(await send("POST", "runs")));
   const { version } = await (datasets.all ? atOnce() : inDraft(freshName("edit")));
   tell(`Version ${version}: the change is undone.`);
 }

@@ -52,7 +52,6 @@ mod update;
 mod update_steps;
 mod validation;
 mod versions;
-mod withdrawn_edits;
 mod write;
 
 use std::sync::Arc;

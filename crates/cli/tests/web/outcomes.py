@@ -126,21 +126,6 @@ def undo_leaves_a_later_edit_alone(page):
     assert notes(page, "donor") == ["AB"]
 
 
-def undo_leaves_alone_an_edit_that_comes_while_it_waits(page):
-    def edit_first(route):
-        sparql(page, update='DELETE DATA { :donor :note "O" } ; INSERT DATA { :donor :note "B" }')
-        route.continue_()
-
-    page.reload()
-    correct(page, "donor", '"AB"', "O")
-    press(page, "Save")
-    expect(page.locator("#outcome")).to_contain_text("Version")
-    page.route("**/publish*", edit_first, times=1)
-    press(page, "Undo")
-    expect(page.locator("#outcome")).to_contain_text("Nothing was undone")
-    assert notes(page, "donor") == ["B"]
-
-
 def save_publishes_nothing_unseen(page):
     correct(page, "box", '"full"', "empty")
     expect(page.locator(".preview")).to_be_visible()
@@ -267,7 +252,6 @@ STEPS = [
     stop_stops_an_update,
     a_save_whose_answer_was_lost_can_be_repeated,
     undo_leaves_a_later_edit_alone,
-    undo_leaves_alone_an_edit_that_comes_while_it_waits,
     save_publishes_nothing_unseen,
     save_sees_a_deletion_from_the_unnamed_graph,
     an_update_that_the_browser_repeats_takes_effect_once,

@@ -27,27 +27,6 @@ const MEMORY_DIVISOR: u64 = 64;
 type Placed<'a> = (u32, &'a Chunk);
 
 impl Batches {
-    /// Whether any of the later batches that are `wanted` undoes some of a live `batch`, or may.
-    pub async fn is_undone_by_any(
-        &self,
-        catalog: &Arc<Catalog>,
-        batch: &Batch,
-        wanted: impl Fn(&String, &Batch) -> bool,
-    ) -> Result<bool, Error> {
-        let (mut pages, mut later) = (self.versions.node.pages(catalog.clone(), batch.sequence), Vec::new());
-        while let Some(page) = pages.next().await? {
-            later.extend(
-                page.into_iter().filter(|(id, it)| wanted(id, it) && may_undo(it, batch)).map(|it| it.1),
-            );
-        }
-        if later.is_empty() {
-            return Ok(false);
-        }
-        let _permit = self.versions.admission.export().await?;
-        let later = Vec::from_iter(later.iter().map(Arc::as_ref));
-        Ok(undoing(&self.versions.node, batch, &later).await?.is_none_or(|it| !it.is_empty()))
-    }
-
     /// The JSON list of up to `limit` of the later batches that undo the batch `id`, the replacements first.
     /// One that only might is left out unless the asker `knows` it, or some batch certainly has. Each is written as `view` makes it.
     pub async fn undoing(
