@@ -222,7 +222,11 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
                 }
                 *given = word.split_once('=').map(|(_, name)| rules(name));
                 if word.ends_with(['!', '.']) {
-                    assert_eq!(catalog.apply(&command), Err(Refusal::ChangedOnBothSides("the rules".into())));
+                    let asked = catalog.apply(&command).unwrap_err().to_string();
+                    assert!(
+                        asked.starts_with(&Refusal::ChangedOnBothSides("the rules".into()).to_string()),
+                        "{asked}"
+                    );
                     let Restore { keep_lost, accept_loss, .. } = &mut command else { unreachable!() };
                     (*keep_lost, *accept_loss) = (word.ends_with('!'), word.ends_with('.'));
                 }
@@ -399,7 +403,8 @@ fn a_setting_is_the_clusters_if_it_has_changed_that_since_the_fork_whatever_the_
         let case = format!("{lost:?} is lost, then {since:?}, clock {kind}");
         if let Err(refusal) = catalog.apply(&plain) {
             let may_ask = kind > 0 && !lost.is_empty() && !since.is_empty();
-            assert!(may_ask && matches!(refusal, Refusal::ChangedOnBothSides(_)), "{case}: {refusal}");
+            let is_of_both = |question: &str| question.starts_with("both sides of the fork have changed");
+            assert!(may_ask && refusal.to_string().split(". Also, ").all(is_of_both), "{case}: {refusal}");
             catalog.apply(&decided).unwrap();
         }
         let last = format!("a{lost}{since}").pop().filter(|it| *it != '-').map(String::from);
