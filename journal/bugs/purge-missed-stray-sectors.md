@@ -52,5 +52,11 @@ and reads those that have changed. The first of those tests shows it. It costs o
 And if no good copy of a chunk that was put back can be reached, the node keeps it in `damaged/` and is ready. It cannot tell that from later damage, which must not stop a cluster from starting.
 Nor can it blank only the stray sectors, since a chunk has no checksum for each block.
 
+### A purge that copies every chunk
+Commit e85ed8115 has a purge write each chunk anew, under a new name. Any older file that is put back is then garbage, damaged or not, and never a last copy. In the script's scene it was gone after three seconds, and after a restart.
+
+But the purge then needs room for all batches twice. On a disk of 96 MiB, an erasure failed with 49 MiB in use; without the copying it succeeded with 58. A test of full disks failed too.
+The archive would also get every batch again. A purge that fails leaves the person on every disk, which is worse, so the commit was undone. To copy only when there is room was not tried.
+
 ## The message
 A node that waited for a good copy began with the text for lost batches. Now its log says which of the two its chunks are, and the common text begins with neither.
