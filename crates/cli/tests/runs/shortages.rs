@@ -102,21 +102,6 @@ fn nights_that_drop_their_graph_stop_while_a_purge_can_still_free_the_disk() {
     });
 }
 
-#[test]
-fn nights_that_drop_many_graphs_stop_while_a_purge_can_still_free_the_disk() {
-    let graph = |number: usize| format!("<http://example.org/graphs/site/{}>", number % 80);
-    let quad = |(number, row): (usize, &str)| row.replace(" .", &format!(" {} .\n", graph(number)));
-    let quads = String::from_iter(rows(4000).lines().enumerate().map(quad));
-    let drops = Vec::from_iter((0..80).map(|it| format!("DROP SILENT GRAPH {}", graph(it)))).join(";");
-    check_nights_stop_in_time(|site, id| {
-        assert_eq!(
-            site.send(0, "POST", "/sparql?wait=false", "application/sparql-update", &drops).status,
-            202
-        );
-        site.send(0, "PUT", &format!("/batches/{id}"), "application/n-quads", &quads)
-    });
-}
-
 fn check_nights_stop_in_time(send: impl Fn(&Site, &str) -> tessera_testkit::cluster::Answer) {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     let Some(_disk) = SmallDisk::mount(&cluster.data(0), "96m") else { return };

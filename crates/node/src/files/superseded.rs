@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::HashSet;
 
-use tessera_api::{BatchKind, GraphPatterns, Source};
+use tessera_api::{BatchKind, Source};
 use tessera_catalog::{Batch, Catalog, Volume};
 use tessera_consensus::history::volume::decode;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
@@ -15,19 +15,13 @@ use super::FileStore;
 /// Only the largest are read, since an upload waits meanwhile.
 const VOLUMES_READ_MAX: usize = 8;
 
-/// The graphs that later batches have emptied.
+/// The graphs that later batches have emptied, by their hashes.
 #[derive(Default)]
-struct Emptied {
-    hashes: HashSet<u64>,
-    /// Of updates that emptied so many that their records have only the starts of the IRIs.
-    patterns: HashSet<String>,
-}
+struct Emptied(HashSet<u64>);
 
 impl Emptied {
-    /// `graph` may be such a pattern too.
-    fn has(&self, graph: &str) -> bool {
-        let overlaps = |it: &String| GraphPatterns::matches(it, graph) || GraphPatterns::matches(graph, it);
-        self.hashes.contains(&graph_hash(graph)) || self.patterns.iter().any(overlaps)
+    fn has(&self, iri: &str) -> bool {
+        self.0.contains(&graph_hash(iri))
     }
 
     /// Quads may name other graphs than that of their request.
@@ -50,16 +44,12 @@ impl Emptied {
         if batch.purged_in().is_some() {
             return if is_superseded { bytes } else { 0 };
         }
-        self.hashes.extend(replaced.map(graph_hash));
+        self.0.extend(replaced.map(graph_hash));
         if let Some(transfer) = &traces.transfer {
-            self.hashes.extend(transfer.emptied.iter().chain(&transfer.refilled));
+            self.0.extend(transfer.emptied.iter().chain(&transfer.refilled));
             // Within a dataset, those are not all graphs.
             let reached = traces.reach.iter().flat_map(|it| &it.removes_from).flat_map(|it| &it.0);
-            self.hashes.extend(reached.clone().filter(|_| transfer.empties_named).map(|iri| graph_hash(iri)));
-            let empties_many = transfer.empties_named || transfer.emptied.len() + transfer.refilled.len() > 1;
-            if empties_many && reached.clone().any(|it| it.ends_with('*')) {
-                self.patterns.extend(reached.cloned());
-            }
+            self.0.extend(reached.filter(|_| transfer.empties_named).map(|iri| graph_hash(iri)));
         }
         // A row that deletes goes, and so does the one that it deletes. Release 0.4 did not count them.
         let deleted_rows = traces.reach.as_ref().map_or(0, |reach| reach.deleted_rows);
@@ -127,9 +117,7 @@ fn bytes_in(volume: &Volume) -> u64 {
 fn quads_are_superseded_once_all_their_graphs_are_replaced() {
     let mut source = Source { graph: Some("x:a".into()), ..Default::default() };
     source.traces.reach.insert(Box::default()).graphs.0 = vec!["x:a".into(), "x:b".into()];
-    let is_superseded = |graphs: &[&str]| {
-        Emptied { hashes: graphs.iter().map(|iri| graph_hash(iri)).collect(), ..Emptied::default() }
-            .has_all_of(&source)
-    };
+    let is_superseded =
+        |graphs: &[&str]| Emptied(graphs.iter().map(|iri| graph_hash(iri)).collect()).has_all_of(&source);
     assert_eq!([is_superseded(&["x:a"]), is_superseded(&["x:a", "x:b"])], [false, true]);
 }
