@@ -1,5 +1,6 @@
 """The catalog rots, is lost altogether, or goes back in time."""
 
+import os
 import shutil
 import signal
 import time
@@ -27,11 +28,26 @@ def rot_in_every_catalog(t):
         def repairs():
             return t.client.metric(node.address, "catalog_repairs_total") or 0
 
+        def found(_):
+            """Sealing writes the history file anew, and the rot goes with the old one. The new one then rots too."""
+            nonlocal spoilt
+            if repairs() > before:
+                return True
+            if not os.path.samestat(os.fstat(spoilt.fileno()), history.stat()):
+                spoilt.close()
+                spoilt = history.open("rb")
+                spoil(rng, history, truncate=False)
+            return False
+
         # One at a time, and the history file last: a log may be rewritten in the ordinary course of things.
-        for path in [*sorted((node.data / "catalog").iterdir()), node.data / "history"]:
+        history = node.data / "history"
+        # While it is open, no new file gets its inode.
+        spoilt = history.open("rb")
+        for path in [*sorted((node.data / "catalog").iterdir()), history]:
             before = repairs()
             spoil(rng, path, truncate=rng.random() < 0.3)
-        t.progress.demand("the rot is found", [node.address], lambda _: repairs() > before)
+        t.progress.demand("the rot is found", [node.address], found)
+        spoilt.close()
     # Longer than the pause between two scrubs.
     time.sleep(11)
     kill_all(t)
