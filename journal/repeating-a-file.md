@@ -72,9 +72,10 @@ The hard choice was a partial change by the job's own token. After "file, deleti
 |---|---|
 | an edit | As before. A cleanup leaves the graph empty, with status 0. |
 | a step | Dropped on paper. An operator who corrects a refused draft with the job's token loses that on the next quiet night. So does every curator of a site with one token. |
-| unclear | **Chosen**, with two exceptions that keep ordinary jobs going. A patch file without an id, in the version of the replacement, is a step. A live change beside a job that replaces in drafts is an edit. |
+| unclear | **Chosen**, but a live change beside a job that replaces in drafts is an edit. |
+| a step, if it is a patch file in the version of the replacement | Built (949350afd), for standing patches, and undone. An independent test lost a correction by hand that way. |
 
-**The cost.** With a token, a job that corrects its own file by an update is refused on quiet nights, and so is one with a standing patch once a curator has edited the graph. Both work if the corrections have another token.
+**The cost.** With a token, a job that corrects its own file by an update is refused on quiet nights, and so is one with a standing patch. Both work if the corrections have another token.
 A job of `DROP` and load is refused after another token has deleted one of the file's triples. Outside a draft, its graph is then empty until somebody decides.
 
 **What cannot be mended by a rule**
@@ -87,7 +88,15 @@ Judging a file and saving it are two requests. An edit that comes between them i
 
 The model test `short_jobs` takes all jobs of up to three of 14 steps, live and in a draft, against nine edits at each point. It found one bug in the new rule before that landed: a file with a used `--id` after the job's own patch.
 
-## What an independent test found in the one rule
-A patch by the job's token in the same version or draft as a file counts as a step (`came_along` in `of_partial`). If the job does not send it again, a quiet night undoes it with status 0 (`input-quiet-night-undoes-correction-by-patch`).
-So it is for imports, and for a base file with nightly deltas. The commit before 949350afd kept such a patch, and release 0.4 did not. The next thing to try is to take such a patch for unclear, and so refuse, unless the same command sends it.
-Two tests in `releases.rs` now edit with a curator's token, and should get the job's own back with that fix.
+## A patch of the job's own token
+The rule first took such a patch for a step if it shared the file's version, and [so undid a correction](bugs/input-quiet-night-undoes-correction-by-patch.md). After "file, patch", the unchanged file comes again. What follows tells which job this is, and is not known yet.
+
+| what follows | pass the file over | send it |
+|---|---|---|
+| nothing: it was a correction | right | loses the correction |
+| the same patch: a standing opt-out | right | right, but a run between the steps publishes what it deletes |
+| a delta on top of the first | right | loses the first |
+| a new edition of the patch, or a delta from the base | keeps what the first edition did | right |
+
+Each choice is silently wrong for some job, so the file is refused. To pass it over and refuse a *second* patch instead was dropped on paper: nothing records that a file was passed over, so that would stop every series of corrections.
+The refusal names the way out. Under another token's name the file takes the patches for edits, from that night on, and `--again` gives the last column.

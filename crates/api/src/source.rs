@@ -56,7 +56,7 @@ pub struct Traces {
     pub transfer: Option<Box<Transfer>>,
     /// Whether the blank nodes without a label are numbered in each graph. Release 0.4 did not do that.
     pub numbers_by_graph: bool,
-    /// If it was sent to a draft, the sequence of the last live batch at that time. Release 0.4 did not record it.
+    /// If it was sent to a draft, the sequence of the last live batch at that time, or 1 if there was none. Release 0.4 did not record it.
     pub drafted_after: Option<std::num::NonZeroU64>,
 }
 

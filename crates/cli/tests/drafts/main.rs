@@ -3,6 +3,7 @@
 mod blank_nodes;
 mod cancelling;
 mod catching_up;
+mod corrections;
 mod datasets;
 mod forked_histories;
 mod gate;

@@ -49,6 +49,15 @@ impl Site {
         last_id(&self.ok(&self.releasing(graph, name, imports), option))
     }
 
+    /// Repeats a `release` whose graph its own token has edited: live, in a draft, and under another name.
+    #[track_caller]
+    fn passes_over(&self, release: &str) {
+        assert!(self.fails(release, "").contains("has not changed"));
+        self.ok(release, "--draft=quiet");
+        self.ok("draft publish quiet", "");
+        self.ok(release, &format!("--token={}", self.ok("token --role write --name other", "").trim()));
+    }
+
     fn here(&self) -> String {
         self.ok("run", "");
         self.select("", "?x :is :here")
@@ -141,11 +150,10 @@ fn an_import_stays_however_it_is_needed() {
 fn an_import_that_is_not_found_costs_no_triples() {
     let site = Site::with_imports();
     site.ontology("a", "a1", "units", "");
-    let curator = format!("--token {}", site.ok("token --role write --name curator", ""));
-    site.update(&curator, "INSERT DATA { GRAPH :a { :edit :is :here } }");
+    site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
     site.ok(&site.releasing("b", "b1", "deep").replace("--replace", ""), "");
     ["units.ttl", "deep.ttl"].iter().for_each(|it| fs::remove_file(site.directory().join(it)).unwrap());
-    site.ontology("a", "a1", "units", "");
+    site.passes_over(&site.releasing("a", "a1", "units"));
     assert!(site.fails(&site.releasing("b", "b2", "deep"), "").contains("--force"));
     assert_eq!(site.here(), "a1 b1 deep edit units");
 }
@@ -343,12 +351,12 @@ fn the_import_of_an_import_goes_with_the_edition_that_has_it() {
 #[test]
 fn a_dated_name_is_no_change_although_an_import_is_not_found() {
     let site = Site::with_imports();
-    let release = |name| site.ok("ingest --replace --graph x:a", &site.file(name, ":a owl:imports :units ."));
-    release("a-1.ttl");
-    let curator = format!("--token {}", site.ok("token --role write --name curator", ""));
-    site.update(&curator, "INSERT DATA { GRAPH :a { :edit :is :here } }");
+    let release =
+        |name| format!("ingest --replace --graph x:a {}", site.file(name, ":a owl:imports :units ."));
+    site.ok(&release("a-1.ttl"), "");
+    site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
     fs::remove_file(site.directory().join("units.ttl")).unwrap();
-    release("a-2.ttl");
+    site.passes_over(&release("a-2.ttl"));
     assert_eq!(site.here(), "edit units");
 }
 
@@ -418,4 +426,23 @@ fn an_import_that_was_kept_for_another_goes_on_the_night_after_that() {
     site.update("", "DROP GRAPH :c");
     site.ontology("a", "a2", "", "");
     assert_eq!(site.here(), "a2");
+}
+
+#[test]
+fn what_the_job_has_written_to_the_graph_of_an_import_stays() {
+    let site = Site::with_imports();
+    let patch = site.directory().join("out.rdfp");
+    fs::write(&patch, "D <x:units> <x:is> <x:here> .\n").unwrap();
+    let nights = |expected: &str| {
+        for name in ["a1", "a2", "a1"] {
+            site.ontology("a", name, "units", "");
+            assert_eq!(site.here(), format!("{name} {expected}"));
+        }
+    };
+    site.ontology("a", "a1", "units", "");
+    site.ok("ingest --graph x:units", &site.file("more.ttl", ":more :is :here ."));
+    site.ok("ingest --graph x:units", patch.to_str().unwrap());
+    nights("more");
+    site.update("", "DROP GRAPH :units; INSERT DATA { GRAPH :units { :put :is :here } }");
+    nights("put");
 }

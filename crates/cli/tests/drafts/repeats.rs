@@ -7,7 +7,7 @@ use tessera_testkit::cluster::Cluster;
 
 use crate::{Site, TESSERA};
 
-const REPLACE: &str = "ingest --replace --graph x:lab";
+pub const REPLACE: &str = "ingest --replace --graph x:lab";
 
 impl Site {
     /// Commands have the token of a job, unless they get the option for that of a curator.
@@ -23,7 +23,7 @@ impl Site {
         (site, format!("--token {curator}"))
     }
 
-    fn in_the_lab(&self) -> String {
+    pub fn in_the_lab(&self) -> String {
         self.ok("run", "");
         self.select("", "GRAPH :lab { ?x :is :here }")
     }

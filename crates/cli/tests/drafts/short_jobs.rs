@@ -325,13 +325,8 @@ fn a_draft_that_repeats_its_files_conflicts_with_live_changes() {
 
 #[test]
 fn the_usual_jobs_are_not_refused() {
-    let jobs: [&[Step]; 5] = [
-        &[Replace, AddTonight],
-        &[Replace, AddWithId],
-        &[Replace, Patch],
-        &[Drop, Add, Patch],
-        &[Replace, MoveAway],
-    ];
+    let jobs: [&[Step]; 4] =
+        [&[Replace, AddTonight], &[Replace, AddWithId], &[Drop, Add, Patch], &[Replace, MoveAway]];
     let mut cases = Vec::from_iter(jobs.iter().flat_map(|job| [false, true].map(|it| case(job, it, None))));
     cases.extend(
         [Edit::Delete("al"), Edit::Insert, Edit::Put].map(|it| case(&[Replace], true, Some((it, 0)))),
@@ -342,5 +337,15 @@ fn the_usual_jobs_are_not_refused() {
             .into_iter()
             .zip(&cases)
             .for_each(|(it, case)| assert_eq!(it, Ok(()), "{case:?}"));
+    }
+}
+
+/// Its patch may as well be a correction by hand, which no later step would repeat.
+#[test]
+fn a_job_that_patches_its_own_replacement_is_told_what_to_do() {
+    let cases = [false, true].map(|is_drafted| case(&[Replace, Patch], is_drafted, None));
+    assert_eq!(outcomes((Site::start(1), String::new()), &cases), [Ok(()), Ok(())]);
+    for outcome in outcomes(Site::with_a_job(), &cases) {
+        assert!(outcome.unwrap_err().contains("a token of another name"));
     }
 }

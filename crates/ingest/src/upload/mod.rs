@@ -196,7 +196,7 @@ impl Uploads {
                 request,
                 transfer,
                 numbers_by_graph,
-                drafted_after: draft.as_ref().and(state.new_through.try_into().ok()),
+                drafted_after: draft.as_ref().and(state.new_through.max(1).try_into().ok()),
                 keyed_hash: Some(state.sent.keyed_hash(sent)),
                 reach,
                 is_erasure: state.is_erasure,

@@ -76,8 +76,20 @@ impl Ingest {
         let resets = if is_withdrawn { Resets::new() } else { self.judge(upload, &record)? };
         let risk = if may_be_erased { format!(". But {}", erasure_risk(upload)) } else { String::new() };
         if let Some(doubt) = resets.iter().find_map(|(graph, later)| doubt(graph, later)) {
+            // Under another name, the job's earlier corrections count as edits.
+            let is_correction = |it: &Later| it.bearing == Bearing::Unclear && it.saved_ms == 0;
+            let has_corrections =
+                resets.values().flatten().all(|it| it.bearing == Bearing::Edit || is_correction(it));
+            let by_token = match self.args.replace
+                && !upload.is_import
+                && record.source.token_name().is_some()
+                && has_corrections
+            {
+                true => ", or from now on send it with a token of another name than the corrections have",
+                false => "",
+            };
             return Err(bad_input(format!(
-                "{name} has not changed, and {doubt}. To apply it over all later changes, pass --again. To keep them, leave it out{risk}"
+                "{name} has not changed, and {doubt}. To apply it over all later changes, pass --again. To keep them, leave it out{by_token}{risk}"
             )));
         }
         let parts = parts_of(&saved.batch, &resets);
@@ -146,7 +158,7 @@ impl Ingest {
                 // A new release needs its imports, whoever has emptied them.
                 let is_gone = |it: &Later| it.bearing == Bearing::Unclear && it.saved_ms > 0;
                 later.iter_mut().filter(|it| is_gone(it)).for_each(|it| it.bearing = Bearing::Reset);
-                later.retain(|it| matches!(it.bearing, Bearing::Release | Bearing::Reset));
+                later.retain(|it| it.bearing != Bearing::Edit);
             } else if let Some(at) = last_due.filter(|_| upload.is_import) {
                 if self.is_edition_of_another(upload, &later[at])? {
                     later.clear();

@@ -1,7 +1,7 @@
 //! What each later batch means for a file that is about to be sent again: see [`Bearing`].
 //!
 //! Only a token's name tells a job from a curator. Even so, a batch of the job's token may be a correction by hand, so it is a step of the job
-//! only if it empties or fills a whole graph, or is a file that follows a replacement. See `journal/repeating-a-file.md`.
+//! only if it empties or fills a whole graph, or is a file that was added after a replacement. See `journal/repeating-a-file.md`.
 
 mod follower;
 mod rows;
@@ -62,10 +62,16 @@ impl Batches {
         };
         let (graphs, mut pages) = (GraphPatterns(graphs), node.pages(catalog.clone(), file.sequence));
         let (mut followers, mut last_left_out) = (Vec::new(), 0);
+        let is_import = file.source.part(id) == Part::Import;
         while let Some(mut page) = pages.next().await? {
             page.retain(|(other, it)| it.withdrawn.is_none() && !it.is_twin_of(other, (id, &file)));
             for (id, batch) in page {
-                let (sender, transfer) = (asker.sender_of(&batch, &file), transfer_of(&batch, &file));
+                let sender = match asker.sender_of(&batch, &file) {
+                    // An import belongs to all who need it, so it has no job of its own.
+                    Sender::Own if is_import => Sender::Unknown,
+                    sender => sender,
+                };
+                let transfer = transfer_of(&batch, &file);
                 let follower = Follower { id, batch, sender, transfer };
                 let is_partial = follower.transfer == Transfer::default();
                 if is_partial && !follower.batch.may_reach(&graphs) {
@@ -215,9 +221,10 @@ impl History<'_> {
 
     /// A job that replaces a graph in a draft makes its other changes there too.
     fn is_beside_draft(&self, it: &Follower) -> bool {
-        self.asker.is_drafting
-            && it.batch.source.traces.drafted_after.is_none()
-            && it.batch.version != self.file.version
+        let traces = &it.batch.source.traces;
+        // Release 0.4 did not record which batches went to a draft.
+        let may_be_drafted = !traces.numbers_by_graph && it.batch.version == self.file.version;
+        self.asker.is_drafting && traces.drafted_after.is_none() && !may_be_drafted
     }
 
     fn of_whole(&self, it: &Follower, whole: Whole) -> Bearing {
@@ -228,7 +235,7 @@ impl History<'_> {
             (Replaced, Other, Add | Replace) if it.batch.source.part(&it.id) == Part::Own => Bearing::Unclear,
             (Replaced, ..) => Bearing::Release,
             (Emptied | Moved, Own | Unknown, _) | (Moved, Other, Patch) => Bearing::Reset,
-            (Rewritten, Other, _) | (Rewritten, Unknown, Replace) => Bearing::Edit,
+            (Rewritten, Other, Add | Replace) | (Rewritten, Unknown, Replace) => Bearing::Edit,
             (Rewritten, Own, Replace) if self.is_beside_draft(it) => Bearing::Edit,
             (Swapped | Rewritten, Own, Add | Patch) => Bearing::Reset,
             (Swapped | Rewritten, Unknown, Add | Patch) if is_drafted() => Bearing::Reset,
@@ -241,15 +248,20 @@ impl History<'_> {
         let (file, source) = (&self.file, &it.batch.source);
         let came_along = (it.batch.version, &source.sender) == (file.version, &file.source.sender);
         let is_added = source.kind == BatchKind::Add;
+        let is_bulk = it.is_file() || (is_added && it.may_be_file()) || !it.transfer.copied.is_empty();
         match (it.sender, file.source.kind) {
-            _ if source.is_erasure(&it.id) => Bearing::Edit,
+            _ if source.is_erasure(&it.id) || file.source.part(self.id) == Part::Import => Bearing::Edit,
+            // A patch may stand beside anybody's deliveries, and those bring back what it deletes without meaning to.
+            (_, BatchKind::Patch) if is_bulk => Bearing::Unclear,
             (Sender::Other, _) => Bearing::Edit,
-            (_, BatchKind::Replace) if it.is_file() && came_along && is_added => Bearing::Step,
-            (Sender::Own, BatchKind::Replace) if it.is_file() && (came_along || is_added) => Bearing::Step,
+            (sender, BatchKind::Replace)
+                if it.is_file() && is_added && (came_along || sender == Sender::Own) =>
+            {
+                if self.is_beside_draft(it) { Bearing::Unclear } else { Bearing::Step }
+            }
             (Sender::Own, BatchKind::Replace) if self.is_beside_draft(it) => Bearing::Edit,
             (Sender::Own, _) => Bearing::Unclear,
             (_, BatchKind::Replace) if came_along && is_added && it.may_be_file() => Bearing::Unclear,
-            (_, BatchKind::Patch) if it.is_file() || (is_added && it.may_be_file()) => Bearing::Unclear,
             _ => Bearing::Edit,
         }
     }
