@@ -102,6 +102,39 @@ fn nights_that_drop_their_graph_stop_while_a_purge_can_still_free_the_disk() {
     });
 }
 
+#[test]
+fn nights_that_drop_many_graphs_stop_while_a_purge_can_still_free_the_disk() {
+    check_nights_of_many_graphs(80, |drops| vec![drops.join(";")]);
+}
+
+#[test]
+fn nights_that_drop_graph_by_graph_stop_while_a_purge_can_still_free_the_disk() {
+    check_nights_of_many_graphs(30, <[_]>::to_vec);
+}
+
+#[test]
+fn nights_that_drop_all_named_graphs_stop_while_a_purge_can_still_free_the_disk() {
+    check_nights_of_many_graphs(400, |_| vec!["DROP NAMED".to_owned()]);
+}
+
+/// Each night sends the `updates` that are made of a `DROP` for each graph, and then the same quads in another order.
+fn check_nights_of_many_graphs(graphs: usize, updates: impl Fn(&[String]) -> Vec<String>) {
+    let graph = |_| format!("<http://example.org/graphs/site/{:032x}>", fastrand::u128(..));
+    let graphs = Vec::from_iter((0..graphs).map(graph));
+    let quad = |(row, graph): (&str, &String)| row.replace(" .", &format!(" {graph} .\n"));
+    let quads = Vec::from_iter(rows(4000).lines().zip(graphs.iter().cycle()).map(quad));
+    let updates = updates(&Vec::from_iter(graphs.iter().map(|it| format!("DROP SILENT GRAPH {it}"))));
+    check_nights_stop_in_time(|site, id| {
+        for update in &updates {
+            let answer = site.send(0, "POST", "/sparql?wait=false", "application/sparql-update", update);
+            assert!(answer.status < 300, "{}", answer.text);
+        }
+        let mut quads = quads.clone();
+        fastrand::shuffle(&mut quads);
+        site.send(0, "PUT", &format!("/batches/{id}"), "application/n-quads", &quads.concat())
+    });
+}
+
 fn check_nights_stop_in_time(send: impl Fn(&Site, &str) -> tessera_testkit::cluster::Answer) {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     let Some(_disk) = SmallDisk::mount(&cluster.data(0), "96m") else { return };

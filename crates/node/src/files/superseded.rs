@@ -3,9 +3,9 @@
 //! Too high a figure has nights refused for nothing. So a batch counts only as far as its record shows that it is out of force.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
-use tessera_api::{BatchKind, Source};
+use tessera_api::{BatchKind, GraphPatterns, Source, Transfer};
 use tessera_catalog::{Batch, Catalog, Volume};
 use tessera_consensus::history::volume::decode;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
@@ -14,14 +14,36 @@ use super::FileStore;
 
 /// Only the largest are read, since an upload waits meanwhile.
 const VOLUMES_READ_MAX: usize = 8;
+/// Half of what the graphs of a batch take in its record, before that has only the starts of their IRIs.
+const MANY_GRAPHS_BYTES: usize = 1 << 10;
 
-/// The graphs that later batches have emptied, by their hashes.
+/// The graphs that later batches have emptied.
 #[derive(Default)]
-struct Emptied(HashSet<u64>);
+struct Emptied {
+    hashes: HashSet<u64>,
+    /// Those whose IRIs are on record, and what they would take in one record.
+    iris: BTreeSet<String>,
+    iris_bytes: usize,
+    /// Of updates that emptied so many that their records have only the starts of the IRIs.
+    patterns: HashSet<String>,
+}
 
 impl Emptied {
-    fn has(&self, iri: &str) -> bool {
-        self.0.contains(&graph_hash(iri))
+    /// `graph` may be such a pattern too. It counts once many graphs have been emptied, if it covers any of them.
+    fn has(&self, graph: &str) -> bool {
+        let overlaps = |it: &String| GraphPatterns::matches(it, graph) || GraphPatterns::matches(graph, it);
+        let are_many = self.iris_bytes > MANY_GRAPHS_BYTES || !self.patterns.is_empty();
+        let start = graph.strip_suffix('*').filter(|_| are_many);
+        self.hashes.contains(&graph_hash(graph))
+            || start.and_then(|start| self.iris.range(start.to_owned()..).next()).is_some_and(overlaps)
+            || self.patterns.iter().any(overlaps)
+    }
+
+    fn add(&mut self, iri: &str) {
+        self.hashes.insert(graph_hash(iri));
+        if self.iris.insert(iri.to_owned()) {
+            self.iris_bytes += size_of::<String>() + iri.len();
+        }
     }
 
     /// Quads may name other graphs than that of their request.
@@ -44,12 +66,19 @@ impl Emptied {
         if batch.purged_in().is_some() {
             return if is_superseded { bytes } else { 0 };
         }
-        self.0.extend(replaced.map(graph_hash));
+        replaced.into_iter().for_each(|iri| self.add(iri));
         if let Some(transfer) = &traces.transfer {
-            self.0.extend(transfer.emptied.iter().chain(&transfer.refilled));
-            // Within a dataset, those are not all graphs.
-            let reached = traces.reach.iter().flat_map(|it| &it.removes_from).flat_map(|it| &it.0);
-            self.0.extend(reached.filter(|_| transfer.empties_named).map(|iri| graph_hash(iri)));
+            let listed = Vec::from_iter(transfer.emptied.iter().chain(&transfer.refilled));
+            self.hashes.extend(listed.iter().copied());
+            // Within a dataset, the named graphs are not all of them. And the lists may have had no room for the rest.
+            let empties_all = transfer.empties_named || listed.len() >= Transfer::GRAPHS_MAX;
+            for graph in traces.reach.iter().flat_map(|it| &it.removes_from).flat_map(|it| &it.0) {
+                if graph.ends_with('*') && (empties_all || listed.len() > 1) {
+                    self.patterns.insert(graph.clone());
+                } else if empties_all || listed.contains(&&graph_hash(graph)) {
+                    self.add(graph);
+                }
+            }
         }
         // A row that deletes goes, and so does the one that it deletes. Release 0.4 did not count them.
         let deleted_rows = traces.reach.as_ref().map_or(0, |reach| reach.deleted_rows);
@@ -117,7 +146,18 @@ fn bytes_in(volume: &Volume) -> u64 {
 fn quads_are_superseded_once_all_their_graphs_are_replaced() {
     let mut source = Source { graph: Some("x:a".into()), ..Default::default() };
     source.traces.reach.insert(Box::default()).graphs.0 = vec!["x:a".into(), "x:b".into()];
-    let is_superseded =
-        |graphs: &[&str]| Emptied(graphs.iter().map(|iri| graph_hash(iri)).collect()).has_all_of(&source);
+    let is_superseded = |graphs: &[&str]| {
+        Emptied { hashes: graphs.iter().map(|iri| graph_hash(iri)).collect(), ..Emptied::default() }
+            .has_all_of(&source)
+    };
     assert_eq!([is_superseded(&["x:a"]), is_superseded(&["x:a", "x:b"])], [false, true]);
+}
+
+#[test]
+fn one_emptied_graph_does_not_stand_for_all_that_begin_like_it() {
+    let mut emptied = Emptied::default();
+    emptied.add("x:site/0");
+    assert!(!emptied.has("x:site/*"));
+    (1..80).for_each(|number| emptied.add(&format!("x:site/{number}")));
+    assert_eq!(["x:site/*", "x:site/80", "x:s/*"].map(|it| emptied.has(it)), [true, false, false]);
 }
