@@ -255,6 +255,23 @@ fn check_purge_names_undeletable_file_in(folder: &str) {
     wait_until("the purge is done", || report()["state"] == "published");
 }
 
+#[test]
+fn a_file_that_cannot_be_deleted_keeps_no_later_garbage() {
+    let mut cluster = unscrubbed(1);
+    cluster.start_all();
+    cluster.init();
+    let files = cluster.data(0).join("files");
+    let stuck = files.join(chunk_of_new_batch(&cluster, "purged"));
+    cluster.tessera(&["withdraw", "purged"]);
+    cluster.tessera(&["admin", "purge"]);
+    std::fs::create_dir(stuck).unwrap();
+    wait_until("the node has tried", || cluster.log(0).contains("cannot collect files"));
+    save(&cluster, "drafted?draft=d", "<x:s> <x:p> 'discarded' .");
+    assert!(!files_with(&files, "discarded").is_empty());
+    cluster.tessera(&["draft", "discard", "d"]);
+    wait_until("the draft's chunk is gone", || files_with(&files, "discarded").is_empty());
+}
+
 /// A stopped cluster whose scrub finds nothing in time.
 pub fn unscrubbed(nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(TESSERA, nodes);

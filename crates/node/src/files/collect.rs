@@ -66,13 +66,13 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
             continue;
         }
         let compared = node.consensus.compared_jobs();
-        let collected = node
-            .files
-            .on_disk(move |store| collect(store, &catalog, me, &compared, &condemned, &checked, delay));
-        condemned = collected.await.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot collect files");
-            GarbageSince::new()
+        let collected = node.files.on_disk(move |store| {
+            if let Err(error) = collect(store, &catalog, me, &compared, &mut condemned, &checked, delay) {
+                tracing::warn!(%error, "cannot collect files");
+            }
+            Ok(condemned)
         });
+        condemned = collected.await.unwrap_or_default();
     }
 }
 
@@ -84,16 +84,16 @@ pub(super) fn may_another_report(catalog: &Catalog, me: NodeId) -> bool {
     !catalog.yet_to_report(me).is_empty()
 }
 
-/// Of the chunks that are on record, deletes only those whose other copies have been `checked`.
+/// Of the chunks that are on record, deletes only those whose other copies have been `checked`. What is not due yet stays `condemned`, even after an error.
 pub(super) fn collect(
     store: &FileStore,
     catalog: &Catalog,
     me: NodeId,
     compared: &BTreeSet<JobId>,
-    before: &GarbageSince,
+    condemned: &mut GarbageSince,
     checked: &HashSet<FileId>,
     delay: Duration,
-) -> Result<GarbageSince, FileError> {
+) -> Result<(), FileError> {
     // A damaged copy may still be the best there is.
     let is_short = |id: FileId| {
         let file = catalog.files.get(&id);
@@ -122,8 +122,8 @@ pub(super) fn collect(
         Some(id.job) < in_danger && !catalog.is_purged(id) && may_be_chunk(&store.path(FILES, id))
     };
     // A run that was stopped may have left the disk too full for the next.
-    let (mut condemned, abandoned) = (GarbageSince::new(), catalog.abandoned_attempts());
-    // One file that cannot be deleted must not keep the others.
+    let (before, abandoned) = (std::mem::take(condemned), catalog.abandoned_attempts());
+    // One file that cannot be read, moved or deleted must not keep the others.
     let mut removed = Ok(());
     for id in store.list()?.into_iter().filter(|id| catalog.is_garbage(*id, me)) {
         let since = before.get(&id).copied().unwrap_or_else(Instant::now);
@@ -135,16 +135,22 @@ pub(super) fn collect(
                     || catalog.is_purged(id)
             }
         };
-        if may_be_reported(FILES, id)
-            || store.is_unknown_chunk(catalog, FILES, id)
-            || ((is_due || !before.contains_key(&id)) && store.is_foreign(FILES, id)?)
-        {
+        let is_kept = match may_be_reported(FILES, id) || store.is_unknown_chunk(catalog, FILES, id) {
+            false if is_due || !before.contains_key(&id) => store.is_foreign(FILES, id),
+            is_kept => Ok(is_kept),
+        };
+        let Ok(is_kept) = is_kept else {
+            removed = removed.and(is_kept.map(drop));
+            continue;
+        };
+        if is_kept {
             if !before.contains_key(&id) {
                 tracing::error!(file = %id, "keeping a chunk of another cluster, or of a history that was lost");
             }
             condemned.insert(id, since);
         } else if is_due && is_unclaimed(FILES, id) {
-            store.move_to(UNCLAIMED, FILES, id, "a chunk of a lost history that no node has claimed")?;
+            let what = "a chunk of a lost history that no node has claimed";
+            removed = removed.and(store.move_to(UNCLAIMED, FILES, id, what));
         } else if is_due {
             removed = removed.and(store.delete(FILES, id));
         } else {
@@ -169,7 +175,7 @@ pub(super) fn collect(
     store.clear_incoming(STALLED_AFTER)?;
     store.clear_transfers(|id| catalog.is_purged(id))?;
     store.clear_damaged(|id| !is_needed(id), |id| catalog.is_purged(id))?;
-    Ok(removed.map(|()| condemned)?)
+    Ok(removed?)
 }
 
 impl FileStore {

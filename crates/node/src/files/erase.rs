@@ -99,7 +99,7 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
                 &known,
                 holder.node,
                 &compared,
-                &GarbageSince::new(),
+                &mut GarbageSince::new(),
                 &HashSet::new(),
                 Duration::MAX,
             )?;

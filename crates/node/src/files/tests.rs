@@ -210,7 +210,7 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
     catalog.apply(&Command::Recovered { jobs_skipped: 1 }).unwrap();
     let (node, _directory) = node_with(catalog.clone(), 0).await;
     let collect =
-        || collect(&node.store, &catalog, NodeId(0), &[].into(), &[].into(), &[].into(), Duration::ZERO);
+        || collect(&node.store, &catalog, NodeId(0), &[].into(), &mut [].into(), &[].into(), Duration::ZERO);
 
     let (id, content) = (FileId { job: JobId(7), number: 0 }, &tessera_rdf::Chunk::MAGIC[..]);
     node.store.adopt(&stage(&node.store, &[(label_of(id, content), content.into())])).unwrap();
