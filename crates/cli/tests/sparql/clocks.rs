@@ -99,3 +99,22 @@ fn a_date_in_the_future_makes_no_time_read_an_old_version() {
     let answer = retried(|| cluster.get(0, "/sparql?query=ASK%7B%7D&at=2099-01-01T00:00:00Z"));
     assert!(answer.status == 409 && answer.text.contains("version 2 is dated"), "{answer:?}");
 }
+
+#[test]
+fn a_wrong_clock_does_not_hide_a_follower_from_a_purge() {
+    // Node 0 is asked for the changes, and node 1 for the purge.
+    for (node, offset) in [(0, "-1y"), (1, "+1y")] {
+        let Some(cluster) = with_clocks_to_set(3) else { return };
+        publish(&cluster, "first", "<e:s> <e:p> <e:1> .");
+        set_clock(&cluster, node, offset);
+        sleep(READ_AGAIN_AFTER);
+        let poll = |since| retried(|| cluster.get(0, &format!("/versions/latest/changes?since={since}")));
+        // A request does not wait for its note for long.
+        (0..3).for_each(|_| assert_eq!(poll(1).status, 200));
+        retried(|| cluster.send(2, "PUT", "/batches/fix", "application/rdf-patch", "D <e:s> <e:p> <e:1> ."));
+        let run = retried(|| cluster.send(1, "POST", "/admin/purge", "", "")).json()["run"].clone();
+        let report = || retried(|| cluster.get(2, &format!("/runs/{run}"))).json();
+        wait_until("the purge is done", || report()["state"] == "published");
+        assert_eq!(report()["version"], 3, "the deletion has a version of its own: {offset}");
+    }
+}
