@@ -119,7 +119,7 @@ pub struct Catalog {
     /// The graphs that change only by publishing a draft.
     #[serde(default)]
     pub protection: Arc<crate::Protection>,
-    /// Rises with each change of the grants, revocations, datasets, protected graphs, blocked terms or shapes. So a read can tell whether its
+    /// Rises with each change of the grants, revocations, datasets, protected graphs, blocked terms or shapes, and each erasure. So a read can tell whether its
     /// node has them all, and a change is refused if it was checked under others.
     #[serde(default)]
     pub access_changes: u64,

@@ -1,6 +1,6 @@
 //! Keeps a client's change from taking effect under other guards than it was checked under.
 //!
-//! The *guards* are the grants, revocations, datasets, protected graphs, blocked terms and shapes. Just before a change is proposed, its
+//! The *guards* are the grants, revocations, datasets, protected graphs, blocked terms, erasures and shapes. Just before a change is proposed, its
 //! checks are made again on this node's copy of the catalog. The proposal carries that copy's [`Catalog::access_changes`], and is
 //! refused if the number has risen by its place in the log. It is then checked once more.
 

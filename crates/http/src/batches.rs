@@ -18,7 +18,7 @@ use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, Delivery, ListedBatch, Part, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{Command, Outcome};
 use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
-use tessera_node::{Node, now_ms};
+use tessera_node::Node;
 use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
@@ -428,6 +428,7 @@ async fn withdraw(
         if draft.0.is_none() {
             tessera_ingest::protection::check_withdrawal(node, id).await?;
         }
+        uploads.check_stays_erased(draft.name(), id).await?;
     }
     if let Some(draft) = draft.0 {
         node.propose_for_batches(Command::WithdrawInDraft { draft, batch, along, if_id: None }).await?;
@@ -451,7 +452,7 @@ async fn start_purge(
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
     crate::twins::withdraw_left_over(&node, &node.catalog().await?).await?;
-    match node.propose(Command::Purge { at_ms: now_ms(), drop_tags }).await? {
+    match node.propose(Command::Purge { at_ms: node.checked_ms().await, drop_tags }).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }

@@ -9,6 +9,7 @@ use axum::response::Response;
 use tessera_catalog::{Catalog, Command, Outcome, Protection, Refusal};
 use tessera_consensus::{GuardCheck, guarded};
 use tessera_ingest::Uploads;
+use tessera_ingest::erasures::same_erasures;
 use tessera_node::Error;
 use tokio::task::spawn_blocking;
 
@@ -24,7 +25,7 @@ pub(crate) fn same_protection(checked: Option<Arc<Protection>>) -> GuardCheck {
     unless_changed(move |now| checked.as_ref().is_none_or(|it| it.patterns == now.protection.patterns))
 }
 
-/// For a route that checks its change against the protected graphs and the blocked terms.
+/// For a route that checks its change against the protected graphs, the blocked terms and the erasures.
 pub(crate) async fn under_same_guards(
     Extension(uploads): Extension<Arc<Uploads>>,
     request: Request,
@@ -33,13 +34,21 @@ pub(crate) async fn under_same_guards(
     let catalog = uploads.node.catalog().await?;
     let (blocks, protection) =
         (uploads.same_blocks(&catalog), same_protection(Some(catalog.protection.clone())));
+    let erasures = same_erasures(&catalog);
     drop(catalog);
-    Ok(guarded(Arc::new(move |now| blocks(now).and(protection(now))), next.run(request)).await)
+    Ok(guarded(Arc::new(move |now| blocks(now).and(protection(now)).and(erasures(now))), next.run(request))
+        .await)
 }
 
 impl Publication<'_> {
-    /// Refuses a draft that brings a blocked term into its `preview`. Its changes may be older than the block.
+    /// Refuses a draft that brings a blocked term into its `preview`, or may undo an erasure. Its changes may be older than either.
     pub async fn check_blocks(&self, catalog: &Arc<Catalog>, preview: u64) -> Result<(), Problem> {
+        if self.uploads.may_undo_erasure(catalog, self.name).await? {
+            return Err(self.refusal(
+                "it withdraws a deletion or replacement, which could bring back somebody who has been erased since. \
+                 Discard it, and send the earlier data again without that person",
+            ));
+        }
         let rows = self.uploads.blocked_rows_of_draft(catalog, self.name).await?;
         if rows.is_empty() {
             return Ok(());

@@ -129,6 +129,24 @@ impl Uploads {
         )))
     }
 
+    /// Whether an `erasure` has rows, and each has a blocked term.
+    pub(crate) async fn has_only_blocked_rows(
+        &self,
+        catalog: &Catalog,
+        erasure: &Batch,
+    ) -> Result<bool, Error> {
+        let (blocked, mut rows) = (self.blocked.of(catalog), 0);
+        if blocked.hashes.is_empty() || catalog.is_batch_lost(erasure) {
+            return Ok(false);
+        }
+        for chunk in &erasure.chunks {
+            let blocked = blocked.clone();
+            rows +=
+                self.with_chunk(chunk, move |it| blocked.rows_in(&it, |_, _| true).count() as u64).await?;
+        }
+        Ok(rows > 0 && rows == erasure.triples())
+    }
+
     /// The rows with blocked terms that the changes of a draft add or bring back. A later change may take them away again.
     pub async fn blocked_rows_of_draft(
         &self,

@@ -17,6 +17,7 @@ mod content_hash;
 mod copies;
 mod distinct;
 pub mod drafts;
+pub mod erasures;
 mod group;
 mod history;
 mod labels;

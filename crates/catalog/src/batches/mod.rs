@@ -155,6 +155,7 @@ impl Catalog {
             batch.purged = batch.purged.map(|purged| Purged { triples_left, ..purged });
         }
         let outcome = batch.saved(created);
+        self.access_changes += u64::from(source.traces.is_erasure);
         self.free_id_in_drafts(id, batch.sequence);
         self.record_batch(id, batch);
         if replaces_chunks {

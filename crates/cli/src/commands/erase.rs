@@ -139,11 +139,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         save_erasure(client, &patch_of(found))?;
     }
     let progress = Progress::start();
-    let deleted = super::run::publish(&client, false, &progress, |_| {})?;
+    let mut deleted = super::run::publish(&client, false, &progress, |_| {})?;
     // `ingest` knows an erasure by its patch, so there is one even if only old batches have the terms.
     // It gets no version of its own before the purge, since that would cut off the followers.
     if found.quads.is_empty() {
         save_erasure(&client, "")?;
+        if args.no_purge {
+            // Until now, an earlier deletion could be withdrawn.
+            deleted = super::run::publish(&client, false, &progress, |_| {})?;
+        }
     }
     let look_again = |client| mentions(client, &terms, Some(Unclear::Keep));
     if args.no_purge {
