@@ -131,7 +131,7 @@ fn check_nights_of_many_graphs(graphs: usize, updates: impl Fn(&[String]) -> Vec
         }
         let mut quads = quads.clone();
         fastrand::shuffle(&mut quads);
-        site.send(0, "PUT", &format!("/batches/{id}"), "application/n-quads", &quads.concat())
+        site.send(0, "PUT", &format!("/batches/{id}"), "application/n-quads", quads.concat())
     });
 }
 

@@ -93,7 +93,7 @@ fn a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_era
     for (version, stays) in [(1, true), (0, false)] {
         catalog.last_purge.version = version;
         let delay = std::time::Duration::ZERO;
-        super::collect::collect(&store, &catalog, me, &[].into(), &[].into(), &[].into(), delay).unwrap();
+        super::collect::collect(&store, &catalog, me, &[].into(), &mut [].into(), &[].into(), delay).unwrap();
         assert_eq!([store.path(DAMAGED, id).exists(), store.is_any_damaged_open().unwrap()], [stays; 2]);
     }
 }

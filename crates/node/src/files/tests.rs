@@ -233,7 +233,7 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
         &purged,
         NodeId(0),
         &[].into(),
-        &[].into(),
+        &mut [].into(),
         &[].into(),
         Duration::ZERO,
     )
