@@ -80,7 +80,7 @@ paths:
       summary: Leave a batch out from the next version on
       description: The imports that came with it go too, unless another release needs them, and those that are needed again come back.
       security: [token: [write]]
-      parameters: [$ref: "#/components/parameters/IfMatch"]
+      parameters: [$ref: "#/components/parameters/IfMatch", $ref: "#/components/parameters/UnlessUndone"]
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
@@ -319,6 +319,7 @@ paths:
         - $ref: "#/components/parameters/DraftId"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/LastCancellation"
+        - $ref: "#/components/parameters/UnlessUndone"
         - { name: force, in: query, schema: { type: boolean }, description: "Skips the checks that give 409. It needs the role admin, and the version's record says so." }
       responses:
         "200": { $ref: "#/components/responses/Version" }
@@ -1175,6 +1176,7 @@ components:
     At: { name: at, in: query, schema: { type: string, format: date-time }, description: "Reads the last version that was published by then, and is a 410 if that is gone." }
     Draft: { name: draft, in: query, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,99}$" }, description: "A change goes to this draft, and creates it if need be. A read sees the draft with every change that it has had, and any `version` must be its base. A run first makes the latest version its base. It needs the role write. A change may have a random number in the header Tessera-Request. It then gets 409 once a draft that has had that number is discarded." }
     DraftId: { name: id, in: query, schema: { type: string }, description: "The id of the draft that is meant. With it, a repeated publication gets the first answer, and a late request cannot reach a later draft of that name." }
+    UnlessUndone: { name: unless-undone, in: query, schema: { type: boolean }, description: "Gives 412 if a patch or a replacement is to be withdrawn that a later live batch has undone in part, or may have. For a withdrawal in a draft, give it to the publication." }
     Name: { name: name, in: path, required: true, schema: { type: string } }
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }

@@ -136,9 +136,9 @@ pub enum Command {
         is_relabelled: bool,
     },
     /// Leaves a batch out from the [`Outcome::Version`] on. Waits for a seal or guard.
-    /// It is refused if a batch or withdrawal is on record that version `if_match` lacks.
+    /// It is refused if a batch or withdrawal is on record that version `if_match` lacks, or a batch after the sequence `if_after`.
     /// The batches `along` go with it, or none does.
-    Withdraw { batch: String, along: Vec<String>, if_match: Option<u64> },
+    Withdraw { batch: String, along: Vec<String>, if_match: Option<u64>, if_after: Option<u64> },
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
 

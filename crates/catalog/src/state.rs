@@ -302,7 +302,8 @@ impl Catalog {
             C::RefillBatch { job, batch, old, new, rows_hash, is_relabelled } => {
                 self.refill_batch(*job, batch, (old, new), (*rows_hash, *is_relabelled))?
             }
-            C::Withdraw { batch, along, if_match } => {
+            C::Withdraw { batch, along, if_match, if_after } => {
+                self.check_none_after(*if_after)?;
                 let version = self.withdraw(batch, *if_match)?;
                 // A draft may have published one since the node looked.
                 let twins = self.open_twins(batch);

@@ -96,7 +96,7 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
     let seal = || NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 };
     let fail = || FailRun { term: 0, run: 1, reason: String::new(), at_ms: 0 };
     let stop = || StopRunaway { term: 0, attempt: ATTEMPT, reason: String::new(), at_ms: 0 };
-    let withdraw = || Withdraw { batch: "a".into(), along: Vec::new(), if_match: None };
+    let withdraw = || Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None };
     let set_rules =
         || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]), at_ms: 0 };
     let restart = |node| Join { profile: profile(node, 1) };
@@ -182,7 +182,8 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
 
 #[test]
 fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
-    let withdraw = |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None };
+    let withdraw =
+        |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None, if_after: None };
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     let saved = |sequence| Ok(Outcome::Saved { created: true, triples: 7, version: 1, sequence });
     let mut catalog = running();
@@ -219,12 +220,17 @@ fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
         let mut catalog = running();
         let set_back = [
             save(1, "b", &[0, 1, 2]),
-            Withdraw { batch: "a".into(), along: Vec::new(), if_match: None },
+            Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None },
             start_attempt(0),
         ];
         set_back.iter().chain(&commands).for_each(|it| assert!(catalog.apply(it).is_ok(), "{case}"));
         assert_eq!(
-            &catalog.apply(&Withdraw { batch: "b".into(), along: Vec::new(), if_match: None }),
+            &catalog.apply(&Withdraw {
+                batch: "b".into(),
+                along: Vec::new(),
+                if_match: None,
+                if_after: None
+            }),
             outcome,
             "{case}"
         );
@@ -274,7 +280,10 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         (save(0, "a", &[0, 1, 2]), saved(1, 1)),
         (restore, Ok(Outcome::Done)),
         (run.clone(), Err(Refusal::Restoring)),
-        (Withdraw { batch: "b".into(), along: Vec::new(), if_match: None }, Err(Refusal::Restoring)),
+        (
+            Withdraw { batch: "b".into(), along: Vec::new(), if_match: None, if_after: None },
+            Err(Refusal::Restoring),
+        ),
         (save(1, "b", &[0, 1, 2]), saved(6, 2)),
         (run, Ok(Outcome::Run(1))),
     ] {
@@ -363,7 +372,7 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     assert!(catalog.main.run.is_none() && !collects(&catalog));
     for command in [
         save(1, "b", &[0, 1, 2]),
-        Withdraw { batch: "a".into(), along: Vec::new(), if_match: None },
+        Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None },
         StartRun { rebuild: false, at_ms: 0 },
     ] {
         assert!(matches!(catalog.apply(&command), Err(Refusal::LostHistory { .. })), "{command:?}");
@@ -542,7 +551,10 @@ fn a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended() {
     }
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     for (command, words) in [
-        (Withdraw { batch: "a".into(), along: Vec::new(), if_match: None }, "a batch was withdrawn"),
+        (
+            Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None },
+            "a batch was withdrawn",
+        ),
         (SetRules { rules, at_ms: 0 }, "the rules were changed"),
         (afresh, "no node that was up"),
     ] {
@@ -572,7 +584,9 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
     catalog.apply(&checkpoint(true, &[0, 1])).and_then(|_| catalog.apply(&publish())).unwrap();
 
     let mut withdrawn = catalog.clone();
-    withdrawn.apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None }).unwrap();
+    withdrawn
+        .apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None })
+        .unwrap();
     assert_eq!(withdrawn.apply(&matching(1, "b", 1)), Err(Refusal::Changed(1)));
     assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: true, .. })));
     assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: false, .. })));
@@ -805,7 +819,8 @@ fn nothing_is_taken_from_the_version_before_a_purge() {
     catalog.apply(&save(1, "published", &[0, 1, 2])).unwrap();
     finish_run(&mut catalog);
     catalog.apply(&save(2, "waiting", &[0, 1, 2])).unwrap();
-    let withdraw = |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None };
+    let withdraw =
+        |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None, if_after: None };
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     assert_eq!(catalog.apply(&withdraw("published")), Err(Refusal::Purging));
     assert_eq!(catalog.apply(&SetRules { rules, at_ms: 0 }), Err(Refusal::Purging));
@@ -822,7 +837,7 @@ fn a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers() {
         {
             let mut catalog = running();
             finish_run(&mut catalog);
-            let withdraw = Withdraw { batch: "a".into(), along: Vec::new(), if_match: None };
+            let withdraw = Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None };
             let change = if withdraws { withdraw } else { save(1, "b", &[0, 1, 2]) };
             is_followed.then(|| catalog.apply(&FOLLOW).unwrap());
             for command in [change, StartRun { rebuild: false, at_ms: 0 }, PURGE, end] {
@@ -1113,7 +1128,9 @@ fn a_withdrawal_takes_a_twin_that_its_node_did_not_know_of() {
         let upload = Upload { content_hash: [content; 32], ..Upload::default() }.into();
         catalog.apply(&SaveBatch { job: JobId(job), batch: id.into(), upload }).unwrap();
     }
-    catalog.apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None }).unwrap();
+    catalog
+        .apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None })
+        .unwrap();
     assert!(catalog.live_batches().eq(["a-again-2-1"]));
 }
 

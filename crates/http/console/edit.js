@@ -9,6 +9,7 @@ import { prove } from "./proof.js";
 import { suggest, typedTerm } from "./search.js";
 
 const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple's subject meanwhile. Load this page again.";
+const BUILT_ON = "Nothing was undone, as somebody has changed the same triples since.";
 const VERSION_GONE = "Nothing was saved, as the version that this page shows is no longer kept. Load this page again.";
 
 export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
@@ -24,14 +25,17 @@ const discard = (draft) => request(`drafts/${draft}`, { method: "DELETE", keepal
 
 async function undo(batch) {
   const path = `batches/${encodeURIComponent(batch)}`;
-  if ((await get(`${path}/undone-by?limit=1`)).length > 0) throw new Error("Nothing was undone, as somebody has changed the same triples since.");
+  if ((await get(`${path}/undone-by?limit=1`)).length > 0) throw new Error(BUILT_ON);
+  // It may wait for a run, so the node looks again when it takes effect.
+  const condition = "unless-undone=true";
   // A draft is checked like an edit, and may change a protected graph.
   async function inDraft(draft) {
     await send("DELETE", `${path}?draft=${draft}`);
-    return send("POST", `drafts/${draft}/publish`).catch((refusal) => discard(draft).then(() => Promise.reject(refusal)));
+    return send("POST", `drafts/${draft}/publish?${condition}`).catch((refusal) => discard(draft).then(() => Promise.reject(refusal)));
   }
-  const atOnce = () => send("DELETE", path).then(async () => untilRun(await send("POST", "runs")));
-  const { version } = await (datasets.all ? atOnce() : inDraft(freshName("edit")));
+  const atOnce = () => send("DELETE", `${path}?${condition}`).then(async () => untilRun(await send("POST", "runs")));
+  const { version } = await (datasets.all ? atOnce() : inDraft(freshName("edit")))
+    .catch((error) => Promise.reject(error.status === 412 ? new Error(BUILT_ON) : error));
   tell(`Version ${version}: the change is undone.`);
 }
 

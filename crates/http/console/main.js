@@ -166,6 +166,7 @@ function askForToken(error) {
   sessionStorage.removeItem("token");
   main.replaceChildren();
   gist.replaceChildren();
+  find.reset();
   news.hidden = outcome.hidden = true;
   signOut.hidden = !localStorage.getItem("holder");
   signIn.hidden = false;

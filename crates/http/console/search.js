@@ -62,7 +62,7 @@ export function suggest(form, choose) {
     event.preventDefault();
     stops[stops.indexOf(event.target) + step]?.focus();
   });
-  form.addEventListener("submit", close);
+  for (const event of ["submit", "reset"]) form.addEventListener(event, close);
   addEventListener("click", (event) => event.target !== input && close());
 }
 

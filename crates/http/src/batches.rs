@@ -30,6 +30,7 @@ use crate::if_match::if_match;
 use crate::output::body;
 use crate::releases::Target;
 use crate::sequences::Sequences;
+use crate::undo::withdraw_unless_undone;
 use crate::{Caller, InDraft, Problem, Reading, Role};
 
 const LISTED_BY_DEFAULT: usize = 200;
@@ -404,8 +405,15 @@ fn unknown_erasure() -> ListedBatch {
     shown
 }
 
+#[derive(Deserialize)]
+struct WithdrawOptions {
+    #[serde(default, rename = "unless-undone")]
+    unless_undone: bool,
+}
+
 async fn withdraw(
     StoredId(batch): StoredId,
+    Query(WithdrawOptions { unless_undone }): Query<WithdrawOptions>,
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
@@ -413,6 +421,9 @@ async fn withdraw(
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
     let node = &uploads.node;
+    if unless_undone && draft.0.is_some() {
+        return Err(Problem::bad_request("give `unless-undone` to the publication of the draft"));
+    }
     caller.check_withdrawal(node, draft.name(), &batch).await?;
     let view = node.catalog_with_batch(&batch).await?.with_draft(draft.name());
     let mut along = Vec::new();
@@ -434,7 +445,14 @@ async fn withdraw(
         node.propose_for_batches(Command::WithdrawInDraft { draft, batch, along, if_id: None }).await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
     }
-    match node.propose_for_batches(Command::Withdraw { batch, along, if_match: if_match(&headers)? }).await? {
+    let if_match = if_match(&headers)?;
+    let outcome = match unless_undone {
+        true => withdraw_unless_undone((node, &reads, &caller), (batch, along), if_match).boxed().await?,
+        false => {
+            node.propose_for_batches(Command::Withdraw { batch, along, if_match, if_after: None }).await?
+        }
+    };
+    match outcome {
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
     }

@@ -132,6 +132,8 @@ struct PublishOptions {
     id: Option<u64>,
     #[serde(default)]
     force: bool,
+    #[serde(default, rename = "unless-undone")]
+    unless_undone: bool,
 }
 
 async fn publish(
@@ -140,7 +142,7 @@ async fn publish(
     Extension(uploads): Extension<Arc<tessera_ingest::Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(name): Path<String>,
-    Query(PublishOptions { mut id, force }): Query<PublishOptions>,
+    Query(PublishOptions { mut id, force, unless_undone }): Query<PublishOptions>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     caller.role.require(if force { Role::Admin } else { Role::Write })?;
@@ -159,6 +161,7 @@ async fn publish(
             id,
             if_match,
             force,
+            unless_undone,
         };
         own.check_records(&catalog)?;
         caller.check_draft(&node, &catalog, &name).await?;
@@ -170,14 +173,15 @@ async fn publish(
             async move {
                 let (node, reads, uploads, caller, name) =
                     (&*uploads.node, &*reads, &uploads, &caller, &*name);
-                let own = Publication { node, reads, uploads, caller, name, id, if_match, force };
+                let own =
+                    Publication { node, reads, uploads, caller, name, id, if_match, force, unless_undone };
                 after_cancellation(Some(seen), own.carry_out(is_waiting)).await
             }
             .boxed()
         };
         publishers
             .join(
-                Asked { draft: id, changes, last_cancellation: seen, if_match, force, token },
+                Asked { draft: id, changes, last_cancellation: seen, if_match, force, unless_undone, token },
                 occasion,
                 begin,
             )

@@ -47,6 +47,7 @@ mod store;
 mod tags;
 mod turn;
 mod twins;
+mod undo;
 mod unread;
 mod update;
 mod update_steps;

@@ -41,6 +41,7 @@ struct Tries {
     catches_up: bool,
     failing: Failing,
     checked: Checked,
+    checked_withdrawals: (usize, u64),
 }
 
 /// One request to publish a draft.
@@ -53,6 +54,7 @@ pub(crate) struct Publication<'a> {
     pub id: u64,
     pub if_match: Option<u64>,
     pub force: bool,
+    pub unless_undone: bool,
 }
 
 impl Publication<'_> {
@@ -198,6 +200,9 @@ impl Publication<'_> {
             self.check_records(&catalog)?;
         }
         self.caller.check_draft(self.node, &catalog, self.name).await?;
+        if self.unless_undone {
+            Box::pin(self.check_not_undone(&catalog, &mut tries.checked_withdrawals)).await?;
+        }
         if Box::pin(self.settle_releases(&catalog)).await? {
             return Ok(None);
         }

@@ -29,6 +29,7 @@ pub(crate) struct Asked {
     pub last_cancellation: u64,
     pub if_match: Option<u64>,
     pub force: bool,
+    pub unless_undone: bool,
     /// The name and the end of its token.
     pub token: (Option<String>, u64),
 }

@@ -107,9 +107,8 @@ impl Catalog {
         if upload.hold.is_some() {
             return self.hold(None, (job, id), upload);
         }
-        if if_after.is_some_and(|sequence| self.last_sequence > sequence)
-            || if_at.is_some_and(|it| it != self.position())
-        {
+        self.check_none_after(if_after)?;
+        if if_at.is_some_and(|it| it != self.position()) {
             return Err(Refusal::Changed(self.latest().version));
         }
         self.save_held(None, id, upload)?;
@@ -281,6 +280,12 @@ impl Catalog {
     /// Refuses unless the version `since`, if one is given, [has all changes](Self::has_all_changes).
     pub fn check_unchanged(&self, since: Option<u64>) -> Result<(), Refusal> {
         since.filter(|version| !self.has_all_changes(*version)).map_or(Ok(()), |it| Err(Refusal::Changed(it)))
+    }
+
+    /// Refuses if a batch has been saved after this `sequence`.
+    pub(crate) fn check_none_after(&self, sequence: Option<u64>) -> Result<(), Refusal> {
+        let has_later = sequence.is_some_and(|it| self.last_sequence > it);
+        if has_later { Err(Refusal::Changed(self.latest().version)) } else { Ok(()) }
     }
 
     pub(crate) fn check_unsealed(&self) -> Result<(), Refusal> {

@@ -128,7 +128,9 @@ async fn curate(world: World) {
                 if let Some(reopening) = world.reopening(&batch) {
                     world.propose(reopening).await;
                 }
-                world.propose(Command::Withdraw { batch, along: Vec::new(), if_match: None }).await;
+                world
+                    .propose(Command::Withdraw { batch, along: Vec::new(), if_match: None, if_after: None })
+                    .await;
             }
         }
     }
@@ -181,6 +183,7 @@ fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
             batch: world.pick(catalog.batches.keys())?.clone(),
             along: Vec::new(),
             if_match: None,
+            if_after: None,
         },
         2 => {
             let file = RuleFile { name: String::new(), text: String::new() };

@@ -26,6 +26,7 @@ mod short_jobs;
 mod steps;
 mod tags;
 mod twins;
+mod undo;
 mod updates;
 
 use std::collections::BTreeSet;

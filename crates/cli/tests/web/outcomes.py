@@ -126,6 +126,21 @@ def undo_leaves_a_later_edit_alone(page):
     assert notes(page, "donor") == ["AB"]
 
 
+def undo_leaves_alone_an_edit_that_comes_while_it_waits(page):
+    def edit_first(route):
+        sparql(page, update='DELETE DATA { :donor :note "O" } ; INSERT DATA { :donor :note "B" }')
+        route.continue_()
+
+    page.reload()
+    correct(page, "donor", '"AB"', "O")
+    press(page, "Save")
+    expect(page.locator("#outcome")).to_contain_text("Version")
+    page.route("**/publish*", edit_first, times=1)
+    press(page, "Undo")
+    expect(page.locator("#outcome")).to_contain_text("Nothing was undone")
+    assert notes(page, "donor") == ["B"]
+
+
 def save_publishes_nothing_unseen(page):
     correct(page, "box", '"full"', "empty")
     expect(page.locator(".preview")).to_be_visible()
@@ -234,6 +249,18 @@ def queries_are_kept_only_for_their_writer(page):
         assert ("measles" in page.evaluate("JSON.stringify(localStorage)")) == is_kept
 
 
+def an_ended_sign_in_leaves_no_suggestions(page):
+    sign_in(page, "WRITER")
+    sparql(page, update='INSERT DATA { :carrier <http://www.w3.org/2000/01/rdf-schema#label> "Typhoid Mary" }')
+    page.get_by_label("Search").fill("typhoid")
+    expect(page.locator("#find .suggestions")).to_contain_text("Typhoid Mary")
+    page.context.set_extra_http_headers({})
+    page.evaluate("sessionStorage.setItem('token', 'expired')")
+    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.locator("#find .suggestions")).to_be_empty()
+    expect(page.locator("#find input")).to_have_value("")
+
+
 def a_link_keeps_its_dataset(page):
     sign_in(page, "WRITER")
     sparql(page, update='INSERT DATA { GRAPH <x:a> { :s :p "first study" } GRAPH <x:b> { :s :p "second study" } }')
@@ -252,6 +279,7 @@ STEPS = [
     stop_stops_an_update,
     a_save_whose_answer_was_lost_can_be_repeated,
     undo_leaves_a_later_edit_alone,
+    undo_leaves_alone_an_edit_that_comes_while_it_waits,
     save_publishes_nothing_unseen,
     save_sees_a_deletion_from_the_unnamed_graph,
     an_update_that_the_browser_repeats_takes_effect_once,
@@ -262,6 +290,7 @@ STEPS = [
     the_list_of_drafts_keeps_up,
     signing_out_leaves_nothing,
     queries_are_kept_only_for_their_writer,
+    an_ended_sign_in_leaves_no_suggestions,
     a_link_keeps_its_dataset,
 ]
 
