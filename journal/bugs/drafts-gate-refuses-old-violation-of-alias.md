@@ -9,4 +9,4 @@ It was renamed too, and then matched nothing.
 
 **Test.** `the_old_violation_of_a_target_that_is_an_alias_stops_no_draft`.
 
-A test of this fix found the reverse still open: a target that was an alias only in the earlier version (`drafts-gate-refuses-old-violation-of-former-alias`).
+A test of this fix found the reverse: a target that was an alias only in the earlier version. That went with [the cause of both](shapes-that-name-an-alias-match-nothing.md).

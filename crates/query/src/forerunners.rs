@@ -41,7 +41,7 @@ impl<'a> Forerunners<'a> {
         let by = if view == View::Asserted { view } else { View::Stored };
         let mut keys = self.later.keys(by, terms)?;
         if by != view {
-            // A shape may name an alias, which is no term of the canonical form.
+            // An alias stands for itself, in the one triple that the canonical form has of it.
             let own = self.later.keys(view, terms)?;
             keys.iter_mut().zip(own).for_each(|(key, own)| *key = key.filter(|it| Some(*it) == own));
         }

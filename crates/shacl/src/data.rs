@@ -96,9 +96,9 @@ pub(crate) struct Data<'a> {
     pub view: View,
     pub limits: Limits<'a>,
     pub now: SystemTime,
-    /// The node of each of the shapes' constants.
+    /// The node of each of the shapes' constants. In the canonical form, any member of a clique names the clique.
     pub constants: Vec<Node>,
-    constant_of: HashMap<Node, Constant>,
+    constants_of: HashMap<Node, Vec<Constant>>,
     /// For the classes met so far, the constants among them and their superclasses.
     superclasses: RefCell<HashMap<Node, Rc<[Constant]>>>,
 }
@@ -111,10 +111,13 @@ impl<'a> Data<'a> {
         limits: Limits<'a>,
         now: SystemTime,
     ) -> Result<Self> {
-        let keys = closure.keys(view, &Vec::from_iter(shapes.constants.iter().map(String::as_bytes)))?;
+        // The key of a canonical name is its clique's representative.
+        let by = if view == View::Canonical { View::Stored } else { view };
+        let keys = closure.keys(by, &Vec::from_iter(shapes.constants.iter().map(String::as_bytes)))?;
         let node = |(key, absent): (Option<Id>, u64)| key.map_or(Node(absent), Node::from);
         let constants = Vec::from_iter(keys.into_iter().zip(Node::FIRST_ABSENT..).map(node));
-        let constant_of = constants.iter().copied().zip(0..).collect();
+        let mut constants_of = HashMap::<_, Vec<_>>::new();
+        constants.iter().zip(0..).for_each(|(&node, at)| constants_of.entry(node).or_default().push(at));
         Ok(Self {
             shapes,
             closure,
@@ -122,7 +125,7 @@ impl<'a> Data<'a> {
             limits,
             now,
             constants,
-            constant_of,
+            constants_of,
             superclasses: RefCell::default(),
         })
     }
@@ -241,7 +244,7 @@ impl<'a> Data<'a> {
             for own in above.chunk_by(|one, other| one.from == other.from) {
                 known.insert(
                     new[own[0].from],
-                    own.iter().filter_map(|it| self.constant_of.get(&it.node).copied()).collect(),
+                    own.iter().filter_map(|it| self.constants_of.get(&it.node)).flatten().copied().collect(),
                 );
             }
             Ok(())

@@ -36,8 +36,8 @@ pub struct ValidationResult {
     pub source_constraint: Option<String>,
     /// Tells apart the constraints of one shape and component, such as two `sh:class`.
     pub constraint: usize,
-    /// Tells apart the results of one constraint and value: the repeated language, the value that it was compared with, or each variable
-    /// of a query's solution and its value.
+    /// Tells apart the results of one constraint and value: the repeated language, the value that it was compared with, the predicate
+    /// that is not allowed, or each variable of a query's solution and its value.
     pub details: Vec<String>,
     /// The counts and sums of a query's solution, of which the details have only the variables.
     pub amounts: Amounts,
@@ -66,11 +66,11 @@ impl ValidationResult {
         prefixed(&self.severity) == "sh:Violation"
     }
 
-    /// What makes it the same result in two versions.
+    /// What makes it the same result in two versions. The terms of the shapes have no part in that, since their cliques may change.
     pub(crate) fn identity(&self) -> Identity<'_> {
         let value = self.value.iter().filter(|_| !self.amounts.has_value);
         let terms = [&self.target, &self.focus_node].into_iter().chain(value).chain(&self.details);
-        ((&self.source_shape, self.constraint), terms.chain(&self.path).map(String::as_str).collect())
+        ((&self.source_shape, self.constraint), terms.map(String::as_str).collect())
     }
 
     /// About how much memory it takes.
@@ -155,7 +155,7 @@ fn describe_one(
         component: component.clone(),
         source_constraint: None,
         constraint: finding.constraint,
-        details: finding.other.map(detail).into_iter().collect(),
+        details: finding.other.map(detail).into_iter().chain(finding.predicate.map(text)).collect(),
         amounts: Amounts::default(),
         messages: shape.messages.iter().map(Literal::to_string).collect(),
         origins,
@@ -165,9 +165,10 @@ fn describe_one(
         result.value = value.map(Term::to_string);
         result.path =
             bound(solution, "path").filter(|it| it.is_named_node()).map(Term::to_string).or(result.path);
-        for (variable, term) in
-            solution.iter().filter(|it| !is_condition(&it.0) && !sparql.query.draws(&it.0))
-        {
+        let prebound = sparql.query.prebound();
+        let parameters = &prebound[prebound.len() - sparql.parameters.len()..];
+        let tells_apart = |it| !is_condition(it) && !sparql.query.draws(it) && !parameters.contains(it);
+        for (variable, term) in solution.iter().filter(|it| tells_apart(&it.0)) {
             result.details.push(variable.to_string());
             result.details.extend(sparql.query.amount(variable).is_none().then(|| term.to_string()));
         }

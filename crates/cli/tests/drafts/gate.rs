@@ -110,6 +110,21 @@ fn the_old_violation_of_a_target_that_is_an_alias_stops_no_draft() {
     site.set_shapes("--infer", ":S sh:targetNode :b ; sh:path :consent ; sh:minCount 1 .");
     site.update("", "INSERT DATA { :a owl:sameAs :b }");
     assert!(!site.refuses("INSERT DATA { :b owl:sameAs :c }"));
+    assert!(!site.refuses("DELETE DATA { :a owl:sameAs :b }"));
+}
+
+#[test]
+fn a_shape_holds_whichever_names_its_terms_gain_or_lose() {
+    let site = Site::start(1);
+    site.set_shapes(
+        "--infer",
+        ":S sh:targetClass :Donor ; sh:path :consent ; sh:not [ sh:hasValue :refused ] .",
+    );
+    site.update("", "INSERT DATA { :old a :Donor ; :consent :refused }");
+    let links = "DATA { :Donor owl:sameAs :Client . :consent owl:sameAs :answer . :refused owl:sameAs :no }";
+    assert!(!site.refuses(&format!("INSERT {links}")));
+    assert!(site.refuses("INSERT DATA { :new a :Donor ; :consent :refused }"));
+    assert!(!site.refuses(&format!("DELETE {links}")));
 }
 
 #[test]

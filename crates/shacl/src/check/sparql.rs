@@ -1,8 +1,9 @@
 //! Applies a constraint of SHACL-SPARQL, by one query for the whole batch.
 
 use hashbrown::{HashMap, HashSet};
-use oxrdf::Term;
-use tessera_query::sparql::Solution;
+use oxrdf::{NamedNode, Term};
+use tessera_query::View;
+use tessera_query::sparql::{PreboundQuery, Solution};
 use tessera_store::Id;
 
 use super::{BLAMED_MAX, Batch, Finding};
@@ -16,7 +17,8 @@ pub(crate) fn bound<'a>(solution: &'a Solution, name: &str) -> Option<&'a Term> 
 
 impl Batch<'_> {
     pub(super) fn query(&self, constraint: &SparqlConstraint) -> Result<Vec<Finding>> {
-        let (data, SparqlConstraint { query, parameters, .. }) = (self.data, constraint);
+        let data = self.data;
+        let (query, parameters) = self.in_names_of_data(constraint)?;
         let values = if query.is_ask { self.nodes() } else { &[] };
         let texts = data.texts(self.focus.iter().chain(values).copied())?;
         let term = |node: &Node| tessera_rdf::from_text(texts.of(*node)).expect("a term in canonical text");
@@ -53,6 +55,28 @@ impl Batch<'_> {
             data.hold(findings.len())
         })?;
         self.blame_values(&mut findings).map(|()| findings)
+    }
+
+    /// The query and the parameters, with the canonical name in the place of each alias.
+    fn in_names_of_data(&self, constraint: &SparqlConstraint) -> Result<(PreboundQuery, Vec<Term>)> {
+        let (data, iris) = (self.data, &constraint.iris);
+        let (mut query, mut parameters) = (constraint.query.clone(), constraint.parameters.clone());
+        if data.view == View::Canonical {
+            let texts = data.texts(iris.values().map(|&it| data.constants[it]))?;
+            let rename = |iri: &mut NamedNode| {
+                if let Ok(Term::NamedNode(name)) = tessera_rdf::from_text(texts.of(data.constants[iris[iri]]))
+                {
+                    *iri = name;
+                }
+            };
+            query.for_each_iri(rename);
+            for parameter in &mut parameters {
+                if let Term::NamedNode(iri) = parameter {
+                    rename(iri);
+                }
+            }
+        }
+        Ok((query, parameters))
     }
 
     /// A query does not say which triples it has used. Those that link the focus node to the `?value` are taken to be at fault.

@@ -9,10 +9,11 @@ mod sparql;
 mod text_test;
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use indexmap::IndexSet;
-use oxrdf::{Literal, Term};
+use oxrdf::{Literal, NamedNode, Term};
 use tessera_query::sparql::PreboundQuery;
 use tessera_rdf::Kind;
 
@@ -127,6 +128,8 @@ pub(crate) struct SparqlConstraint {
     /// `$this` is pre-bound, then `$value` if it is an `ASK`, and then the parameters.
     pub query: PreboundQuery,
     pub parameters: Vec<Term>,
+    /// The IRIs by which the query and the parameters name things of the data.
+    pub iris: BTreeMap<NamedNode, Constant>,
     /// The value of `sh:sparql`.
     pub source: Option<String>,
     /// It overrides that of the shape.

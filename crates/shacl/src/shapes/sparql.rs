@@ -1,6 +1,8 @@
 //! Reads the constraints of SHACL-SPARQL: `sh:sparql`, and the uses of constraint components that the graph declares.
 
-use oxrdf::{Literal, Term};
+use std::collections::BTreeMap;
+
+use oxrdf::{Literal, NamedNode, Term};
 use spargebra::algebra::PropertyPathExpression as SparqlPath;
 use tessera_query::sparql::{Chain, Limits, PreboundQuery};
 use tessera_query::{Closure, View};
@@ -135,7 +137,7 @@ impl<'a> Parser<'a> {
         {
             return Err(refusal(&format!("two of its parameters would be ${name}")));
         }
-        let query = PreboundQuery::parse(&(prefixes(graph, node)? + &text), &names)
+        let mut query = PreboundQuery::parse(&(prefixes(graph, node)? + &text), &names)
             .map_err(|error| refusal(&error))?;
         if query.is_ask != (form == "ask") {
             return Err(refusal(&"it is another form of query"));
@@ -148,6 +150,14 @@ impl<'a> Parser<'a> {
         let term = |(_, value): &(_, &str)| value.parse().expect("a term that has been parsed before");
         let parameters = Vec::<Term>::from_iter(parameters.iter().map(term));
         try_on_nothing(&query, own.len(), &parameters).map_err(|error| refusal(&error))?;
+        let mut iris = BTreeMap::new();
+        let mut note = |iri: &NamedNode| _ = iris.insert(iri.clone(), self.constant(&iri.to_string()));
+        query.for_each_iri(|iri| note(iri));
+        for parameter in &parameters {
+            if let Term::NamedNode(iri) = parameter {
+                note(iri);
+            }
+        }
         let mut read = |Chain { start, paths }| {
             let whole = paths.into_iter().reduce(|all, next| SparqlPath::Sequence(all.into(), next.into()));
             let start = match start.and_then(|at| own.get(at)) {
@@ -161,6 +171,7 @@ impl<'a> Parser<'a> {
         Ok(SparqlConstraint {
             query,
             parameters,
+            iris,
             source: None,
             severity: None,
             messages: graph.messages(node)?,
@@ -183,7 +194,7 @@ fn try_on_nothing(
 
 /// The declarations for the query of `node`, all on one line, so that an error gives the line of the query as it was written.
 fn prefixes(graph: &Graph, node: &str) -> Result<String> {
-    let mut declared = std::collections::BTreeMap::new();
+    let mut declared = BTreeMap::new();
     let holders = reachable(graph.objects(node, &sh("prefixes")), |it| graph.objects(it, IMPORTS));
     for declaration in holders.into_iter().flat_map(|it| graph.values(it, "declare")) {
         let prefix = graph.required(declaration.value, "prefix")?.string()?;

@@ -61,6 +61,43 @@ fn rules_and_equality_apply_only_if_they_are_asked_for() {
 }
 
 #[test]
+fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
+    let data = version(
+        ":ann a :Donor ; :consent :refused ; :age 7 ; :born 1 . :bo a :Donor ; :consent :given . :given a :Answer .
+         :ann owl:sameAs :ann2 . :Donor owl:sameAs :Donor2 . :consent owl:sameAs :consent2 . :age owl:sameAs :age2 .
+         :refused owl:sameAs :refused2 . :given owl:sameAs :given2 . :Answer owl:sameAs :Answer2 . xsd:integer owl:sameAs :int .",
+    );
+    let select = |pattern: &str| {
+        format!(
+            "sh:targetClass :Donor ; sh:sparql [ sh:select 'PREFIX : <http://e/> SELECT $this {{ {pattern} }}' ]"
+        )
+    };
+    let component = ":Own a sh:ConstraintComponent ; sh:parameter [ sh:path :never ] ; \
+        sh:validator [ sh:ask 'ASK { FILTER NOT EXISTS { $value ?p $never } }' ]";
+    // Only Ann fails each of these.
+    for turtle in [
+        "sh:targetNode :ann2, :ann, :bo ; sh:path :age ; sh:maxCount 0".into(),
+        "sh:targetClass :Donor2 ; sh:path :age ; sh:maxCount 0".into(),
+        "sh:targetClass :Donor2 ; sh:path :age ; sh:maxCount 0 . :T sh:targetClass :Donor ; sh:nodeKind sh:IRI".into(),
+        "sh:targetClass :Donor ; sh:path :age2 ; sh:maxCount 0 . :T sh:targetClass :Donor2 ; sh:nodeKind sh:IRI".into(),
+        "sh:targetSubjectsOf :age2 ; sh:nodeKind sh:Literal".into(),
+        "sh:targetClass :Donor ; sh:path :consent2 ; sh:hasValue :given2".into(),
+        "sh:targetClass :Donor ; sh:path :consent ; sh:not [ sh:in ( :refused2 ) ]".into(),
+        "sh:targetClass :Donor ; sh:path :consent ; sh:class :Answer2".into(),
+        "sh:targetClass :Donor ; sh:closed true ; sh:ignoredProperties ( rdf:type :consent2 :age2 )".into(),
+        format!("sh:targetClass :Donor ; :never :refused2 . {component}"),
+        select("$this :consent2 :refused2"),
+        select("$this :consent2+ ?it FILTER(?it IN (:refused2))"),
+        select("FILTER NOT EXISTS { $this :consent2 :given2 }"),
+        select("$this :age2 ?it FILTER(DATATYPE(?it) = <http://www.w3.org/2001/XMLSchema#integer>)"),
+    ] {
+        let shapes = shapes(&format!(":S {turtle} .")).unwrap();
+        let found = results(&threads(&shapes, &data, View::Canonical), None);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| &it.focus_node)), ["<http://e/ann>"], "{turtle}");
+    }
+}
+
+#[test]
 fn little_memory_and_large_results_change_no_report() {
     let message = "x".repeat(1000);
     let shapes = shapes(&format!(

@@ -14,7 +14,7 @@ use super::{Subtree, parts_mut};
 const MARK: &str = "#";
 
 /// A count or a sum of which the query makes no use but to select it, and to compare it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct SelectedAmount {
     pub(super) names: Vec<Variable>,
     /// The variables of the conditions that compare it.

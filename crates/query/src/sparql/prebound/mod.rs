@@ -5,6 +5,7 @@
 //! Only a `LIMIT` or an `OFFSET` would count across rows, so such a query is given one row at a time.
 
 mod amounts;
+mod iris;
 mod reads;
 
 use std::mem::take;
@@ -31,7 +32,7 @@ use crate::{Closure, Error, View};
 pub type Solution = Vec<(Variable, Term)>;
 
 /// A `SELECT` or an `ASK`, and which of its variables are pre-bound.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct PreboundQuery {
     pattern: GraphPattern,
     base_iri: Option<oxiri::Iri<String>>,
@@ -107,6 +108,11 @@ impl PreboundQuery {
     /// The pre-bound variables, in the order of a row.
     pub fn prebound(&self) -> &[Variable] {
         &self.prebound
+    }
+
+    /// Lets `visit` see, or change, each IRI by which it names a thing of the data.
+    pub fn for_each_iri(&mut self, mut visit: impl FnMut(&mut NamedNode)) {
+        iris::for_each_iri(&mut self.pattern, &mut visit);
     }
 
     /// Whether it uses the variable of this name.
