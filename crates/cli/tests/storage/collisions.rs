@@ -104,7 +104,13 @@ fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge
         if is_old {
             // As if the purge had been one of 0.2 too.
             let cluster = as_of_0_2(cluster);
-            assert_eq!([&terms[1], &terms[0]].map(|term| statuses(&cluster, term)), [[409; 3]; 2]);
+            let saved = cluster.tessera(&["batches"]);
+            for (term, (path, kind, start)) in terms.iter().flat_map(|it| batches.map(|batch| (it, batch))) {
+                let path = format!("/batches/{path}");
+                let answer = retried(|| cluster.send(0, "PUT", &path, kind, &text(start, term)));
+                assert!(answer.status == 409 && answer.text.contains("kept too little"), "{answer:?}");
+            }
+            assert_eq!(cluster.tessera(&["batches"]).lines().count(), saved.lines().count());
         }
     }
 }
@@ -135,13 +141,22 @@ fn a_repeat_of_a_batch_of_0_2_is_compared_in_the_rows_that_this_release_has_eras
 #[test]
 fn a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again() {
     let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
-    let text = |which: usize| format!("{} <x:p> _:b .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
-    let (paths, kind) = (["added", "new?replace=true&graph=x:g"], "application/n-triples");
-    let statuses = |cluster: &Cluster, which| paths.map(|path| put(cluster, path, kind, &text(which)));
-    assert_eq!(statuses(&cluster, 0), [201; 2]);
-    let (cluster, forged) = (as_of_0_2(cluster), text(1));
+    let text = |which: usize, object| format!("{} <x:p> {object} .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
+    let (again, conflict) = ("503 Service Unavailable", "409 Conflict");
+    // The purge gives a keyed hash to all but a replacement that has blank nodes.
+    let batches = [
+        ("added", "_:b", again),
+        ("plain?replace=true&graph=x:h", "<x:b>", again),
+        ("new?replace=true&graph=x:g", "_:b", conflict),
+    ];
+    let kind = "application/n-triples";
+    let statuses = |cluster: &Cluster, which| {
+        batches.map(|(path, object, _)| put(cluster, path, kind, &text(which, object)))
+    };
+    assert_eq!(statuses(&cluster, 0), [201; 3]);
+    let cluster = as_of_0_2(cluster);
     cluster.tessera(&["run"]);
-    let uploads = paths.map(|path| {
+    let uploads = batches.map(|(path, ..)| {
         let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
         let head = format!("PUT /batches/{path} HTTP/1.1\r\ncontent-type: {kind}\r\nexpect: 100-continue");
         write!(socket, "{head}\r\ntransfer-encoding: chunked\r\n\r\n").unwrap();
@@ -160,13 +175,26 @@ fn a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again() {
             erasing.is_finished()
         });
     });
-    for ((socket, mut answers), status) in
-        uploads.into_iter().zip(["503 Service Unavailable", "409 Conflict"])
-    {
-        [&forged, ""].into_iter().for_each(|text| send(&socket, text));
+    for ((socket, mut answers), (_, object, status)) in uploads.into_iter().zip(batches) {
+        [&text(1, object), ""].into_iter().for_each(|text| send(&socket, text));
         assert_eq!(answers.next().unwrap(), format!("HTTP/1.1 {status}"));
     }
-    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 2], [200, 409]]);
+    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 3], [200, 200, 409]]);
+}
+
+#[test]
+fn a_purged_batch_of_0_2_is_told_from_a_forgery_whatever_the_memory() {
+    let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
+    let many = String::from_iter((0..200_000).map(|n| format!("<x:{}> <x:p> <x:{}> .\n", n / 500, n % 500)));
+    let text = |which: usize| format!("{many}{} <x:p> <x:o> .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
+    let status = |cluster: &Cluster, which| put(cluster, "large", "application/n-triples", &text(which));
+    assert_eq!(status(&cluster, 0), 201);
+    let mut cluster = as_of_0_2(cluster);
+    cluster.kill(0);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "256MiB")]);
+    assert_eq!([1, 0].map(|which| status(&cluster, which)), [409, 200]);
+    erase(&cluster, "<x:gone>");
+    assert_eq!([1, 0].map(|which| status(&cluster, which)), [409, 200]);
 }
 
 #[test]

@@ -36,32 +36,40 @@ fn a_node_that_wakes_does_not_save_a_write_that_a_proxy_may_have_repeated() {
         write!(client, "{start} HTTP/1.1\r\nHost: localhost\r\n{header}{rest}\r\n\r\n").unwrap();
         client
     };
-    let open = [
-        begin("PUT /store?graph=x:g", ""),
-        begin("PUT /store?graph=x:h", "Tessera-Batch: named\r\n"),
-        begin("PUT /batches/plain", ""),
-    ];
-    cluster.signal(0, Signal::STOP);
-    wait_until("the node has stopped", || cluster.family(0)[0].is_stopped);
-    let mut clients = Vec::from_iter(open.into_iter().chain([begin("PUT /store?graph=x:i", "")]));
-    clients.iter_mut().for_each(|it| it.write_all(body.as_bytes()).unwrap());
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    cluster.signal(0, Signal::CONT);
-    for (client, is_named) in clients.iter().zip([false, true, true, false]) {
-        let answer = io::read_to_string(client).unwrap();
-        let is_refused = answer.starts_with("HTTP/1.1 503");
-        // Any request may meet the election that follows a pause.
-        let is_let_in = answer.starts_with("HTTP/1.1 201") || (is_refused && !answer.contains("given it up"));
-        assert!(if is_named { is_let_in } else { is_refused }, "{answer}");
-    }
-    wait_until("a new write is saved", || {
-        let mut client = begin("PUT /store?graph=x:later", "");
-        client.write_all(body.as_bytes()).unwrap();
-        matches!(&io::read_to_string(client).unwrap()[9..12], "200" | "201")
+    let mut round = 0;
+    // Any request may meet the election that follows a pause. Such a round shows too little, and another is played.
+    wait_until("both writes that have an id are saved at once", || {
+        round += 1;
+        let open = [
+            begin(&format!("PUT /store?graph=x:open{round}"), ""),
+            begin(&format!("PUT /store?graph=x:named{round}"), &format!("Tessera-Batch: named{round}\r\n")),
+            begin(&format!("PUT /batches/plain{round}?graph=x:plain{round}"), ""),
+        ];
+        cluster.signal(0, Signal::STOP);
+        wait_until("the node has stopped", || cluster.family(0)[0].is_stopped);
+        let last = begin(&format!("PUT /store?graph=x:new{round}"), "");
+        let mut clients = Vec::from_iter(open.into_iter().chain([last]));
+        clients.iter_mut().for_each(|it| it.write_all(body.as_bytes()).unwrap());
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        cluster.signal(0, Signal::CONT);
+        let mut are_saved = true;
+        for (client, is_named) in clients.iter().zip([false, true, true, false]) {
+            let answer = io::read_to_string(client).unwrap();
+            let [is_saved, is_refused] = ["201", "503"].map(|status| &answer[9..12] == status);
+            let is_let_in = is_saved || (is_refused && !answer.contains("given it up"));
+            assert!(if is_named { is_let_in } else { is_refused }, "{answer}");
+            are_saved &= is_saved || !is_named;
+        }
+        wait_until("a new write is saved", || {
+            let mut client = begin(&format!("PUT /store?graph=x:later{round}"), "");
+            client.write_all(body.as_bytes()).unwrap();
+            matches!(&io::read_to_string(client).unwrap()[9..12], "200" | "201")
+        });
+        let status = |graph| retried(|| cluster.get(0, &format!("/store?graph=x:{graph}{round}"))).status;
+        assert_eq!(["open", "new"].map(status), [404; 2]);
+        assert!(!are_saved || ["named", "plain"].map(status) == [200; 2], "a write that got 201 is missing");
+        are_saved
     });
-    for graph in ["x:g", "x:i"] {
-        assert_eq!(retried(|| cluster.get(0, &format!("/store?graph={graph}"))).status, 404);
-    }
 }
 
 /// The next request, whose body is JSON or empty. It asks the node to close the connection after its answer.
