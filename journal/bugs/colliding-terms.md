@@ -43,7 +43,7 @@ The test is `a_repeat_of_a_batch_of_0_2_is_compared_in_the_rows_that_this_releas
 so there it may differ in any erased rows, or in which blank nodes are linked to each other. Of the erased rows and of the labels only the XXH3 hash was kept. For the rows, nothing can tell the forgery from a retry. For the links, that is to decide whether
 two graphs are isomorphic, in bounded memory and for input that an adversary chooses.
 
-The only way left is to refuse the true retry as well, and that is now done, since a refusal is better than a silent loss. It replaces the comparison of what a purge has left, and its test.
+The only way left is to refuse the true retry as well, and that is now done, since a refusal is better than a silent loss. It replaces the comparison of what a purge has left. The test of that on a small node now has a purge by this release.
 A client that gets 409 may save its file under a new id, and so bring back what was erased. The message warns of that, and `ingest --replace` does so unasked only if nothing has undone the old batch.
 A file that 0.3 or 0.4 has sent again is compared with that repeat. The test is `a_repeat_of_a_batch_of_0_2_is_refused_if_some_of_it_cannot_be_compared`.
 

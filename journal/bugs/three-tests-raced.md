@@ -4,7 +4,7 @@
 
 | test | cause | change |
 |---|---|---|
-| `late::a_node_that_wakes_does_not_save…` | A named write met the election that follows a pause, and got a 503 that is allowed. | It accepts that 503, and so no longer shows that a named write is saved. It now checks that the unnamed ones left nothing. |
+| `late::a_node_that_wakes_does_not_save…` | A named write met the election that follows a pause, and got a 503 that is allowed. | After such a 503 it plays another round, until both named writes get 201 and can be read. It also checks that the unnamed ones left nothing. |
 | `lost_chunks::chunks_without_a_record_raise…` | It salvaged a node that had reported its loss, but had not yet written its history file anew. | It waits for the file. |
 | `rivals::so_it_does_for_a_salvage_of_both_sides` | Probably `admin keep-versions` returns before the history file has the change, which is all that `salvage` reads. | It saves a batch after each change. |
 

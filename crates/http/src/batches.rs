@@ -406,6 +406,7 @@ fn unknown_erasure() -> ListedBatch {
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct WithdrawOptions {
     #[serde(default, rename = "unless-undone")]
     unless_undone: bool,

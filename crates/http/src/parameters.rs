@@ -113,6 +113,7 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
     let takes_any = is_upload
         || ["/runs", "/validation", "/admin/shapes"].contains(&path)
         || path.starts_with("/drafts/")
+        || (path.starts_with("/batches/") && head.method == Method::DELETE)
         || ["/admin/purge", "/admin/mentions"].contains(&path)
         || (path == "/admin/protected" && head.method == Method::PATCH)
         || (path.starts_with("/tags/") && head.method == Method::PUT)
