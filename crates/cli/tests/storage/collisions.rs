@@ -107,7 +107,7 @@ fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge
             let saved = cluster.tessera(&["batches"]);
             for (term, (path, kind, start)) in terms.iter().flat_map(|it| batches.map(|batch| (it, batch))) {
                 let path = format!("/batches/{path}");
-                let answer = retried(|| cluster.send(0, "PUT", &path, kind, &text(start, term)));
+                let answer = retried(|| cluster.send(0, "PUT", &path, kind, text(start, term)));
                 assert!(answer.status == 409 && answer.text.contains("kept too little"), "{answer:?}");
             }
             assert_eq!(cluster.tessera(&["batches"]).lines().count(), saved.lines().count());
