@@ -84,7 +84,7 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
         "sh:targetClass :Donor ; sh:path :consent2 ; sh:hasValue :given2".into(),
         "sh:targetClass :Donor ; sh:path :consent ; sh:not [ sh:in ( :refused2 ) ]".into(),
         "sh:targetClass :Donor ; sh:path :consent ; sh:class :Answer2".into(),
-        "sh:targetClass :Donor ; sh:closed true ; sh:ignoredProperties ( rdf:type :consent2 :age2 )".into(),
+        "sh:targetClass :Donor ; sh:closed true ; sh:ignoredProperties ( rdf:type owl:sameAs :consent2 :age2 )".into(),
         format!("sh:targetClass :Donor ; :never :refused2 . {component}"),
         select("$this :consent2 :refused2"),
         select("$this :consent2+ ?it FILTER(?it IN (:refused2))"),
