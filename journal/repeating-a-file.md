@@ -80,11 +80,9 @@ A job of `DROP` and load is refused after another token has deleted one of the f
 
 **What cannot be mended by a rule**
 - *Without tokens, a file added in a later version* (`input-job-taken-for-curator`). Up to the second replacement, its requests are byte for byte those of the guide's job beside a curator who adds a supplement. One needs the replacement sent and the other needs it passed over.
-  A refusal would stop the guide's job. The same holds for a tokenless job whose updates name their triples.
+  A refusal would stop the guide's job. To refuse the *second* file, if an earlier one of its name is in force, would stop a base with nightly additions, and miss dated names. The same holds for a tokenless job whose updates name their triples.
 - *A job of two files after an edit* (`input-job-of-two-files-stops-after-an-edit`) is refused, and loses nothing. To succeed it needs a merge by triples, of which two attempts are above.
-- *An empty pipe as `--patch`.* `tessera diff` writes nothing if nothing has changed, and so does a writer that has failed. The empty patch changes nothing, and a retry with rows under its id gets 409.
-
-Judging a file and saving it are two requests. An edit that comes between them is undone if the file is due anyway. To close that, the upload would need a condition; that has not been tried.
+- *An empty pipe as `--patch`.* `tessera diff` writes nothing if nothing has changed, and so does a writer that has failed. The empty patch changes nothing, and a retry with rows under its id gets 409. [A `diff` that fails](bugs/input-failed-diff-saved-as-empty-patch.md) is now told apart.
 
 The model test `short_jobs` takes all jobs of up to three of 14 steps, live and in a draft, against nine edits at each point. It found one bug in the new rule before that landed: a file with a used `--id` after the job's own patch.
 
@@ -100,3 +98,14 @@ The rule first took such a patch for a step if it shared the file's version, and
 
 Each choice is silently wrong for some job, so the file is refused. To pass it over and refuse a *second* patch instead was dropped on paper: nothing records that a file was passed over, so that would stop every series of corrections.
 The refusal names the way out. Under another token's name the file takes the patches for edits, from that night on, and `--again` gives the last column.
+
+## The upload carries its condition
+Judging a file and saving it are several requests, so [an edit between them was undone](bugs/input-edit-between-judging-and-saving.md). The command now notes the last sequence before it judges, and the node tests the batches after that when the file lands. A 412 has the file judged anew.
+
+| a later batch fails the test if | outcome |
+|---|---|
+| there is any, as for `If-Match` | Dropped on paper. A large file would never land beside curators of other graphs. |
+| the file would undo it, as a draft's publication asks | Dropped on paper. Going back to a release is meant to end edits, and would never land beside that graph's curators. A confined token's mark is too early, so the hidden reset that made the file due would fail it for ever. |
+| it would have stopped the file: it is an edit, unclear, or an erasure | **Chosen.** The rule is that of the judgement, so a mark that is too early does no harm. If nothing has come, only records are read. |
+
+A record has only the starts of the IRIs of a file with many graphs. Then any batch that may delete there fails the test.

@@ -44,6 +44,8 @@ paths:
         - { name: erasure, in: query, schema: { type: boolean }, description: "It is the patch of `tessera erase`, which needs the role `admin`. It may only delete, and reaches protected graphs too." }
         - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
         - { name: since, in: query, schema: { type: integer }, description: "With `replace`, a sequence. It is a 412 if a later batch adds to the graph, or if the body is empty and a later replacement has imports." }
+        - { name: repeats, in: query, schema: { type: string }, description: "The last batch of the same file, which the client has found due again. It is a 412 if a batch after `judged` is an erasure, or may be an edit that this one would undo." }
+        - { name: judged, in: query, schema: { type: integer }, description: "With `repeats`, what `GET /sequence` answered before the client asked about that batch." }
         - { name: part, in: query, schema: { enum: [own, import, dropped] }, description: "With `replace`, what the batch is to a release. For `import` and `dropped` it is a 409 if the graph holds triples that no import put there, and for `dropped` also if any graph or draft imports it." }
         - { name: release, in: query, schema: { type: string }, description: "With such a `part`, the id of the release's own batch. Withdrawing that withdraws its imports too." }
         - { name: hold, in: query, schema: { type: integer }, description: "A random number. The import is not saved yet, but held for up to 12 hours, for a request that gives that number as `with`." }
@@ -114,7 +116,7 @@ paths:
     get:
       x-confined: [graphs, datasets]
       summary: The later batches that remove something that a batch adds, or add something that it removes
-      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry, which says only whether there has been an erasure.
+      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry, which says only whether there has been an erasure. Anybody gets such an entry for the id of a file that an erasure may have cut in a draft.
       parameters: [{ name: limit, in: query, schema: { type: integer } }]
       responses:
         "200":
@@ -190,6 +192,15 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Graphs" } } }
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
+        default: { $ref: "#/components/responses/Problem" }
+  /sequence:
+    get:
+      x-confined: [graphs, datasets]
+      summary: A number that stands for all batches on record, for the condition `judged`
+      responses:
+        "200":
+          description: The sequence of the last batch. A token that is confined to datasets gets a number that counts no hidden ones.
+          content: { application/json: { schema: { type: integer } } }
         default: { $ref: "#/components/responses/Problem" }
   /uploads:
     get:

@@ -5,6 +5,6 @@
 **Cause.** `ingest` did not look for the file in other drafts. And it counted only erasures that come later in the order of batches, while a draft's batches get their places when it is published.
 
 **Fix.** It lists the open drafts, which is one more request, and also counts an erasure that was saved later than a file that has lost triples.
-Once a draft is discarded, nothing is known of its files, and a token that is confined to datasets cannot list drafts. Only `--block` keeps a person out of those.
+That missed discarded drafts and confined tokens, so [a note](erase-undone-by-file-of-a-discarded-draft.md) has taken the place of the list.
 
 **Test.** `a_file_that_an_erasure_has_cut_in_a_draft_is_not_sent_again`.

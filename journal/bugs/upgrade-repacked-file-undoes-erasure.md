@@ -6,7 +6,7 @@
 
 **Cause.** Release 0.4 hashed the time in gzip's header into the id, so the file was not recognised.
 
-**Fix.** If the last batch of that graph or name may be from 0.4, and has been edited, the cluster compares the file with it. An older release of that graph is still not recognised.
+**Fix.** If the last batch of that graph or name may be from 0.4, and has been edited, the cluster compares the file with it. For older ones, see [the next fix](upgrade-earlier-repacked-file-undoes-erasure.md).
 
 **Test.** `a_file_whose_id_has_the_time_of_its_gzip_header_is_known_when_it_is_packed_anew`.
 

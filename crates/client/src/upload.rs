@@ -43,6 +43,8 @@ pub struct Target<'a> {
     pub imports: &'a [String],
     /// The id under which the same file was first sent. It then gets no new blank nodes.
     pub again: Option<&'a str>,
+    /// The file's last batch, and the [`Client::last_sequence`] from before it was found due again. It is a 412 if a later batch speaks against that.
+    pub repeats: Option<(&'a str, u64)>,
     /// What the cluster is to judge a replacement by.
     pub delivery: Option<&'a tessera_api::Delivery>,
     /// It is an import that is to wait for its release, under this random number.
@@ -62,6 +64,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             is_erasure: false,
             imports: &[],
             again: None,
+            repeats: None,
             delivery: None,
             hold: None,
             with: None,
@@ -179,10 +182,22 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target { id, graph, replace, is_erasure, imports, again, delivery, hold, with, is_large } =
-            target;
-        let [hold, with, held] =
-            [hold, with.map(|it| it.0), with.map(|it| it.1 as u64)].map(|it| it.map(|it| it.to_string()));
+        let Target {
+            id,
+            graph,
+            replace,
+            is_erasure,
+            imports,
+            again,
+            repeats,
+            delivery,
+            hold,
+            with,
+            is_large,
+        } = target;
+        let [hold, with, held, judged] =
+            [hold, with.map(|it| it.0), with.map(|it| it.1 as u64), repeats.map(|it| it.1)]
+                .map(|it| it.map(|it| it.to_string()));
         let part = delivery.map(|it| serde_json::to_value(it.part)).transpose()?;
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
@@ -191,6 +206,8 @@ impl Client {
             ("erasure", is_erasure.then_some("true")),
             ("imports", imports.as_deref()),
             ("again", again),
+            ("repeats", repeats.map(|it| it.0)),
+            ("judged", judged.as_deref()),
             ("part", part.as_ref().and_then(|it| it.as_str())),
             ("release", delivery.and_then(|it| it.release.as_deref())),
             ("hold", hold.as_deref()),
@@ -199,6 +216,11 @@ impl Client {
             ("tenth", delivery.filter(|it| it.tenth).map(|_| "true")),
         ];
         self.put(self.node_for_upload(is_large), &["batches", id], &parameters, coding, content)
+    }
+
+    /// A number that stands for all the batches that are on record now.
+    pub fn last_sequence(&self) -> Result<u64, Error> {
+        self.call(crate::Method::GET, &["sequence"], |request| request)
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.

@@ -24,7 +24,6 @@ use tessera_read::Reads;
 
 use crate::batch_ids::StoredId;
 use crate::body::{check_length, in_turn, while_wanted};
-use crate::confinement::unknown_batch;
 use crate::guards::under_same_guards;
 use crate::if_match::if_match;
 use crate::output::body;
@@ -41,8 +40,9 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}", put(save).get(look_up).delete(withdraw.layer(from_fn(under_same_guards))))
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
-        .route("/batches/{id}/undone-by", get(undone_by))
+        .route("/batches/{id}/undone-by", get(crate::repeats::undone_by))
         .route("/batches/{id}/resets", post(crate::repeats::resets))
+        .route("/sequence", get(crate::sequences::last))
         .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))
@@ -82,6 +82,9 @@ struct SaveOptions {
     with: Option<u64>,
     #[serde(default)]
     held: usize,
+    /// The file's last batch, and what `/sequence` was before the client found that the file is due again.
+    repeats: Option<String>,
+    judged: Option<u64>,
 }
 
 async fn save(
@@ -102,6 +105,8 @@ async fn save(
         hold,
         with,
         held,
+        repeats,
+        judged,
     }): Query<SaveOptions>,
     (version, headers, draft): (Version, HeaderMap, InDraft),
     body: Body,
@@ -150,9 +155,10 @@ async fn save(
         }
         (version, None, _) => version.map(Condition::Unchanged),
         (None, Some(sequence), Some(graph)) if draft.0.is_none() => {
-            let (node, caller) = (&uploads.node, caller.clone());
+            let (node, caller, reads) = (&uploads.node, caller.clone(), reads.clone());
             let sequence = Sequences::of(&caller, node, node.catalog().await?, 0).await?.real(sequence);
-            let test = move |sequence, empties| {
+            let test = move |sequence, new: &tessera_catalog::Upload| {
+                let empties = new.chunks.iter().all(|chunk| chunk.triples == 0);
                 let (reads, graph, caller) = (reads.clone(), graph.clone(), caller.clone());
                 async move {
                     let knows = |source: &_| caller.knows(source);
@@ -168,6 +174,11 @@ async fn save(
                 "`since` is for replacing a named graph, without If-Match or a draft",
             ));
         }
+    };
+    let condition = match (repeats, judged) {
+        (None, None) => condition,
+        (Some(id), Some(judged)) => Some(target(graph.clone()).still_due(&id, judged, condition).await?),
+        _ => return Err(Problem::bad_request("`repeats` and `judged` go together")),
     };
     let (sender, sent_as) = (caller.sender(), Some(again.as_ref().unwrap_or(&id).clone()));
     let again = match again {
@@ -354,55 +365,6 @@ async fn content(
         caller.require_unconfined("the content of a batch for other graphs")?;
     }
     Ok(([(CONTENT_TYPE, "application/rdf-patch")], body(reads.batches.content(&catalog, &id).await?, http)?))
-}
-
-#[derive(Deserialize)]
-struct UndoneOptions {
-    limit: Option<usize>,
-}
-
-async fn undone_by(
-    State(node): State<Arc<Node>>,
-    draft: InDraft,
-    Extension(reads): Extension<Arc<Reads>>,
-    StoredId(id): StoredId,
-    Query(UndoneOptions { limit }): Query<UndoneOptions>,
-    Extension(caller): Extension<Arc<Caller>>,
-    http: axum::http::Version,
-) -> Result<impl IntoResponse, Problem> {
-    let catalog = node.catalog().await?.with_draft(draft.name());
-    let batch = caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?.clone();
-    let is_purged = batch.has_lost_triples() && caller.datasets.is_some();
-    if is_purged || (caller.writes_unseen() && !caller.reads_all_of(&node, &batch).await?) {
-        // To list the later batches would count the hidden ones, or tell what they did to a hidden graph.
-        let sent = batch.source.traces.drafted_after.map_or(batch.sequence, |it| it.get());
-        let (mut pages, mut any) = (node.pages(catalog, sent), unknown_batch());
-        while batch.purged.is_some()
-            && let Some(page) = pages.next().await?
-        {
-            if page.iter().any(|(id, it)| it.source.is_erasure(id)) {
-                any = unknown_erasure();
-            }
-        }
-        return Ok(Json(Vec::from_iter((limit != Some(0)).then_some(any))).into_response());
-    }
-    let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
-    let viewer = caller.clone();
-    let view = move |listed: ListedBatch| {
-        let is_erasure = listed.source.is_erasure(&listed.batch.batch);
-        let shown = caller.view_of(listed, &sequences);
-        if is_erasure && shown.batch.batch.is_empty() { unknown_erasure() } else { shown }
-    };
-    let is_known = move |other: &tessera_catalog::Batch| viewer.knows(&other.source);
-    let list = reads.batches.undoing(catalog, &id, limit, is_known, view).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
-}
-
-/// Even a confined token is told of an erasure, or it would bring back what was erased.
-fn unknown_erasure() -> ListedBatch {
-    let mut shown = unknown_batch();
-    (shown.batch.batch, shown.source.kind) = (tessera_api::ERASURE_PREFIX.into(), BatchKind::Patch);
-    shown
 }
 
 #[derive(Deserialize)]

@@ -70,7 +70,7 @@ impl Target {
     /// What must be so for a `part` of a `release` to be saved, `with` some of its imports that are held.
     pub fn condition(self, part: Part, release: String, with: Vec<String>) -> Condition {
         let all = Arc::new((self, release, with));
-        let test = move |tested, _| {
+        let test = move |tested, _: &_| {
             let all = all.clone();
             async move {
                 let (target, release, with) = &*all;

@@ -1,18 +1,85 @@
-//! Files that are sent again although they have not changed: what has become of their batches, and whether a draft may repeat them.
+//! Files that are sent again although they have not changed: what has become of their batches, and whether they are still due when they take effect.
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use tessera_api::{Part, Resets, Source, first_derived_id};
-use tessera_catalog::{Batch, Catalog};
-use tessera_node::Node;
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use serde::Deserialize;
+use tessera_api::{BatchKind, ListedBatch, Part, Resets, first_derived_id};
+use tessera_catalog::{Batch, Catalog, Upload};
+use tessera_ingest::Condition;
+use tessera_node::{Error, Node};
 use tessera_rdf::means_unnamed_graph;
-use tessera_read::{Asker, Reads};
+use tessera_read::{Asker, Findings, Reads};
+use tokio::sync::Mutex;
 
 use crate::batch_ids::StoredId;
+use crate::confinement::unknown_batch;
+use crate::output::body;
 use crate::publication::Publication;
+use crate::releases::Target;
+use crate::sequences::Sequences;
 use crate::{Caller, InDraft, Problem};
+
+#[derive(Deserialize)]
+pub(crate) struct UndoneOptions {
+    limit: Option<usize>,
+}
+
+pub(crate) async fn undone_by(
+    State(node): State<Arc<Node>>,
+    draft: InDraft,
+    Extension(reads): Extension<Arc<Reads>>,
+    StoredId(id): StoredId,
+    Query(UndoneOptions { limit }): Query<UndoneOptions>,
+    Extension(caller): Extension<Arc<Caller>>,
+    http: axum::http::Version,
+) -> Result<impl IntoResponse, Problem> {
+    let catalog = node.catalog().await?.with_draft(draft.name());
+    let found = caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id).cloned();
+    if found.is_err()
+        && let Some(note) = tessera_api::erasure_note_id(tessera_ingest::without_ending(&id))
+        && node.with_batch(catalog.clone(), &note).await?.batches.contains_key(&note)
+    {
+        return Ok(Json([unknown_erasure()]).into_response());
+    }
+    let batch = found?;
+    let is_purged = batch.has_lost_triples() && caller.datasets.is_some();
+    if is_purged || (caller.writes_unseen() && !caller.reads_all_of(&node, &batch).await?) {
+        // To list the later batches would count the hidden ones, or tell what they did to a hidden graph.
+        let sent = batch.source.traces.drafted_after.map_or(batch.sequence, |it| it.get());
+        let (mut pages, mut any) = (node.pages(catalog, sent), unknown_batch());
+        while batch.purged.is_some()
+            && let Some(page) = pages.next().await?
+        {
+            if page.iter().any(|(id, it)| it.source.is_erasure(id)) {
+                any = unknown_erasure();
+            }
+        }
+        return Ok(Json(Vec::from_iter((limit != Some(0)).then_some(any))).into_response());
+    }
+    let sequences = Sequences::of(&caller, &node, catalog.clone(), 0).await?;
+    let viewer = caller.clone();
+    let view = move |listed: ListedBatch| {
+        let is_erasure = listed.source.is_erasure(&listed.batch.batch);
+        let shown = caller.view_of(listed, &sequences);
+        if is_erasure && shown.batch.batch.is_empty() { unknown_erasure() } else { shown }
+    };
+    let is_known = move |other: &Batch| viewer.knows(&other.source);
+    let list = reads.batches.undoing(catalog, &id, limit, is_known, view).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
+}
+
+/// Even a confined token is told of an erasure, or it would bring back what was erased.
+fn unknown_erasure() -> ListedBatch {
+    let mut shown = unknown_batch();
+    (shown.batch.batch, shown.source.kind) = (tessera_api::ERASURE_PREFIX.into(), BatchKind::Patch);
+    shown
+}
 
 pub(crate) async fn resets(
     State(node): State<Arc<Node>>,
@@ -24,20 +91,60 @@ pub(crate) async fn resets(
 ) -> Result<Json<Option<Resets>>, Problem> {
     let catalog = node.catalog_with_batch(&id).await?.with_draft(draft.name());
     caller.batch(&catalog, None, &id)?;
-    let reads_graph = |iri: &str| caller.readable.has(Some(iri).filter(|iri| !means_unnamed_graph(iri)));
-    let (knows, has_sent) = (|it: &Source| caller.knows(it), |it: &Source| caller.has_sent(it));
-    let asker = Asker {
-        is_drafting: draft.name().is_some(),
-        is_named: caller.holder().is_some(),
-        has_sent: &has_sent,
-        knows: &knows,
-        reads: &reads_graph,
-    };
-    let mut resets = reads.batches.resets(catalog, &id, graphs, asker).await?;
+    let mut resets = reads.batches.resets(catalog, &id, graphs, asker(&caller, &draft)).await?;
     for reset in resets.iter_mut().flat_map(Resets::values_mut).flatten() {
         reset.batch = caller.shown_id(&reset.batch).to_owned();
     }
     Ok(Json(resets))
+}
+
+fn asker(caller: &Arc<Caller>, draft: &InDraft) -> Asker {
+    let [one, two, three] = [(); 3].map(|()| caller.clone());
+    Asker {
+        is_drafting: draft.name().is_some(),
+        is_named: caller.holder().is_some(),
+        has_sent: Box::new(move |source| one.has_sent(source)),
+        knows: Box::new(move |source| two.knows(source)),
+        reads: Box::new(move |iri| three.readable.has(Some(iri).filter(|iri| !means_unnamed_graph(iri)))),
+    }
+}
+
+impl Target {
+    /// What must be so for a file to repeat its batch `id`, `besides` another condition: nothing speaks against that which has come since it was `judged`.
+    pub(crate) async fn still_due(
+        self,
+        id: &str,
+        judged: u64,
+        besides: Option<Condition>,
+    ) -> Result<Condition, Problem> {
+        let (first, besides) = match besides {
+            None => (0, None),
+            Some(Condition::Since(sequence, test)) => (sequence, Some(test)),
+            Some(_) => return Err(Problem::bad_request("`repeats` does not go with If-Match")),
+        };
+        let node = &self.uploads.node;
+        let (id, judged) = (self.caller.stored_id(node, id).await?, self.caller.last_of(node, judged).await?);
+        self.caller.batch(&*node.catalog_with_batch(&id).await?, self.draft.name(), &id)?;
+        let all = Arc::new((self, id, Mutex::new(Findings::default())));
+        let test = move |tested: u64, new: &Upload| {
+            let (all, source) = (all.clone(), new.source.clone());
+            let besides = besides.as_ref().map(|test| test(tested, new));
+            async move {
+                let (Self { uploads, reads, caller, draft, .. }, id, found) = &*all;
+                let passed = OptionFuture::from(besides).await.transpose()?;
+                let (catalog, asker) = (uploads.node.catalog().await?, asker(caller, draft));
+                let (last, file) = (catalog.last_sequence, (id.as_str(), &source));
+                let since = if tested == first { judged } else { tested.max(judged) };
+                let (view, found) = (catalog.with_draft(draft.name()), &mut *found.lock().await);
+                if reads.batches.is_opposed(view, file, since.saturating_add(1)..=last, asker, found).await? {
+                    return Err(Error::Unmet("its graphs have changed since the file was judged".into()));
+                }
+                Ok(passed.map_or(last, |it| it.min(last)))
+            }
+            .boxed()
+        };
+        Ok(Condition::Since(first, Box::new(test)))
+    }
 }
 
 impl Publication<'_> {

@@ -47,7 +47,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind};
-use tessera_catalog::{Position, ToDraft};
+use tessera_catalog::{Position, ToDraft, Upload};
 use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
@@ -135,8 +135,8 @@ pub enum Condition {
     Since(u64, LaterTest),
 }
 
-/// Given a sequence, and whether the new batch has no triples, it tests the later batches, and gives the last sequence on record.
-pub type LaterTest = Box<dyn Fn(u64, bool) -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>;
+/// Given a sequence and the new batch, it tests the later batches, and gives the last sequence on record.
+pub type LaterTest = Box<dyn Fn(u64, &Upload) -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>;
 
 impl NewBatch {
     /// Checks the id and the graph.

@@ -18,6 +18,7 @@ use tessera_client::{Client, Method, Target};
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
+use super::erase_notes::note_files_of_drafts;
 use super::erase_search::{Found, Unclear, fits_a_request, mentions, portions, search};
 use super::explain::parse_prefix;
 use crate::connection::Connection;
@@ -139,11 +140,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         save_erasure(client, &patch_of(found))?;
     }
     let progress = Progress::start();
+    if !found.quads.is_empty() {
+        note_files_of_drafts(&client)?;
+    }
     let mut deleted = super::run::publish(&client, false, &progress, |_| {})?;
     // `ingest` knows an erasure by its patch, so there is one even if only old batches have the terms.
     // It gets no version of its own before the purge, since that would cut off the followers.
     if found.quads.is_empty() {
         save_erasure(&client, "")?;
+        note_files_of_drafts(&client)?;
         if args.no_purge {
             // Until now, an earlier deletion could be withdrawn.
             deleted = super::run::publish(&client, false, &progress, |_| {})?;

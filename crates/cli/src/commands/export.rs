@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
+use rustix::fs::FileType;
 use tessera_client::{Client, Error, Form, Stream};
 
 use crate::connection::ReadConnection;
@@ -54,7 +55,16 @@ pub fn diff(DiffArgs { since, follow, args }: DiffArgs) -> anyhow::Result<()> {
     if follow {
         return super::follow::follow(&args.connection.client()?, since, args.form());
     }
-    download(args, Content::Patch, |client, version, form| client.changes(since, version, form))
+    let is_piped = args.output.as_os_str() == "-"
+        && rustix::fs::fstat(io::stdout())
+            .is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Fifo);
+    let outcome =
+        download(args, Content::Patch, |client, version, form| client.changes(since, version, form));
+    // No rows at all would say that nothing has changed.
+    if outcome.is_err() && is_piped {
+        _ = io::stdout().write_all(b"D").and_then(|()| io::stdout().flush());
+    }
+    outcome
 }
 
 fn download(

@@ -1,7 +1,13 @@
-//! Patches and supplements beside a file that is sent again.
+//! Patches, supplements and edits beside a file that is sent again.
 
-use crate::Site;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tessera_testkit::cluster::wait_until;
+
 use crate::repeats::REPLACE;
+use crate::{Site, arguments};
 
 const ADD: &str = "ingest --graph x:lab";
 
@@ -10,6 +16,26 @@ impl Site {
         let path = self.directory().join(format!("{name}.rdfp"));
         std::fs::write(&path, format!("D <x:{name}> <x:is> <x:here> .\n")).unwrap();
         path.display().to_string()
+    }
+
+    /// Does something `meanwhile`, once a command has found its file due again. Gives what that then says, as an error if it fails.
+    fn after_judging(
+        &self,
+        words: &str,
+        file: &str,
+        meanwhile: impl FnOnce() -> String,
+    ) -> Result<String, String> {
+        let mut command = self.command(&arguments(words, file));
+        command.env("TESSERA_FAILPOINTS", "ingest-after-judging=stop@1");
+        let mut ingest = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(ingest.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(lines.any(|it| it.contains("failpoint ingest")), "{words} did not find its file due");
+        let status = format!("/proc/{}/status", ingest.id());
+        wait_until("it has stopped", || std::fs::read_to_string(&status).unwrap().contains("T (stopped)"));
+        meanwhile();
+        kill_process(Pid::from_child(&ingest), Signal::CONT).unwrap();
+        let said = String::from_iter(lines);
+        if ingest.wait().unwrap().success() { Ok(said) } else { Err(said) }
     }
 
     fn people(&self, file: &str, names: &str) -> String {
@@ -83,4 +109,66 @@ fn a_standing_patch_is_not_passed_over_once_a_delivery_has_undone_it() {
     site.update("", "INSERT DATA { GRAPH :lab { :ann :is :here } }");
     site.ok(&patching, &patch);
     assert_eq!(site.in_the_lab(), "ann ben");
+}
+
+#[test]
+fn an_edit_between_the_judging_and_the_saving_of_a_file_stays() {
+    for (option, is_confined) in [("", false), ("--draft night", false), ("", true)] {
+        let (site, curator) = Site::with_a_job();
+        site.ok("dataset create lab --graphs x:lab", "");
+        let token = site.ok("token --role write --name confined --dataset lab", "");
+        let option = if is_confined { format!("--token {token}") } else { option.to_owned() };
+        let (replace, file) = (format!("{REPLACE} {option}"), site.people("one.ttl", "ann ben"));
+        let finish = || {
+            site.ok(&format!("{ADD} {option}"), &site.people("two.ttl", "cy"));
+            option.contains("night").then(|| site.ok("draft publish night", ""));
+        };
+        site.ok(&replace, &file);
+        finish();
+        let elsewhere =
+            || site.update(&curator, "DELETE DATA { :nobody :is :here }; INSERT DATA { :a :is 1 }");
+        let said = site.after_judging(&replace, &file, elsewhere).unwrap();
+        assert!(!said.contains("due again"), "it was judged twice: {said}");
+        finish();
+        let edit = || site.update(&curator, "DELETE DATA { :cy :is :here }");
+        assert!(site.after_judging(&replace, &file, edit).unwrap_err().contains("without undoing"));
+        assert_eq!(site.in_the_lab(), "ann ben");
+    }
+}
+
+#[test]
+fn going_back_ends_an_edit_that_comes_meanwhile_but_no_erasure() {
+    let (site, curator) = Site::with_a_job();
+    let files = [site.people("1.ttl", "ann"), site.people("2.ttl", "ben")];
+    files.iter().for_each(|file| drop(site.ok(REPLACE, file)));
+    let edit = || site.update(&curator, "INSERT DATA { GRAPH :lab { :cy :is :here } }");
+    site.after_judging(REPLACE, &files[0], edit).unwrap();
+    assert_eq!(site.in_the_lab(), "ann");
+    let erase = || site.ok("erase --yes --grace 0s <x:ben>", "");
+    assert!(site.after_judging(REPLACE, &files[1], erase).unwrap_err().contains("before an erasure"));
+}
+
+#[test]
+fn an_added_file_does_not_end_a_quarantine_that_comes_meanwhile() {
+    let (site, curator) = Site::with_a_job();
+    for (name, rest) in [("whole.trig", ""), ("part.trig", ":meta { :dump :is 1 }")] {
+        let file = site.file(name, &format!(":lab {{ :ann :is :here }} {rest}"));
+        site.ok("ingest", &file);
+        site.update("", "DROP GRAPH :lab; INSERT DATA { GRAPH :lab { :ben :is :here } }");
+        let quarantine = || site.update(&curator, "DROP GRAPH :lab");
+        assert!(site.after_judging("ingest", &file, quarantine).unwrap_err().contains("--again"));
+        assert_eq!(site.in_the_lab(), "");
+    }
+}
+
+#[test]
+fn a_diff_that_fails_at_once_is_not_saved_as_an_empty_patch() {
+    let site = Site::start(1);
+    site.update("", "INSERT DATA { :a :is 1 }");
+    for (since, is_saved) in [("99", false), (&site.latest().to_string(), true)] {
+        let mut diff = site.command(&["diff", "--since", since]).stdout(Stdio::piped()).spawn().unwrap();
+        let mut ingest = site.command(&["ingest", "-", "--patch", "--id", "copy"]);
+        let ended = ingest.stdin(diff.stdout.take().unwrap()).output().unwrap();
+        assert_eq!([diff.wait().unwrap(), ended.status].map(|it| it.success()), [is_saved; 2], "{ended:?}");
+    }
 }

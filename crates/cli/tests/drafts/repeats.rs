@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 
+use tessera_api::ID_DIGITS;
 use tessera_testkit::cluster::Cluster;
 
 use crate::{Site, TESSERA};
@@ -402,6 +403,48 @@ fn a_file_that_an_erasure_has_cut_in_a_draft_is_not_sent_again() {
     site.ok("draft publish monday", "");
     assert!(site.fails(REPLACE, &file).contains("before an erasure"));
     assert_eq!(site.in_the_lab(), "ben");
+}
+
+#[test]
+fn an_erasure_in_a_draft_outlasts_it_and_stops_a_confined_token_too() {
+    let (site, _) = Site::with_a_job();
+    site.ok("dataset create lab --graphs x:lab", "");
+    let confined = format!("--token {}", site.ok("token --role write --name confined --dataset lab", ""));
+    let innocent = site.file("ward.ttl", ":cy :is :here .");
+    for (name, option) in [("ann", "--no-purge"), ("ben", "--grace 0s")] {
+        let file = site.file("lab.ttl", &format!(":{name} :is :here . :tube :is :here ."));
+        site.ok(&format!("{REPLACE} --draft monday"), &file);
+        site.ok("ingest --graph x:ward --draft monday", &innocent);
+        site.ok(&format!("erase --yes <x:{name}> {option}"), "");
+        assert!(site.fails(&format!("{REPLACE} {confined}"), &file).contains("before an erasure"));
+        site.ok("draft discard monday", "");
+        for option in ["", "--draft tuesday", &confined] {
+            assert!(site.fails(&format!("{REPLACE} {option}"), &file).contains("before an erasure"));
+        }
+    }
+    site.ok("ingest --graph x:ward", &innocent);
+    site.ok(&format!("{REPLACE} --again"), site.directory().join("lab.ttl").to_str().unwrap());
+    assert_eq!(site.in_the_lab(), "ben tube");
+}
+
+#[test]
+fn an_earlier_file_of_release_0_4_is_known_after_an_erasure_although_it_is_packed_anew() {
+    let site = Site::start(1);
+    let rows = |name| format!("<x:{name}> <x:is> <x:here> .\n[] <x:is> <x:blank> .\n");
+    // Their hashes had the time of that day in them.
+    for (hash, name) in ["ann", "ben", "cy"].into_iter().enumerate() {
+        let path = format!("/batches/lab.ttl.gz-{hash:0ID_DIGITS$x}?graph=x:lab");
+        assert!(site.ask("PUT", &path, "text/turtle", &rows(name)).status < 300);
+    }
+    site.ok("erase --yes --grace 0s <x:ann>", "");
+    for name in ["ann", "di"] {
+        let path = site.directory().join("lab.ttl.gz");
+        let mut file =
+            flate2::write::GzEncoder::new(File::create(&path).unwrap(), flate2::Compression::fast());
+        file.write_all(rows(name).as_bytes()).and_then(|()| file.finish()).unwrap();
+        site.ok("ingest --graph x:lab", path.to_str().unwrap());
+    }
+    assert_eq!(site.in_the_lab(), "ben cy di");
 }
 
 #[test]

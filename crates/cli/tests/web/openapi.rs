@@ -41,6 +41,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("put /batches/bad", TURTLE, "<x:a> oops", 400),
     ("get /batches/genes", "", "", 200),
     ("get /uploads", "", "", 200),
+    ("get /sequence", "", "", 200),
     ("get /batches/bad", "", "", 404),
     ("post /runs?rebuild=true", "", "", 202),
     ("get /runs/1", "", "", 200),

@@ -52,9 +52,8 @@ impl Uploads {
         mut sequence: u64,
         test: &LaterTest,
     ) -> Result<(bool, Batch), Error> {
-        let is_empty = batch.upload.chunks.iter().all(|chunk| chunk.triples == 0);
         for _ in 0..LATER_TESTS_MAX {
-            let passed = test(sequence, is_empty).await;
+            let passed = test(sequence, &batch.upload).await;
             if self.is_saved(&batch.id).await? {
                 return self.repeat(None, &batch.id, batch.upload.content_hash).await;
             }

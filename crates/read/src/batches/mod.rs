@@ -22,5 +22,5 @@ pub use self::holdings::Prospect;
 pub use self::listing::Ranking;
 pub use self::origins::Batches;
 pub(crate) use self::origins::replay;
-pub use self::resets::Asker;
+pub use self::resets::{Asker, Findings};
 pub(crate) use self::senders::Senders;

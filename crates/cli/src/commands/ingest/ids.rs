@@ -4,23 +4,36 @@
 //! saved is passed over. If it is to be [applied anew](super::repeat), it gets `-2`, `-3` and so on after that id, and keeps its blank nodes.
 
 use anyhow::Context;
-use tessera_api::{Batch, BatchKind, ListedBatch, Part, first_derived_id};
+use tessera_api::{Batch, BatchKind, ERASURE_PREFIX, ListedBatch, Part, first_derived_id};
 use tessera_client::Target;
-use tessera_rdf::{Compression, means_unnamed_graph};
+use tessera_rdf::{BadLines, Compression, Source, means_unnamed_graph};
 
 use super::digest::Digests;
+use super::repeat::has_lost_triples;
 use super::{Ingest, Upload};
 use crate::exit::bad_input;
 
 pub enum Choice {
-    Send(String),
+    /// Under this id. A file that has been found due again says on what grounds.
+    Send(String, Option<Grounds>),
     /// The file has been saved as this batch, and is not to be applied anew.
     InForce(Batch),
 }
 
+/// A file's last batch, and the cluster's last sequence before the file was judged.
+pub struct Grounds(pub String, pub u64);
+
 impl Choice {
+    /// What the cluster is to check when the batch takes effect.
+    pub fn repeats(&self) -> Option<(&str, u64)> {
+        match self {
+            Self::Send(_, Some(Grounds(last, sequence))) => Some((last, *sequence)),
+            _ => None,
+        }
+    }
+
     pub fn id(&self) -> &str {
-        let (Self::Send(id) | Self::InForce(Batch { batch: id, .. })) = self;
+        let (Self::Send(id, _) | Self::InForce(Batch { batch: id, .. })) = self;
         id
     }
 }
@@ -28,7 +41,7 @@ impl Choice {
 impl Ingest {
     pub(super) fn choose_id(&self, upload: &Upload) -> anyhow::Result<Choice> {
         if let Some(id) = &upload.id {
-            return self.choose_named(upload, id).map(Choice::Send);
+            return self.choose_named(upload, id);
         }
         let (mut ids, mut saved) = (self.possible_ids(upload)?, Vec::new());
         let unused = loop {
@@ -38,18 +51,22 @@ impl Ingest {
         };
         if saved.is_empty() {
             self.check_not_erased_in_drafts(upload, &unused)?;
+            return Ok(Choice::Send(unused, None));
         }
+        let sequence = self.client.last_sequence()?;
         // Without a repeat that has been withdrawn, the file stands as it did before.
-        let (mut last, mut taken_back) = (saved.pop(), None);
-        while let Some(batch) = last.as_ref().filter(|_| !upload.is_import && !saved.is_empty())
-            && self.client.withdrawal(&batch.batch)?.is_some()
+        let (mut last, mut taken_back) = (saved.pop().expect("there are some"), None);
+        while !upload.is_import
+            && let Some(before) = saved.pop()
+            && self.client.withdrawal(&last.batch)?.is_some()
         {
-            taken_back = taken_back.or(std::mem::replace(&mut last, saved.pop()));
+            taken_back = taken_back.or(Some(std::mem::replace(&mut last, before)));
         }
-        Ok(match last {
-            Some(batch) if !self.is_due_again(upload, &batch, taken_back.as_ref())? => Choice::InForce(batch),
-            _ => Choice::Send(unused),
-        })
+        if !self.is_due_again(upload, (&last, sequence), taken_back.as_ref())? {
+            return Ok(Choice::InForce(last));
+        }
+        tessera_failpoints::failpoint("ingest-after-judging");
+        Ok(Choice::Send(unused, (!self.args.again).then_some(Grounds(last.batch, sequence))))
     }
 
     /// The ids that a file's batches have, or would get, in order.
@@ -113,27 +130,55 @@ impl Ingest {
     }
 
     /// Up to release 0.4 an id depended on the time in a gzip header. So the cluster compares such a file with the last of the
-    /// `earlier` batches that it may be, if anything has changed that batch's triples.
+    /// `earlier` batches that it may be, if anything has changed that batch's triples, and with any that an erasure may have cut.
     fn id_if_repacked<'a>(
         &self,
         upload: &Upload,
         earlier: impl Iterator<Item = &'a ListedBatch>,
     ) -> anyhow::Result<Option<String>> {
-        let is_alike = |it: &&ListedBatch| {
+        if self.format_of(upload)?.1 != Compression::Gzip {
+            return Ok(None);
+        }
+        let mut alike = Vec::from_iter(earlier.filter(|it| {
             it.source.graph.as_deref() == upload.named_graph()
                 && (it.source.kind == BatchKind::Replace) == self.args.replace
                 && it.withdrawn.is_none()
-        };
-        let last = earlier.filter(is_alike).max_by_key(|it| it.batch.sequence);
-        let Some(id) = last.filter(|it| it.source.delivery.is_none()).map(|it| &*it.batch.batch) else {
-            return Ok(None);
-        };
-        let Some(first) = first_derived_id(id) else { return Ok(None) };
-        if self.format_of(upload)?.1 != Compression::Gzip || self.client.undone_by(id, 1)?.is_empty() {
-            return Ok(None);
+        }));
+        alike.sort_by_key(|it| std::cmp::Reverse(it.batch.sequence));
+        alike.dedup_by_key(|it| it.batch.sequence);
+        let (mut last_erasure, mut triples) = (None, None);
+        for (age, it) in alike.iter().enumerate().filter(|it| it.1.source.delivery.is_none()) {
+            let id = &*it.batch.batch;
+            let Some(first) = first_derived_id(id) else { continue };
+            let is_suspect = if age == 0 {
+                !self.client.undone_by(id, 1)?.is_empty()
+            } else {
+                // To count them here is cheaper than to send the file once for each.
+                (it.purged.is_none() || has_lost_triples(it))
+                    && it.batch.sequence < once(&mut last_erasure, || self.last_erasure())?
+                    && it.batch.triples == once(&mut triples, || triples_in(upload))?
+            };
+            let again = Some(first).filter(|first| *first != id && !self.args.replace);
+            if is_suspect && self.filtering_of(upload, Target { again, ..self.target(upload, id) })?.is_some()
+            {
+                return Ok(Some(first.to_owned()));
+            }
         }
-        let again = Some(first).filter(|first| *first != id && !self.args.replace);
-        Ok(self.filtering_of(upload, Target { again, ..self.target(upload, id) })?.map(|_| first.to_owned()))
+        Ok(None)
+    }
+
+    /// Its sequence. A token that is confined to datasets must reckon with any.
+    fn last_erasure(&self) -> anyhow::Result<u64> {
+        if self.client.own_datasets()?.is_some() {
+            return Ok(u64::MAX);
+        }
+        Ok(self
+            .client
+            .batches_beginning(ERASURE_PREFIX)?
+            .iter()
+            .map(|it| it.batch.sequence)
+            .max()
+            .unwrap_or(0))
     }
 
     /// Only the cluster can tell, by comparing the file with a batch. It can do that best for a repeat, which a later release may have saved.
@@ -156,6 +201,19 @@ impl Ingest {
             upload.path.display()
         )))
     }
+}
+
+fn once(known: &mut Option<u64>, find: impl FnOnce() -> anyhow::Result<u64>) -> anyhow::Result<u64> {
+    Ok(*known.insert(known.map_or_else(find, Ok)?))
+}
+
+/// As the acknowledgement of its batch would count them.
+fn triples_in(upload: &Upload) -> anyhow::Result<u64> {
+    let (source, mut triples) = (Source::open(std::slice::from_ref(&upload.path), BadLines::Skip)?, 0);
+    while let Some(chunk) = source.next_chunk()? {
+        triples += chunk.triples.len() as u64;
+    }
+    Ok(triples)
 }
 
 impl Upload {

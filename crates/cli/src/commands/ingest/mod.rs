@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use tessera_api::{Batch, Draft, Problem};
+use tessera_api::{Batch, Problem};
 use tessera_client::{Client, Saved, Target};
 use tessera_rdf::{BadLines, Chunk, Compression, Format, Imports, Scope, Source, UNNAMED_GRAPH};
 
@@ -40,6 +40,8 @@ use crate::units::{count, size};
 
 /// A smaller file is saved in about the time that it takes to find a free node.
 const LARGE_BYTES: u64 = 1 << 20;
+/// How often a file is judged anew, because a fault or another command has come between its steps.
+const TRIES_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -106,13 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let jobs = if args.files.iter().any(|path| is_patch(path)) { 1 } else { args.jobs };
     let uploads = uploads(&args)?;
     let client = args.connection.client()?;
-    let drafts = match args.id.is_none().then(|| client.drafts()).transpose() {
-        // A confined token may not list them.
-        Err(error) if error.status() == Some(403) => Vec::new(),
-        drafts => drafts?.unwrap_or_default(),
-    };
     let ingest = Ingest {
-        drafts,
         client,
         progress: Progress::start(),
         total_bytes: uploads.iter().map(|upload| file_bytes(&upload.path)).sum(),
@@ -185,8 +181,6 @@ struct Ingest {
     args: Args,
     uploads: Vec<Upload>,
     client: Client,
-    /// Those that were open at the start.
-    drafts: Vec<Draft>,
     progress: Progress,
     total_bytes: Option<u64>,
     done_bytes: AtomicU64,
@@ -198,11 +192,13 @@ struct Ingest {
 
 impl Ingest {
     fn save(&self, upload: &Upload) -> anyhow::Result<()> {
-        let saved = match self.choose_id(upload)? {
-            Choice::Send(id) => self.send(upload, &id)?,
-            Choice::InForce(batch) => self.pass_over(upload, &batch.batch)?,
-        };
-        self.report(upload, &saved)
+        until_undisturbed(|| {
+            let saved = match self.choose_id(upload)? {
+                choice @ Choice::Send(..) => self.send(upload, choice.id(), choice.repeats())?,
+                Choice::InForce(batch) => self.pass_over(upload, &batch.batch)?,
+            };
+            self.report(upload, &saved).map(|()| true)
+        })
     }
 
     fn pass_over(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
@@ -211,7 +207,7 @@ impl Ingest {
         self.confirm(upload, id)
     }
 
-    fn send(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
+    fn send(&self, upload: &Upload, id: &str, repeats: Option<(&str, u64)>) -> anyhow::Result<Saved> {
         // What was not undone of it is still there, and must not be doubled. A replacement leaves nothing of that.
         let first = upload.id.as_ref().or(upload.derived_id.get());
         let again = first.map(String::as_str).filter(|first| *first != id && !self.args.replace);
@@ -222,7 +218,7 @@ impl Ingest {
             None => None,
         };
         let is_filtered = first_way.unwrap_or(self.args.skip_bad_lines && has_lines);
-        self.send_to(Target { again, ..self.target(upload, id) }, upload, is_filtered)
+        self.send_to(Target { again, repeats, ..self.target(upload, id) }, upload, is_filtered)
     }
 
     /// Whether the saved batch `target` has the file without its bad lines, or as it is; unless it has neither.
@@ -365,6 +361,22 @@ impl Ingest {
 }
 
 type SendResult = Result<Saved, tessera_client::Error>;
+
+/// Makes an `attempt` until it says that it is done, and no condition of its batches has failed.
+fn until_undisturbed(mut attempt: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {
+    for _ in 0..TRIES_MAX {
+        match attempt() {
+            Ok(true) => return Ok(()),
+            Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) != Some(412) => {
+                return Err(error);
+            }
+            _ => {}
+        }
+    }
+    anyhow::bail!(
+        "other commands keep changing the graphs of a file or its imports. Run this one again, after `tessera run`"
+    )
+}
 
 /// Under a used id a file takes no effect, and the cluster only compares it. This reads the outcome.
 fn is_same_content(outcome: anyhow::Result<Saved>) -> anyhow::Result<bool> {

@@ -5,22 +5,25 @@
 
 use tessera_api::{BatchKind, Bearing, Later, REPEAT_INFIX, first_derived_id};
 
+use super::ids::{Choice, Grounds};
 use super::repeat::sender;
 use super::{Ingest, Upload, file_bytes};
 use crate::exit::bad_input;
 
 impl Ingest {
     /// The id to send the file under. Only the cluster can tell whether `id` was saved with this content.
-    pub(super) fn choose_named(&self, upload: &Upload, id: &str) -> anyhow::Result<String> {
+    pub(super) fn choose_named(&self, upload: &Upload, id: &str) -> anyhow::Result<Choice> {
+        let retry = || Ok(Choice::Send(id.to_owned(), None));
         if self.client.batch(id)?.is_none() {
-            return Ok(id.to_owned());
+            return retry();
         }
+        let sequence = self.client.last_sequence()?;
         let mut saved = self.client.batches_beginning(id)?;
         saved.retain(|it| it.batch.batch == id || it.batch.batch.starts_with(&format!("{id}{REPEAT_INFIX}")));
-        let Some(last) = saved.iter().max_by_key(|it| it.batch.sequence) else { return Ok(id.to_owned()) };
+        let Some(last) = saved.iter().max_by_key(|it| it.batch.sequence) else { return retry() };
         let undoing = self.client.undone_by(&last.batch.batch, usize::MAX)?;
         if undoing.is_empty() {
-            return Ok(id.to_owned());
+            return retry();
         }
         let mut replacements = self.client.replacements()?;
         replacements
@@ -44,8 +47,9 @@ impl Ingest {
             // A draft drops a twin unless it has undone the batch itself.
             && self.client.batch(&repeat.batch.batch)?.is_some_and(|it| (it.version == 0) == self.client.draft().is_some())
         {
-            self.send(upload, id)?;
-            return Ok(format!("{id}{REPEAT_INFIX}{}", saved.len()));
+            self.send(upload, id, None)?;
+            let grounds = Grounds(last.batch.batch.clone(), sequence);
+            return Ok(Choice::Send(format!("{id}{REPEAT_INFIX}{}", saved.len()), Some(grounds)));
         }
         // A change without an id of the user's is no retry, so the job may have made it since.
         let is_cleanup = |it: &&Later| {
@@ -59,7 +63,7 @@ impl Ingest {
                 "{}: batch {id} was saved before, and {what}. To go back, give a new --id",
                 upload.path.display()
             ))),
-            None => Ok(id.to_owned()),
+            None => retry(),
         }
     }
 }

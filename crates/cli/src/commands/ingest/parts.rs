@@ -66,10 +66,19 @@ impl Ingest {
         Ok(resets)
     }
 
-    pub(super) fn send_part(&self, upload: &Upload, part: &FilePart<'_>) -> anyhow::Result<()> {
+    pub(super) fn send_part(
+        &self,
+        upload: &Upload,
+        part: &FilePart<'_>,
+        repeats: (&str, u64),
+    ) -> anyhow::Result<()> {
         let is_patch = self.format_of(upload)?.0 == Format::Patch;
         let is_filtered = self.args.skip_bad_lines && self.has_lines(upload)?;
-        let target = Target { again: Some(self.derived_id(upload)?), ..self.target(upload, &part.id) };
+        let target = Target {
+            again: Some(self.derived_id(upload)?),
+            repeats: Some(repeats),
+            ..self.target(upload, &part.id)
+        };
         let saved = self.client.upload_text(
             target,
             if is_patch { Format::Patch } else { Format::NQuads },

@@ -50,7 +50,7 @@ impl Ingest {
     }
 
     fn refill(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
-        let saved = self.send(upload, id)?;
+        let saved = self.send(upload, id, None)?;
         self.progress.line(format!("{}: refilled the lost batch {id}", upload.path.display()));
         Ok(saved)
     }

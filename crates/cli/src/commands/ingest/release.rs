@@ -8,29 +8,17 @@ use tessera_client::{Saved, Target};
 
 use super::dropped::{dropped_imports, latest};
 use super::ids::Choice;
-use super::{Ingest, Upload, is_same_content};
+use super::{Ingest, Upload, is_same_content, until_undisturbed};
 use crate::exit::bad_input;
 use crate::parallel::in_parallel;
 
 /// The imports that are to replace their graphs, or have.
 type Plan<'a> = Vec<(&'a Upload, Choice)>;
 
-/// How often a release is judged anew, because a fault or another command has come between its steps.
-const TRIES_MAX: usize = 20;
-
 impl Ingest {
     pub(super) fn save_release(&self) -> anyhow::Result<()> {
         let mut is_new = false;
-        for _ in 0..TRIES_MAX {
-            match self.try_release(&mut is_new) {
-                Ok(true) => return Ok(()),
-                Err(error) if error.downcast_ref().and_then(tessera_client::Error::status) != Some(412) => {
-                    return Err(error);
-                }
-                _ => {}
-            }
-        }
-        anyhow::bail!("other commands keep changing the graphs of the imports. Run this one again")
+        until_undisturbed(|| self.try_release(&mut is_new))
     }
 
     /// Says whether it is done. The release `is_new` if any try has found it unsaved.
@@ -43,7 +31,8 @@ impl Ingest {
             self.unchanged_release.get_or_init(|| release.to_owned());
         }
         let (plan, is_saved) = (self.plan(file, imports)?, self.client.batch(release)?.is_some());
-        let mut due = Vec::from_iter(plan.iter().filter(|it| matches!(it.1, Choice::Send(_))).map(|it| it.0));
+        let mut due =
+            Vec::from_iter(plan.iter().filter(|it| matches!(it.1, Choice::Send(..))).map(|it| it.0));
         *is_new |= !is_saved;
         match is_saved {
             true if *is_new => {}
@@ -91,14 +80,14 @@ impl Ingest {
                 && latest(&self.client.replacements()?)
                     .get(&Some(graph))
                     .is_some_and(|it| it.batch.batch == *id)
-                && is_same_content(self.send(import, id))?
+                && is_same_content(self.send(import, id, None))?
             {
                 self.progress
                     .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
                 continue;
             }
             match (self.choose_id(import)?, by_hand) {
-                (Choice::Send(_), Some(id)) => return Err(taken(import, &id)),
+                (Choice::Send(..), Some(id)) => return Err(taken(import, &id)),
                 (choice, _) => plan.push((import, choice)),
             }
         }
@@ -113,10 +102,16 @@ impl Ingest {
                 true => self.delivery(Part::Import, Some(release.1.id())),
                 false => self.delivery(Part::Own, None),
             };
-            let target = Target { delivery: Some(&delivery), hold, with, ..self.target(upload, choice.id()) };
+            let target = Target {
+                delivery: Some(&delivery),
+                repeats: choice.repeats(),
+                hold,
+                with,
+                ..self.target(upload, choice.id())
+            };
             self.send_to(target, upload, self.args.skip_bad_lines && self.has_lines(upload)?)
         };
-        let mut held = Vec::from_iter(all.iter().copied().filter(|it| matches!(it.1, Choice::Send(_))));
+        let mut held = Vec::from_iter(all.iter().copied().filter(|it| matches!(it.1, Choice::Send(..))));
         let (last, ticket) = (held.pop(), fastrand::u64(..));
         in_parallel(&held, self.args.jobs, |import| send(*import, Some(ticket), None).map(drop))?;
         let with = (!held.is_empty()).then_some((ticket, held.len()));
@@ -124,7 +119,7 @@ impl Ingest {
         for (upload, choice) in all {
             let saved = match sent.take_if(|it| it.batch.batch == choice.id()) {
                 Some(saved) => saved,
-                None if matches!(choice, Choice::Send(_)) => {
+                None if matches!(choice, Choice::Send(..)) => {
                     Saved { already: false, ..self.confirm(upload, choice.id())? }
                 }
                 None => self.pass_over(upload, choice.id())?,

@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context;
 use tessera_api::{
-    Batch, BatchKind, Bearing, DraftChange, ERASURE_PREFIX, Later, ListedBatch, Part, Resets,
-    first_derived_id,
+    Batch, BatchKind, Bearing, ERASURE_PREFIX, Later, ListedBatch, Part, Resets, first_derived_id,
 };
 use tessera_rdf::{Action, BadLines, Format, Removals, Source, UNNAMED_GRAPH, graph_iri};
 
@@ -21,11 +20,11 @@ use crate::exit::bad_input;
 
 impl Ingest {
     /// Whether to send all of a file whose last batch is `saved`, but for a repeat that was `taken_back`.
-    /// If less than that is needed, it is done here.
+    /// If less than that is needed, it is done here, unless a batch after the `sequence` speaks against it.
     pub(super) fn is_due_again(
         &self,
         upload: &Upload,
-        saved: &Batch,
+        (saved, sequence): (&Batch, u64),
         taken_back: Option<&Batch>,
     ) -> anyhow::Result<bool> {
         let record = self.record_of(&saved.batch)?;
@@ -119,7 +118,11 @@ impl Ingest {
         if parts.is_empty() || parts.iter().map(|it| it.graphs.len()).sum::<usize>() == resets.len() {
             return Ok(true);
         }
-        parts.iter().try_for_each(|part| self.send_part(upload, part)).map(|()| false)
+        tessera_failpoints::failpoint("ingest-after-judging");
+        parts
+            .iter()
+            .try_for_each(|part| self.send_part(upload, part, (&saved.batch, sequence)))
+            .map(|()| false)
     }
 
     /// What bears on a file that is saved as `own`, by what the cluster and this command know.
@@ -214,30 +217,15 @@ impl Ingest {
                 .any(|it| is_erasure(it) && may_concern(it)))
     }
 
-    /// Refuses a file that is to get its `first` id, if another draft has it, and an erasure has touched it there.
+    /// Refuses a file that is to get its `first` id, if a draft had it, and an erasure may have touched it there.
     pub(super) fn check_not_erased_in_drafts(&self, upload: &Upload, first: &str) -> anyhow::Result<()> {
-        let hash = first.rsplit('-').next().unwrap_or(first);
-        for draft in self.drafts.iter().filter(|_| !self.args.again) {
-            for change in &draft.changes {
-                let DraftChange::Batch { batch: id, saved_ms, .. } = change else { continue };
-                if !id.ends_with(hash) {
-                    continue;
-                }
-                let there = self.client.in_draft(&draft.draft)?;
-                let Some(own) = there.batches_beginning(id)?.into_iter().find(|it| it.batch.batch == *id)
-                else {
-                    continue;
-                };
-                let is_later = |it: &ListedBatch| is_erasure(it) && it.source.saved_ms >= *saved_ms;
-                let is_touched = there.undone_by(id, usize::MAX)?.iter().any(is_erasure)
-                    || (has_lost_triples(&own)
-                        && there.batches_beginning(ERASURE_PREFIX)?.iter().any(is_later));
-                if is_touched && self.adds_any(upload)? {
-                    return Err(erasure_refusal(upload));
-                }
+        match self.client.undone_by(first, 1) {
+            Ok(all) if !self.args.again && all.iter().any(is_erasure) && self.adds_any(upload)? => {
+                Err(erasure_refusal(upload))
             }
+            Err(error) if error.status() != Some(404) => Err(error.into()),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// A patch that only deletes can bring nothing back.
@@ -358,6 +346,6 @@ fn is_erasure(ListedBatch { batch, source, .. }: &ListedBatch) -> bool {
     source.is_erasure(&batch.batch)
 }
 
-fn has_lost_triples(listed: &ListedBatch) -> bool {
+pub(super) fn has_lost_triples(listed: &ListedBatch) -> bool {
     listed.purged.is_some_and(|it| it.triples_left < it.triples_sent)
 }

@@ -156,6 +156,7 @@ impl Twin {
         for graph in ["x:open/a", "x:open/own", "x:secret"] {
             self.fetch(&format!("GET /holdings?graph={graph}&by-hand=true"), "", "");
         }
+        self.fetch("GET /sequence", "", "");
         self.fetch("GET /runs/last-cancellation", "", "");
         let started: Value = serde_json::from_str(&self.fetch("POST /runs", "", "")).unwrap();
         self.fetch(&format!("GET /runs/{}?wait_ms=60000", started["run"]), "", "");

@@ -103,6 +103,6 @@ pub(super) fn transfer_of(batch: &Batch, file: &Batch) -> Transfer {
     transfer
 }
 
-pub(super) fn graph_of(batch: &Batch) -> &str {
+fn graph_of(batch: &Batch) -> &str {
     batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH)
 }

@@ -7,6 +7,7 @@ mod follower;
 mod rows;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tessera_api::{
@@ -16,23 +17,24 @@ use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
-use self::follower::{Follower, Sender, Whole, graph_of, transfer_of};
-use self::rows::{Answer, Found};
+use self::follower::{Follower, Sender, Whole, transfer_of};
+use self::rows::Answer;
+pub use self::rows::Findings;
 use super::origins::Batches;
 use super::undone::LATER_BATCHES_MAX;
 
 /// Who is about to send the file again.
-pub struct Asker<'a> {
+pub struct Asker {
     /// Whether its token has a name.
     pub is_named: bool,
     /// Whether it sends the file to a draft.
     pub is_drafting: bool,
     /// Whether a token of its name has sent a batch.
-    pub has_sent: &'a (dyn Fn(&Source) -> bool + Sync),
+    pub has_sent: Box<dyn Fn(&Source) -> bool + Send + Sync>,
     /// Whether it may know of a batch.
-    pub knows: &'a (dyn Fn(&Source) -> bool + Sync),
+    pub knows: Box<dyn Fn(&Source) -> bool + Send + Sync>,
     /// Whether it may read the graph with this IRI. Of any other, only the batches count that it knows.
-    pub reads: &'a (dyn Fn(&str) -> bool + Sync),
+    pub reads: Box<dyn Fn(&str) -> bool + Send + Sync>,
 }
 
 /// The file, and the batches after it that may concern its graphs.
@@ -40,10 +42,12 @@ struct History<'a> {
     catalog: Arc<Catalog>,
     id: &'a str,
     file: Batch,
-    asker: Asker<'a>,
+    asker: Asker,
     followers: Vec<Follower>,
     /// The sequence of the last edit that was left out, because there are too many.
     last_left_out: u64,
+    /// The sequences of the only batches that are to be listed.
+    only: Option<RangeInclusive<u64>>,
 }
 
 impl Batches {
@@ -53,14 +57,72 @@ impl Batches {
         catalog: Arc<Catalog>,
         id: &str,
         graphs: Vec<String>,
-        asker: Asker<'_>,
+        asker: Asker,
     ) -> Result<Option<Resets>, Error> {
         let node = &self.versions.node;
         let file = node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
-        let Some(graphs) = Some(graphs).filter(|it| !it.is_empty()).or_else(|| recorded_graphs(&file)) else {
+        let Some(graphs) = Some(graphs).filter(|it| !it.is_empty()).or_else(|| {
+            graphs_of(&file.source).filter(|it| file.source.kind == BatchKind::Replace || are_named(it))
+        }) else {
             return Ok(None);
         };
-        let (graphs, mut pages) = (GraphPatterns(graphs), node.pages(catalog.clone(), file.sequence));
+        let graphs = GraphPatterns(graphs);
+        let history = self.history(catalog, (id, file), &graphs, asker).await?;
+        let (mut resets, mut found) = (Resets::new(), Findings::default());
+        for iri in graphs.0 {
+            let later = history.of_graph(self, &iri, &mut found).await?;
+            resets.insert(iri, later);
+        }
+        Ok(Some(resets))
+    }
+
+    /// Whether a batch with one of these `sequences` is an erasure, or speaks against repeating the batch `id` by a `new` one.
+    /// What has been `found` spares the next such question about it from reading all its rows again.
+    pub async fn is_opposed(
+        &self,
+        catalog: Arc<Catalog>,
+        (id, new): (&str, &Source),
+        sequences: RangeInclusive<u64>,
+        asker: Asker,
+        found: &mut Findings,
+    ) -> Result<bool, Error> {
+        let (node, graphs) = (&self.versions.node, GraphPatterns(graphs_of(new).unwrap_or_default()));
+        let (mut pages, mut may_be) =
+            (node.pages(catalog.clone(), sequences.start().saturating_sub(1)), false);
+        let is_readable = graphs.0.iter().any(|it| (asker.reads)(it));
+        while let Some(page) = pages.next().await? {
+            for (other, it) in page.iter().filter(|it| sequences.contains(&it.1.sequence)) {
+                if it.source.is_erasure(other) {
+                    return Ok(true);
+                }
+                may_be |= (new.kind, it.source.kind) != (BatchKind::Add, BatchKind::Add)
+                    && it.may_reach(&graphs)
+                    && (is_readable || (asker.knows)(&it.source));
+            }
+        }
+        if !may_be || !are_named(&graphs.0) {
+            return Ok(may_be);
+        }
+        let file = node.with_batch(catalog.clone(), id).await?.batch(id)?.clone();
+        let history =
+            History { only: Some(sequences), ..self.history(catalog, (id, file), &graphs, asker).await? };
+        found.forget_followers();
+        for iri in &graphs.0 {
+            if history.of_graph(self, iri, found).await?.iter().any(|it| !it.bearing.is_due()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn history<'a>(
+        &self,
+        catalog: Arc<Catalog>,
+        (id, file): (&'a str, Batch),
+        graphs: &GraphPatterns,
+        asker: Asker,
+    ) -> Result<History<'a>, Error> {
+        let mut pages = self.versions.node.pages(catalog.clone(), file.sequence);
         let (mut followers, mut last_left_out) = (Vec::new(), 0);
         let is_import = file.source.part(id) == Part::Import;
         while let Some(mut page) = pages.next().await? {
@@ -74,7 +136,7 @@ impl Batches {
                 let transfer = transfer_of(&batch, &file);
                 let follower = Follower { id, batch, sender, transfer };
                 let is_partial = follower.transfer == Transfer::default();
-                if is_partial && !follower.batch.may_reach(&graphs) {
+                if is_partial && !follower.batch.may_reach(graphs) {
                     continue;
                 }
                 match is_partial && followers.len() >= LATER_BATCHES_MAX && !follower.is_file() {
@@ -83,17 +145,11 @@ impl Batches {
                 }
             }
         }
-        let history = History { catalog, id, file, asker, followers, last_left_out };
-        let (mut resets, mut found) = (Resets::new(), Found::default());
-        for iri in graphs.0 {
-            let later = history.of_graph(self, &iri, &mut found).await?;
-            resets.insert(iri, later);
-        }
-        Ok(Some(resets))
+        Ok(History { catalog, id, file, asker, followers, last_left_out, only: None })
     }
 }
 
-impl Asker<'_> {
+impl Asker {
     fn sender_of(&self, batch: &Batch, file: &Batch) -> Sender {
         let name = batch.source.token_name();
         if (self.has_sent)(&batch.source) {
@@ -107,7 +163,12 @@ impl Asker<'_> {
 }
 
 impl History<'_> {
-    async fn of_graph(&self, batches: &Batches, iri: &str, found: &mut Found) -> Result<Vec<Later>, Error> {
+    async fn of_graph(
+        &self,
+        batches: &Batches,
+        iri: &str,
+        found: &mut Findings,
+    ) -> Result<Vec<Later>, Error> {
         let (kind, is_readable) = (self.file.source.kind, (self.asker.reads)(iri));
         let (mut bearings, mut wholes, mut partial) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let (hash, graph, mut copies) = (graph_hash(iri), GraphPatterns(vec![iri.to_owned()]), None);
@@ -188,6 +249,8 @@ impl History<'_> {
             bearings.extend(lasts(at).then_some((at, bearing)));
         }
 
+        let is_listed = |sequence| self.only.as_ref().is_none_or(|it| it.contains(&sequence));
+        bearings.retain(|&at, _| is_listed(self.followers[at].batch.sequence));
         let mut later = Vec::<Later>::new();
         for (at, bearing) in bearings {
             let it = &self.followers[at];
@@ -207,7 +270,9 @@ impl History<'_> {
             }
         }
         let since = reset.map_or(0, |at| self.followers[at].batch.sequence);
-        if (self.last_left_out > since && !goes_back) || (!is_readable && reset.is_none()) {
+        if (self.last_left_out > since && !goes_back && is_listed(self.last_left_out))
+            || (!is_readable && reset.is_none() && self.only.is_none())
+        {
             later.push(Later { batch: String::new(), saved_ms: 0, bearing: Bearing::Edit });
         }
         Ok(later)
@@ -267,10 +332,15 @@ impl History<'_> {
     }
 }
 
-fn recorded_graphs(file: &Batch) -> Option<Vec<String>> {
-    if file.source.kind == BatchKind::Replace {
-        return Some(vec![graph_of(file).to_owned()]);
+/// The graphs on the record of a batch.
+fn graphs_of(source: &Source) -> Option<Vec<String>> {
+    match source.kind {
+        BatchKind::Replace => Some(vec![source.graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()]),
+        _ => Some(source.traces.reach.as_ref()?.graphs.0.clone()),
     }
-    let graphs = &file.source.traces.reach.as_ref()?.graphs.0;
-    graphs.iter().all(|it| !it.ends_with('*')).then(|| graphs.clone())
+}
+
+/// A record has room only for the starts of the IRIs if there are many.
+fn are_named(graphs: &[String]) -> bool {
+    graphs.iter().all(|it| !it.ends_with('*'))
 }

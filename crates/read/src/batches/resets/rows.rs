@@ -13,11 +13,18 @@ use crate::batches::undone::{Clash, Remains, clashes};
 
 /// What has been read from the chunks.
 #[derive(Default)]
-pub(super) struct Found {
+pub struct Findings {
     /// The hashes of the graphs that still have some triple of the file.
     inhabited: Option<HashSet<u64>>,
     /// By the sequence of the file, or of one that has followed it.
     comparisons: BTreeMap<u64, Comparison>,
+}
+
+impl Findings {
+    /// Keeps only what holds for a longer history too. A graph that has been wiped since then gets no benefit of the doubt.
+    pub(super) fn forget_followers(&mut self) {
+        self.comparisons.clear();
+    }
 }
 
 /// How the followers clash with one batch.
@@ -42,7 +49,7 @@ impl History<'_> {
         batches: &Batches,
         at: usize,
         iri: &str,
-        found: &mut Found,
+        found: &mut Findings,
     ) -> Result<Answer, Error> {
         let if_it_adds = match self.file.source.kind {
             BatchKind::Add => return Ok(Answer::No),
@@ -62,7 +69,7 @@ impl History<'_> {
         batches: &Batches,
         (at, file): (usize, &Batch),
         iri: &str,
-        found: &mut Found,
+        found: &mut Findings,
     ) -> Result<Answer, Error> {
         let batch = &self.followers[at].batch;
         if batch.source.kind != BatchKind::Patch {
@@ -79,7 +86,7 @@ impl History<'_> {
         batches: &Batches,
         (at, file): (usize, &Batch),
         (iri, removes): (&str, bool),
-        found: &mut Found,
+        found: &mut Findings,
     ) -> Result<Answer, Error> {
         if !(self.asker.reads)(iri) {
             return Ok(Answer::Perhaps);
@@ -127,7 +134,7 @@ impl History<'_> {
         &self,
         batches: &Batches,
         hash: u64,
-        found: &mut Found,
+        found: &mut Findings,
     ) -> Result<bool, Error> {
         if let Some(graphs) = &found.inhabited {
             return Ok(!graphs.contains(&hash));
