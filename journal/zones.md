@@ -8,7 +8,7 @@ If a copy were required in each zone, one zone's outage would stop all writes. S
 
 One rule was added all the same. A slow or failed holder gets a stand-in, and two stand-ins could put all three copies in one zone, with a 201. So the catalog
 counts a chunk's copies only if they span two zones, as long as a second zone has a usable node (`keeps_chunk`). The same test guards the giving up of a copy.
-Segments have no such rule. An attempt that had left out a slow zone could never record a checkpoint, and a segment can be recomputed.
+Segments had no such rule at first, since they can be recomputed. But an earlier version cannot, so [a publication now needs two zones](bugs/a-version-was-published-in-one-zone.md). A checkpoint does not.
 
 ## Chunks
 The target was at most one fatal set in 100 among 48 machines, which is 172 sets. Only the last option was built; the others were reasoned about.
@@ -56,5 +56,4 @@ in an unoptimised build on a machine with a load over 100.
 
 ## Limits
 - After a zone's loss, two thirds of the partitions need a new copy before the next version can be published. Batches are saved meanwhile, but on a large closure an update is not visible within seconds.
-- The history files that confirm a batch are those of its holders or the next nodes, whatever their zone. The catalog's majority always spans two zones.
 - The manifest for Kubernetes has not been run.

@@ -227,7 +227,7 @@ impl Catalog {
         file.holders.dedup();
         let is_saved = match content {
             Content::Chunk => self.has_copies(&file),
-            // An attempt may have had to leave the other zones out. Repair then spreads its segments.
+            // A checkpoint may be in one zone, but a version may not.
             Content::Segment { .. } => self.machines_up(file.holders.iter().copied()) >= self.copies.segment,
         };
         if !is_saved {

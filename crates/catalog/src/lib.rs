@@ -63,10 +63,10 @@ mod slots;
 mod state;
 mod stored;
 mod tags;
-mod two_zones;
 mod unclaimed;
 mod versions;
 mod weight;
+mod zones;
 
 #[cfg(test)]
 use simulation::planted;

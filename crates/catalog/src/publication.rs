@@ -1,7 +1,7 @@
 //! Makes the last checkpoint of a run a version, or the closure of a draft or a dataset.
 //!
 //! Invariant: a version is published only at a fixpoint that an open attempt has reported, of exactly the live batches
-//! under the current rules, with every partition whole on enough machines that are up.
+//! under the current rules, with every partition whole on enough machines that are up, in two zones if there are zones.
 
 use std::sync::Arc;
 
@@ -42,6 +42,7 @@ impl Catalog {
             self.record_preview(triples, details, at_ms);
             return Ok(Outcome::Done);
         }
+        self.check_zones()?;
         if self.purge_again_if_retired() {
             return Ok(Outcome::Done);
         }

@@ -73,7 +73,7 @@ pub enum Refusal {
     #[error("the cluster has restarted, and is being compared with its archive in {0}")]
     ComparingArchive(String),
     #[error(
-        "each change must reach both zones; start a node in zone {0}, or drain all its nodes to go on without it"
+        "each change must reach two zones; start a node in zone {0}, or drain all its nodes to go on without it"
     )]
     ZoneAway(String),
     #[error("the cluster would still lack {0}; salvage from more disks, or say --accept-data-loss")]

@@ -220,9 +220,9 @@ impl Catalog {
         !self.irregular_files(closure).all(reachable)
     }
 
-    /// A partition that is whole on fewer machines than a publication needs.
+    /// A partition that is whole on fewer machines, or in fewer zones, than a publication needs.
     pub fn partition_short_of_copies(&self, closure: &ClosureFiles) -> Option<u32> {
-        let is_short = |servers: Vec<NodeId>| self.machines(servers) < self.copies.segment;
+        let is_short = |servers: Vec<NodeId>| !self.keeps_partition(servers);
         self.all_servers(closure).into_iter().position(is_short).map(|partition| partition as u32)
     }
 
@@ -256,6 +256,10 @@ impl Catalog {
             return Err(Refusal::Superseded);
         };
         self.add_new_file(job, merged, content)?;
+        self.check_zones()?;
+        if !self.keeps_partition(self.files[&merged.label.id].holders.iter().copied()) {
+            return Err(Refusal::ShortOfCopies(merged.label.id));
+        }
         let replace =
             |closure: &mut _| ClosureFiles::replace_parts(closure, content, replaced, merged.label.id);
         self.main.closures.values_mut().for_each(replace);

@@ -1,8 +1,13 @@
 //! Chunks, partitions and votes are spread over zones, and few sets of machines hold all copies of a chunk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
-use tessera_catalog::{Catalog, Command, FileId, Health, JobId, NodeId, Profile, Rules, policy};
+use tessera_catalog::coordinator::{Coordinator, Observation, Step};
+use tessera_catalog::{
+    Catalog, Change, Checkpoint, Command, FileId, Health, JobId, Label, NewFile, NodeId, Outcome, Placement,
+    Profile, Purpose, Refusal, Rules, Slot, policy,
+};
 
 /// A machine for each letter, which is its zone. A dot has none.
 fn cluster(zones: &str) -> Catalog {
@@ -170,4 +175,92 @@ fn none_of_three_zones_gets_a_quorum_while_another_can_vote() {
             );
         }
     }
+}
+
+fn label(job: JobId, number: u64) -> Label {
+    Label { id: FileId { job, number }, bytes: 1, checksums: Default::default() }
+}
+
+/// Brings a run of one partition with two segments to its fixpoint on these `homes`. Returns what would publish it.
+fn finish_on(catalog: &mut Catalog, homes: [u32; 2]) -> (JobId, Command) {
+    let holders = Vec::from(homes.map(NodeId));
+    let placement = Placement { homes: vec![holders.clone()] };
+    catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+    catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
+    let attempt = catalog.attempt(Slot::Live).unwrap().id;
+    let segments = vec![label(attempt, 0), label(attempt, 1)];
+    let changes = vec![Change { partition: 0, keep: 0, segments, holders }];
+    let checkpoint = Checkpoint { changesets_taken: 1, fixpoint: true, changes, ..Checkpoint::default() };
+    catalog.apply(&Command::Checkpoint { term: 0, attempt, checkpoint }).unwrap();
+    (attempt, Command::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 })
+}
+
+#[test]
+fn no_version_is_published_that_only_one_zone_has() {
+    let (short, away) = (Refusal::PartitionShortOfCopies(0), Refusal::ZoneAway("b".into()));
+    // (zones, those that then go down, the homes, the refusal)
+    let cases = [
+        ("aabc", "", [0, 2], None),
+        ("aabc", "c", [0, 2], None),
+        ("aabc", "", [0, 1], Some(&short)),
+        ("aabc", "b", [0, 1], Some(&short)),
+        ("aabc", "bc", [0, 1], Some(&away)),
+        ("aabb", "", [0, 1], Some(&short)),
+        ("aabb", "b", [0, 1], Some(&away)),
+        ("aaab", "", [0, 1], None),
+        ("aaaa", "", [0, 1], None),
+        ("....", "", [0, 1], None),
+    ];
+    for (zones, down, homes, refusal) in cases {
+        let mut catalog = cluster(zones);
+        let (_, publish) = finish_on(&mut catalog, homes);
+        down.chars().for_each(|zone| catalog = with_zone(&catalog, &zone.to_string(), Health::Down));
+        assert_eq!(catalog.apply(&publish).err().as_ref(), refusal, "{zones}, {down} down, on {homes:?}");
+    }
+}
+
+#[test]
+fn no_merge_leaves_a_version_in_one_zone() {
+    for (holders, is_taken) in [([0, 1], false), ([0, 2], true)] {
+        let mut catalog = cluster("aabc");
+        let (attempt, publish) = finish_on(&mut catalog, [0, 2]);
+        catalog.apply(&publish).unwrap();
+        let holders = Vec::from(holders.map(|node| catalog.holder(NodeId(node)).unwrap()));
+        let open = Command::Open { owner: holders[0], purpose: Purpose::Merge };
+        let Ok(Outcome::Job(job)) = catalog.apply(&open) else { panic!() };
+        let parts = vec![label(attempt, 0).id, label(attempt, 1).id];
+        let merges = vec![(parts, NewFile { label: label(job, 0), holders })];
+        _ = catalog.apply(&Command::Merge { job, merges });
+        assert_eq!(catalog.label(label(job, 0).id).is_some(), is_taken);
+        assert_eq!(catalog.under_replicated(), 0);
+    }
+}
+
+#[test]
+fn slow_nodes_are_left_out_of_a_run_only_while_two_zones_remain() {
+    for (slow, expected) in [(vec![3], 3), (vec![2, 3], 4)] {
+        let (mut catalog, now) = (cluster("aabc"), Instant::now());
+        catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+        let observed =
+            Observation { now, at_ms: 0, slow: slow.into_iter().map(NodeId).collect(), straggler: None };
+        let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
+        coordinator.answering(catalog.usable_nodes());
+        let Step::Propose(Command::StartAttempt { placement, .. }) = coordinator.next(&catalog, &observed)
+        else {
+            panic!("no attempt")
+        };
+        assert_eq!(placement.nodes().len(), expected);
+        assert!(placement.homes.iter().all(|homes| by_zone(&catalog, homes) == [1, 1]));
+    }
+}
+
+/// Nodes vote before they are up, so there may be a quorum all the same.
+#[test]
+fn one_of_three_zones_takes_no_change_until_a_second_is_up_or_the_others_are_drained() {
+    let without_b = with_zone(&cluster("aaabc"), "b", Health::Down);
+    assert_eq!(without_b.check_zones(), Ok(()));
+    let mut alone = with_zone(&without_b, "c", Health::Down);
+    assert_eq!(alone.check_zones(), Err(Refusal::ZoneAway("b".into())));
+    alone.apply(&Command::Drain { node: NodeId(3), draining: true }).unwrap();
+    assert_eq!(alone.check_zones(), Ok(()));
 }

@@ -230,11 +230,10 @@ impl Coordinator {
         observed: &Observation,
     ) -> Option<Command> {
         let present = answering & &catalog.usable_nodes();
-        let has_machines =
-            |nodes: &BTreeSet<_>| catalog.machines(nodes.iter().copied()) >= catalog.copies.segment;
+        let are_enough = |nodes: &BTreeSet<_>| catalog.keeps_partition(nodes.iter().copied());
         let quick = &present - &observed.slow;
-        let present = if has_machines(&quick) { quick } else { present };
-        let nodes = self.avoided.choose(present, has_machines, observed.now);
+        let present = if are_enough(&quick) { quick } else { present };
+        let nodes = self.avoided.choose(present, are_enough, observed.now);
 
         if let Some(waited) = self.wait.look(catalog, self.slot, observed.now) {
             // After a time without a leader, the holders may be just about to report in.

@@ -353,9 +353,8 @@ impl AttemptTracker {
         avoided: &mut AvoidedNodes,
     ) -> Option<NodeId> {
         let can_go = |node: NodeId, leaves: &dyn Fn(&NodeId) -> bool| {
-            let staying = self.members.iter().copied().filter(|it| !leaves(it));
-            catalog.machines_up(staying) >= catalog.copies.segment
-                && others_have_room(catalog, self.slot, &self.disks, node)
+            let staying = self.members.iter().copied().filter(|it| catalog.is_up(*it) && !leaves(it));
+            catalog.keeps_partition(staying) && others_have_room(catalog, self.slot, &self.disks, node)
         };
         let copying = |node| crate::policy::repair_time(saved_bytes(catalog, self.slot, node));
         let slow = slow.filter(|slow| self.unsaved.is_outweighed(copying(*slow)));

@@ -180,6 +180,7 @@ impl Catalog {
 
     /// Refuses a closure of a draft that has too few copies to be published.
     pub fn check_copies_of_preview(&self, preview: u64) -> Result<(), Refusal> {
+        self.check_zones()?;
         let short = self.previews.get(&preview).and_then(|it| self.partition_short_of_copies(&it.files));
         short.map_or(Ok(()), |partition| Err(Refusal::PartitionShortOfCopies(partition)))
     }

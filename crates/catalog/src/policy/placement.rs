@@ -24,8 +24,7 @@ pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_
     // Any other placement would end the attempt beside this one, and only the live run may do that.
     if let Some(shared) = closure.map(|it| it.layout).filter(|layout| catalog.is_in_use(*layout)) {
         let current = &catalog.layouts[&shared];
-        let has_copies =
-            |homes: &Vec<NodeId>| catalog.machines(homes.iter().copied()) >= catalog.copies.segment;
+        let has_copies = |homes: &Vec<NodeId>| catalog.keeps_partition(homes.iter().copied());
         if current.nodes().is_subset(nodes) && current.homes.iter().all(has_copies) {
             placement = Placement::clone(current);
         } else if slot == Slot::Side {

@@ -102,8 +102,9 @@ impl Consensus {
         let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
         let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
         nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
-        let other_zone = catalog.zone_without(nodes.iter().copied().take(catalog.copies.batch));
-        if let Some(place) = nodes.iter().position(|node| Some(catalog.zone(*node)) == other_zone) {
+        if catalog.zone_without(nodes.iter().copied().take(catalog.copies.batch)).is_some()
+            && let Some(place) = nodes.iter().position(|node| catalog.zone(*node) != catalog.zone(nodes[0]))
+        {
             nodes[..=place].rotate_right(1);
         }
 

@@ -161,7 +161,7 @@ impl Member {
         let hangs = async {
             tokio::time::sleep(SYNC_TIME_MAX + Duration::from_secs(bytes / SYNC_BYTES_PER_SECOND_MIN)).await;
             let others = self.placement.nodes().into_iter().filter(|node| *node != self.id);
-            self.catalog.machines(others) >= self.catalog.copies.segment
+            self.catalog.keeps_partition(others)
         };
         tokio::select! {
             done = work => done.map_err(|error| fault_of_files(self.id, &error)),

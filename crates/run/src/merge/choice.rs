@@ -71,7 +71,9 @@ fn merges_in(
         let range = next_merge(&sizes(segments), ends, bytes_max, || *is_short)?;
         let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
         let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
-        let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len();
+        let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len()
+            && catalog.keeps_partition(homes.iter().copied())
+            && catalog.check_zones().is_ok();
         let is_due = (catalog.main.run.is_none() || is_urgent) && is_here && has_homes;
         is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
     }));
