@@ -6,7 +6,7 @@
 
 **Fix** (`backup/archiver/claim`). If the archive is ahead, and was last written from other addresses, the cluster raises no alarm. It waits and asks: `--off` if it is a copy, and `admin archive PLACE` if it has moved. The alarm follows the second answer.
 
-It cannot simply go on. Production on new machines, from old snapshots after a fire, looks the same, and would serve an old version in silence.
+It cannot simply go on, so `storage-copy-behind-the-archive-waits` stays open. Production on new machines, from old snapshots after a fire, looks the same, and would serve an old version in silence.
 To ask whether the original is alive, the copy would have to overwrite its claim. That could shut out an original which is restarting just then.
 
 **Test.** `clones::a_copy_that_is_behind_the_archive_asks_whether_it_is_a_copy`.

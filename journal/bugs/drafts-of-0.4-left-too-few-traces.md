@@ -13,7 +13,10 @@ It then raises the alarm and comes back like any other.
 **Test.** `a_withdrawal_or_rules_that_its_drafts_were_published_without_raise_the_alarm_and_come_back`.
 
 **What is left.** A discarded draft would have taken the change with it, so that needs no alarm. If the draft was published with other rules, the disks are just as if those
-had been set while the third node was away, and an alarm would stop a sound cluster. Sealed records are not searched.
+had been set while the third node was away, and an alarm would stop a sound cluster. That is `storage-lost-rules-of-old-draft-raise-no-alarm`.
+
+**Sealed records** were not searched at first, so a node that stayed away for long raised no alarm. It now reads the volumes from the last version that it knows, if it has such a change of a draft
+that has ended (`consensus/history/sealed`). The test is `they_do_so_even_once_the_versions_and_the_batch_are_sealed`.
 
 ## A restored publication left its draft open
 **How it showed.** After a restore from an archive of 0.4, the draft was still there, with its rules and withdrawals.

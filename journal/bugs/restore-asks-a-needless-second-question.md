@@ -1,5 +1,11 @@
-# A restore asks a needless second question (not mended)
+# A restore asked a needless second question
 
-**Found by** the catalog's tests, once a refusal listed all open questions. If both sides of a fork changed the rules, it also says that the cluster would still lack a change of rules. Either answer to the first question settles that too.
+**Found by** the catalog's tests, once a refusal listed all open questions. If both sides of a fork changed the rules, it also said that the cluster would still lack a change of rules.
 
-Two tests in `crates/catalog/tests/lost.rs` expected a single question. One now checks each question. `after_restores_the_rules_are_those_that_were_set_last` checks only the first, and should check the whole refusal again when this is mended.
+**Cause.** The first question left `take_back_rules` before the lost changes were settled, though either answer settles them.
+
+**Fix.** They are settled in any case. A refused restore changes nothing, so that has no other effect.
+
+**Test.** `after_restores_the_rules_are_those_that_were_set_last` in `crates/catalog/tests/lost.rs` had been made to check only the first question. It compares the whole refusal again.
+
+**Cost.** None.

@@ -165,12 +165,13 @@ impl Catalog {
             follows
         };
         let (follows_own, current_number) = (followers_of(own), number_of(current));
+        let mut answer = Ok(());
         if let Some(last) = lost.iter().filter(|it| follows_own[&it.id] && it.number > current_number).max() {
             let knew_current = followers_of(current)[&last.id];
             if !knew_current && winner == Winner::Undecided && last.rules != RulesId::of(&self.main.rules) {
-                return Err(Refusal::ChangedOnBothSides("the rules".to_owned()));
-            }
-            if knew_current || winner != Winner::Cluster {
+                // Either answer settles the lost changes, so they are no further question.
+                answer = Err(Refusal::ChangedOnBothSides("the rules".to_owned()));
+            } else if knew_current || winner != Winner::Cluster {
                 let mut known = old.rule_sets.iter().chain([&old.rules]);
                 let Some(rules) = known.find(|rules| RulesId::of(rules) == last.rules) else { return Ok(()) };
                 self.main.rules = rules.clone();
@@ -178,6 +179,6 @@ impl Catalog {
             }
         }
         lost.into_iter().for_each(|change| self.settle(Event::RulesChanged(change)));
-        Ok(())
+        answer
     }
 }

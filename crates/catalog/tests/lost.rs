@@ -222,11 +222,7 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
                 }
                 *given = word.split_once('=').map(|(_, name)| rules(name));
                 if word.ends_with(['!', '.']) {
-                    let asked = catalog.apply(&command).unwrap_err().to_string();
-                    assert!(
-                        asked.starts_with(&Refusal::ChangedOnBothSides("the rules".into()).to_string()),
-                        "{asked}"
-                    );
+                    assert_eq!(catalog.apply(&command), Err(Refusal::ChangedOnBothSides("the rules".into())));
                     let Restore { keep_lost, accept_loss, .. } = &mut command else { unreachable!() };
                     (*keep_lost, *accept_loss) = (word.ends_with('!'), word.ends_with('.'));
                 }

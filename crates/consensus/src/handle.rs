@@ -58,6 +58,7 @@ impl Consensus {
             | Command::KeepVersions { .. }
             | Command::KeepChanges { .. }
             | Command::SetArchive { .. }
+            | Command::CreateDraft { .. }
             | Command::SetTag { .. }
             | Command::CreateDataset { .. }
             | Command::DropDataset { .. } => self.confirm_on_most().await?,

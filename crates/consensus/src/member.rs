@@ -180,13 +180,17 @@ impl Consensus {
         joined.map(drop)
     }
 
-    /// The leader, if this node is at one member's address with a copy of the disk on which another is running. It would be turned away, or
-    /// take that one's place. Under a new name the disk counts as a replacement. A node that has merely moved finds nobody on its disk.
+    /// The leader, if this node is at one member's address with a copy of the disk on which another is running, or with that of one
+    /// that was removed. It would be turned away, or take that one's place. Under a new name the disk counts as a replacement.
+    /// A node that has merely moved finds nobody on its disk.
     async fn leader_if_disk_is_a_neighbours(&self) -> Option<Leader> {
         let (leader, own) = (self.0.leader.borrow().clone()?, &self.0.profile);
-        let disks = self.members_known_to(&leader.address, leader.epoch.cluster).await.ok()?.disks;
-        disks.get(&own.address).filter(|disk| **disk != own.disk)?;
-        let (address, _) = disks.iter().find(|(_, disk)| **disk == own.disk)?;
+        let members = self.members_known_to(&leader.address, leader.epoch.cluster).await.ok()?;
+        members.disks.get(&own.address).filter(|disk| **disk != own.disk)?;
+        if members.has_removed(own.disk) {
+            return Some(leader);
+        }
+        let (address, _) = members.disks.iter().find(|(_, disk)| **disk == own.disk)?;
         // That one has then taken the place from this process. Were it taken back whenever the other is out of reach, they would take turns.
         if self.0.has_joined.load(SeqCst) {
             return Some(leader);

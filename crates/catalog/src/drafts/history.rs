@@ -111,6 +111,17 @@ impl Catalog {
         records
     }
 
+    /// The drafts without changes that are new since the catalog `before`, with their ids.
+    pub fn empty_drafts_since(&self, before: &Self) -> impl Iterator<Item = (ToDraft, u64)> {
+        let is_known = |name, id| before.draft(name).is_ok_and(|old| old.id == id && old.changes.is_empty());
+        let new =
+            self.listed_drafts().filter(move |(name, it)| it.changes.is_empty() && !is_known(name, it.id));
+        new.map(|(name, it)| {
+            let (name, sender) = (name.clone(), it.owner.clone());
+            (ToDraft { name, sender, at_ms: it.created_ms, ..ToDraft::default() }, it.id)
+        })
+    }
+
     /// What this catalog has had of drafts, with what it has taken back.
     pub fn draft_ids(&self) -> DraftIds {
         let end = self.drafts_below.unwrap_or(self.next_job);

@@ -256,16 +256,34 @@ fn open_drafts(cluster: &Cluster) -> Vec<String> {
 
 #[test]
 fn a_withdrawal_or_rules_that_its_drafts_were_published_without_raise_the_alarm_and_come_back() {
+    take_back_changes_of_published_drafts(0);
+}
+
+#[test]
+fn they_do_so_even_once_the_versions_and_the_batch_are_sealed() {
+    take_back_changes_of_published_drafts(16);
+}
+
+fn take_back_changes_of_published_drafts(later_versions: usize) {
     let mut cluster = unpacked_from("0.4", "forked", 3);
     cluster.set_seeds(2);
+    cluster.environment.extend((later_versions > 0).then(|| ("TESSERA_VOLUME_RECORDS".into(), "3".into())));
     (0..2).for_each(|node| cluster.start_node(node, &[]));
     cluster.tessera(&["draft", "publish", "rules"]);
+    for number in 0..later_versions {
+        cluster.tessera(&["update", &format!("INSERT DATA {{ <x:later> <x:p> {number} }}")]);
+    }
+    wait_until("the early records are sealed", || {
+        let metrics = cluster.get(0, "/metrics").text;
+        let sealed = metrics.lines().find_map(|it| it.strip_prefix("tessera_sealed_batches ")?.parse().ok());
+        sealed >= Some(later_versions * 3 / 4)
+    });
     cluster.start_node(2, &[]);
     wait_until("the alarm is raised", || cluster.get(0, "/status").text.contains("change 2 of draft"));
     let place = old(&cluster, "salvaged");
     let mut salvage = cluster.command(&["salvage", "--to", &place]);
     assert!(salvage.args((0..3).map(|node| cluster.data(node))).status().unwrap().success());
-    cluster.tessera(&["restore", &place, "--last-seen", "20"]);
+    cluster.tessera(&["restore", &place, "--last-seen", "40"]);
     let drafts = open_drafts(&cluster);
     assert_eq!(drafts.len(), 2);
     for draft in drafts {

@@ -18,19 +18,13 @@ fn swap_disks(cluster: &mut Cluster) {
     cluster.start_all();
 }
 
-/// The side that has made the second change is running.
+/// The side that has made the second change is running. The sides differ in nothing else.
 fn forked(changes: [&[&str]; 2]) -> Cluster {
     let mut cluster = Cluster::start(TESSERA, 1);
     cluster.copy_disks(&[0]);
-    let change = |cluster: &Cluster, side: usize| {
-        cluster.tessera(changes[side]);
-        // A batch is acknowledged only once the history file has all before it.
-        let save = || cluster.put_batch(0, &format!("side-{side}"), "<x:s> <x:p> <x:o> .\n").status;
-        wait_until("a batch is saved", || matches!(save(), 200 | 201));
-    };
-    change(&cluster, 0);
+    cluster.tessera(changes[0]);
     swap_disks(&mut cluster);
-    change(&cluster, 1);
+    cluster.tessera(changes[1]);
     cluster
 }
 

@@ -310,6 +310,8 @@ fn a_restore_keeps_copies_retention_and_empty_drafts() {
     for setting in ["copies --segment 3", "keep-versions 9", "keep-changes 30days"] {
         old.ok(&format!("admin {setting}"), "");
     }
+    old.json("PUT", "/drafts/ended");
+    old.ok("draft discard ended", "");
     old.json("PUT", "/drafts/quiet");
     old.add_gene("", "first");
     old.ok("backup", &old.path("backup"));
@@ -328,6 +330,7 @@ fn a_restore_keeps_copies_retention_and_empty_drafts() {
     smaller.ok("admin keep-versions 3", "");
     smaller.ok(TAKE_BACK, &old.path("salvage"));
     assert_eq!(settings(&smaller), [1, 3, 30 * 86_400]);
+    assert_eq!(smaller.draft_names(), ["quiet"]);
 }
 
 #[test]

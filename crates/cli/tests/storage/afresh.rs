@@ -120,6 +120,29 @@ fn a_member_on_a_copy_of_its_neighbours_disk_takes_its_own_place() {
 }
 
 #[test]
+fn the_disk_of_a_removed_node_serves_a_member_but_not_that_node() {
+    let mut cluster = Cluster::start(TESSERA, 4);
+    save_batches(&cluster, "early", 1);
+    cluster.kill(3);
+    let copy = cluster.directory().join("retired");
+    copy_folder(&cluster.data(3), &copy);
+    cluster.start_node(3, &[]);
+    cluster.tessera(&["admin", "remove", &cluster.address(3)]);
+    let before = members(&cluster);
+    for node in [3, 2] {
+        cluster.kill(node);
+        copy_folder(&copy, &cluster.data(node));
+        cluster.start_node(node, &[]);
+    }
+    wait_until("the member is ready", || cluster.get(2, "/readyz").status == 200);
+    wait_until("the other is turned away", || cluster.get(3, "/readyz").text.contains("removed"));
+    cluster.kill(3);
+    save_batches(&cluster, "late", 1);
+    await_three_copies(&cluster, 2);
+    assert_eq!(members(&cluster), before);
+}
+
+#[test]
 fn a_member_gets_its_place_back_from_a_copy_of_its_disk_that_started_first() {
     let mut cluster = Cluster::start(TESSERA, 5);
     save_batches(&cluster, "early", 1);

@@ -10,7 +10,7 @@ use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
     Batch, Catalog, Content, DraftIds, DraftRecord, EndedJobs, Event, FileId, JobId, Label, LastPurge,
-    Ledger, NodeId, Rules, RulesId, StandingShapes, Version, Volume,
+    Ledger, NodeId, Rules, RulesId, StandingShapes, ToDraft, Version, Volume,
 };
 
 use super::end::End;
@@ -43,6 +43,8 @@ pub enum Item {
     Shapes(StandingShapes),
     /// Accounts for chunks that no record names, such as those of a discarded draft. It is written when a draft ends, and with a new file.
     Ended(EndedJobs),
+    /// A draft that has begun without changes, and its id.
+    EmptyDraft(ToDraft, u64),
 }
 
 /// What a history file consists of.
@@ -341,6 +343,7 @@ impl Item {
             Self::Change(event) => !catalog.lacks(event),
             Self::Draft(record) => catalog.has_drafted(record),
             Self::Drafts(ids) => *ids == catalog.draft_ids(),
+            Self::EmptyDraft(_, id) => catalog.draft_ids().knows(*id),
             Self::Shapes(shapes) => shapes.number <= catalog.shapes.number,
             Self::Ended(_) => false,
             Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
@@ -371,7 +374,9 @@ impl Item {
             Self::Draft(record) => vec![record.event()],
             Self::Shapes(shapes) => vec![Event::ShapesSet { number: shapes.number }],
             Self::Drafts(ids) => catalog.drafts_ended_in(ids),
-            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) | Self::Ended(_) => Vec::new(),
+            Self::Rules(_) | Self::RuleSet(_) | Self::Ledger(_) | Self::Ended(_) | Self::EmptyDraft(..) => {
+                Vec::new()
+            }
         }
     }
 }
@@ -394,6 +399,7 @@ fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
     let shapes = (before.shapes.number != now.shapes.number).then(|| Item::Shapes(now.shapes.clone()));
     let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules).chain(shapes);
     let drafts = now.draft_records_since(before).into_iter().map(|record| Item::Draft(record.into()));
+    let drafts = drafts.chain(now.empty_drafts_since(before).map(|(draft, id)| Item::EmptyDraft(draft, id)));
     let items = items.chain(drafts).chain(now.draft_ids_since(before).map(Item::Drafts));
     // It comes last, so a file that has it has all that came before.
     let is_due = before.drafts_ended != now.drafts_ended || before.is_created() != now.is_created();

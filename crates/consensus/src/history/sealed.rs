@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Event, Ledger, Records, Volume};
+use tessera_catalog::{Catalog, DraftChange, Event, Ledger, Records, Version, Volume};
 
 use super::file::{Item, Record, volumes_of};
 use super::volume;
@@ -64,7 +64,9 @@ impl Consensus {
             }
         }
 
-        let (mut batches, mut versions) = (BTreeMap::new(), BTreeSet::new());
+        let (mut view, mut versions) = (Catalog::clone(catalog), BTreeSet::new());
+        let withdrawn = self.view_publications_of_older_drafts(own, catalog, &mut view).await?;
+        let mut batches = BTreeMap::from_iter(withdrawn.into_iter().map(|id| (id, 0)));
         for record in own.iter().chain(&records) {
             match &record.item {
                 Item::Batch(id, batch, _) if !catalog.batches.contains_key(id) => {
@@ -76,28 +78,74 @@ impl Consensus {
         }
         // A batch is elsewhere only if it was sent again or restored after a fork.
         let sequences = BTreeSet::from_iter(batches.values().copied());
-        let (mut volumes, mut view) =
-            (Vec::from_iter(catalog.ledger.volumes.iter()), Catalog::clone(catalog));
+        let mut volumes = Vec::from_iter(catalog.ledger.volumes.iter());
         volumes.sort_by_cached_key(|volume| {
             sequences.range(volume.after.sequence + 1..).next().is_none_or(|it| *it > volume.through.sequence)
         });
         for volume in volumes {
             let next_version = versions.range(volume.after.version + 1..).next();
             if !batches.is_empty() || next_version.is_some_and(|it| *it <= volume.through.version) {
-                let mut found = match self.read_volume(catalog, volume).await {
-                    Ok(found) => found,
-                    // To wait for it would keep this node away for good.
-                    Err(_) if volume.labels.iter().all(|label| catalog.is_any_lost(&[label.id])) => {
-                        taken_on_trust(own, volume)
-                    }
-                    Err(error) => return Err(error),
-                };
+                let mut found = self.read_unless_lost(own, catalog, volume).await?;
                 found.batches.retain(|(id, _)| batches.remove(id).is_some());
                 found.versions.retain(|record| versions.contains(&record.version));
                 view.put_in_view(&found);
             }
         }
         Ok(Unsealed { records, unreadable, catalog: Arc::new(view) })
+    }
+
+    /// A withdrawal or rules that release 0.4 saved in a draft [show that they are lost](Catalog::link_unpublished) only by the version that
+    /// was published from it, and the one before. Returns the sealed batches that have to be in `view` besides.
+    async fn view_publications_of_older_drafts<'a>(
+        &self,
+        own: &'a [Record],
+        catalog: &Arc<Catalog>,
+        view: &mut Catalog,
+    ) -> Result<Vec<&'a String>, Error> {
+        let (mut changes, mut last_known) = (Vec::new(), 0);
+        for record in own {
+            match &record.item {
+                Item::Draft(it) if it.link.is_none() && it.change.as_batch().is_none() => changes.push(it),
+                Item::Version(it) => last_known = last_known.max(it.version),
+                _ => {}
+            }
+        }
+        let last_sealed = volumes_of(own).into_iter().map(|(.., volume)| volume.through.version).max();
+        let last_known = last_known.max(last_sealed.unwrap_or(0));
+        changes.retain(|it| catalog.drafts.values().all(|draft| draft.id != it.id));
+        let is_from = |version: &Version, id| version.draft.as_ref().is_some_and(|draft| draft.id == id);
+        for volume in catalog.ledger.volumes.iter() {
+            if !changes.is_empty() && volume.through.version >= last_known {
+                let Records { versions, rule_sets, .. } = self.read_unless_lost(own, catalog, volume).await?;
+                let of_drafts =
+                    versions.iter().filter(|it| changes.iter().any(|change| is_from(it, change.id)));
+                let mut wanted = BTreeSet::from([volume.through.version]);
+                wanted.extend(of_drafts.flat_map(|it| [it.version.saturating_sub(1), it.version]));
+                let versions = versions.into_iter().filter(|it| wanted.contains(&it.version)).collect();
+                view.put_in_view(&Records { versions, rule_sets, ..Records::default() });
+            }
+        }
+        let unlisted = changes.into_iter().filter_map(|record| {
+            let DraftChange::Withdrawal(id) = &*record.change else { return None };
+            let version = view.main.versions.values().rfind(|it| is_from(it, record.id))?;
+            (!version.withdrawn.contains(id) && !view.batches.contains_key(id)).then_some(id)
+        });
+        Ok(unlisted.collect())
+    }
+
+    async fn read_unless_lost(
+        &self,
+        own: &[Record],
+        catalog: &Arc<Catalog>,
+        volume: &Volume,
+    ) -> Result<Records, Error> {
+        match self.read_volume(catalog, volume).await {
+            // To wait for it would keep this node away for good.
+            Err(_) if volume.labels.iter().all(|label| catalog.is_any_lost(&[label.id])) => {
+                Ok(taken_on_trust(own, volume))
+            }
+            read => read,
+        }
     }
 
     async fn read_volume(&self, catalog: &Arc<Catalog>, volume: &Volume) -> Result<Records, Error> {

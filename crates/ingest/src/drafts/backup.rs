@@ -35,19 +35,7 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
             DraftChange::Withdrawal(batch) => PastChange::Withdrawal { batch: batch.clone() },
             DraftChange::Rules(rules) => PastChange::Rules { rules: rule_sets(rules) },
         };
-        let ToDraft { name: draft, sender: owner, at_ms: created_ms, if_closure: _, request: _ } =
-            draft.clone();
-        let (changes, links) = Default::default();
-        let past = drafts.entry(*id).or_insert(PastDraft {
-            draft,
-            id: *id,
-            owner,
-            created_ms,
-            changes,
-            links,
-            replaced_rules: None,
-            is_partial: false,
-        });
+        let past = drafts.entry(*id).or_insert_with(|| without_changes(draft.clone(), *id));
         past.changes.push(change);
         past.links.push(*link);
         past.replaced_rules = replaced_rules.map(|it| it.0).or(past.replaced_rules);
@@ -58,20 +46,14 @@ pub fn describe<'a>(records: impl IntoIterator<Item = &'a DraftRecord>) -> Vec<P
 /// All drafts of a catalog. One without changes has no records.
 pub(crate) fn describe_all(catalog: &Catalog) -> Vec<PastDraft> {
     let mut drafts = describe(&catalog.draft_records_since(&Catalog::default()));
-    for (name, it) in catalog.listed_drafts().filter(|(_, it)| it.changes.is_empty()) {
-        let (draft, owner, changes, links) = (name.clone(), it.owner.clone(), Vec::new(), Vec::new());
-        drafts.push(PastDraft {
-            draft,
-            id: it.id,
-            owner,
-            created_ms: it.created_ms,
-            changes,
-            links,
-            replaced_rules: None,
-            is_partial: false,
-        });
-    }
+    drafts.extend(catalog.empty_drafts_since(&Catalog::default()).map(|(it, id)| without_changes(it, id)));
     drafts
+}
+
+pub(crate) fn without_changes(draft: ToDraft, id: u64) -> PastDraft {
+    let ToDraft { name: draft, sender: owner, at_ms: created_ms, if_closure: _, request: _ } = draft;
+    let (changes, links) = Default::default();
+    PastDraft { draft, id, owner, created_ms, changes, links, replaced_rules: None, is_partial: false }
 }
 
 /// The name under which a backup has the chunks of a draft's batch.

@@ -6,17 +6,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessera_api::{BatchKind, PastChange, PastDraft, Purged};
-use tessera_catalog::{Batch, DraftIds, DraftRecord, Label};
+use tessera_catalog::{Batch, DraftIds, DraftRecord, Label, ToDraft};
 use tessera_consensus::recovery::{Epoch, Rank};
 
 use super::{Copied, Disks, Gap};
-use crate::drafts::backup::{describe, key_of};
+use crate::drafts::backup::{describe, key_of, without_changes};
 
 #[derive(Default)]
 pub(super) struct FoundDrafts {
     /// By the id of each draft, and the id of each change's link or else its position.
     changes: BTreeMap<u64, BTreeMap<Result<u64, usize>, Found>>,
     pub ids: Vec<DraftIds>,
+    /// By their ids. Release 0.4 recorded none.
+    pub begun_empty: BTreeMap<u64, ToDraft>,
     /// The batches whose removals a purge has carried out in a draft, and that the other side of a fork has published and withdrawn.
     pub withdrawn_and_purged: BTreeSet<String>,
 }
@@ -40,6 +42,15 @@ impl FoundDrafts {
         }
     }
 
+    /// The ids of the open drafts of which no change is on record.
+    fn unchanged(&self) -> BTreeSet<u64> {
+        let mut open = BTreeSet::from_iter(self.ids.iter().flat_map(|it| &it.open).copied());
+        open.retain(|id| {
+            !self.changes.contains_key(id) && !self.ids.iter().any(|it| it.has_ended(*id, None))
+        });
+        open
+    }
+
     pub fn labels(&self) -> impl Iterator<Item = &Label> {
         let records = self.changes.values().flat_map(BTreeMap::values).flat_map(Found::values);
         records.flat_map(|(_, record)| &record.labels)
@@ -53,6 +64,23 @@ impl Disks {
         self.drafts.changes.keys().filter_map(|id| Some((*id, name(*id)?))).collect()
     }
 
+    /// The drafts that have no changes. None is known to have none if records may be missing, and to publish it would hide that loss.
+    pub fn empty_drafts(&self) -> Vec<PastDraft> {
+        if self.gaps.iter().any(|gap| gap.may_lose) {
+            return Vec::new();
+        }
+        let describe = |id| Some(without_changes(self.drafts.begun_empty.get(&id)?.clone(), id));
+        self.drafts.unchanged().into_iter().filter_map(describe).collect()
+    }
+
+    /// Names the other drafts of which no change is on record. All other gaps must be known.
+    pub(super) fn drafts_left_out(&self) -> Vec<Gap> {
+        let mut ids = self.drafts.unchanged();
+        self.empty_drafts().iter().for_each(|draft| _ = ids.remove(&draft.id));
+        let text = |id| format!("the draft with the id {id} has no changes on record, and is left out");
+        ids.into_iter().map(|id| Gap { text: text(id), may_lose: false }).collect()
+    }
+
     /// In order, but for that between the sides of a fork.
     fn changes_of(&self, draft: u64) -> Vec<&Found> {
         let has_ended = |found| self.drafts.ids.iter().any(|ids| ids.has_ended(draft, latest(found).1.link));
@@ -64,15 +92,8 @@ impl Disks {
 
     /// What is known to be left out of the drafts.
     pub(super) fn gaps_in_drafts(&self) -> Vec<Gap> {
-        let FoundDrafts { changes, ids, .. } = &self.drafts;
-        let mut open = BTreeSet::from_iter(ids.iter().flat_map(|it| &it.open));
-        open.retain(|id| !changes.contains_key(id) && !ids.iter().any(|it| it.has_ended(**id, None)));
-        let empty = |id| Gap {
-            text: format!("the draft with the id {id} has no changes, and is left out"),
-            may_lose: false,
-        };
-        let mut gaps = Vec::from_iter(open.into_iter().map(empty));
-        for found in changes.keys().flat_map(|id| self.changes_of(*id)) {
+        let mut gaps = Vec::new();
+        for found in self.drafts.changes.keys().flat_map(|id| self.changes_of(*id)) {
             let (_, kept) = latest(found);
             if found.values().any(|(_, other)| other.link.is_none() && other.event() != kept.event()) {
                 let text = format!(

@@ -109,6 +109,7 @@ impl Disks {
                     }
                     Item::Ledger(ledger) => named.extend(ledger.volumes.iter().flat_map(|it| it.files())),
                     Item::Draft(record) => disks.drafts.note(at, *record),
+                    Item::EmptyDraft(draft, id) => drop(disks.drafts.begun_empty.insert(id, draft)),
                     Item::Shapes(shapes) if shapes.number > disks.shapes.number => disks.shapes = shapes,
                     Item::Shapes(_) | Item::Drafts(_) | Item::Ended(_) => {}
                     Item::Change(event) => drop(disks.changes.insert(event)),
@@ -128,6 +129,7 @@ impl Disks {
             records.flat_map(|(_, labels)| labels).chain(disks.drafts.labels()).map(|label| label.id),
         );
         disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
+        disks.gaps.extend(disks.drafts_left_out());
         Ok(disks)
     }
 

@@ -99,6 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         history.drafts.push(draft);
         chunks.extend(its_chunks);
     }
+    history.drafts.extend(disks.empty_drafts());
     check_chunks(&chunks, &archive, &progress)?;
     let earlier = archive.backups()?;
     if let Some(last) = last_sound(&archive, &earlier, &progress)? {
@@ -172,5 +173,6 @@ fn history_without_copying(disks: &Disks, progress: &Progress) -> anyhow::Result
     for (id, _) in disks.drafts() {
         history.drafts.extend(disks.copy_draft(id, |_| Ok(()))?.map(|(draft, _)| draft));
     }
+    history.drafts.extend(disks.empty_drafts());
     Ok(history)
 }
