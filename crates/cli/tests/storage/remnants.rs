@@ -126,7 +126,9 @@ fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
     segments.retain(|path| !chunks.contains(path) && fs::rename(path, away(path)).is_ok());
     let read = || cluster.get(0, "/versions/cited/triples?dataset=all");
     wait_until("the tag is lost", || {
-        read().status != 200 && cluster.get(0, "/lost-tags").text.contains("cited")
+        let status = read().status;
+        assert!(matches!(status, 0 | 200 | 503), "{status}");
+        status == 503 && cluster.get(0, "/lost-tags").text.contains("cited")
     });
     for path in ["cited/triples", "cited/triples?dataset=all", "1/triples", "cited/changes"] {
         wait_until("it says why", || {
@@ -137,8 +139,11 @@ fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
     }
     cluster.tessera(&["tag", "another"]);
     segments.iter().for_each(|path| fs::rename(away(path), path).unwrap());
-    wait_until("the tag is back", || read().status == 200);
-    assert_eq!(retried(read).text.lines().count(), 10);
+    for path in ["cited/triples?dataset=all", "cited/triples"] {
+        let read = || cluster.get(0, &format!("/versions/{path}"));
+        wait_until("the tag is back", || read().status == 200);
+        assert_eq!(retried(read).text.lines().count(), 10, "{path}");
+    }
 }
 
 #[test]
