@@ -229,7 +229,6 @@ impl Catalog {
             C::SaveBatch { .. }
             | C::SaveBatches { .. }
             | C::SaveInDraft { .. }
-            | C::Withdraw { .. }
             | C::SetRules { .. }
             | C::PublishDraft { .. }
             | C::PassDatasets { .. }

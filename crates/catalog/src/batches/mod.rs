@@ -239,6 +239,7 @@ impl Catalog {
             self.give_up_if_lost(id);
             return Ok(version);
         }
+        self.check_zones()?;
         let is_published = batch.version <= self.latest().version;
         match (batch.purged.is_some(), self.is_batch_lost(batch), &self.purge) {
             (true, false, _) => return Err(Refusal::Purged(id.to_owned())),
