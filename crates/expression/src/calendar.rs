@@ -77,7 +77,7 @@ pub(crate) fn compare_durations(left: Duration, right: Duration) -> Option<Order
 }
 
 /// For a year, or a month of a year: the seconds from 1970 to its start.
-pub(crate) fn start_of_part(value: &Value) -> Option<Decimal> {
+pub fn start_of_part(value: &Value) -> Option<Decimal> {
     let Value::Typed { lexical, datatype } = value else { return None };
     let (year, month, zone) = match datatype.strip_prefix(XSD)? {
         "gYear" => lexical.parse().map(|it: GYear| (it.year(), 1, it.timezone_offset())).ok()?,

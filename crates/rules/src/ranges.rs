@@ -5,7 +5,7 @@
 
 use oxsdatatypes::Double;
 use smallvec::SmallVec;
-use tessera_expression::Value;
+use tessera_expression::{Value, start_of_part};
 
 use crate::value_test::literal;
 use crate::{BuiltIn, Operand};
@@ -46,8 +46,10 @@ impl BuiltIn {
             return [text(), [&text(), &HIGHEST[..side]].concat().into()];
         }
         let Some(value) = term.value() else { return everything() };
+        let instant = |seconds| around(Double::from(seconds).into(), 1e-12);
         let range = match value.borrowed() {
-            Value::String { .. } | Value::Typed { .. } => Some([text(), text()]),
+            Value::String { .. } => Some([text(), text()]),
+            Value::Typed { .. } => Some(start_of_part(value).map_or_else(|| [text(), text()], instant)),
             Value::Float(number) => Some(around(number.into(), 1e-6)),
             // One that is too large or too small for a float is equal to an infinite one, or to zero.
             long @ Value::Long { .. } => long.as_double().zip(long.as_float()).map(|(double, float)| {
@@ -55,7 +57,7 @@ impl BuiltIn {
                 [start.min(its_start), end.max(its_end)]
             }),
             number if number.is_number() => number.as_double().map(|number| around(number, 1e-12)),
-            time => time.seconds().map(|seconds| around(Double::from(seconds).into(), 1e-12)),
+            time => time.seconds().map(instant),
         };
         range.unwrap_or_else(everything)
     }
