@@ -53,7 +53,7 @@ Under the crowd that script gets twice the heavy answers. With a fixed mix, a cr
 The review had also seen a node of 1 GiB reach 1,062 MiB and 844 threads, under 400 replacements with blank nodes and then 400 clients of listings. A like load now takes 447 MiB and 270 threads.
 
 ## Left
-Runs have a lower priority than look-ups, so under a crowd versions come up to 30 times more rarely, and no update that reads ended within 12 s.
+Under a crowd versions come up to 30 times more rarely. At this point, no update that reads ended within 12 s either.
 
 ## On a quiet machine
 Three runs of `benchmarks.crowd`, with a core for each node. Each figure is for 1,000 clients, against 30.
@@ -66,7 +66,7 @@ Three runs of `benchmarks.crowd`, with a core for each node. Each figure is for 
 So good answers do not fall, and the status was never silent for over 2 s. But updates that read starve, and sandboxes are killed in a release build too.
 The next thing to try is fewer look-ups at once (16 for each worker), and a queue of their own for updates.
 
-## Why sandboxes are killed (not mended)
+## Why sandboxes were killed
 We read the sandboxes' sizes during one more run, on a busy machine. A node of 3 GiB has 384 MiB for them, and admits 96 look-ups, at 4 MiB each. Under the crowd it had 81 to 101 sandboxes.
 Their median was 3.7 MiB, the largest had 9, and together they had up to 383. So the look-ups alone fill the pool, and nothing is left for heavy queries, whether they run or wait. With none idle, the pool kills one that has a query.
-A place should count for about 8 MiB. Neither that nor the queue for updates has been tried, and no code of them is kept.
+That, and the updates, are [mended](crowd-killed-queries-and-starved-updates.md).

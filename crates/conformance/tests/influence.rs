@@ -33,7 +33,9 @@ fn check(case: &Case) -> Result<usize, String> {
     });
     let closure = Setting::usual(1).finish(&rules, &Checkpoint::empty(2), &[vec![chunk(&before)]])?.closure();
     let mut influence = Influence::new(&closure, &rules).unwrap();
-    changed.chunks(1).for_each(|one| influence.note(&closure, &chunk(one)).unwrap());
+    for two in changed.chunks(2) {
+        influence.note(&closure, &Vec::from_iter(two.chunks(1).map(chunk))).unwrap();
+    }
     let mut is_unreached = |line: &&String| !influence.may_reach(&closure, &footprint(line)).unwrap();
     match lines[0].symmetric_difference(&lines[1]).take(40).find(&mut is_unreached) {
         Some(line) => Err(format!("deleting {deleted:?} and adding {added:?} changes {line}")),

@@ -4,7 +4,8 @@
 //! the latest version, and saved if no change that this version lacks can reach what it has read. So updates of different things share a run.
 //!
 //! Otherwise it has been *overtaken*: it joins its node's queue, has those changes published, and is evaluated again. If it keeps being
-//! overtaken at the head of that queue, it makes a [reservation](crate::reservation).
+//! overtaken at the head of that queue, it makes a [reservation](crate::reservation). So does one that never gets saved because changes
+//! that do not matter keep coming between the test and the saving.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,8 @@ const TRIES_UNRESERVED: usize = 4;
 const RESERVED_RUN_TIME_MAX: Duration = Duration::from_secs(5);
 /// How often a change that does not matter may come between the test and the saving, before that counts as being overtaken.
 const TESTS_MAX: usize = 10;
+/// How often before it makes a reservation, which lasts until the end of that try.
+const TESTS_UNRESERVED: usize = 3;
 /// The catalog keeps the text of an update that reads a draft, to try it again on another base.
 const KEPT_TEXT_BYTES_MAX: usize = 256 << 10;
 const SAVING_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -285,9 +288,15 @@ impl Update<'_> {
             if !self.reads.queries.may_have_changed(&catalog, &reader.name, read).await {
                 let mut new = self.batch();
                 new.request = Some(self.request.digest(self.write.dataset.as_deref()));
-                new.condition = Some(self.unchanged(reader.name.clone(), read));
+                let brief = Arc::new(Mutex::new(None));
+                let may_reserve = reservation.is_none().then(|| brief.clone());
+                new.condition = Some(self.unchanged(reader.name.clone(), read, may_reserve));
                 // The test needs the version too, so it stays held.
-                match self.save(reader.clone(), new).await {
+                let saved = self.save(reader.clone(), new).await;
+                if let Some(job) = brief.lock().await.take() {
+                    job.close().await;
+                }
+                match saved {
                     Err(Error::Refused(Refusal::Changed(_))) => {}
                     outcome => return outcome,
                 }
@@ -307,8 +316,13 @@ impl Update<'_> {
         publish_waiting(self.node).await
     }
 
-    /// The condition that what was `read` in a closure is still so.
-    fn unchanged(&self, name: ClosureName, read: &Footprint) -> Condition {
+    /// The condition that what was `read` in a closure is still so. If it is given a place for a `reservation`, it may make one.
+    fn unchanged(
+        &self,
+        name: ClosureName,
+        read: &Footprint,
+        reservation: Option<Arc<Mutex<Option<OpenJob>>>>,
+    ) -> Condition {
         let version = name.version;
         let (node, queries) = (self.write.uploads.node.clone(), self.reads.queries.clone());
         // The lock is kept for as long as the condition.
@@ -317,12 +331,15 @@ impl Update<'_> {
             (Arc::new((node, queries, name, read.clone(), saving, held_and_tests)), self.write.if_match);
         let minds_drafts = !self.protection.patterns.is_empty();
         Condition::Passes(Box::new(move || {
-            let shared = shared.clone();
+            let (shared, reservation) = (shared.clone(), reservation.clone());
             Box::pin(async move {
                 let (node, queries, name, read, saving, held_and_tests) = &*shared;
                 let (held, tests) = &mut *held_and_tests.lock().await;
                 if *tests == 0 {
                     *held = timeout(SAVING_WAIT_MAX, saving.clone().lock_owned()).await.ok();
+                }
+                if let Some(reservation) = reservation.filter(|_| *tests == TESTS_UNRESERVED) {
+                    *reservation.lock().await = Some(node.consensus.open(Purpose::Reservation).await?);
                 }
                 *tests += 1;
                 let catalog = node.consensus.local();

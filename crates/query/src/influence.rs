@@ -8,7 +8,9 @@
 //! Every short cut widens the bound: a condition that is not tested holds, and a term that is not looked up is any term. Terms stand for their
 //! cliques, so it gives up if a clique might change. It does the same when a graph is cleared, and when it has done too much work.
 
-use hashbrown::HashMap;
+use std::iter::zip;
+
+use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use tessera_rdf::{Action, Chunk, Kind};
 use tessera_rules::{Element, Rule, RuleSet, SAME_AS, Slot, Test, UpperRule};
@@ -125,17 +127,25 @@ impl Influence {
         Ok(unless_too_costly(Self::new(closure, other)?.follow(closure, patterns))? != Some(true))
     }
 
-    /// Notes the changes of a batch's `chunk`. Whether a triple is added or deleted makes no difference.
-    pub fn note(&mut self, closure: &Closure, chunk: &Chunk) -> Result<()> {
-        if self.is_unbounded || chunk.changes().any(|(action, ..)| action == Action::Clear) {
+    /// Notes the changes of some `chunks` of batches. Whether a triple is added or deleted makes no difference.
+    pub fn note(&mut self, closure: &Closure, chunks: &[Chunk]) -> Result<()> {
+        if self.is_unbounded
+            || chunks.iter().flat_map(Chunk::changes).any(|(action, ..)| action == Action::Clear)
+        {
             self.is_unbounded = true;
             return Ok(());
         }
         // Until it has succeeded, the patterns are too few.
         self.is_unbounded = true;
-        let terms = terms(closure, &Vec::from_iter(chunk.terms.iter()))?;
-        let triples = chunk.triples.iter().map(|triple| triple.map(|at| Some(terms[at as usize])));
-        self.is_unbounded = !unless_too_costly(self.follow(closure, triples.collect()))?.unwrap_or(false);
+        let texts =
+            Vec::from_iter(HashSet::<_>::from_iter(chunks.iter().flat_map(|chunk| chunk.terms.iter())));
+        let (terms, mut triples) =
+            (HashMap::<_, _>::from_iter(zip(texts.clone(), terms(closure, &texts)?)), Vec::new());
+        for chunk in chunks {
+            let own = Vec::from_iter(chunk.terms.iter().map(|text| terms[text]));
+            triples.extend(chunk.triples.iter().map(|triple| triple.map(|at| Some(own[at as usize]))));
+        }
+        self.is_unbounded = !unless_too_costly(self.follow(closure, triples))?.unwrap_or(false);
         Ok(())
     }
 
@@ -411,7 +421,7 @@ fn terms_by_text<'a>(
     closure: &Closure,
     texts: impl Iterator<Item = &'a str>,
 ) -> Result<HashMap<&'a str, Term>> {
-    let texts = Vec::from_iter(hashbrown::HashSet::<&str>::from_iter(texts));
+    let texts = Vec::from_iter(HashSet::<&str>::from_iter(texts));
     let terms = terms(closure, &Vec::from_iter(texts.iter().map(|text| text.as_bytes())))?;
     Ok(texts.into_iter().zip(terms).collect())
 }

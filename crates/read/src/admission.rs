@@ -18,7 +18,10 @@ use crate::gate::{Gate, Place, SenderId};
 
 /// Each has a thread and a sandbox, which mostly wait for the network. A small node has fewer.
 const LOOK_UPS_MAX: usize = 128;
-const LOOK_UP_BYTES: usize = 4 << 20;
+/// Its sandbox takes about 4 MiB. All senders together have twice the places of one, and must leave room for updates and heavy queries.
+const LOOK_UP_BYTES: usize = 12 << 20;
+/// Updates have places of their own, so that no crowd of queries keeps them out: one for so many of those of look-ups.
+const LOOK_UPS_PER_UPDATE: usize = 4;
 /// A long text takes far more than that to parse, so it also needs one of a few larger places: (text longer than, size of a place).
 const LONG_TEXTS: [(usize, usize); 2] = [(128 << 10, 64 << 20), (32 << 10, 24 << 20)];
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
@@ -51,6 +54,7 @@ pub(crate) enum Weight {
 
 pub(crate) struct Admission {
     look_ups: Gate,
+    updates: Gate,
     long_queries: [Gate; LONG_TEXTS.len()],
     heavy_queries: Gate,
     tasks: Gate,
@@ -82,9 +86,12 @@ impl Admission {
         let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
         let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
         let large_proofs_max = (config.memory().large_proofs() >> 10).clamp(1, u32::MAX.into()) as usize;
+        let look_ups = (share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX);
+        let light_gate =
+            |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
         Self {
-            look_ups: Gate::new((share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX), usize::MAX)
-                .with_budget(LOOK_UP_BUDGET * config.workers as u32),
+            look_ups: light_gate(look_ups),
+            updates: light_gate(look_ups.div_ceil(LOOK_UPS_PER_UPDATE)),
             long_queries: LONG_TEXTS.map(|(_, bytes)| Gate::new((share_bytes / bytes).max(2), usize::MAX)),
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
             tasks: Gate::new((share_bytes / TASK_BYTES).min(task_permits(config.workers)), usize::MAX),
@@ -115,6 +122,11 @@ impl Admission {
 
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
         self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
+    }
+
+    /// Like a look-up's place. A write waits longer than a query, since its client can less easily do without it.
+    pub async fn update(&self, sender: SenderId, patience: Duration) -> Result<Place, Error> {
+        self.updates.enter(sender, patience).await.ok_or_else(|| too_many("updates"))
     }
 
     /// A short query or update needs no such place.
@@ -182,7 +194,7 @@ async fn queue_for(permits: &Arc<Semaphore>, count: u32, what: &str) -> Result<P
     Ok(permit.map_err(|_| too_many(what))?.expect("nobody closes it"))
 }
 
-fn too_many(what: &str) -> Error {
+pub(crate) fn too_many(what: &str) -> Error {
     Error::Unavailable(format!("too many {what} at once"))
 }
 

@@ -54,6 +54,8 @@ pub struct Lease<'a> {
     id: Pid,
     sandbox: Mutex<Option<Sandbox>>,
     is_spoilt: AtomicBool,
+    /// Its sandbox may be another task's then.
+    is_done: AtomicBool,
 }
 
 impl Pool {
@@ -75,6 +77,7 @@ impl Pool {
             id: sandbox.id(),
             sandbox: Mutex::new(Some(sandbox)),
             is_spoilt: false.into(),
+            is_done: false.into(),
         })
     }
 
@@ -152,6 +155,7 @@ impl Lease<'_> {
                 Message::Done(outcome) => break outcome,
             }
         };
+        self.is_done.store(true, Relaxed);
         // What it has kept would count against the next task.
         let bytes = sandbox.memory_bytes();
         if bytes <= pool.task_bytes_max / 4 && !self.is_spoilt.load(Relaxed) {
@@ -173,10 +177,18 @@ impl Lease<'_> {
 
     /// For a `watch` that holds the task up: during `wait`, little is lost if it is killed.
     pub fn while_waiting<T>(&self, wait: impl FnOnce() -> T) -> T {
+        if self.is_done.load(Relaxed) {
+            return wait();
+        }
         self.pool.members.lock().set(self.id, State::Waiting);
         let outcome = wait();
         self.pool.members.lock().set(self.id, State::Working);
         outcome
+    }
+
+    /// Whether it has been killed to make room for others, before the end of its task.
+    pub fn is_evicted(&self) -> bool {
+        !self.is_done.load(Relaxed) && !self.pool.members.lock().sizes.contains_key(&self.id)
     }
 }
 

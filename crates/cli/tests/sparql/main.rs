@@ -3,6 +3,7 @@
 mod as_sent;
 mod clients;
 mod clocks;
+mod crowds;
 mod endpoint;
 mod fairness;
 mod first_questions;

@@ -23,7 +23,7 @@ fn increment(subject: &str) -> String {
     format!("DELETE {{ {old} }} INSERT {{ {new} }} WHERE {{ {old} BIND(?n + 1 AS ?m) }}")
 }
 
-fn together(clients: usize, work: impl Fn(usize) + Sync) {
+pub fn together(clients: usize, work: impl Fn(usize) + Sync) {
     std::thread::scope(|scope| {
         for client in 0..clients {
             let work = &work;
@@ -76,7 +76,7 @@ fn an_update_reads_what_is_only_saved() {
     assert_eq!(found(&cluster, ":a :was ?n"), "");
 }
 
-fn evaluations(cluster: &Cluster) -> u64 {
+pub fn evaluations(cluster: &Cluster) -> u64 {
     let of_node = |node| {
         let metrics = cluster.get(node, "/metrics").text;
         let line = metrics.lines().find_map(|line| line.strip_prefix("tessera_update_evaluations_total "));

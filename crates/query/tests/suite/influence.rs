@@ -10,7 +10,7 @@ fn may_reach(closure: &Closure, change: &str, pattern: &str) -> bool {
     let (text, dataset) = (&format!("{PREFIXES} INSERT {{}} WHERE {pattern}"), &Default::default());
     let update = Update { text, base_iri: None, view: View::Expanded, dataset, deletes_only_unnamed: false };
     let mut influence = Influence::new(closure, &equality()).unwrap();
-    influence.note(closure, &chunk(change)).unwrap();
+    influence.note(closure, &[chunk(":else :where :too ."), chunk(change)]).unwrap();
     influence.may_reach(closure, &update.outline().unwrap().reads.unwrap()).unwrap()
 }
 

@@ -1,22 +1,31 @@
 //! Tells whether an update that has read a version would read the same after all the changes that are on record.
+//!
+//! Other writes may be waiting for the answer, so this work has the priority of a look-up.
 
 use std::collections::BTreeMap;
 
+use futures::{StreamExt, stream};
 use tessera_catalog::{Batch, Catalog, Draft};
 use tessera_failpoints::planted;
 use tessera_node::Error;
 use tessera_query::{Footprint, Influence};
+use tessera_rdf::Chunk;
 use tessera_rules::RuleSet;
 use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 
 use super::shared::Queries;
-use crate::batches::{part_of, with_chunk};
+use crate::admission::Weight;
+use crate::batches::part_of;
 use crate::versions::{ClosureName, dropped};
 
 /// More than these are taken to change anything, since a run would be quicker than going through them.
 const LATER_TRIPLES_MAX: u64 = 2_000;
 const LATER_BATCHES_MAX: usize = 1_000;
 const VERSIONS_KEPT: usize = 3;
+const READS_AT_ONCE: usize = 4;
+/// Chunks are noted together until their terms have so many bytes.
+const PORTION_BYTES: usize = 256 << 10;
 
 /// What some batches can do to a closure, and the sequence of the last of them.
 type Noted = (Influence, u64);
@@ -108,28 +117,41 @@ impl Queries {
             Some(known) => known,
             None => {
                 let files = catalog.rules_of(catalog.version(number).ok_or_else(|| dropped(number))?).clone();
-                let new = open()?.run(move |closure| {
+                let new = open()?.run_as(Weight::Light, move |closure| {
                     let files = if planted("unforeseen-inference") { &[][..] } else { &files };
                     Ok(RuleSet::parse(files).map(|rules| Influence::new(closure, &rules)))
                 });
                 (new.await?.map_err(Error::internal)??, 0)
             }
         };
-        for batch in later.iter().skip_while(move |batch| batch.sequence <= noted) {
-            for chunk in &batch.chunks {
-                let chunk = part_of(
-                    with_chunk(&self.versions.node, *chunk, |chunk| chunk).await?,
-                    dataset.map(|it| &**it),
-                );
-                influence =
-                    open()?.run(move |closure| influence.note(closure, &chunk).map(|()| influence)).await?;
+        // One round trip for each would fall behind a stream of small edits.
+        let unnoted = later.iter().skip_while(|batch| batch.sequence <= noted);
+        let stored = Vec::from_iter(unnoted.flat_map(|batch| batch.chunks.iter().copied()));
+        let mut chunks = stream::iter(stored).map(|it| self.decoded(it)).buffered(READS_AT_ONCE).fuse();
+        while !chunks.is_done() {
+            let (mut portion, mut bytes) = (Vec::new(), 0);
+            while bytes < PORTION_BYTES
+                && let Some(chunk) = chunks.next().await.transpose()?
+            {
+                bytes += chunk.terms.text_bytes();
+                portion.push(part_of(chunk, dataset.map(|it| &**it)));
             }
-            noted = batch.sequence;
+            if !portion.is_empty() {
+                let note = move |closure: &_| influence.note(closure, &portion).map(|()| influence);
+                influence = open()?.run_as(Weight::Light, note).await?;
+            }
         }
+        noted = later.last().map_or(noted, |batch| batch.sequence.max(noted));
         let read = read.clone();
-        let reach = open()?.run(move |closure| Ok((influence.may_reach(closure, &read)?, influence)));
+        let reach = open()?
+            .run_as(Weight::Light, move |closure| Ok((influence.may_reach(closure, &read)?, influence)));
         let (may_reach, influence) = reach.await?;
         Ok((may_reach, (influence, noted)))
+    }
+
+    async fn decoded(&self, chunk: tessera_catalog::Chunk) -> Result<Chunk, Error> {
+        let bytes = self.versions.node.read_chunk(chunk).await?;
+        spawn_blocking(move || Chunk::decode(&bytes)).await.map_err(Error::internal)?.map_err(Error::internal)
     }
 }
 

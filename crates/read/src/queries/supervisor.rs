@@ -1,6 +1,8 @@
 //! Watches over one query or task in its sandbox, answers its calls, and moves it among the heavy ones if it turns out to be.
+//!
+//! One that waits for a heavy place is the first to lose its sandbox when memory is short. It then begins again once it has the place.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::io::Write;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use super::dispatch::Dispatch;
 use super::leases::QueryInfo;
 use super::sandboxed::{ReadGrant, SandboxCall, SandboxReply};
 use super::shared::Queries;
+use crate::admission::too_many;
 use crate::gate::Place;
 use crate::stream::{OutputWriter, QUEUED_BYTES_MAX, STALL_TIME_MAX};
 use crate::versions::VersionReader;
@@ -37,7 +40,9 @@ pub(crate) struct Supervisor<'a> {
     queries: &'a Queries,
     reader: &'a VersionReader,
     dispatch: Dispatch<'a>,
-    sandbox: Lease<'a>,
+    sandbox: RefCell<Lease<'a>>,
+    /// Whether that was killed while the query waited to become heavy.
+    was_evicted: Cell<bool>,
     cpu_time: Cell<Duration>,
     heavy: Cell<bool>,
     /// Among the look-ups or the heavy queries; none while it waits.
@@ -75,7 +80,8 @@ impl<'a> Supervisor<'a> {
             queries,
             reader,
             dispatch,
-            sandbox,
+            sandbox: RefCell::new(sandbox),
+            was_evicted: Cell::new(false),
             cpu_time: Cell::default(),
             heavy,
             permit: Cell::new(permit),
@@ -95,23 +101,41 @@ impl<'a> Supervisor<'a> {
         mut take: impl FnMut(P) -> Result<(), Error>,
     ) -> Result<O, NodeError> {
         // A task is heavy from the start, and lowers a thread of its own.
-        let is_task = self.heavy.get();
+        let (is_task, mut has_begun_result) = (self.heavy.get(), false);
+        let outcome = self.try_once(task, is_task, |part| {
+            has_begun_result = true;
+            take(part)
+        });
+        if !self.was_evicted.take() || has_begun_result {
+            return outcome;
+        }
+        // A look-up has neither tasks nor files, so nothing is left of that try.
+        self.sandbox.replace(self.queries.versions.admission.sandboxes.lease()?);
+        self.cpu_time.take();
+        self.try_once(task, is_task, take)
+    }
+
+    fn try_once<P, O>(
+        &self,
+        task: &impl Task<Call = SandboxCall<P>, Outcome = Result<O, Error>>,
+        is_task: bool,
+        mut take: impl FnMut(P) -> Result<(), Error>,
+    ) -> Result<O, NodeError> {
         let watch = |usage: Usage| {
             let before = self.cpu_time.replace(usage.cpu_time);
             if !is_task && (before..usage.cpu_time).contains(&NORMAL_PRIORITY_TIME_MAX) {
-                self.sandbox.spoil(priority::lower_process);
+                self.sandbox.borrow().spoil(priority::lower_process);
             }
             Ok::<_, NodeError>(self.proceed()?)
         };
         let mut open = None;
         let answer = |call: SandboxCall<P>| {
-            // A refusal is a reply, so that the sandbox need not be killed, and another started.
             if matches!(call, SandboxCall::ExpectHeavy) {
-                return Ok(SandboxReply::ExpectHeavy(if self.heavy.get() {
-                    Ok(())
-                } else {
-                    self.make_heavy()
-                }));
+                return match if self.heavy.get() { Ok(()) } else { self.make_heavy() } {
+                    Err(error) if self.sandbox.borrow().is_evicted() => Err(error.into()),
+                    // A refusal is a reply, so that the sandbox need not be killed, and another started.
+                    outcome => Ok(SandboxReply::ExpectHeavy(outcome)),
+                };
             }
             self.proceed()?;
             let is_heavy = match &call {
@@ -131,7 +155,7 @@ impl<'a> Supervisor<'a> {
                 other => other.answer(&self.reader.closure, &self.dispatch, &mut take)?,
             })
         };
-        Ok(self.sandbox.run(task, watch, answer)??)
+        Ok(self.sandbox.borrow().run(task, watch, answer)??)
     }
 
     /// Returns when the query may go on.
@@ -150,7 +174,10 @@ impl<'a> Supervisor<'a> {
 
     fn make_heavy(&self) -> Result<(), Error> {
         let promotion = self.reader.replicas.cancelled.run_until_cancelled(self.promote());
-        self.sandbox.while_waiting(|| Handle::current().block_on(promotion)).ok_or(Error::Cancelled)?
+        let sandbox = self.sandbox.borrow();
+        sandbox.while_waiting(|| Handle::current().block_on(promotion)).ok_or(Error::Cancelled)??;
+        self.was_evicted.set(sandbox.is_evicted());
+        if self.was_evicted.get() { Err(too_many("heavy queries")) } else { Ok(()) }
     }
 
     /// Returns when the client has read on, and the query has a permit again.
@@ -161,7 +188,7 @@ impl<'a> Supervisor<'a> {
             self.wait_for_place(self.dispatch.time_limit()).await.map_err(io::Error::other)?;
             io::Result::Ok(())
         });
-        self.sandbox.while_waiting(|| Handle::current().block_on(resume)).transpose()?;
+        self.sandbox.borrow().while_waiting(|| Handle::current().block_on(resume)).transpose()?;
         self.proceed().map_err(io::Error::other)
     }
 
@@ -201,13 +228,13 @@ impl Drop for Supervisor<'_> {
     }
 }
 
-struct SupervisedWriter<'a> {
-    supervisor: &'a Supervisor<'a>,
-    out: &'a mut OutputWriter,
+struct SupervisedWriter<'w, 'a> {
+    supervisor: &'w Supervisor<'a>,
+    out: &'w mut OutputWriter,
     bytes: usize,
 }
 
-impl Write for SupervisedWriter<'_> {
+impl Write for SupervisedWriter<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.bytes += bytes.len();
         if self.bytes > QUEUED_BYTES_MAX && !self.supervisor.heavy.get() {

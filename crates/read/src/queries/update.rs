@@ -125,7 +125,8 @@ impl Queries {
     ) -> Result<Outline, NodeError> {
         let place =
             self.versions.admission.long_query(sender.id(), &request.text, request.time_limit / 2).await?;
-        let (queries, permit) = (self.clone(), self.versions.admission.look_up(sender.id()).await?);
+        let (queries, permit) =
+            (self.clone(), self.versions.admission.update(sender.id(), request.time_limit / 2).await?);
         let outline = spawn_blocking(move || {
             let _place = place;
             Supervisor::new(&queries, &reader, permit, request.time_limit)?
@@ -144,7 +145,8 @@ impl Queries {
     ) -> Result<Chunks, NodeError> {
         let (id, listed) = (sender.id(), self.running.add(sender, &reader, &request.text));
         let place = self.versions.admission.long_query(id, &request.text, request.time_limit / 2).await?;
-        let (queries, permit) = (self.clone(), self.versions.admission.look_up(id).await?);
+        let (queries, permit) =
+            (self.clone(), self.versions.admission.update(id, request.time_limit / 2).await?);
         let (chunks, mut received) = mpsc::channel(CHUNKS_QUEUED_MAX);
         spawn_blocking(move || {
             let send = |chunk| chunks.blocking_send(Some(Ok(chunk))).map_err(|_| Error::Cancelled);

@@ -176,13 +176,27 @@ impl VersionReader {
         self,
         work: impl FnOnce(&Closure) -> Result<T, tessera_query::Error> + Send + 'static,
     ) -> Result<T, Error> {
+        self.run_as(Weight::Wide, work).await
+    }
+
+    /// The same, but [light](Weight::Light) work yields to nobody.
+    pub(crate) async fn run_as<T: Send + 'static>(
+        self,
+        weight: Weight,
+        work: impl FnOnce(&Closure) -> Result<T, tessera_query::Error> + Send + 'static,
+    ) -> Result<T, Error> {
         let _stop = self.stop_on_drop();
-        self.replicas.weigh(Weight::Wide);
+        self.replicas.weigh(weight);
         let permit = self.replicas.versions.admission.own_read().await?;
-        let done = spawn_in_background(move || {
+        let work = move || {
             let _permit = permit;
             work(&self.bounded())
-        });
+        };
+        let done = if weight == Weight::Light {
+            tokio::task::spawn_blocking(work)
+        } else {
+            spawn_in_background(work)
+        };
         Ok(done.await.map_err(Error::internal)??)
     }
 }
