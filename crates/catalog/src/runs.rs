@@ -250,7 +250,7 @@ impl Catalog {
             if let RunState::Failed(why) | RunState::Runaway(why) = &mut state {
                 *why = format!("in dataset {}, {why}", dataset.name);
             }
-            self.end_run_in(slot, reason, state.clone(), at_ms);
+            self.end_dataset_run(reason, state.clone(), at_ms);
         }
         if slot == Live {
             self.unstage_datasets(None, at_ms);

@@ -1175,3 +1175,81 @@ fn a_dataset_whose_failure_may_pass_is_tried_again_unasked_and_ever_more_rarely(
         catalog.apply(&StartRun { rebuild: false, at_ms }).unwrap();
     }
 }
+
+/// Run 1 waits for the first run of a dataset.
+fn with_dataset() -> Catalog {
+    let mut catalog = running();
+    let graphs = tessera_api::GraphPatterns(vec!["x:g".into()]);
+    let definition = tessera_catalog::DatasetDefinition { name: "study".into(), graphs, rules: None }.into();
+    [CreateDataset { definition, at_ms: 0 }, end_attempt()]
+        .iter()
+        .for_each(|it| _ = catalog.apply(it).unwrap());
+    catalog
+}
+
+/// Ends the run that has the live slot, at a fixpoint or for lack of disk.
+fn end_next_run(catalog: &mut Catalog, succeeds: bool) {
+    let (run, placement) =
+        (catalog.run(Slot::Live).unwrap().id, Placement { homes: vec![vec![NodeId(0), NodeId(1)]] });
+    catalog.apply(&StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }).unwrap();
+    let attempt = catalog.attempt(Slot::Live).unwrap().id;
+    if succeeds {
+        catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
+        catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+    } else {
+        catalog
+            .apply(&StopRunaway { term: 0, attempt, reason: "the disks are full".into(), at_ms: 0 })
+            .unwrap();
+    }
+}
+
+fn starts_run_unasked(catalog: &Catalog) -> bool {
+    let (now, later) = (Instant::now(), Duration::from_secs(1000));
+    let observed = Observation { now: now + later, at_ms: 1_000_000, slow: [].into(), straggler: None };
+    matches!(
+        Coordinator::new(Slot::Live, 0, None, now).next(catalog, &observed),
+        Step::Propose(StartRun { .. })
+    )
+}
+
+#[test]
+fn a_dataset_is_not_tried_again_unasked_while_that_would_publish_a_batch() {
+    let mut catalog = with_dataset();
+    [false, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
+    assert!(starts_run_unasked(&catalog));
+    catalog.apply(&save(1, "b", &[0, 1, 2])).unwrap();
+    assert!(!starts_run_unasked(&catalog));
+}
+
+#[test]
+fn a_dataset_is_still_tried_again_after_a_purge() {
+    let mut catalog = with_dataset();
+    [true, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
+    let Ok(Outcome::Run(run)) = catalog.apply(&PURGE) else { panic!() };
+    let (through, (batches, volumes)) = (catalog.purge_to_rewrite().unwrap().through, Default::default());
+    catalog.apply(&RewriteBatches { job: JobId(1), run, through, batches, volumes }).unwrap();
+    [false, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
+    assert!(catalog.purge.is_none() && catalog.datasets["study"].failure().is_some());
+    assert!(starts_run_unasked(&catalog));
+}
+
+#[test]
+fn a_try_of_a_dataset_that_is_cancelled_does_not_count() {
+    for was_rebuilt in [false, true] {
+        let mut catalog = with_dataset();
+        [false, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
+        let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: false, at_ms: 0 }) else { panic!() };
+        if was_rebuilt {
+            end_next_run(&mut catalog, true);
+        }
+        catalog.apply(&CancelRun { run, at_ms: 0 }).unwrap();
+        assert!(starts_run_unasked(&catalog), "{was_rebuilt}");
+        // The next run takes it along, although no pause has passed.
+
+        let Command::SaveBatch { job, batch, mut upload } = save(1, "b", &[0, 1, 2]) else { panic!() };
+        upload.source.traces.reach = Some(Box::default());
+        catalog.apply(&SaveBatch { job, batch, upload }).unwrap();
+        catalog.apply(&StartRun { rebuild: false, at_ms: 0 }).unwrap();
+        assert!(catalog.dataset_in(Slot::Live).is_some(), "{was_rebuilt}");
+    }
+}

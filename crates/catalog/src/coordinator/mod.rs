@@ -204,7 +204,7 @@ impl Coordinator {
         let last = catalog.reports.get_max().map(|(_, report)| &report.state);
         let is_paused =
             matches!(last, Some(RunState::Cancelled | RunState::Runaway(_))) && idle < PAUSE_AFTER_STOP;
-        let retries_dataset = catalog.datasets.values().any(|it| it.is_retry_due(at_ms));
+        let retries_dataset = catalog.needs_run_for_retry(at_ms);
         if !is_paused && (is_scheduled || retries_dataset || catalog.needs_recomputing()) {
             return Some(Command::StartRun { rebuild: false, at_ms });
         }

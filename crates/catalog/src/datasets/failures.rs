@@ -1,7 +1,7 @@
 //! A dataset whose run fails holds up no other closure. The versions from then on have no closure of it, and its readers are told why.
 //!
 //! It is built anew from the batches by the first run after a change to its graphs or rules, or by one that has nothing else to do.
-//! If the cause may pass, it is also tried again unasked, ever more rarely.
+//! If the cause may pass, it is also tried again unasked, ever more rarely, but not while that would publish a waiting change.
 //! It fails at most once in a run, so no stream of changes can keep that run from publishing.
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,16 @@ pub(super) struct Tried {
     rules: RulesId,
 }
 
+/// When a dataset is tried again unasked. It stands until a version has a closure of it, or its data is found to be the cause.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Retry {
+    /// How many of its runs in a row have failed.
+    failures: u32,
+    /// When the last of them ended, or a later one was given up.
+    pub since_ms: u64,
+    pause_ms: u64,
+}
+
 impl Dataset {
     /// Whether its run for `version` has failed, or an earlier one with no success since.
     pub fn has_failed_in(&self, version: u64) -> bool {
@@ -40,14 +50,17 @@ impl Dataset {
     }
 
     /// Whether it has failed for a cause that may have passed by now.
-    pub(crate) fn is_retry_due(&self, at_ms: u64) -> bool {
-        let (Some(earlier), Some((_, report))) = (self.passing_failures.checked_sub(1), &self.last_run)
-        else {
-            return false;
-        };
-        let ended_ms = report.ended_ms.unwrap_or(at_ms);
-        let pause = ended_ms.saturating_sub(report.started_ms).max(RETRY_PAUSES_MS.0) << earlier.min(16);
-        self.is_failing() && at_ms.abs_diff(ended_ms) >= pause.min(RETRY_PAUSES_MS.1)
+    fn is_retry_due(&self, at_ms: u64) -> bool {
+        self.is_failing() && self.retry.is_some_and(|it| at_ms.abs_diff(it.since_ms) >= it.pause_ms)
+    }
+
+    /// For a run of it that has just failed for a cause that may pass.
+    fn next_retry(&self, at_ms: u64) -> Retry {
+        let took_ms = self.last_run.as_ref().map_or(0, |(_, report)| at_ms.saturating_sub(report.started_ms));
+        let earlier = self.retry.map_or(0, |it| it.failures);
+        let pause_ms =
+            (took_ms.clamp(RETRY_PAUSES_MS.0, RETRY_PAUSES_MS.1) << earlier.min(16)).min(RETRY_PAUSES_MS.1);
+        Retry { failures: earlier + 1, since_ms: at_ms, pause_ms }
     }
 
     pub(super) fn is_failing(&self) -> bool {
@@ -120,6 +133,20 @@ impl Catalog {
         }
     }
 
+    /// Whether to start a run for a dataset that is due. If changes are waiting, it is left to the run that is asked for them.
+    pub(crate) fn needs_run_for_retry(&self, at_ms: u64) -> bool {
+        self.datasets.values().any(|it| it.is_retry_due(at_ms))
+            && self.main.pending.is_empty()
+            && self.main.rules == *self.rules_of(self.latest())
+    }
+
+    /// A try that has not failed, and is in no version, says nothing about a dataset.
+    pub(super) fn give_up_try(&mut self, name: &str, at_ms: u64) {
+        let dataset = self.dataset_mut(name);
+        dataset.tried = None;
+        dataset.retry.iter_mut().for_each(|it| it.since_ms = at_ms);
+    }
+
     /// Has the next run try those that are due, or all if it has nothing else to do.
     pub(crate) fn retry_failed_datasets(&mut self, at_ms: u64) {
         let tries_all = !self.has_news();
@@ -138,7 +165,7 @@ impl Catalog {
             (Some(name), RunState::Failed(why) | RunState::Runaway(why)) => {
                 let dataset = self.dataset_mut(&name);
                 (dataset.staged, dataset.error) = (Some(NO_CLOSURE), why.clone());
-                dataset.passing_failures = if may_pass { dataset.passing_failures + 1 } else { 0 };
+                dataset.retry = may_pass.then(|| dataset.next_retry(at_ms));
                 self.end_run_in(Live, reason, state, at_ms);
                 self.reopen_live_run();
                 return self.drop_old_previews();

@@ -54,9 +54,9 @@ pub struct Dataset {
     /// `None` if it is to be tried again, should it have failed.
     #[serde(default)]
     tried: Option<Tried>,
-    /// How many of its runs in a row have failed for a cause that may pass, such as a full disk.
+    /// If its last run has failed for a cause that may pass, such as a full disk.
     #[serde(default)]
-    passing_failures: u32,
+    retry: Option<failures::Retry>,
 }
 
 impl Dataset {
@@ -225,19 +225,9 @@ impl Catalog {
             if !self.datasets.contains_key(&definition.name) {
                 let (name, id, rules) =
                     (definition.name.clone(), self.new_job_id().0, definition.rules.clone());
-                let (since, closures, staged, last_run, error, tried, passing_failures) = Default::default();
-                let dataset = Dataset {
-                    id,
-                    definition,
-                    since,
-                    rules,
-                    closures,
-                    staged,
-                    last_run,
-                    error,
-                    tried,
-                    passing_failures,
-                };
+                let (since, closures, staged, last_run, error, tried, retry) = Default::default();
+                let dataset =
+                    Dataset { id, definition, since, rules, closures, staged, last_run, error, tried, retry };
                 self.datasets.insert(name, Arc::new(dataset));
             }
         }

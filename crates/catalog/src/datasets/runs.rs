@@ -173,8 +173,7 @@ impl Catalog {
     pub(crate) fn stage_dataset(&mut self, triples: u64, at_ms: u64) {
         let dataset = self.running_dataset().expect("a dataset has the slot").definition.clone();
         let preview = self.preview_of_live_run(triples, at_ms);
-        let own = self.dataset_mut(&dataset.name);
-        (own.staged, own.passing_failures) = (Some(preview.record.version), 0);
+        self.dataset_mut(&dataset.name).staged = Some(preview.record.version);
         // It may be a purge's stand-in too.
         self.previews.entry(preview.record.version).or_insert(Arc::new(preview));
         self.end_run_in(Live, crate::runs::FIXPOINT, RunState::Running, at_ms);
@@ -183,7 +182,12 @@ impl Catalog {
 
     /// Gives the staged closures to the `version` that is being published. Without one, they are given up.
     pub(crate) fn unstage_datasets(&mut self, version: Option<u64>, at_ms: u64) {
-        for (name, _) in self.datasets.clone().iter().filter(|(_, dataset)| dataset.staged.is_some()) {
+        for (name, before) in self.datasets.clone().iter().filter(|(_, dataset)| dataset.staged.is_some()) {
+            match version {
+                _ if before.is_failing() => {}
+                Some(_) => self.dataset_mut(name).retry = None,
+                None => self.give_up_try(name, at_ms),
+            }
             let dataset = self.dataset_mut(name);
             dataset.closures.extend(version.zip(dataset.staged.take()));
             dataset.since = dataset.since.or(version);
@@ -201,9 +205,16 @@ impl Catalog {
     pub(crate) fn abandon_dataset_run(&mut self, reason: &str) {
         if self.main.dataset_run.is_some() {
             let at_ms = self.report_mut(Live).started_ms;
-            self.end_run_in(Live, reason, RunState::Cancelled, at_ms);
+            self.end_dataset_run(reason, RunState::Cancelled, at_ms);
             self.reopen_live_run();
         }
+    }
+
+    /// Ends the run of a dataset with neither a closure nor a failure for the next version.
+    pub(crate) fn end_dataset_run(&mut self, reason: &str, state: RunState, at_ms: u64) {
+        let name = self.running_dataset().expect("a dataset has the slot").definition.name.clone();
+        self.give_up_try(&name, at_ms);
+        self.end_run_in(Live, reason, state, at_ms);
     }
 
     /// Throws away all that the live run has done, and has it build every closure from the batches.
