@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::SettingKind;
+use tessera_api::{Setting, SettingKind};
 
 use crate::{Catalog, Refusal};
 
@@ -38,6 +38,9 @@ pub struct ArchiveState {
     /// Those of the members at the first recovery. They stand in for the claim that release 0.4 did not make.
     #[serde(default)]
     pub first_addresses: BTreeSet<String>,
+    /// While it is awaited: the revocations and grants that it has, and the catalog lacks.
+    #[serde(default)]
+    pub(crate) lacked_rights: Vec<Setting>,
 }
 
 /// Clusters that were started from copies of the same disks have the same archive, and only one of them may write to it.
@@ -58,6 +61,8 @@ pub enum ArchiveClaim {
 pub enum ArchiveNote {
     /// It has been compared.
     GoOn,
+    /// It has these revocations and grants, which the catalog lacks.
+    LackedRights(Vec<Setting>),
     /// The claim has been decided.
     Claim(ArchiveClaim),
     /// It has this mark, unless one is on record.
@@ -87,7 +92,8 @@ impl ArchiveState {
     pub fn after(&self, note: &ArchiveNote) -> Self {
         let same = self.clone();
         match note.clone() {
-            ArchiveNote::GoOn => Self { is_awaited: false, ..same },
+            ArchiveNote::GoOn => Self { is_awaited: false, lacked_rights: Vec::new(), ..same },
+            ArchiveNote::LackedRights(lacked_rights) => Self { lacked_rights, ..same },
             ArchiveNote::Claim(claim) => Self { claim, ..same },
             ArchiveNote::Marked(mark) => Self { mark: same.mark.clone().or(Some(mark)), ..same },
             ArchiveNote::Behind { since_ms, error } => {

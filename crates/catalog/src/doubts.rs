@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::mem::discriminant;
+use std::sync::Arc;
 
-use tessera_api::{BatchKind, SettingKind};
+use tessera_api::{BatchKind, SettingKind, VersionVector};
 
 use crate::fork::{Fork, LostPlace, Place, has_lost_removals, removes};
 use crate::{Batch, Catalog, DraftChange, Event, History, Refusal};
@@ -145,11 +146,12 @@ impl Catalog {
             .batches_in_doubt(old)
             .filter(|(_, it)| it.may_have_erased())
             .max_by_key(|(_, it)| it.sequence);
+        let older_before = self.older_erasures_come_before();
         let erasure_after = |sequence| live.filter(|(_, ours)| ours.sequence > sequence).or(in_draft);
         // A lost erasure adds nothing.
         for (lost, _) in fork.lost.iter().filter(|(_, it)| !it.source.traces.is_erasure) {
             let by = erasure_after(fork.places[lost].after);
-            if by.is_some() || has_blocked {
+            if by.is_some() || has_blocked || fork.places[lost].after < older_before {
                 questions.extend([question(lost, by)]);
                 fork.given_up.insert(lost);
             }
@@ -178,6 +180,21 @@ impl Catalog {
         }
     }
 
+    /// Release 0.4 gave no link to a block or to a patch in a draft, so only their dates place them. This is the sequence number of the
+    /// first batch that was saved after all of them, or 0 if there are none.
+    fn older_erasures_come_before(&self) -> u64 {
+        let blocks = self.settings.values().filter(|it| {
+            (it.kind, it.value.is_some()) == (SettingKind::Blocked, true)
+                && it.seen == VersionVector::default()
+                && !self.lost.events.contains(&Event::Set(Arc::clone(it)))
+        });
+        let patches = self.erasures_in_drafts(|link| link.is_none());
+        let dates = blocks.map(|it| it.number).chain(patches.iter().map(|(_, it)| it.source.saved_ms));
+        let Some(last_ms) = dates.max() else { return 0 };
+        let later = self.batches.values().filter(|it| it.source.saved_ms > last_ms);
+        later.map(|it| it.sequence).min().unwrap_or(u64::MAX)
+    }
+
     /// One of the cluster's later batches that a lost block might have refused, or an update that may have copied what a lost erasure deletes.
     fn missed_by_lost_erasure(&self, fork: &Fork, old: &History) -> Option<&String> {
         let blocks = self.lost.events.iter().filter_map(Event::setting);
@@ -188,7 +205,7 @@ impl Catalog {
         }
         let after = fork.places.values().map(|it| it.after).min();
         let theirs = BTreeSet::from_iter(old.batches.iter().map(|(id, _)| id));
-        let is_in_doubt = |(id, ours): &(&String, &std::sync::Arc<Batch>)| {
+        let is_in_doubt = |(id, ours): &(&String, &Arc<Batch>)| {
             // If no batch is lost, no link shows the fork.
             let is_later = after.map_or_else(
                 || !theirs.contains(id) || Some(ours.source.saved_ms) > blocked_ms,

@@ -85,6 +85,16 @@ impl Catalog {
         self.settings.get(&(kind, hash(name))).filter(|it| it.name == name)?.value.as_deref()
     }
 
+    /// The value of a revocation or a grant, and its last one in any history that the cluster is known to lack. An operator decides
+    /// what becomes of that history, and must be one by both.
+    pub fn known_values(&self, kind: SettingKind, name: &str) -> impl Iterator<Item = Option<&str>> {
+        let lost = self.lost.events.range(Event::ShapesSet { number: u64::MAX }..).filter_map(Event::setting);
+        let lacked = lost.chain(self.awaited_archive().into_iter().flat_map(|it| &it.lacked_rights));
+        let lacked = lacked.filter(move |it| it.kind == kind && key(it).1 == hash(name));
+        let last = lacked.max_by_key(|it| it.number).map(|it| it.value.as_deref());
+        last.into_iter().chain([self.setting(kind, name)])
+    }
+
     /// The names and values of all settings of one kind, in no useful order.
     pub fn settings_of(&self, kind: SettingKind) -> impl Iterator<Item = (&str, &str)> {
         let of_kind = self.settings.range((kind, String::new())..).take_while(move |(key, _)| key.0 == kind);

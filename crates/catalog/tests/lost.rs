@@ -435,3 +435,30 @@ fn a_restart_does_not_advise_giving_up_the_archive_for_trouble_from_before() {
     catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
     assert_eq!(catalog.check_serving(), Err(Refusal::ComparingArchive(place)));
 }
+
+/// A backup of that release has no ids of drafts, and its blocks have no links.
+#[test]
+fn a_block_is_held_against_a_lost_batch_across_the_upgrade_from_0_4() {
+    use tessera_api::{Setting, SettingKind::Blocked};
+    // (whether 0.4 has made the block, when, whether the restore asks)
+    for (is_older, at_ms, asks) in [(true, 20, true), (true, 5, false), (false, 20, true)] {
+        let mut catalog = created();
+        catalog.apply(&restore("a", 1, false)).unwrap();
+        supply(&mut catalog);
+        std::sync::Arc::make_mut(&mut catalog.batches["a"]).source.saved_ms = 10;
+        let (name, value) = ("term".to_owned(), Some(String::new()));
+        if is_older {
+            let block = Setting { kind: Blocked, name, number: at_ms, value, seen: Default::default() };
+            catalog.settings = tessera_catalog::last_settings([&block]);
+        } else {
+            catalog.apply(&Set { kind: Blocked, changes: vec![(name, value)], at_ms }).unwrap();
+        }
+        let events = vec![Event::of_version(&Version { version: 2, ..Version::default() })];
+        catalog.apply(&ReportLost { address: "node".into(), events, at_ms: 0 }).unwrap();
+        let mut command = restore("a lost", 5, false);
+        let Restore { history, .. } = &mut command else { unreachable!() };
+        history.batches[0].1.source.saved_ms = 10;
+        let question = asks.then(|| Refusal::ErasedSince("lost".into()));
+        assert_eq!(catalog.apply(&command).err(), question, "{is_older}, {at_ms}");
+    }
+}

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT};
 use axum::response::IntoResponse;
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
@@ -33,7 +34,13 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/admin/restore/batches/{id}", put(restore_batch))
 }
 
-async fn history(State(node): State<Arc<Node>>) -> Result<impl IntoResponse, Problem> {
+async fn history(State(node): State<Arc<Node>>, headers: HeaderMap) -> Result<impl IntoResponse, Problem> {
+    // Those are the headers of the command up to release 0.4, which writes back only the fields that it knows.
+    if !headers.contains_key(USER_AGENT) && headers.get(ACCEPT).is_some_and(|it| it == "*/*") {
+        return Err(Problem::conflict(
+            "this command is too old to make a whole backup; upgrade `tessera` on this machine. Another program must send a User-Agent",
+        ));
+    }
     let catalog = node.catalog().await?;
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
@@ -77,7 +84,14 @@ async fn chunk(
 
 /// The records of the batches that a backup is to refill. Lost history, or a restore that has begun, comes first.
 async fn refillable(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::PastBatch>>, Problem> {
-    let catalog = node.consensus.read().await?;
+    node.consensus.read().await?;
+    // Until then it is not known whether history is lost, and sound batches are on no node that is up.
+    let catalog = node.consensus.compared();
+    let catalog =
+        catalog.ok_or_else(|| Problem::retry("the node is comparing its history with the cluster's"))?;
+    if !catalog.has_lost_history() {
+        catalog.check_serving()?;
+    }
     let mut pages = node.pages(catalog.clone(), 0).only_from(|volume| !catalog.is_within_reach(volume));
     let mut lost = Vec::new();
     while !catalog.is_incomplete()

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Command, Refusal};
+use tessera_api::SettingKind;
+use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Command, Event, Refusal};
 use tessera_failpoints::failpoint;
 use tessera_node::now_ms;
 use tokio::time::sleep;
@@ -229,6 +230,9 @@ impl Leader {
             last.unwrap_or_default()
         );
         if let Some(first) = lacking.first() {
+            let rights = lacking.iter().filter_map(Event::setting);
+            let rights = rights.filter(|it| matches!(it.kind, SettingKind::Revoked | SettingKind::Grant));
+            self.note(ArchiveNote::LackedRights(rights.cloned().collect())).await?;
             self.check_not_a_copy(archive).await.with_context(|| format!("the cluster lacks {first}"))?;
         }
         for events in lacking.chunks(EVENTS_PER_REPORT) {

@@ -39,19 +39,24 @@ impl History {
 impl Catalog {
     /// Whether some history in the backup never had the change with this link.
     pub(crate) fn is_since_fork(&self, link: Option<Link>, old: &History) -> bool {
-        !is_common(old.sides_in(self).into_iter().flatten(), link)
+        // Release 0.4 has neither links nor ids.
+        (link.is_some() && old.draft_ids.is_empty())
+            || !is_common(old.sides_in(self).into_iter().flatten(), link)
     }
 
     /// The patches in drafts that may have erased a term, and that some history in the backup never had.
     pub(crate) fn erasures_in_drafts_since(&self, old: &History) -> Vec<(&String, &Batch)> {
-        let (sides, mut patches) = (old.sides_in(self).unwrap_or_default(), Vec::new());
+        self.erasures_in_drafts(|link| self.is_since_fork(link, old))
+    }
+
+    /// Those patches, as far as their links are `wanted`.
+    pub(crate) fn erasures_in_drafts(&self, wanted: impl Fn(Option<Link>) -> bool) -> Vec<(&String, &Batch)> {
+        let mut patches = Vec::new();
         for (_, draft) in self.listed_drafts() {
             let contents = draft.contents();
             for (id, batch) in contents.batches.into_iter().filter(|(id, _)| !contents.withdrawn.contains(id))
             {
-                let is_new =
-                    !is_common(sides.iter().copied(), draft.links.get(&draft.positions[id]).copied());
-                if is_new && batch.may_have_erased() {
+                if wanted(draft.links.get(&draft.positions[id]).copied()) && batch.may_have_erased() {
                     patches.push((id, &**batch));
                 }
             }

@@ -6,7 +6,7 @@ use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use crate::archive::{archiving, assert_restores_alike, catch_up};
 use crate::archive_faults::wait_for_refusal;
-use crate::{MISTAKE, TESSERA, save};
+use crate::{MISTAKE, TESSERA, refused, save};
 
 fn copy_disk(from: &Cluster, to: &Cluster, node: usize) {
     assert!(Command::new("cp").arg("-a").args([from.data(node), to.data(node)]).status().unwrap().success());
@@ -82,6 +82,50 @@ fn a_copy_that_is_behind_the_archive_asks_whether_it_is_a_copy() {
     // The alarm may come before its answer.
     moved.command(&["admin", "archive", &place, "--patience", "5"]).output().unwrap();
     wait_for_refusal(&moved, "has lost batch later");
+}
+
+#[test]
+fn a_revoked_operator_does_not_decide_about_the_history_that_has_revoked_it() {
+    let [mut original, mut moved] = [(); 2].map(|()| Cluster::stopped(TESSERA, 1));
+    let [secret, place] = ["secret", "archive"].map(|it| original.directory().join(it).display().to_string());
+    std::fs::write(&secret, "a secret that is long enough").unwrap();
+    let [operator, leaver] = ["operator", "leaver"].map(|name| {
+        original
+            .tessera(&["token", "--secret-file", &secret, "--role", "admin", "--name", name])
+            .trim()
+            .to_owned()
+    });
+    for cluster in [&mut original, &mut moved] {
+        let access = [("TESSERA_SECRET_FILE", &secret), ("TESSERA_TOKEN", &operator)];
+        cluster.environment.extend(access.map(|(name, value)| (name.to_owned(), value.clone())));
+    }
+    let says = |cluster: &Cluster, text: &str| {
+        let status = cluster.command(&["status", "--json", "--patience", "1"]).output().unwrap();
+        [status.stdout, status.stderr].iter().any(|it| String::from_utf8_lossy(it).contains(text))
+    };
+    original.start_all();
+    original.tessera(&["init", "--nodes", "1"]);
+    original.tessera(&["admin", "archive", &place]);
+    original.kill(0);
+    copy_disk(&original, &moved, 0);
+    original.start_all();
+    original.tessera(&["admin", "revoke", "leaver"]);
+    original.tessera(&["update", "INSERT DATA { <a:s> <a:p> 1 }"]);
+    wait_until("the archive has caught up", || {
+        let status: serde_json::Value =
+            serde_json::from_str(&original.tessera(&["status", "--json"])).unwrap();
+        status["archive"]["version"] == 1
+    });
+    original.kill(0);
+
+    moved.start_all();
+    wait_until("it asks", || says(&moved, "If it is a copy"));
+    refused(&moved, &["admin", "archive", "--off", "--token", &leaver], 1, "has been revoked");
+    // The alarm may come before its answer.
+    moved.command(&["admin", "archive", &place, "--patience", "5"]).output().unwrap();
+    wait_until("the alarm is raised", || says(&moved, "has lost"));
+    refused(&moved, &["restore", &place, "--last-seen", "9", "--token", &leaver], 1, "has been revoked");
+    moved.tessera(&["restore", &place, "--last-seen", "9"]);
 }
 
 /// The fourth disk is not copied, so the copy needs an override, outranks the original, and keeps calling that node.

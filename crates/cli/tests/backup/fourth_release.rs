@@ -320,3 +320,17 @@ fn its_draft_does_not_undo_a_return_to_the_rules_that_it_began_with() {
     cluster.tessera(&["admin", "rules", "owl-rl", "consistency", "--draft", "stale"]);
     cluster.tessera(&["draft", "publish", "stale"]);
 }
+
+#[test]
+fn its_place_takes_the_backups_of_a_cluster_that_was_salvaged_from_it() {
+    let first = unpacked_from("0.4", "behind", 1);
+    let [salvaged, place] = ["salvaged", "place"].map(|it| old(&first, it));
+    // Like a backup of 0.4, this salvage has no ids of drafts.
+    for to in [&salvaged, &place] {
+        first.tessera(&["salvage", first.data(0).to_str().unwrap(), "--to", to]);
+    }
+    let new = Cluster::start(TESSERA, 1);
+    new.tessera(&["restore", &salvaged, "--last-seen", "20"]);
+    new.tessera(&["draft", "publish", "night"]);
+    new.tessera(&["backup", &place]);
+}

@@ -7,6 +7,7 @@ mod clones;
 mod erased;
 mod fourth_release;
 mod places;
+mod repeats;
 mod rivals;
 mod third_release;
 mod upgrade;

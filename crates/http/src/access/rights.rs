@@ -111,7 +111,7 @@ impl Identity {
     }
 
     pub fn is_revoked(&self, catalog: &Catalog) -> bool {
-        self.name.as_ref().is_some_and(|name| catalog.setting(SettingKind::Revoked, name).is_some())
+        self.name.iter().any(|name| catalog.known_values(SettingKind::Revoked, name).any(|it| it.is_some()))
     }
 
     /// Several grants add up: it may read what any of them reads, and change what any of them changes.
@@ -121,7 +121,11 @@ impl Identity {
         } else if self.time_left().is_zero() {
             return Err(Refusal::Unauthorized("the token has expired".into()));
         }
-        let granted = |group: &String| serde_json::from_str(catalog.setting(SettingKind::Grant, group)?).ok();
+        let granted = |group: &String| {
+            let known = catalog.known_values(SettingKind::Grant, group);
+            let known = known.map(|value| serde_json::from_str::<Rights>(value?).ok());
+            known.min_by_key(|rights| rights.as_ref().map(|it| it.role))?
+        };
         let all: &[Rights] = match &self.entitlement {
             Entitlement::Own(rights) => std::slice::from_ref(rights),
             Entitlement::Groups(groups) => &Vec::from_iter(groups.iter().filter_map(granted)),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Context;
-use tessera_api::{DraftIds, History, PastBatch, PastDraft};
+use tessera_api::{DraftIds, History, PastBatch, PastChange, PastDraft, RuleSet};
 use tessera_backup::{Archive, Chunks};
 use tessera_client::{Client, Error};
 use tessera_ingest::drafts::backup::id_in;
@@ -64,6 +64,7 @@ pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
                 change.record().and_then(|it| Some((it, *saved.get(&(id_in(&it.batch), it.content_hash))?)));
             let is_known = match (draft.link(position), now) {
                 (None, Some(now)) => position < now.changes.len(),
+                (None, None) if has_taken_effect(change, history) => true,
                 (link, _) => knows(history, last, &|ids| ids.knows(link.map_or(draft.id, |it| it.id))),
             };
             let is_uncut = |(earlier, now): (&PastBatch, &PastBatch)| {
@@ -81,4 +82,21 @@ pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
     let is_any_ended =
         open.any(|(cluster, id)| has_ended(last, cluster, id) && !has_ended(history, cluster, id));
     is_any_ended.then(|| "the end of a draft".to_owned())
+}
+
+/// Only this shows that a cluster has had a withdrawal or rules of a draft, if it was restored from what release 0.4 has left.
+fn has_taken_effect(change: &PastChange, history: &History) -> bool {
+    match change {
+        PastChange::Batch { .. } => false,
+        PastChange::Withdrawal { batch } => {
+            history.batches.iter().any(|it| it.batch == *batch && it.withdrawn.is_some())
+        }
+        PastChange::Rules { rules } => {
+            // An upgrade renews the built-in ones.
+            let own = |it: &RuleSet| (it.name.clone(), it.text.clone().filter(|_| it.name.contains('.')));
+            let names = |sets: &[RuleSet]| Vec::from_iter(sets.iter().map(own));
+            let published = history.versions.iter().filter(|it| it.from_draft.is_some());
+            published.filter_map(|it| it.rules.as_deref()).any(|it| names(it) == names(rules))
+        }
+    }
 }

@@ -19,7 +19,7 @@ use crate::commands::init::rule_sets;
 use crate::commands::run::publish;
 use crate::connection::Connection;
 use crate::exit::bad_input;
-use crate::output::print;
+use crate::output::{print, tell};
 use crate::parallel::in_parallel;
 use crate::progress::Progress;
 use crate::units::count;
@@ -54,10 +54,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, archive) = (args.connection.client()?, Archive::open(&args.from, false).map_err(bad_input)?);
     let backups = archive.backups()?;
     let backup = backups.iter().rfind(|name| args.backup.as_ref().is_none_or(|it| it == *name)).cloned();
-    let backup = backup.ok_or_else(|| bad_input(format!("{} has no such complete backup", args.from)))?;
+    let last = backup.ok_or_else(|| bad_input(format!("{} has no such complete backup", args.from)))?;
+    let Err(error) = restore(&args, &client, &archive, last.clone()) else { return Ok(()) };
+    // The place may have got a later backup since the first try.
+    let was_begun = |name: &&String| {
+        let refusal = |last_seen| Refusal::OtherRestore { backup: name.to_string(), last_seen }.to_string();
+        args.last_seen.is_some_and(|it| error.to_string().contains(&refusal(it)))
+    };
+    match backups.iter().find(was_begun).filter(|begun| args.backup.is_none() && **begun != last) {
+        Some(begun) if client.status()?.unfinished_restore => {
+            tell(format!(
+                "warning: going on with backup {begun}, with which this restore has begun. It lacks the changes of the later backup {last}"
+            ));
+            restore(&args, &client, &archive, begun.clone())
+        }
+        _ => Err(error),
+    }
+}
+
+fn restore(args: &Args, client: &Client, archive: &Archive, backup: String) -> anyhow::Result<()> {
     let manifest = archive.manifest(&backup).map_err(|error| {
         // It may have been complete once. To take an earlier one unasked would lose batches, and undo purges.
-        match archive.last_sound(&backups, |_| {}) {
+        match archive.last_sound(&archive.backups().unwrap_or_default(), |_| {}) {
             Ok(Some((sound, _))) => error.context(format!(
                 "backup {backup} cannot be restored. `--backup {sound}` restores the last that can, \
                  without whatever was saved, withdrawn or purged after that one"
@@ -66,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
     })?;
     // A restore that was interrupted may have lost a batch that it had sent.
-    if refill_all(&client, &archive, &manifest, &backup)? && !client.status()?.unfinished_restore {
+    if refill_all(client, archive, &manifest, &backup)? && !client.status()?.unfinished_restore {
         return Ok(());
     }
     let last_seen = args.last_seen.ok_or_else(|| {
@@ -100,7 +118,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let send_part = |part, history| {
         let awaited = client.begin_restore(&restore(part, history))?;
         progress.line(format!("sending {} of {batches} batches", awaited.len()));
-        send(&client, &archive, &chunks, &awaited, &progress)
+        send(client, archive, &chunks, &awaited, &progress)
     };
     let (parts, drafts) = (parts(&history, args.part_records.get().into()), history.drafts.clone());
     let is_whole = parts.is_empty();
@@ -113,10 +131,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 
     if client.status()?.version <= last_seen {
-        publish(&client, false, &progress, |_| {})?;
+        publish(client, false, &progress, |_| {})?;
     }
-    super::drafts::report(&drafts, &client, &progress)?;
-    crate::commands::tag::lost_tags(&client)?.for_each(|it| progress.line(it));
+    super::drafts::report(&drafts, client, &progress)?;
+    crate::commands::tag::lost_tags(client)?.for_each(|it| progress.line(it));
     if backed_up < last_seen {
         progress.line(format!(
             "warning: backup {backup} ends at version {backed_up}, but clients may have seen version {last_seen}. \
