@@ -12,3 +12,9 @@ To ask whether the original is alive, the copy would have to overwrite its claim
 **Test.** `clones::a_copy_that_is_behind_the_archive_asks_whether_it_is_a_copy`.
 
 **Cost.** One command for the copy, and one more than before for a cluster that has both moved and gone back.
+
+## A copy at the same addresses (not mended)
+A later independent test ran the copy in a network of its own, at the original's addresses. It raises the alarm, which loses nothing (`storage-copy-at-same-addresses-raises-alarm`).
+
+The only sign left is that a live original objects to a claim. But so does the other side of a real fork, and there the alarm is right, while a wait would refuse the restore that ends it.
+Every real alarm would also come five seconds later. So this was not built.
