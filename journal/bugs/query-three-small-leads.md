@@ -8,4 +8,4 @@ Each was a lead without a script, the first from the review of 0.4 (L13), the ot
 | Two `SERVICE` clauses joined on blank nodes if they were written alike, and not if they differed by a dot. | What an endpoint had answered was kept under the clause's text. | It is kept under the clause's place in the query. | `service::a_blank_node_of_a_service_is_one_node_for_all_rows` |
 | `ASK {…} HAVING EXISTS {…} (COUNT(*) > 1)` got 400. | The braces of the `EXISTS` were taken for the query's pattern. | The pattern ends before any `EXISTS`. | `standard::every_form_of_query_may_have_aggregates` |
 
-The short form `CONSTRUCT WHERE {…} GROUP BY …` still gets 400. The long form works.
+The short form `CONSTRUCT WHERE {…} GROUP BY …` was [mended later](query-short-construct-with-groups.md).

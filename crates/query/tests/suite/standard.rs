@@ -292,6 +292,11 @@ fn every_form_of_query_may_have_aggregates() {
     check(&shards, "ASK { ?s :n ?n } HAVING EXISTS { :a :n 1 } (COUNT(*) = 3)", "true");
     check(&shards, "ASK { ?s :n ?n } HAVING NOT EXISTS { :a :n 1 } (COUNT(*) = 3)", "false");
     check(&shards, "CONSTRUCT { ?s :has :two } { ?s :n ?n } GROUP BY ?s HAVING(COUNT(*) > 1)", "a has two .");
+    assert_eq!(answer("CONSTRUCT WHERE { ?s :n 1, ?n } GROUP BY ?s HAVING(COUNT(*) > 1)").unwrap(), 1);
+    assert_eq!(answer("construct where{?s :n ?n} GROUP BY ?s ?n HAVING(MIN(?n) > 1) # }").unwrap(), 2);
+    for pattern in ["?s :n ?n FILTER(true)", "{ ?s :n ?n }", "?s :n+ ?n"] {
+        assert!(answer(format!("CONSTRUCT WHERE {{ {pattern} }} GROUP BY ?s").leak()).is_err(), "{pattern}");
+    }
     let first =
         "CONSTRUCT { ?t :is :first } WHERE { ?s :n ?n } GROUP BY (?s AS ?t) ORDER BY COUNT(?n) LIMIT 1";
     check(&shards, first, "b is first .");

@@ -119,6 +119,21 @@ pub(super) fn aggregated_part(query: &str) -> Option<[usize; 2]> {
     first.filter(|_| has_groups).map(|first| [first, last])
 }
 
+/// If `query` is a `CONSTRUCT WHERE`, the same with its template written out. Only that form can hold an [`aggregated_part`].
+pub(super) fn with_template(query: &str) -> Option<String> {
+    const KEYWORD: &str = "construct";
+    let mut tokens = tokens(query).filter(|token| token.kind != TokenKind::Comment);
+    let keyword =
+        tokens.find(|it| it.kind == TokenKind::Word && it.text.to_ascii_lowercase().starts_with(KEYWORD))?;
+    let (mut previous, mut open) = (keyword, tokens.next()?);
+    while open.text != "{" {
+        (previous, open) = (open, tokens.next()?);
+    }
+    let close = tokens.find(|it| it.text == "}")?;
+    let (before, after) = query.split_at(keyword.start + KEYWORD.len());
+    is_word(&previous, "where").then(|| [before, &query[open.start..=close.start], after].concat())
+}
+
 /// Has the subquery around an [`aggregated_part`] select the keys of its groups, which are among the variables that are `written`.
 pub(super) fn select_keys(query: &mut Query, written: &[&str]) {
     fn widen(part: &mut GraphPattern, written: &[&str]) {

@@ -16,6 +16,7 @@
 //! | `GROUP BY (?a AS ?b)` | `GROUP BY ?a` | `GROUP BY (COALESCE(?a) AS ?b)` |
 //! | `SELECT (SUM(?n) AS ?a) (-?a AS ?b)` | an error | `(-COALESCE(?a) AS ?b)` |
 //! | `ASK {…} HAVING(COUNT(*) > 1)` | an error | [a subquery](aggregated_part) |
+//! | `CONSTRUCT WHERE {…} GROUP BY ?s` | an error | [the long form](with_template) |
 //! | `SERVICE` | a pattern, but not its text | [both](quoter) |
 //! | `?s a:b`, where only `:` is declared | `?s a :b` | nothing: it is an error |
 
@@ -34,7 +35,9 @@ use spargebra::{GraphUpdateOperation, SparqlParser, SparqlSyntaxError};
 use tessera_api::Prefixes;
 
 use self::hint::{broken_rule, excerpt, hint};
-use self::mend::{AGGREGATED, aggregated_part, describe_named_iris, select_keys, variables_to_wrap};
+use self::mend::{
+    AGGREGATED, aggregated_part, describe_named_iris, select_keys, variables_to_wrap, with_template,
+};
 use self::quoter::Quoter;
 use self::tokens::{Token, TokenKind, tokens};
 use self::unicode::{encode_name, unescape};
@@ -59,6 +62,18 @@ pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
     check_length(query)?;
     let request = &*unescape(query);
     depth::check_depth(request)?;
+    // If neither form will do, the error is to point into what was sent.
+    parse_unescaped(request, base_iri).or_else(|error| {
+        if parse_update(query, base_iri).is_ok_and(|statements| !statements.is_empty()) {
+            return Err(Error::BadQuery(
+                "this is an update: POST it as `update`, or as application/sparql-update".to_owned(),
+            ));
+        }
+        with_template(request).and_then(|long| parse_unescaped(&long, base_iri).ok()).ok_or(error)
+    })
+}
+
+fn parse_unescaped(request: &str, base_iri: Option<&str>) -> Result<Parsed> {
     let respelled = Respelled::new(request, base_iri, TextOrigin { request, start: 0, added: 0 })?;
     let variables = || respelled.variables.iter().map(|&name| name.to_owned()).collect();
     match parser(base_iri)?.parse_query(&respelled.text) {
@@ -66,11 +81,6 @@ pub(super) fn parse(query: &str, base_iri: Option<&str>) -> Result<Parsed> {
             select_keys(&mut query, &respelled.variables);
             describe_named_iris(&mut query, &respelled.variables);
             Ok(Parsed { query, appearances: respelled.selects_all.then(variables) })
-        }
-        Err(_) if parse_update(query, base_iri).is_ok_and(|statements| !statements.is_empty()) => {
-            Err(Error::BadQuery(
-                "this is an update: POST it as `update`, or as application/sparql-update".to_owned(),
-            ))
         }
         Err(error) => {
             Err(respelled.syntax_error(&error, |text| parser(base_iri).ok()?.parse_query(text).err()))
