@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Once a graph has been copied to a backup, a release that waits in a draft again changes the blank nodes of one that goes live meanwhile.
+"""If the latest release has been copied to a backup, one that waits in a draft changes the blank nodes of one that goes live meanwhile.
 
 Expected (journal/bugs/drafts-replacement-renames-blank-nodes.md): the changes list no axiom that both releases have. The closure is right.
-Cause: drafted_for (ingest/src/labels.rs) takes any graph that was ever copied from for a staging graph. CONTROL=1 makes no copy.
+Cause: until its next release, nothing tells that graph from a staging graph (`has_releases` in ingest/src/labels.rs). CONTROL=1 makes no copy.
 """
 
 from known_rig import CONTROL, ok

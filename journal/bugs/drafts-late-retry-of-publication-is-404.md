@@ -12,5 +12,14 @@
 
 **Cost.** An id that was never published has every volume read.
 
-**What is left.** A version that a restore has brought back does not have its draft's id, so that retry is still a 404. A new cluster hands out the same ids again,
-and a match would tell a later draft of that name that it was published. `from_draft` in the version's record has the name.
+## After a restore
+**Found by** the author of that fix, and shown by `drafts-retry-of-publication-after-restore-is-404`.
+
+**Cause.** Backups lacked the draft's id. A new cluster hands out the same ids again, so a match would have told a later draft of that name that it was published.
+For the same reason a late request from before the restore could publish or discard such a later draft.
+
+**Fix.** Clients see a hash of the cluster's id and the draft's. Backups, the archive and salvages keep that with the version. The plain ids that release 0.4 showed are still accepted.
+
+**Test.** `a_repeated_publication_gets_its_answer_after_restores`.
+
+**Cost.** One more field of a version in a backup. A backup of release 0.4 lacks it, and a draft that ended without changes has no version to keep it.

@@ -15,4 +15,16 @@ To lend nothing at all would be simpler, but brings the earlier bug back.
 
 **Cost.** To rename a graph whose next release waits in a draft changes its blank nodes. That draft used to be refused.
 
-**What is left.** If two jobs overlap on a staging graph that no open record has copied from, and use `COPY` or `ADD`, the second still gets 409. A copy must share its source's nodes. Sending the file again mends it.
+## Both sides of that guess
+Tests of that fix found it wrong in both directions. Two jobs that were the first to `COPY` or `ADD` from a staging graph still refused each other (`drafts-first-copies-from-one-graph-refuse-each-other`).
+And one backup of a graph ended the lending there until its record was sealed (`drafts-backup-copy-ends-sharing-of-blank-nodes`).
+
+**Fix.** Lending now needs a sign in its favour: a live file in that graph, and no copy from there since. Sealed records count too. So a new staging graph lends nothing, and a backup matters only until the next release.
+
+**Tests.** Two more nights in the test above, and a backup in `a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first`. That test and the one of a discarded draft now begin with a live release.
+
+**Cost.** A replacement reads the records of all batches if another draft replaces its graph too. Two overlapping releases of a new graph share no node.
+
+**What no rule for lending can mend.** Take a file that is loaded and copied, then one that is loaded in a draft, and then a third. If the third is copied next, it must not have borrowed. If the draft is published next, it should have.
+Up to the third file the two histories are the same, and its labels are final once it is saved. We choose the larger diff over the refusal. The same holds, the other way round, when a graph of releases is first used for staging by two jobs at once: the second gets 409, once.
+Only labelling a draft anew at its publication would do better, and [that was not built](../keeping-blank-nodes.md#a-release-that-waits-in-a-draft).

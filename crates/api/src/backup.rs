@@ -106,6 +106,9 @@ pub struct PastVersion {
     /// The draft that it came from, if it did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from_draft: Option<crate::PublishedDraft>,
+    /// The id by which clients know that draft. Release 0.4 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft_id: Option<u64>,
     /// The batches that it lists, if they do not follow from the records of batches, since lost ones were put back among those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batches: Option<Vec<String>>,

@@ -85,7 +85,8 @@ pub use command::{Command, Outcome};
 pub use datasets::{Dataset, DatasetDefinition};
 pub use drafts::{
     AwaitedInDraft, BackedUpChange, Draft, DraftBatchKey, DraftChange, DraftContents, DraftPart, DraftRecord,
-    DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, scratch_draft,
+    DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, public_draft_id,
+    scratch_draft,
 };
 pub use edition::EDITION;
 pub use files::{Checksums, Content, File, Label, NewFile};

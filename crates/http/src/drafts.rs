@@ -11,7 +11,9 @@ use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
-use tessera_catalog::{Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, Version};
+use tessera_catalog::{
+    Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, Version, public_draft_id,
+};
 use tessera_consensus::{after_cancellation, last_cancellation};
 use tessera_node::{Node, now_ms};
 use tessera_read::{Reads, until_ended};
@@ -74,7 +76,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
     let closure = catalog.closure_of_draft(draft, None);
     api::Draft {
         draft: name.to_owned(),
-        id: draft.id.to_string(),
+        id: public_draft_id(catalog.cluster, draft.id).to_string(),
         owner: draft.owner.clone(),
         created_ms: draft.created_ms,
         age_seconds: now_ms().saturating_sub(draft.created_ms) / 1000,
@@ -86,9 +88,15 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
     }
 }
 
+/// Whether two ids are those of one draft. A client may still have the one that release 0.4 showed.
+fn are_same(catalog: &Catalog, one: u64, other: u64) -> bool {
+    public_draft_id(catalog.cluster, one) == public_draft_id(catalog.cluster, other)
+}
+
 /// The id of the draft of this name, if it is the `expected` one.
 fn id_of(catalog: &Catalog, name: &str, expected: Option<u64>) -> Result<u64, Refusal> {
-    let id = Some(catalog.listed_draft(name)?.id).filter(|id| expected.is_none_or(|it| it == *id));
+    let id = Some(catalog.listed_draft(name)?.id)
+        .filter(|id| expected.is_none_or(|it| are_same(catalog, it, *id)));
     id.ok_or_else(|| Refusal::UnknownDraft(format!("{name} with that id")))
 }
 
@@ -191,8 +199,13 @@ async fn publish(
         Ok(version) => version,
         // An earlier try may have done it, or may have been under way all this while.
         Err(problem) => {
-            let is_ours = |draft: &PublishedDraft| Some(draft.id) == id && draft.name == name;
             let mut catalog = node.consensus.local();
+            let public = {
+                let cluster = catalog.cluster;
+                move |id| public_draft_id(cluster, id)
+            };
+            let is_ours =
+                |draft: &PublishedDraft| draft.name == name && Some(public(draft.id)) == id.map(public);
             while let Some(run) = catalog.main.run.as_ref().map(|run| run.id)
                 && catalog.main.next_draft.as_ref().is_some_and(is_ours)
             {
@@ -223,8 +236,8 @@ async fn version_from(
     let mut found = catalog
         .main
         .empty_drafts
-        .get(&id)
-        .copied()
+        .iter()
+        .find_map(|(other, version)| are_same(catalog, id, *other).then_some(*version))
         .or_else(|| catalog.main.versions.values().rev().find_map(number));
     let mut volumes = catalog.ledger.volumes.iter().rev();
     while found.is_none()

@@ -204,6 +204,7 @@ impl Publication<'_> {
             going.extend(batches.emptying_needed(&view, first_removing, |_| true).await?);
         }
         if !self.force {
+            self.check_final_twins(draft, &staying)?;
             self.check_withdrawn_imports(catalog, &view).await?;
             self.check_passed_over_imports(catalog, &staying).await?;
             self.check_tenths(catalog, &staying).await?;

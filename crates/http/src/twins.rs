@@ -7,6 +7,9 @@ use tessera_catalog::{Batch, Catalog, Command, Draft, ToDraft};
 use tessera_node::{Error, Node, now_ms};
 use tessera_read::start_draft_run;
 
+use crate::Problem;
+use crate::publication::Publication;
+
 /// Moves a draft onto the latest version, and gives its run.
 pub(crate) async fn run_on_latest(node: &Node, name: &str) -> Result<u64, Error> {
     let (run, catalog) = (start_draft_run(node, name, true, None).await?, node.consensus.local());
@@ -53,6 +56,31 @@ pub(crate) async fn idle_twins(
         earlier.extend(place.map(|at| (&**batch, at)));
     }
     Ok(idle)
+}
+
+impl Publication<'_> {
+    /// Refuses to leave out a twin whose removals a purge may have carried out in the batches that are `staying`.
+    pub(crate) fn check_final_twins(
+        &self,
+        draft: &Draft,
+        staying: &[(&String, &Batch)],
+    ) -> Result<(), Problem> {
+        let (staying, mut cut) = (BTreeSet::from_iter(staying.iter().map(|it| it.0)), Vec::new());
+        for (id, batch) in draft.contents().batches {
+            if staying.contains(id) {
+                cut.extend(batch.has_lost_triples().then_some((id, batch)));
+            } else if let Some(first) = Batch::first_id(id).filter(|_| batch.has_removed_for_good())
+                && let Some((earlier, _)) = cut.iter().find(|it| batch.may_clash_with(it.1))
+            {
+                let [first, earlier] = [first, earlier].map(|id| self.caller.shown_id(id));
+                return Err(self.refusal(&format!(
+                    "its batch {first} has been withdrawn, but a purge may have erased what that took from its batch {earlier}. \
+                     Discard the draft, and send its changes again"
+                )));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// For a purge. A withdrawal by release 0.4 has left the twins in drafts, and the catalog does not see it once it is sealed.

@@ -69,7 +69,13 @@ pub(crate) fn describe_version(
         *record;
     let rules = (before.replace(id) != Some(id)).then(|| rule_sets(rules));
     let from_draft = draft.as_deref().map(Into::into);
-    api::PastVersion { version, rules, triples, published_ms, from_draft, batches: None }
+    api::PastVersion { version, rules, triples, published_ms, from_draft, draft_id: None, batches: None }
+}
+
+/// What clients call the draft that a version of this `cluster` came from.
+pub(crate) fn draft_id_of(record: &Version, cluster: u32) -> Option<u64> {
+    let id = record.draft.as_ref().map(|it| it.id).filter(|id| *id != u64::MAX)?;
+    Some(tessera_catalog::public_draft_id(cluster, id))
 }
 
 /// Adds the changes of rules, the purges and the settings, with the rules that are `known`.
@@ -248,13 +254,15 @@ pub fn records_of(history: api::History) -> Result<History, Error> {
             rules,
             triples: past.triples,
             published_ms: past.published_ms,
-            draft: past.from_draft.map(|it| Box::new(it.into())),
+            draft: past
+                .from_draft
+                .map(|it| Box::new(tessera_catalog::PublishedDraft::restored(it, past.draft_id))),
             ..Version::default()
         });
     }
     rule_sets.extend(rule_changes.into_iter().filter_map(|change| change.rules).map(rule_files));
     let batches = batches.into_iter().map(|past| {
-        super::check_id(&past.batch)?;
+        super::check_stored_id(&past.batch)?;
         Ok((past.batch.clone(), record_of(past)?))
     });
     let batches = batches.collect::<Result<_, Error>>()?;

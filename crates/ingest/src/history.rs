@@ -8,7 +8,9 @@ use tessera_api as api;
 use tessera_catalog::{Batch, Catalog, Chunk, Records, RuleSets, RulesId};
 use tessera_node::{Error, Node};
 
-use crate::backup::{RECORDS_PER_PART, describe_batch, describe_changes, describe_history, describe_version};
+use crate::backup::{
+    RECORDS_PER_PART, describe_batch, describe_changes, describe_history, describe_version, draft_id_of,
+};
 
 /// The JSON of the [`api::History`] of `catalog`, in parts. The batches of each volume come together, by their ids.
 /// `complete` fills in what this crate does not know of.
@@ -68,6 +70,7 @@ pub fn versions_in(
         view.main.versions.range(*range.start()..).take_while(|(version, _)| *version <= range.end());
     let described = within.map(|(version, it)| api::PastVersion {
         batches: catalog.lost.reordered.contains(version).then(|| it.batches.clone()),
+        draft_id: draft_id_of(it, catalog.cluster),
         ..describe_version(it, view.rules_of(it), rules_before)
     });
     described.collect()

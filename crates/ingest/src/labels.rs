@@ -6,13 +6,12 @@
 //!
 //! The new structures of a release that waits in a draft are offered too, since either release may be published after the other.
 //! Their labels have a random part, so that no batch makes them again if that draft is discarded.
-//! The files that pass through a staging graph are no releases of each other. So none are offered in a graph that has been copied from,
-//! and the first `MOVE` from one leaves its nodes behind.
+//! The files that pass through a staging graph are no releases of each other. So some are offered only if the graph has had a release
+//! that nobody has copied from, and the first `MOVE` from one leaves its nodes behind.
 //!
 //! A graph of a dataset keeps no node, since a new label would then tell the dataset's readers that a hidden graph speaks of it.
 //! Nor does a graph whose structures do not fit in memory.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -109,10 +108,6 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
 /// The last replacement of `graph` in each other draft than that of the `view`. One whose nodes may get into another graph counts only for its twin, `id`.
 fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'a String, &'a Arc<Batch>)> {
     let iri = graph.map(|term| &term[1..term.len() - 1]);
-    let is_staging = LazyCell::new(|| {
-        let (hash, all) = (graph_hash(&graph_iri(graph)), view.batches.iter().chain(view.draft_batches()));
-        all.filter_map(|(_, it)| it.source.traces.transfer.as_ref()).any(|it| it.copied.contains(&hash))
-    });
     let last = view.drafts.values().filter_map(|draft| {
         let DraftContents { batches, withdrawn, .. } = draft.contents();
         let &(other, batch) = batches.iter().rfind(|(other, it)| {
@@ -120,8 +115,7 @@ fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'
                 && it.source.graph.as_ref().map(String::as_bytes) == iri
                 && !withdrawn.contains(other)
         })?;
-        let is_free =
-            other == id || !(batches.iter().any(|(_, it)| may_name_stored_nodes(it)) || *is_staging);
+        let is_free = other == id || !batches.iter().any(|(_, it)| may_name_stored_nodes(it));
         (is_free && !view.batches.contains_key(other) && !view.is_batch_lost(batch)).then_some((other, batch))
     });
     last.collect()
@@ -173,7 +167,10 @@ impl Uploads {
         let waiting = waiting_for(&catalog, graph.as_deref());
         let none = || (catalog.latest().version, Structures::default());
         let keeps_none = catalog.is_read_without_others(&graph_iri(graph.as_deref()));
-        let drafted = drafted_for(&catalog, graph.as_deref(), id);
+        let mut drafted = drafted_for(&catalog, graph.as_deref(), id);
+        if !drafted.is_empty() && !self.has_releases(&graph_iri(graph.as_deref())).await.unwrap_or(false) {
+            drafted.retain(|(other, _)| *other == id);
+        }
         let (version, stored) = match keeps_none {
             true => none(),
             false => match self.stored(&graph, &waiting, &drafted, &held.room).await {
@@ -195,6 +192,26 @@ impl Uploads {
             Labels { held, graph, scope, relabelling: relabelling.into(), version, waiting, draft }
         };
         spawn_blocking(label).await.map_err(Error::internal)
+    }
+
+    /// Whether a live file has been loaded into `graph`, and no update has copied from there since, live or in a draft.
+    async fn has_releases(&self, graph: &str) -> Result<bool, Error> {
+        let (catalog, hash) = (self.node.consensus.local(), graph_hash(graph));
+        let copies =
+            |it: &Batch| it.source.traces.transfer.as_ref().is_some_and(|it| it.copied.contains(&hash));
+        let (mut pages, mut loaded, mut copied) = (self.node.pages(catalog.clone(), 0), 0, 0);
+        while let Some(page) = pages.next().await? {
+            for (_, batch) in page {
+                let is_file =
+                    !may_name_stored_nodes(&batch) && batch.withdrawn.is_none() && batch.triples() > 0;
+                if copies(&batch) {
+                    copied = copied.max(batch.sequence);
+                } else if is_file && batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH) == graph {
+                    loaded = loaded.max(batch.sequence);
+                }
+            }
+        }
+        Ok(loaded > copied && !catalog.draft_batches().any(|(_, it)| copies(it)))
     }
 
     async fn stored(

@@ -275,6 +275,13 @@ pub fn without_ending(id: &str) -> &str {
     id.rsplit_once('~').filter(|(_, rest)| is_ending(rest)).map_or(id, |(chosen, _)| chosen)
 }
 
+/// For a batch in a backup, which may be a twin and so have a longer id.
+pub(crate) fn check_stored_id(id: &str) -> Result<(), Error> {
+    let firsts =
+        std::iter::successors(Some(id), |id| tessera_catalog::Batch::first_id(id).filter(|it| it.len() > 2));
+    check_id(firsts.last().unwrap_or(id))
+}
+
 /// An id never becomes a file's name. But it is shown to people, and clients must be able to put it in a URL.
 pub fn check_id(id: &str) -> Result<(), Error> {
     if without_ending(id).len() > ID_BYTES_MAX

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use tessera_api::{BatchKind, DraftIds, Link};
 
-use super::renamed;
 use super::restoring::{Planned, PlannedChange, RestoredDrafts};
+use super::{renamed, start_of};
 use crate::{BackedUpChange, Batch, Catalog, DraftChange, DraftRecord, Event, History, ToDraft};
 
 struct Merge<'a> {
@@ -219,8 +219,9 @@ impl<'a> Merge<'a> {
         let (lost_purge, mut missing) = (self.catalog.lost_purge(), Vec::new());
         // A batch without a link may have got another id, as a twin.
         let identity = |link: Option<Link>, id: &str, batch: &Batch| {
-            link.map(|it| it.id)
-                .ok_or_else(|| (renamed(Batch::first_id(id).unwrap_or(id), 0, 0), batch.source.saved_ms))
+            link.map(|it| it.id).ok_or_else(|| {
+                (start_of(Batch::first_id(id).unwrap_or(id)).to_owned(), batch.source.saved_ms)
+            })
         };
         let mut theirs = HashMap::new();
         for change in &old.drafts {

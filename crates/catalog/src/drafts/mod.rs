@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use self::history::DraftRecord;
 pub use self::parts::DraftPart;
 pub use self::previews::{Preview, is_preview};
-pub use self::publication::PublishedDraft;
+pub use self::publication::{PublishedDraft, public_draft_id};
 pub use self::purge::DraftBatchKey;
 pub(crate) use self::purge::DraftPurge;
 pub(crate) use self::queue::WaitingRun;
@@ -218,7 +218,12 @@ impl Draft {
 
 /// Another id for a batch of a draft, whose own is that of a live batch too.
 fn renamed(id: &str, draft: u64, number: u64) -> String {
-    format!("{}-again-{draft}-{number}", &id[..id.floor_char_boundary(200)])
+    format!("{id}-again-{draft}-{number}")
+}
+
+/// As much of an id as release 0.4 kept in that of a twin.
+fn start_of(id: &str) -> &str {
+    &id[..id.floor_char_boundary(200)]
 }
 
 impl Catalog {

@@ -24,7 +24,7 @@ const DRAFT_OVERTAKEN: &str =
 pub struct PublishedDraft {
     /// Its name.
     pub name: String,
-    /// Its [id](crate::Draft::id).
+    /// Its [id](crate::Draft::id) or, after a restore, its [public one](public_draft_id).
     pub id: u64,
     /// Who published it.
     pub published_by: String,
@@ -38,13 +38,20 @@ impl From<&PublishedDraft> for tessera_api::PublishedDraft {
     }
 }
 
-impl From<tessera_api::PublishedDraft> for PublishedDraft {
-    /// Its id meant something only in the cluster that was backed up.
-    fn from(
-        tessera_api::PublishedDraft { draft, published_by, forced }: tessera_api::PublishedDraft,
-    ) -> Self {
-        Self { name: draft, id: u64::MAX, published_by, forced }
+impl PublishedDraft {
+    /// As a backup has it, perhaps with its [public id](public_draft_id).
+    pub fn restored(record: tessera_api::PublishedDraft, id: Option<u64>) -> Self {
+        let tessera_api::PublishedDraft { draft, published_by, forced } = record;
+        Self { name: draft, id: id.unwrap_or(u64::MAX), published_by, forced }
     }
+}
+
+/// The id by which clients know a draft. A cluster that is restored from this one hands out the same ids of jobs again, but not these.
+/// One that is public already stays as it is.
+pub fn public_draft_id(cluster: u32, id: u64) -> u64 {
+    const FIRST: u64 = 1 << 60;
+    let hash = || xxhash_rust::xxh3::xxh3_64_with_seed(&id.to_le_bytes(), cluster.into());
+    if id >= FIRST { id } else { FIRST + hash() % (FIRST / 2) }
 }
 
 impl Catalog {

@@ -4,7 +4,7 @@
 
 use tessera_api::BatchKind;
 
-use super::{DraftChange, renamed};
+use super::{DraftChange, renamed, start_of};
 use crate::{Batch, Catalog};
 
 impl Batch {
@@ -18,7 +18,7 @@ impl Batch {
     /// Whether this batch, under its `id`, is a twin of `first`.
     pub fn is_twin_of(&self, id: &str, (first_id, first): (&str, &Self)) -> bool {
         self.content_hash == first.content_hash
-            && Self::first_id(id).is_some_and(|start| renamed(start, 0, 0) == renamed(first_id, 0, 0))
+            && Self::first_id(id).is_some_and(|start| [first_id, start_of(first_id)].contains(&start))
     }
 
     /// Whether it may matter if this batch comes before or after the `other`.
@@ -32,8 +32,9 @@ impl Batch {
 impl Catalog {
     /// The twins of the batch `id` that drafts have published, and whose records are open.
     pub(crate) fn open_twins(&self, id: &str) -> Vec<String> {
-        let (any, Some(first)) = (renamed(id, 0, 0), self.batches.get(id)) else { return Vec::new() };
-        let start = any.trim_end_matches("0-0");
+        let Some(first) = self.batches.get(id) else { return Vec::new() };
+        let any = renamed(id, 0, 0);
+        let start = if start_of(id) == id { any.trim_end_matches("0-0") } else { start_of(id) };
         let alike = self.batches.range(start.to_owned()..).take_while(|(other, _)| other.starts_with(start));
         let twins = alike.filter(|(other, it)| it.purged.is_none() && it.is_twin_of(other, (id, first)));
         twins.map(|(other, _)| other.clone()).collect()

@@ -13,6 +13,12 @@ impl Site {
         self.ok("run", "");
     }
 
+    /// A release without blank nodes.
+    fn deliver_plain(&self, day: u8) {
+        self.ok("ingest --replace --graph x:lab", &self.file("lab.ttl", &format!(":delivery :day {day} .")));
+        self.ok("run", "");
+    }
+
     fn donors_in_the_lab(&self) -> String {
         self.select("", "GRAPH :lab { ?s a :Sample } ?s :donor ?x")
     }
@@ -115,8 +121,13 @@ fn the_labels_that_an_update_gives_in_one_graph_do_not_depend_on_its_other_graph
 
 #[test]
 fn a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first() {
-    for option in ["", "--draft first"] {
-        let site = Site::start(1);
+    for (option, has_backup) in [("", false), ("--draft first", false), ("", true)] {
+        let site = Site::sealing(1);
+        if has_backup {
+            site.deliver_plain(9);
+            site.update("", "COPY :lab TO :backup");
+        }
+        site.deliver_plain(0);
         site.deliver("--draft night", 2);
         site.deliver(option, 1);
         (!option.is_empty()).then(|| site.ok("draft publish first", ""));
@@ -128,6 +139,7 @@ fn a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first() 
 #[test]
 fn the_nodes_that_a_discarded_draft_has_lent_are_not_made_again() {
     let site = Site::start(1);
+    site.deliver_plain(0);
     site.deliver("--draft night", 2);
     site.deliver("", 1);
     site.update("", NOTE);
@@ -191,6 +203,8 @@ fn jobs_that_share_a_staging_graph_are_all_published_with_nodes_of_their_own() {
         ("one", "--draft drugs", "COPY :one TO :{}"),
         ("other", "", "MOVE :other TO :{}"),
         ("other", "", "COPY :other TO :{}"),
+        ("new", "--draft drugs", "COPY :new TO :{}"),
+        ("newer", "", "ADD :newer TO :{}"),
     ];
     for (night, (staging, first, update)) in (1..).zip(nights) {
         let jobs = [("drugs", first), ("genes", "--draft genes")];

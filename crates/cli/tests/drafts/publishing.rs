@@ -167,6 +167,28 @@ fn only_a_new_violation_stops_a_draft() {
 }
 
 #[test]
+fn a_repeated_publication_gets_its_answer_after_restores() {
+    let draft = |site: &Site, triple: &str| {
+        site.update("--draft night", &format!("INSERT DATA {{ {triple} }}"));
+        format!("/drafts/night/publish?id={}", site.json("GET", "/drafts/night")["id"].as_str().unwrap())
+    };
+    let mut site = Site::start(1);
+    let path = draft(&site, ":a :p 1");
+    let version = site.json("POST", &path)["version"].clone();
+    for _ in 0..2 {
+        let (backup, new) = (site.directory().join("backup").display().to_string(), Site::start(1));
+        site.ok("backup", &backup);
+        new.ok(&format!("restore --last-seen {}", site.latest()), &backup);
+        site = new;
+        let later = draft(&site, ":b :p 2");
+        assert_eq!(site.json("POST", &path)["version"], version);
+        site.ok("draft discard night", "");
+        assert_eq!(site.ask("POST", &later, "", "").status, 404);
+    }
+    assert_eq!(site.select("", "?x :p []"), "a");
+}
+
+#[test]
 fn a_repeated_publication_gets_its_answer_from_a_sealed_record() {
     let site = Site::sealing(1);
     site.update("--draft night", "INSERT DATA { :a :p 1 }");

@@ -60,6 +60,58 @@ fn a_withdrawal_takes_it_out_of_the_draft_before_a_purge_can_carry_it_out() {
 }
 
 #[test]
+fn a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples() {
+    for graph in ["g", "other"] {
+        let site = Site::start(1);
+        site.update("--draft trial", &format!("INSERT DATA {{ GRAPH :{graph} {{ :note :is :here }} }}"));
+        let release = site.file("release.ttl", ":bad :is :here .");
+        let send = |draft| site.ok(&format!("ingest --id bad --replace --graph x:g {draft}"), &release);
+        send("--draft trial");
+        site.ok("admin purge", "");
+        send("");
+        site.ok("run", "");
+        site.ok("withdraw bad", "");
+        if graph == "g" {
+            for _ in 0..2 {
+                assert!(site.fails("draft publish trial", "").contains("a purge may have erased"));
+                site.ok("admin purge", "");
+            }
+        } else {
+            site.ok("draft publish trial", "");
+            assert_eq!(site.select("", "?x :is :here"), "note");
+        }
+    }
+}
+
+#[test]
+fn the_longest_id_has_twins_like_any_other() {
+    let site = Site::start(1);
+    let [withdrawn, deleted, needed] = ["withdrawn", "deleted", "needed"].map(|name| {
+        (name == "needed").then(|| site.update("--draft night", "DELETE DATA { :needed :is :here }"));
+        let (id, file) = (format!("{name:x>255}"), site.file("file.ttl", &format!(":{name} :is :here .")));
+        for option in ["--draft night", ""] {
+            site.ok(&format!("ingest --id {id} {option}"), &file);
+        }
+        id
+    });
+    site.ok("withdraw", &withdrawn);
+    site.update("", "DELETE DATA { :deleted :is :here }");
+    let restored = |site: &Site| {
+        let (backup, new) = (site.directory().join("backup").display().to_string(), Site::start(1));
+        site.ok("backup", &backup);
+        new.ok(&format!("restore --last-seen {}", site.latest()), &backup);
+        new
+    };
+    let site = restored(&site);
+    site.ok("draft publish night", "");
+    assert_eq!(site.select("", "?x :is :here"), "needed");
+    let site = restored(&site);
+    site.ok(&format!("withdraw {deleted} {needed}"), "");
+    site.ok("run", "");
+    assert_eq!(site.select("", "?x :is :here"), "");
+}
+
+#[test]
 fn a_draft_keeps_its_order_in_whichever_its_batches_have_gone_live() {
     let site = Site::start(1);
     for order in ["012", "021", "102", "120", "201", "210", "10", "21", "2"] {

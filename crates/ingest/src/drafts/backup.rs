@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 
 use crate::backup::{describe_batch, read_chunk, record_of, rule_files, rule_sets, survivors_in};
 use crate::packs::NewFiles;
-use crate::{Uploads, check_id};
+use crate::{Uploads, check_stored_id};
 
 /// Parts a draft's id from a batch's id in the name under which a backup has the batch's chunks. No id has this character.
 const SEPARATOR: char = '\u{1f}';
@@ -117,7 +117,7 @@ pub(crate) fn changes_in(drafts: Vec<PastDraft>) -> Result<Vec<BackedUpChange>, 
                 PastChange::Withdrawal { batch } => DraftChange::Withdrawal(batch),
                 PastChange::Rules { rules } => DraftChange::Rules(rule_files(rules)),
                 PastChange::Batch { batch: id, record, read, request } => {
-                    check_id(&id)?;
+                    check_stored_id(&id)?;
                     if id_in(&key) == key {
                         return Err(Error::bad_input(format!(
                             "the record of batch {id} does not name its draft"

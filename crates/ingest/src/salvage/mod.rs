@@ -26,7 +26,7 @@ use tessera_consensus::recovery::{Epoch, Rank};
 
 pub use self::chunks::Copied;
 pub use self::gaps::Gap;
-use crate::backup::{changes_of, describe_changes, describe_history};
+use crate::backup::{changes_of, describe_changes, describe_history, draft_id_of};
 
 /// What some data directories of one cluster know.
 #[derive(Default)]
@@ -197,6 +197,11 @@ impl Disks {
         let later = self.true_versions(&batches).map_while(|record| self.with_rules(record));
         let versions = [first.unwrap_or((&empty, rules))].into_iter().chain(later);
         let mut history = describe_history(rules, versions, batches.iter().map(|(id, batch)| (*id, batch)));
+        let cluster = self.drafts.ids.iter().find_map(|it| it.cluster);
+        for past in &mut history.versions {
+            past.draft_id =
+                self.versions.get(&past.version).and_then(|it| draft_id_of(it.as_ref()?, cluster?));
+        }
         describe_changes(&mut history, self.changes.iter(), &self.rule_sets);
         for batch in &mut history.batches {
             let Copied { chunks, triples, .. } = &copied[&batch.batch];
