@@ -1,6 +1,37 @@
-# Two more ways in which a twin misled its draft
+# Five more ways in which a twin misled its draft
 
 **Found by** an independent test of the core. A *twin* is a draft's copy of a batch that has gone live too. The tests are in `cli/tests/drafts/twins.rs`.
+
+## A correction of a blank node was lost
+**How it showed.** A release was put into a draft, and a patch corrected one of its blank nodes there. The same file went live. The publication kept the wrong value, and hung the right one on a node that nothing else named.
+
+**Cause.** The twin was left out because the live batch had its content. But a replacement gets its labels when it is saved, and the live one borrows those of the draft only in part.
+
+**Fix.** A twin takes effect if a later patch or update of the draft names a blank node that it has and the live batch lacks. The chunks tell that.
+
+**Test.** `it_takes_effect_if_the_draft_has_corrected_a_blank_node_that_the_live_one_lacks`.
+
+**Cost.** Both copies are read, if the later changes have any blank node. Like any release in a draft, such a twin replaces the live edits of its graph.
+
+## A purge spared an idle twin
+**How it showed.** A triple that was deleted live and purged stayed in the twin. The draft showed it, and after the publication, which left it out, the twin's content still had it.
+
+**Cause.** Before a purge only the twins of withdrawn batches were withdrawn.
+
+**Fix.** All idle ones are, if the catalog would accept the purge.
+
+**Test.** `a_purge_erases_from_it_what_has_been_deleted_live`.
+
+**Cost.** Such a draft gets a new base a little sooner. If the live batch has yet to be published, reads of the draft lack it until the purge has ended.
+
+## A withdrawal passed over a twin
+**How it showed.** A batch was in two drafts. One withdrew it and was published. `withdraw` then succeeded, but the other draft still published it.
+
+**Cause.** To take a batch out of one draft rightly says nothing about another, and the later withdrawal found it withdrawn already.
+
+**Fix.** A withdrawal that is asked for takes the twins in any case.
+
+**Test.** `a_withdrawal_takes_it_even_if_another_draft_has_left_the_batch_out`.
 
 ## A twin with a long id outlived its withdrawal
 **How it showed.** A batch with an id of 201 to 255 bytes was tried in a draft, went live, and was withdrawn. Publishing the draft brought it back.

@@ -188,7 +188,7 @@ impl Catalog {
                 Purged { triples_sent: batch.triples(), triples_left: batch.triples(), version: None };
             self.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
         }
-        self.withdraw_twins_in_drafts();
+        self.withdraw_twins_in_drafts(None);
         self.make_sealed_final();
         self.purge = Some(Purge {
             run,

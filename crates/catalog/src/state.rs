@@ -310,7 +310,7 @@ impl Catalog {
                     .iter()
                     .chain(&twins)
                     .try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
-                self.withdraw_twins_in_drafts();
+                self.withdraw_twins_in_drafts(Some(batch));
                 return last.map(Outcome::Version);
             }
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,

@@ -432,8 +432,9 @@ async fn start_purge(
     State(node): State<Arc<Node>>,
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    crate::twins::withdraw_left_over(&node, &node.catalog().await?).await?;
-    match node.propose(Command::Purge { at_ms: node.checked_ms().await, drop_tags }).await? {
+    let purge = Command::Purge { at_ms: node.checked_ms().await, drop_tags };
+    crate::twins::withdraw_left_over(&node, &node.catalog().await?, &purge).await?;
+    match node.propose(purge).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tessera_api::BatchKind;
 use tessera_catalog::{Batch, Catalog, Command, Draft, ToDraft};
 use tessera_node::{Error, Node, now_ms};
-use tessera_read::start_draft_run;
+use tessera_read::{name_nodes_of_twin, start_draft_run};
 
 use crate::Problem;
 use crate::publication::Publication;
@@ -24,7 +25,8 @@ pub(crate) async fn run_on_latest(node: &Node, name: &str) -> Result<u64, Error>
 }
 
 /// The batches of a `draft` that have gone live in another way, and so are not to take effect again. Those are the ones that have been
-/// withdrawn there, and the ones that this `version` has after all that the draft puts before them.
+/// withdrawn there, and the ones that this `version` has after all that the draft puts before them, and with all
+/// the blank nodes that its later changes name.
 pub(crate) async fn idle_twins(
     node: &Node,
     catalog: &Arc<Catalog>,
@@ -33,13 +35,20 @@ pub(crate) async fn idle_twins(
 ) -> Result<BTreeSet<String>, Error> {
     // Each earlier batch that takes effect, and where in the live order it does.
     let (contents, mut idle, mut earlier) = (draft.contents(), BTreeSet::new(), Vec::<(&Batch, u64)>::new());
-    for &(id, batch) in &contents.batches {
+    for (position, &(id, batch)) in contents.batches.iter().enumerate() {
         let mut place = (!contents.withdrawn.contains(id)).then_some(u64::MAX);
         if let Some(first_id) = Batch::first_id(id)
             && let view = node.with_batch(catalog.clone(), first_id).await?
             && let Some((first_id, first)) = view.batches.get_key_value(first_id)
             && batch.is_twin_of(id, (first_id, first))
         {
+            // An erasure has been made on the live side too.
+            let later = contents.batches[position + 1..].iter().filter(|(id, it)| {
+                let may_name = it.source.kind == BatchKind::Patch || it.source.traces.request.is_some();
+                may_name && !it.source.traces.is_erasure && !contents.withdrawn.contains(id)
+            });
+            let is_relabelled = batch.source.kind == BatchKind::Replace && place.is_some();
+            let later = Vec::from_iter(later.take_while(|_| is_relabelled).map(|it| &**it.1));
             let goes = match first.withdrawn {
                 Some(version) => node.with_version(view.clone(), version).await?.takes_twins_along(first),
                 None => {
@@ -47,6 +56,7 @@ pub(crate) async fn idle_twins(
                         && !earlier
                             .iter()
                             .any(|(other, at)| *at > first.sequence && batch.may_clash_with(other))
+                        && !name_nodes_of_twin(node, &later, batch, first).await?
                 }
             };
             idle.extend(place.take_if(|_| goes).map(|_| id.clone()));
@@ -83,10 +93,28 @@ impl Publication<'_> {
     }
 }
 
-/// For a purge. A withdrawal by release 0.4 has left the twins in drafts, and the catalog does not see it once it is sealed.
-pub(crate) async fn withdraw_left_over(node: &Node, catalog: &Arc<Catalog>) -> Result<(), Error> {
+/// For a `purge` that is about to be proposed. It would keep the triples of an idle twin, although those are never to be published.
+/// And a withdrawal by release 0.4 has left the twins in drafts, which the catalog does not see once it is sealed.
+pub(crate) async fn withdraw_left_over(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    purge: &Command,
+) -> Result<(), Error> {
+    // Only a purge that takes place gives the drafts a base with all live batches.
+    let version = if Catalog::clone(catalog).apply(purge).is_ok() { u64::MAX } else { 0 };
     for (name, draft) in Vec::from_iter(catalog.listed_drafts()) {
-        match withdraw_all(node, (name, draft), idle_twins(node, catalog, draft, 0).await?).await {
+        let going = match idle_twins(node, catalog, draft, version).await {
+            Ok(going) => going,
+            // Nor must a batch that cannot be read hold it up.
+            Err(_) => idle_twins(node, catalog, draft, 0).await?,
+        };
+        let withdrawn = async {
+            if version > 0 && !going.is_empty() && draft.base != catalog.latest().version {
+                start_draft_run(node, name, true, Some(0)).await?;
+            }
+            withdraw_all(node, (name, draft), going).await
+        };
+        match withdrawn.await {
             // The draft has ended, or takes no changes. That must not hold up a purge.
             Ok(_) | Err(Error::Refused(_)) => {}
             Err(error) => return Err(error),

@@ -265,7 +265,7 @@ impl Catalog {
             ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.reports[&run.id]))
         };
         self.reports.insert(run.id, Arc::new(report));
-        self.withdraw_twins_in_drafts();
+        self.withdraw_twins_in_drafts(None);
         self.keep_published(draft.base, at_ms);
         self.keep_published(version, at_ms);
         self.drop_old_versions();

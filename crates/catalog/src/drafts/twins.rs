@@ -50,7 +50,8 @@ impl Catalog {
     }
 
     /// Withdraws the twins of such batches in all drafts. Otherwise a purge would keep their triples, and carry out their removals.
-    pub(crate) fn withdraw_twins_in_drafts(&mut self) {
+    /// The batch whose withdrawal has just been `asked` for counts even if a draft has left it out before.
+    pub(crate) fn withdraw_twins_in_drafts(&mut self, asked: Option<&String>) {
         // No draft withdraws anything meanwhile. The next purge catches up, or the publication.
         if self.purge.is_some() || self.is_restoring() {
             return;
@@ -61,7 +62,7 @@ impl Catalog {
                 if let Some((first_id, first)) =
                     Batch::first_id(id).and_then(|it| self.batches.get_key_value(it))
                     && batch.is_twin_of(id, (first_id, first))
-                    && self.takes_twins_along(first)
+                    && (self.takes_twins_along(first) || asked == Some(first_id))
                 {
                     self.draft_changes += 1;
                     self.link_next_change(name);

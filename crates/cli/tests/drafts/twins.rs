@@ -84,6 +84,64 @@ fn a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples() {
 }
 
 #[test]
+fn it_takes_effect_if_the_draft_has_corrected_a_blank_node_that_the_live_one_lacks() {
+    for is_overtaken in [false, true] {
+        let site = Site::start(1);
+        let send = |id: &str, dose: u8, draft: &str| {
+            let file =
+                site.file("release.ttl", &format!(":release :is :{id} . :drug :has [ :dose {dose} ] ."));
+            site.ok(&format!("ingest --id {id} --replace --graph x:g {draft}"), &file);
+            site.ok("run", "");
+        };
+        send("first", 1, "");
+        send("next", 1, "--draft night");
+        let node = site.select("--draft night", ":drug :has ?x");
+        let patch = site.directory().join("fix.rdfp");
+        std::fs::write(&patch, format!("A {node} <x:unit> <x:mg> .\n")).unwrap();
+        site.ok("ingest --draft night --graph x:g", patch.to_str().unwrap());
+        is_overtaken.then(|| send("between", 2, ""));
+        send("next", 1, "");
+        site.update("", "DELETE DATA { :release :is :next }");
+        site.ok("draft publish night", "");
+        assert_eq!(site.select("", ":drug :has [ :dose 1 ; :unit ?x ]"), "mg");
+        // With the same nodes it is not needed, and leaves the later edit alone.
+        assert_eq!(site.select("", ":release :is ?x"), if is_overtaken { "next" } else { "" });
+    }
+}
+
+#[test]
+fn a_purge_erases_from_it_what_has_been_deleted_live() {
+    let site = Site::start(1);
+    let file = site.file("file.ttl", ":ben :has :gout . :ann :has :flu .");
+    for option in ["--draft trial", ""] {
+        site.ok(&format!("ingest --id delivery {option}"), &file);
+    }
+    site.update("--no-wait", "DELETE DATA { :ben :has :gout }");
+    site.ok("admin purge", "");
+    assert_eq!(site.select("--draft trial", "?x :has []"), "ann");
+    site.ok("draft publish trial", "");
+    for listed in site.json("GET", "/batches").as_array().unwrap() {
+        let path = format!("/batches/{}/content", listed["batch"].as_str().unwrap());
+        assert!(!site.ask("GET", &path, "", "").text.contains("gout"), "{path}");
+    }
+}
+
+#[test]
+fn a_withdrawal_takes_it_even_if_another_draft_has_left_the_batch_out() {
+    let site = Site::start(1);
+    let file = site.file("file.ttl", ":ben :is :here .");
+    for draft in ["first", "second"] {
+        site.ok(&format!("ingest --id delivery --draft {draft}"), &file);
+    }
+    site.ok("withdraw delivery --draft first", "");
+    site.ok("draft publish first", "");
+    assert_eq!(site.select("--draft second", "?x :is :here"), "ben");
+    site.ok("withdraw delivery", "");
+    site.ok("draft publish second", "");
+    assert_eq!(site.select("", "?x :is :here"), "");
+}
+
+#[test]
 fn the_longest_id_has_twins_like_any_other() {
     let site = Site::start(1);
     let [withdrawn, deleted, needed] = ["withdrawn", "deleted", "needed"].map(|name| {
