@@ -35,7 +35,8 @@ The earlier build did not finish any of these in the table's time.
 **Also left open** (`engine-clique-of-overlapping-periods`). We removed that script as wrong while it still failed, and have put it back. Its 100 members make so few pairs that no rule waits, which takes 128,000 units of work.
 They take 15,496 derivations, and 300 take 56,296. But 1,000 take 17,988, and 20,000 take 359,988, which passes its limit.
 
-**Tests.** `engine/tests/compared_cliques.rs` is that table, over a first run and two nights. `a_test_that_holds_of_a_dropped_value_holds_of_a_kept_one` tries the edges of rounding, zones and `NaN`.
+**Tests.** `engine/tests/compared_cliques.rs` is that table, over a first run and two nights. On the commit before the fix, four of its six tests fail, and the other two had not ended after five minutes.
+`a_test_that_holds_of_a_dropped_value_holds_of_a_kept_one` tries the edges of rounding, zones and `NaN`.
 `a_rule_that_compares_records_and_waits_misses_nothing` holds random rules against the reference, through deletions and resumed runs.
 
 **Cost.** In a Notation3 rule with a comparison, a row that finds over 3 values to compare, or over 24 other matches, is shipped once more. That adds up to two exchanges for such a step.

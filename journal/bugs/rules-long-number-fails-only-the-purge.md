@@ -13,6 +13,8 @@ That was wrong for a `NOT` in a recursive rule, as an independent test showed: i
 Another test found that a `SET` whose value is joined on came before all later patterns (`rules-long-number-in-set-fails-without-match`). It now comes after those that bind nothing new, such as `?s a :Sample`, which can only make its input smaller.
 A first version moved every pattern that shares a variable with the earlier ones. It was dropped before it was run, since it makes a common rule quadratic: in `?a :of ?p ; :day ?d SET(?n := ?d + 1) ?b :day ?n ; :of ?p` it pairs all visits of a patient.
 That is worse than a loud failure at a number of over 1,100 digits, so the rest stays a known issue.
+One way has not been built: let the `SET` have no value at the limit, keep the rows that are over it in a relation of their own, and fail the run only if those match the later patterns.
+That joins the earlier patterns twice in every such rule, and a slip in it would turn a loud failure into a missing fact.
 
 **Cost.** Only for `.srl` rules whose arithmetic filter comes before another join or test: the rows that pass it are tested once more. No built-in rule set has one. It was not timed.
 
