@@ -1,5 +1,6 @@
 """What a closure offers, wherever it is."""
 
+import hashlib
 import os
 import re
 from abc import ABC, abstractmethod
@@ -18,6 +19,7 @@ from ._report import Report
 
 Path: TypeAlias = str | os.PathLike[str]
 Data: TypeAlias = Path | rdflib.Graph | Iterable[Path | rdflib.Graph]
+_LABEL = re.compile(rb"(?<!\S)_:\S+")
 """A file in any syntax that tessera reads, an rdflib graph or dataset, or several of those."""
 
 
@@ -135,10 +137,7 @@ def as_files(data: Data) -> Iterator[list[str]]:
 def _to_file(item: Path | rdflib.Graph, folder: str) -> str:
     if not isinstance(item, rdflib.Graph):
         return os.path.abspath(item)
-    # A file is known by its name and its content, so the name must not depend on the graph's place in a list.
-    os.mkdir(folder)
-    stem = os.path.join(folder, "rdflib-0")
-    syntax, path = ("nquads", f"{stem}.nq") if item.context_aware else ("nt", f"{stem}.nt")
+    syntax, extension = ("nquads", "nq") if item.context_aware else ("nt", "nt")
     # In order, so that a cluster knows the same graph when it is sent again.
     lines = sorted(item.serialize(format=syntax, encoding="utf-8").splitlines(keepends=True))
     if isinstance(item, rdflib.ConjunctiveGraph) and not isinstance(item, rdflib.Dataset):
@@ -146,9 +145,19 @@ def _to_file(item: Path | rdflib.Graph, folder: str) -> str:
         if isinstance(name := item.default_context.identifier, rdflib.BNode):
             ending = f" {name.n3()} .\n".encode()
             lines = [line.removesuffix(ending) + b" .\n" if line.endswith(ending) else line for line in lines]
+    os.mkdir(folder)
+    path = os.path.join(folder, f"{_name_of(lines)}.{extension}")
     with open(path, "wb") as file:
         file.writelines(lines)
     return path
+
+
+def _name_of(lines: list[bytes]) -> str:
+    """A file is known by its name and its content. Each parse gives blank nodes new labels, so the name tells what stays the same."""
+    unlabelled = [_LABEL.sub(b"", line) for line in lines]
+    if unlabelled == lines:
+        return "rdflib-0"
+    return f"rdflib-blank-{hashlib.sha256(b''.join(sorted(unlabelled))).hexdigest()[:32]}"
 
 
 def _plain(value: object) -> object:

@@ -9,7 +9,6 @@ import warnings
 from collections.abc import Iterable
 from datetime import datetime
 from functools import cache
-from itertools import groupby
 from tempfile import TemporaryDirectory
 from typing import Any
 
@@ -91,12 +90,12 @@ class Cluster(Closure):
         """Adds `data`, as `Closure.extend` does.
 
         A file that has been saved before, and edited since, is passed over with a warning, unless `again`.
-        An rdflib graph is passed over only if it might bring back what has been erased.
+        An rdflib graph is passed over or refused only if it might bring back what has been erased.
         """
-        for is_graph, items in groupby(as_list(data), lambda it: isinstance(it, rdflib.Graph)):
-            options = _options(again=again, over_edits=is_graph)
-            with as_files(items) as files:
-                self._ingest(files, None if graph is None else str(graph), imports, options)
+        items = as_list(data)
+        with as_files(items) as files:
+            options = _options(again=again) + _over_edits(items, files)
+            self._ingest(files, None if graph is None else str(graph), imports, options)
         self._take_effect()
 
     def replace(
@@ -108,11 +107,10 @@ class Cluster(Closure):
         `again` is as for `extend`.
         """
         items = as_list(data)
-        is_graph = all(isinstance(it, rdflib.Graph) for it in items)
-        options = _options(replace=True, force=force, again=again, over_edits=is_graph)
         with as_files(items) as files:
             if not files:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
+            options = _options(replace=True, force=force, again=again) + _over_edits(items, files)
             self._ingest(files, str(graph), imports, options)
         self._take_effect()
 
@@ -267,6 +265,8 @@ class Cluster(Closure):
         done = subprocess.run([_executable(), *arguments], input=stdin.encode(), capture_output=True, env=environment)
         if done.returncode != 0:
             message = ("\n" + done.stderr.decode()).split("\nerror: ", 1)[-1].strip()
+            if arguments[0] == "ingest":
+                message = message.replace("--again", "again=True")
             raise (InputError if done.returncode == 2 else Error)(message)
         return done
 
@@ -360,6 +360,10 @@ def _warn(stderr: str) -> None:
     for line in stderr.splitlines():
         if line.startswith(("not found", "left out")) or _PASSED_OVER in line or _ERASURE in line:
             warnings.warn(line.replace("--again", "again=True"), stacklevel=5)
+
+
+def _over_edits(items: list[Path | rdflib.Graph], files: list[str]) -> list[str]:
+    return [f"--over-edits={file}" for item, file in zip(items, files, strict=True) if isinstance(item, rdflib.Graph)]
 
 
 def _options(**values: str | int | bool | None) -> list[str]:

@@ -1,5 +1,6 @@
 """A draft, a dataset or a version keeps its scope through every chain of calls, or raises."""
 
+import warnings
 from contextlib import suppress
 from itertools import product
 
@@ -132,6 +133,43 @@ def test_the_same_rdflib_graph_brings_back_nobody_who_was_erased(url):
     with pytest.warns(UserWarning, match="before an erasure"):
         cluster.replace("x:donors", data)
     assert not cluster.ask("ASK { <x:ann> ?p ?o }")
+
+
+@pytest.mark.parametrize("method", ["extend", "replace"])
+@pytest.mark.parametrize("is_by_purge", [False, True])
+@pytest.mark.parametrize("address", ["<x:elm>", "[ <x:street> 'Elm' ]"])
+def test_a_file_that_is_parsed_anew_brings_back_nobody_who_was_erased(url, method, is_by_purge, address):
+    cluster, ann = tessera.connect(url), f"<x:ann-{method}-{is_by_purge}-{len(address)}>"
+
+    def send(**options):
+        data = rdflib.Graph().parse(data=f"{ann} <x:has> <x:gout> . <x:ben> <x:lives> {address} .")
+        getattr(cluster, method)(data=data, graph="x:parsed", **options)
+
+    send()
+    send()
+    if is_by_purge:
+        cluster.update(f"DELETE WHERE {{ {ann} ?p ?o }}")
+        cluster.command("admin", "purge")
+    else:
+        cluster.erase(ann, purge=False)
+    with pytest.raises(tessera.InputError, match="again=True") if "[" in address else pytest.warns(match="again=True"):
+        send()
+    assert not cluster.ask(f"ASK {{ {ann} ?p ?o }}")
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        send(again=True)
+    assert cluster.ask(f"ASK {{ {ann} ?p ?o }}")
+
+
+def test_a_graph_and_its_patch_are_repeated_together(url, tmp_path):
+    (patch := tmp_path / "fix.rdfp").write_text("D <x:flo> <x:has> <x:gout> .\n")
+    cluster, night = tessera.connect(url), [rdflib.Graph().parse(data="<x:flo> <x:has> <x:gout>, <x:flu> ."), patch]
+    for _ in range(3):
+        cluster.extend(night, graph="x:patched")
+        assert cluster.ask("ASK { <x:flo> <x:has> <x:flu> }") and not cluster.ask("ASK { <x:flo> <x:has> <x:gout> }")
+    cluster.update("DELETE DATA { <x:flo> <x:has> <x:flu> }")
+    cluster.extend(night, graph="x:patched")
+    assert cluster.ask("ASK { <x:flo> <x:has> <x:flu> }") and not cluster.ask("ASK { <x:flo> <x:has> <x:gout> }")
 
 
 def test_each_rdflib_graph_of_a_list_is_judged_alone(url):

@@ -51,6 +51,7 @@ impl Ingest {
         };
         if saved.is_empty() {
             self.check_not_erased_in_drafts(upload, &unused)?;
+            self.check_not_erased_under_other_labels(upload, &unused)?;
             return Ok(Choice::Send(unused, None));
         }
         let sequence = self.client.last_sequence()?;

@@ -66,9 +66,9 @@ pub struct Args {
     /// Apply a file that has been saved before anew, over the edits, corrections and erasures since
     #[arg(long, conflicts_with = "id")]
     again: bool,
-    /// As --again, but not over an erasure, nor for imports. The Python package sends the graphs of a program so
+    /// As --again for this file alone, but not over an erasure. The Python package sends the graphs of a program so
     #[arg(long, hide = true, conflicts_with = "id")]
-    over_edits: bool,
+    over_edits: Vec<PathBuf>,
     /// Refuse triples that name no graph. The Python package asks for that at a dataset which lacks the unnamed one
     #[arg(long, hide = true)]
     named_graphs_only: bool,

@@ -18,6 +18,9 @@ use super::parts::parts_of;
 use super::{Ingest, Upload, file_bytes};
 use crate::exit::bad_input;
 
+/// The Python package names such a graph's file so, and then by a hash that leaves out their labels.
+const GRAPH_WITH_BLANK_NODES: &str = "rdflib-blank-";
+
 impl Ingest {
     /// Whether to send all of a file whose last batch is `saved`, but for a repeat that was `taken_back`.
     /// If less than that is needed, it is done here, unless a batch after the `sequence` speaks against it.
@@ -31,7 +34,8 @@ impl Ingest {
         let (record, name) = (record.context("its batch is no longer listed")?, upload.path.display());
         let is_withdrawn = record.withdrawn.is_some();
         // It is refused, with the advice to give it an `--id`.
-        if is_withdrawn && !upload.is_import && !self.args.over_edits {
+        let is_over_edits = self.args.over_edits.contains(&upload.path);
+        if is_withdrawn && !upload.is_import && !is_over_edits {
             return Ok(false);
         }
         let undoing = self.undoing(upload, &saved.batch)?;
@@ -62,7 +66,8 @@ impl Ingest {
                     || self.filtering_of(upload, self.target(upload, &saved.batch))?.is_none()));
         }
         let may_be_erased = self.may_have_erased_terms(&record, &undoing)? && self.adds_any(upload)?;
-        if self.args.over_edits && !upload.is_import && !may_be_erased {
+        // An edit that has been purged is an erasure too.
+        if is_over_edits && !may_be_erased && !has_lost_triples(&record) {
             return Ok(true);
         }
         // An empty file with `--force` is no delivery, but the way to empty a graph.
@@ -226,6 +231,23 @@ impl Ingest {
             Err(error) if error.status() != Some(404) => Err(error.into()),
             _ => Ok(()),
         }
+    }
+
+    /// Refuses a program's graph that is to get its `first` id, if it differs only in the labels of its blank nodes from one that an erasure has touched.
+    pub(super) fn check_not_erased_under_other_labels(
+        &self,
+        upload: &Upload,
+        first: &str,
+    ) -> anyhow::Result<()> {
+        let name = file_name(first).filter(|it| it.starts_with(GRAPH_WITH_BLANK_NODES));
+        let Some(name) = name.filter(|_| !self.args.again) else { return Ok(()) };
+        let alike = self.client.batches_beginning(name)?;
+        let Some(last) = alike.iter().max_by_key(|it| it.batch.sequence) else { return Ok(()) };
+        let undoing = self.client.undone_by(&last.batch.batch, usize::MAX)?;
+        if has_lost_triples(last) || self.may_have_erased_terms(last, &undoing)? {
+            return Err(erasure_refusal(upload));
+        }
+        Ok(())
     }
 
     /// A patch that only deletes can bring nothing back.
