@@ -22,6 +22,7 @@ from ._native import Error, InputError
 # What `tessera ingest` says of a file that it has saved before.
 _PASSED_OVER = " has not changed"
 _ERASURE = " before an erasure"
+_WARNINGS = ("warning: ", "not found", "left out", "No purge reaches", "Earlier data was archived")
 _READS = ("query", "search", "export", "diff", "explain", "graphs", "validate", "verify")
 _UNNAMED = "urn:tessera:unnamed"
 # A row of `tessera batches BATCH`. It captures the graph, or that it is any, or the graph that is cleared.
@@ -320,14 +321,16 @@ class Dataset(Cluster):
 
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, if they have changed only its graphs, and returns once a version lacks them."""
-        for record in map(json.loads, self._lines("batches", "--json")):
+        patterns = self._patterns()
+        for record in map(json.loads, self._lines("batches", "--json") if patterns is not None else []):
             if record["batch"] in batches:
-                self._require_own([record["graph"]] if record["kind"] == "replace" else self._graphs_of(record))
+                graphs = [record["graph"]] if record["kind"] == "replace" else self._graphs_of(record)
+                self._require_own(graphs, patterns)
         super().withdraw(*batches)
 
     def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
         try:
-            self._require_own([graph])
+            self._require_own([graph], self._patterns())
         except InputError:
             if graph:
                 raise
@@ -344,9 +347,19 @@ class Dataset(Cluster):
             raise Error(f"cannot tell which graphs the batch {record['batch']} has changed")
         return graphs
 
-    def _require_own(self, graphs: Iterable[str | None]) -> None:
-        listed = map(json.loads, self._lines("dataset", "list", "--json"))
-        patterns = [pattern for it in listed if it["dataset"] == self.name for pattern in it["graphs"]]
+    def _patterns(self) -> list[str] | None:
+        """Only an admin is told them. The cluster holds other tokens to their own graphs."""
+        try:
+            listed = map(json.loads, self._lines("dataset", "list", "--json"))
+        except Error as error:
+            if "needs the role admin" in str(error):
+                return None
+            raise
+        return [pattern for it in listed if it["dataset"] == self.name for pattern in it["graphs"]]
+
+    def _require_own(self, graphs: Iterable[str | None], patterns: list[str] | None) -> None:
+        if patterns is None:
+            return
         for graph in (it or _UNNAMED for it in graphs):
             if not any(graph.startswith(it[:-1]) if it.endswith("*") else graph == it for it in patterns):
                 raise InputError(f"the graph {graph} is not in {self!r}: name one that is, or use the whole cluster")
@@ -357,8 +370,9 @@ class Dataset(Cluster):
 
 
 def _warn(stderr: str) -> None:
-    for line in stderr.splitlines():
-        if line.startswith(("not found", "left out")) or _PASSED_OVER in line or _ERASURE in line:
+    # An indented line continues the one before.
+    for line in re.split(r"\n(?! )", stderr):
+        if line.startswith(_WARNINGS) or _PASSED_OVER in line or _ERASURE in line:
             warnings.warn(line.replace("--again", "again=True"), stacklevel=5)
 
 

@@ -3,6 +3,7 @@
 import warnings
 from contextlib import suppress
 from itertools import product
+from urllib.request import urlopen
 
 import pytest
 import rdflib
@@ -170,6 +171,38 @@ def test_a_graph_and_its_patch_are_repeated_together(url, tmp_path):
     cluster.update("DELETE DATA { <x:flo> <x:has> <x:flu> }")
     cluster.extend(night, graph="x:patched")
     assert cluster.ask("ASK { <x:flo> <x:has> <x:flu> }") and not cluster.ask("ASK { <x:flo> <x:has> <x:gout> }")
+
+
+def test_erase_warns_of_a_text_that_still_has_the_name(url):
+    cluster = tessera.connect(url)
+    text = '<http://example.org/ben> <x:name> "Ben Okafor" . <x:vial> <x:note> "tell Ben Okafor of his gout" .'
+    cluster.extend(rdflib.Graph().parse(data=text))
+    with pytest.warns(UserWarning, match="tell Ben Okafor of his gout"):
+        cluster.erase("<http://example.org/ben>")
+
+
+def test_a_query_may_begin_with_a_byte_order_mark_and_have_a_prefix_after_a_sign(closure):
+    assert closure.ask("\ufeffASK { FILTER(2>xsd:integer('1')) }")
+
+
+def test_an_http_query_may_begin_with_a_byte_order_mark(url):
+    with urlopen(f"{url}/sparql?query=%EF%BB%BFASK%7B%7D") as answer:
+        assert b"true" in answer.read()
+
+
+def test_a_writer_who_is_no_admin_changes_a_dataset(url, monkeypatch):
+    study, run = tessera.connect(url).create_dataset("study", "x:study"), tessera.Cluster._run
+
+    def as_writer(self, arguments, stdin=""):
+        if arguments[0] == "dataset":
+            raise tessera.InputError("this needs the role admin")
+        return run(self, arguments, stdin)
+
+    monkeypatch.setattr(tessera.Cluster, "_run", as_writer)
+    study.extend(rdflib.Graph().parse(data="<x:eve> <x:has> 1 ."), graph="x:study")
+    assert study.ask("ASK { <x:eve> <x:has> 1 }")
+    study.withdraw(*study.batches()["batch"])
+    assert not study.ask("ASK { <x:eve> <x:has> 1 }")
 
 
 def test_each_rdflib_graph_of_a_list_is_judged_alone(url):

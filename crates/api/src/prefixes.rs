@@ -47,7 +47,9 @@ impl Prefixes {
 
     /// SPARQL `text`, after declarations of these prefixes if it uses them and does not declare them. Its lines keep their numbers.
     pub fn declare_in(&self, text: &str) -> String {
-        let words = text.split(|it: char| it.is_whitespace() || "{([,;/|^!=".contains(it));
+        let text = text.trim_start_matches('\u{feff}');
+        // A declaration too many does no harm.
+        let words = text.split(|it: char| !it.is_alphanumeric() && !"_:".contains(it));
         let mut missing = BTreeMap::new();
         missing.extend(words.filter_map(|word| self.0.get_key_value(word.split_once(':')?.0)));
         declared_in(text).for_each(|(prefix, _)| _ = missing.remove(&prefix));
@@ -85,6 +87,11 @@ fn a_query_gets_the_prefixes_that_it_lacks_and_keeps_its_own() {
     assert_eq!(prefixes.declare_in(own), own);
     let path = "ASK {?s obo:p/obo:q 1}";
     assert_eq!(prefixes.declare_in(path), format!("PREFIX obo: <{OBO}> {path}"));
+    for sign in [">", "<", "*", "+", "-", "&&", "=1.", ")"] {
+        let text = format!("ASK {{ FILTER(?a{sign}xsd:int(1)) }}");
+        assert!(prefixes.declare_in(&text).starts_with("PREFIX xsd:"), "{sign}");
+    }
+    assert_eq!(prefixes.declare_in("\u{feff}ASK {}"), "ASK {}");
     prefixes.learn_from(own);
     assert_eq!(prefixes.expand(":a/b"), prefixes.expand("owl:b"));
 }

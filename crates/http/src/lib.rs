@@ -75,7 +75,7 @@ pub use self::access::{Rights, Role, issue_token, provider_url, token_of_the_sec
 pub(crate) use self::in_dataset::Reading;
 pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;
-pub use self::server::{serve, tls_acceptor};
+pub use self::server::{GRACE_PERIOD, serve, tls_acceptor};
 pub use validation::past_shapes;
 
 fn open_routes() -> Router<Arc<Node>> {

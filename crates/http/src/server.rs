@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
 use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -38,6 +39,8 @@ const CONNECTIONS_MAX: usize = 4096;
 const ACCEPTED_AT_ONCE: usize = UNAUTHENTICATED_MAX / 16;
 /// The longest head, and the most that a connection buffers. A URL may have 64 KiB.
 const BUFFER_BYTES_MAX: usize = 96 << 10;
+/// How long the requests under way may take when the node is told to stop. Those with no answer by then get a 503.
+pub const GRACE_PERIOD: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 
 /// Reads the certificate and its key.
@@ -156,6 +159,7 @@ async fn answer_requests(
         let (socket, pauses) = (socket.clone(), pauses.clone());
         let has_left = move || socket.has_hung_up() || begun.is_some_and(|it| pauses.may_have_held(it));
         let answer = tessera_consensus::for_client(has_left, answer);
+        let answer = unless_stopped(answer, closing.0.clone());
         answer.map_ok(|answer| answer.map(|body| body.map_err(keep_open)))
     });
     let mut connection = hyper::server::conn::http1::Builder::new()
@@ -176,6 +180,39 @@ async fn answer_requests(
     }
     std::pin::Pin::new(&mut connection).graceful_shutdown();
     Ok(connection.await?)
+}
+
+/// A broken connection would look like a crash, which a client may blame on its request.
+async fn unless_stopped<E>(
+    answer: impl Future<Output = Result<Response, E>>,
+    stop: CancellationToken,
+) -> Result<Response, E> {
+    let grace = async {
+        stop.cancelled().await;
+        tokio::time::sleep(GRACE_PERIOD).await;
+    };
+    tokio::select! {
+        biased;
+        answer = answer => answer,
+        () = grace => Ok(Problem::retry("this node is stopping").into_response()),
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_outlasts_a_stop_is_told_to_try_again() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (listener, stop) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), CancellationToken::new());
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let stopper = stop.clone();
+    let routes = Router::new().fallback(async move || {
+        stopper.cancel();
+        std::future::pending::<()>().await;
+    });
+    tokio::spawn(serve(listener, None, routes, stop));
+    client.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+    let mut answer = String::new();
+    timeout(20 * GRACE_PERIOD, client.read_to_string(&mut answer)).await.unwrap().unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("retry-after: 1"), "{answer}");
 }
 
 #[tokio::test]

@@ -15,8 +15,8 @@ use tessera_sandbox::entry;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio_util::sync::CancellationToken;
 
-/// How long the requests under way may take to finish when the node is told to stop.
-const GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// How long a node that is told to stop goes on answering. The last second is for its refusals to go out.
+const GRACE_PERIOD: Duration = tessera_http::GRACE_PERIOD.saturating_add(Duration::from_secs(1));
 
 /// What is to become of the process once its node has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -87,7 +87,7 @@ pub fn read_text(file: Option<&Path>, argument: Option<String>) -> anyhow::Resul
         _ => io::read_to_string(io::stdin()),
     };
     let text = text.map_err(|error| bad_input(format!("cannot read the SPARQL: {error}")))?;
-    Ok(Prefixes::well_known().declare_in(text.trim_start_matches('\u{feff}')))
+    Ok(Prefixes::well_known().declare_in(&text))
 }
 
 /// Prints the answer to `query` for a person.

@@ -20,6 +20,7 @@ fn regex(pattern: &str) -> Regex {
 /// Replaces `\u` and `\U` escapes, except in strings and IRIs. There the parser does it, so that an escaped quote
 /// does not end its string.
 pub(super) fn unescape(request: &str) -> Cow<'_, str> {
+    let request = request.trim_start_matches('\u{feff}');
     if !ESCAPE.is_match(request) {
         return request.into();
     }
