@@ -10,7 +10,7 @@ use axum::extract::Query;
 use axum::{Extension, Json};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{BatchKind, Holdings, Part, Source, leaves_a_tenth};
+use tessera_api::{BatchKind, Holdings, Part, Source, first_derived_id, leaves_a_tenth};
 use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_ingest::{Condition, SizeTest, Uploads};
 use tessera_node::Error;
@@ -100,6 +100,16 @@ impl Target {
         let is_used = self.uploads.node.with_batch(catalog.clone(), id).await?.batches.contains_key(id);
         if is_used || !self.caller.writable.has(source.graph.as_deref()) {
             return Err(Refusal::NotHeld.into());
+        }
+        // Its sender is to judge an import again that repeats a file from before an erasure.
+        let chosen = tessera_ingest::without_ending(id);
+        if first_derived_id(chosen).is_some_and(|first| first != chosen) {
+            let mut pages = self.uploads.node.pages(catalog.clone(), tested);
+            while let Some(page) = pages.next().await? {
+                if page.iter().any(|(other, it)| it.source.is_erasure(other)) {
+                    return Err(Refusal::NotHeld.into());
+                }
+            }
         }
         Self { graph: source.graph.clone(), ..self.clone() }.check(catalog, Part::Import, tested).await?;
         self.uploads.check_labels(catalog, &held, tested).await

@@ -172,3 +172,17 @@ fn a_diff_that_fails_at_once_is_not_saved_as_an_empty_patch() {
         assert_eq!([diff.wait().unwrap(), ended.status].map(|it| it.success()), [is_saved; 2], "{ended:?}");
     }
 }
+
+#[test]
+fn a_repeated_import_is_not_saved_if_an_erasure_has_come_while_it_was_held() {
+    let site = Site::start(1);
+    site.update("", "INSERT DATA { :ann :is :here }");
+    let put = |path: &str| site.ask("PUT", path, "text/turtle", "<x:ann> <x:is> <x:here> .").status;
+    let import = format!("/batches/units.ttl-{}-2", "0".repeat(tessera_api::ID_DIGITS));
+    for (ticket, status) in [(1, 412), (2, 201)] {
+        let options = format!("graph=x:units&replace=true&part=import&release=own&hold={ticket}");
+        assert_eq!(put(&format!("{import}?{options}")), 202);
+        (ticket == 1).then(|| site.ok("erase --yes --no-purge <x:ann>", ""));
+        assert_eq!(put(&format!("/batches/own?graph=x:lab&replace=true&with={ticket}&held=1")), status);
+    }
+}

@@ -445,4 +445,10 @@ fn what_the_job_has_written_to_the_graph_of_an_import_stays() {
     nights("more");
     site.update("", "DROP GRAPH :units; INSERT DATA { GRAPH :units { :put :is :here } }");
     nights("put");
+    for update in
+        ["COPY :units TO :work", "INSERT DATA { GRAPH :work { :moved :is :here } }", "MOVE :work TO :units"]
+    {
+        site.update("", update);
+    }
+    nights("moved put");
 }
