@@ -16,3 +16,7 @@
 
 **Left.** A purge needs room for a second closure, since the first must answer and stay durable until then. To keep that room always would refuse every night once the closure takes a third of the disks, with nothing to free.
 So a cluster that grows past that needs more disk for its next purge, which fails and says so: `known_issues/disk-grown-closure-leaves-no-room-to-purge.py`.
+
+**Tried.** We built that, by having `admit_upload` keep the room whether or not a purge is due, and ran the script's loads on its disk of 96 MiB. The erasure then succeeded.
+But three of the five loads got 503 with over half of the disk free, and no purge could have helped them. All three tests of `runs/purge_room.rs` failed. Either way the cure is more disk,
+and it seemed worse to stop the nightly job than to have a purge fail and say so.
