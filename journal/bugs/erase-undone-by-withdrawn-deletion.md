@@ -11,6 +11,7 @@ A draft that had already withdrawn such a live batch is not published, even by f
 The purge would refuse all of these too, so the refusal only begins earlier. An erasure counts as a change of the guards, so a withdrawal that was checked before it does not land after it.
 
 If every row of the erasure has a blocked term, the exact check of blocked terms decides instead, as before. The rows of blank nodes have none.
+A test of this fix found that the empty notes which `erase` leaves for the files of drafts were taken for erasures without a block. They are now passed over.
 
 | not chosen | why |
 |---|---|

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, ERASURE_PREFIX};
 use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_consensus::GuardCheck;
 use tessera_node::Error;
@@ -58,7 +58,7 @@ impl Uploads {
         let sent = sent_at(catalog, batch);
         let mut pages = self.node.pages(catalog.clone(), sent.0.max(catalog.ledger.final_through));
         while let Some(page) = pages.next().await? {
-            for (_, it) in page.iter().filter(|(_, it)| it.source.traces.is_erasure) {
+            for (_, it) in page.iter().filter(|(id, it)| it.source.traces.is_erasure && !is_note(id)) {
                 if it.withdrawn.is_none()
                     && it.purged.is_none()
                     && sent < sent_at(catalog, it)
@@ -70,6 +70,11 @@ impl Uploads {
         }
         Ok(false)
     }
+}
+
+/// Whether it is [only a note](tessera_api::erasure_note_id) beside the erasure's own patch.
+fn is_note(id: &str) -> bool {
+    id.strip_prefix(ERASURE_PREFIX).is_some_and(|rest| rest.starts_with("file-"))
 }
 
 fn may_remove(Batch { source, .. }: &Batch) -> bool {

@@ -88,3 +88,16 @@ fn a_block_does_not_guard_the_blank_nodes_of_an_erased_person() {
     assert_ends(&cluster, &["--no-purge", "--block", "<x:ada>"], 0, "deleted");
     assert_eq!(withdraw(&cluster, "move"), 409);
 }
+
+#[test]
+fn the_note_on_a_file_of_a_draft_stops_no_withdrawal_that_a_block_allows() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "donors", "<x:ada> <x:p> 1 . <x:ben> <x:p> 1 .");
+    update(&cluster, "edit", &[], "DELETE DATA { <x:ben> <x:p> 1 }");
+    let file = cluster.directory().join("ages.ttl");
+    std::fs::write(&file, "<x:ada> <x:age> 30 . <x:ben> <x:age> 40 .").unwrap();
+    cluster.tessera(&["ingest", "--draft", "night", file.to_str().unwrap()]);
+    assert_ends(&cluster, &["--no-purge", "--block", "<x:ada>"], 0, "deleted");
+    assert!(cluster.tessera(&["batches"]).contains("erase-file-"));
+    assert_eq!(withdraw(&cluster, "edit"), 202);
+}
