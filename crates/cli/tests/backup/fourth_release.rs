@@ -325,10 +325,15 @@ fn its_draft_does_not_undo_a_return_to_the_rules_that_it_began_with() {
 fn its_place_takes_the_backups_of_a_cluster_that_was_salvaged_from_it() {
     let first = unpacked_from("0.4", "behind", 1);
     let [salvaged, place] = ["salvaged", "place"].map(|it| old(&first, it));
-    // Like a backup of 0.4, this salvage has no ids of drafts.
     for to in [&salvaged, &place] {
         first.tessera(&["salvage", first.data(0).to_str().unwrap(), "--to", to]);
     }
+    // A backup of 0.4 is like that salvage, but names its cluster.
+    let manifest = fs::read_to_string(&crate::files(format!("{place}/manifests"))[0]).unwrap();
+    let mut manifest: serde_json::Value = serde_json::from_str(&manifest).unwrap();
+    manifest["history"]["cluster"] = 7.into();
+    let checksum = xxhash_rust::xxh3::xxh3_128(manifest.to_string().as_bytes());
+    fs::write(format!("{place}/manifests/000002-{checksum:032x}.json"), manifest.to_string()).unwrap();
     let new = Cluster::start(TESSERA, 1);
     new.tessera(&["restore", &salvaged, "--last-seen", "20"]);
     new.tessera(&["draft", "publish", "night"]);
