@@ -184,7 +184,7 @@ impl Archive {
         self.complete(
             place,
             manifest.version(),
-            serde_json::to_vec(&WithFormat { format: FORMAT, content: manifest })?,
+            serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?,
         )
     }
 

@@ -62,10 +62,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         copied.extend(copy_missing(history.batches.iter(), &chunks, &client, &archive, &progress)?);
         Ok(copied)
     });
-    let now: Outline = client.get(&["admin", "backup"])?;
+    let now = client.history()?;
     ensure!(now.cluster == history.cluster, "the nodes that answered are of different clusters; check --url");
     ensure!(
-        now.purges.len() == history.purges.len(),
+        now.last_purge() == history.last_purge(),
         "a purge has changed the batches meanwhile; back up again"
     );
     let copied = copied?;
@@ -92,13 +92,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
     print(last_if_whole(&archive, written)?)
-}
-
-/// As much of a history as shows whether it is of the same cluster, and whether a purge has come.
-#[derive(serde::Deserialize)]
-struct Outline {
-    cluster: Option<u32>,
-    purges: Vec<serde::de::IgnoredAny>,
 }
 
 fn open_to_write(place: &str) -> anyhow::Result<Archive> {
