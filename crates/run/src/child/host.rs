@@ -72,7 +72,7 @@ impl ClusterHost {
             affords_huge_pages,
             parent: parent.clone(),
             start,
-            dataset: Some(DatasetInput::new(spec.graphs.clone(), spec.config.data.clone())),
+            dataset: spec.graphs.clone().map(|graphs| DatasetInput::new(graphs, spec.config.data.clone())),
             is_rebuild,
             first_round,
             input,

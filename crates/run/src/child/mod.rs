@@ -115,7 +115,7 @@ impl Resident<'_> {
                 memory_bytes: Some(
                     spec.memory_bytes - spec.cache_bytes() - 2 * spec.config.memory().tables(),
                 ),
-                filtered_input: true,
+                filtered_input: spec.graphs.is_some(),
                 scratch: spec.config.data.clone(),
                 outgrows_page_cache: spec.segment_bytes() > spec.config.memory_bytes / 4 * 5,
                 ..Tuning::default()
