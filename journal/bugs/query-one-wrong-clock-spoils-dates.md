@@ -26,3 +26,5 @@ To let dates fall back was the other way. But then one clock in 1970 would spoil
 **Tests.** The three others in `cli/tests/sparql/clocks.rs`.
 
 **Cost.** Each node makes up to five small calls every 10 s.
+
+On a build from before the stand-in for a third clock, the three tests that came with it in `sparql/clocks.rs` fail, and the older `a_clock_that_is_outvoted_dates_no_version` passes.
