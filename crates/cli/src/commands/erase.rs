@@ -106,7 +106,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
-    let Found { live: found, drafts: in_drafts } = search(&client, &terms, args.unclear)?;
+    let Found { live: found, drafts: in_drafts } =
+        search(&client, &terms, args.unclear, "nothing was erased")?;
     let note = note_of(found.cluster, &terms);
     if !found.unknown.is_empty() && !note.exists() {
         return refuse_unknown(&client, &found, args.block, args.yes);
@@ -154,14 +155,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             deleted = super::run::publish(&client, false, &progress, |_| {})?;
         }
     }
-    let look_again = |client| mentions(client, &terms, Some(Unclear::Keep));
     if args.no_purge {
-        let mut is_gone = look_again(&client)?.quads.is_empty();
-        for (draft, _) in &in_drafts {
-            // Its base still has the triples.
-            super::run::publish(draft, false, &progress, |_| {})?;
-            is_gone &= look_again(draft)?.quads.is_empty();
-        }
+        // This also gives each draft a base without the triples.
+        let Found { live, drafts } =
+            search(&client, &terms, Some(Unclear::Keep), "the deletion is not checked")?;
+        let is_gone = live.quads.is_empty() && drafts.iter().all(|(_, found)| found.quads.is_empty());
         _ = fs::remove_file(note);
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
@@ -175,7 +173,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    let left = look_again(&client)?;
+    let left = mentions(&client, &terms, Some(Unclear::Keep))?;
     _ = fs::remove_file(note);
     check_erased(&left, &progress)?;
     ensure!(

@@ -30,7 +30,13 @@ pub struct Found {
 }
 
 /// An alias from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
-pub fn search(client: &Client, terms: &[String], unclear: Option<Unclear>) -> anyhow::Result<Found> {
+/// If one cannot be searched, the error begins with the `outcome`.
+pub fn search(
+    client: &Client,
+    terms: &[String],
+    unclear: Option<Unclear>,
+    outcome: &str,
+) -> anyhow::Result<Found> {
     let (names, mut live) = (client.drafts()?, mentions(client, terms, unclear)?);
     tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
@@ -43,10 +49,10 @@ pub fn search(client: &Client, terms: &[String], unclear: Option<Unclear>) -> an
             let found = run.and_then(|_| mentions(&draft, &asked, unclear));
             if found.is_err() && client.drafts()?.iter().all(|it| it.draft != *name) {
                 // What it brought may be live now.
-                return search(client, terms, unclear);
+                return search(client, terms, unclear, outcome);
             }
             let found = found.with_context(|| {
-                format!("nothing was erased, as draft {name} cannot be searched. Try again, or discard it")
+                format!("{outcome}, as draft {name} cannot be searched. Try again, or discard it")
             })?;
             wanted.extend(found.terms.iter().filter(|term| fits_a_request(term)).cloned());
             drafts.push((draft, found));

@@ -1,5 +1,8 @@
 //! Nothing that was sent before an erasure brings the person back while the purge is still to come.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::process::Stdio;
+
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::TESSERA;
@@ -100,4 +103,24 @@ fn the_note_on_a_file_of_a_draft_stops_no_withdrawal_that_a_block_allows() {
     assert_ends(&cluster, &["--no-purge", "--block", "<x:ada>"], 0, "deleted");
     assert!(cluster.tessera(&["batches"]).contains("erase-file-"));
     assert_eq!(withdraw(&cluster, "edit"), 202);
+}
+
+#[test]
+fn an_erasure_without_a_purge_looks_again_in_the_drafts_that_there_are_by_then() {
+    let cluster = Cluster::start(TESSERA, 1);
+    // (what a new draft gets while the command waits for its answer, whether that succeeds)
+    for (delivery, succeeds) in [("<x:ben> <x:p> 2 .", true), ("<x:ada> <x:p> 2 .", false)] {
+        save(&cluster, &format!("donors-{succeeds}"), "<x:ada> <x:p> 1 .");
+        save(&cluster, &format!("early-{succeeds}?draft=early"), "<x:cem> <x:p> 1 .");
+        let mut command = cluster.command(&["erase", "--no-purge", "<x:ada>"]);
+        command.env("XDG_STATE_HOME", cluster.directory()).stdin(Stdio::piped()).stdout(Stdio::null());
+        let mut erase = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(erase.stderr.take().unwrap());
+        assert!(said.by_ref().lines().any(|it| it.unwrap().contains("They came in these batches")));
+        cluster.tessera(&["draft", "publish", "early"]);
+        save(&cluster, &format!("late-{succeeds}?draft=late"), delivery);
+        erase.stdin.take().unwrap().write_all(b"yes\n").unwrap();
+        let said = std::io::read_to_string(said).unwrap();
+        assert_eq!([erase.wait().unwrap().success(), !said.contains("sent again")], [succeeds; 2], "{said}");
+    }
 }
