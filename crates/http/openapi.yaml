@@ -116,7 +116,7 @@ paths:
     get:
       x-confined: [graphs, datasets]
       summary: The later batches that remove something that a batch adds, or add something that it removes
-      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry, which says only whether there has been an erasure. Anybody gets such an entry for the id of a file that an erasure may have cut in a draft.
+      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry, which says only whether there has been an erasure. Anybody gets such an entry for the id of a batch that an erasure may have cut in a draft.
       parameters: [{ name: limit, in: query, schema: { type: integer } }]
       responses:
         "200":

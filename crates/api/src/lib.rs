@@ -33,7 +33,7 @@ pub use names::check_name;
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
-pub use releases::{Delivery, Holdings, Part, erasure_note_id, first_derived_id, leaves_a_tenth};
+pub use releases::{Delivery, Holdings, Part, first_derived_id, leaves_a_tenth};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};

@@ -58,11 +58,6 @@ pub fn first_derived_id(id: &str) -> Option<&str> {
     std::iter::successors(Some(id), |id| Some(id.rsplit_once('-')?.0)).take(3).find(is_first)
 }
 
-/// If `id` was derived from a file, the id of the empty erasure which notes that the file may have what was erased.
-pub fn erasure_note_id(id: &str) -> Option<String> {
-    Some(format!("{}file-{}", crate::ERASURE_PREFIX, first_derived_id(id)?.rsplit_once('-')?.1))
-}
-
 impl Source {
     /// What the batch `id` is to its release. Up to release 0.4, only the id told.
     pub fn part(&self, id: &str) -> Part {

@@ -41,11 +41,18 @@ pub(crate) async fn undone_by(
 ) -> Result<impl IntoResponse, Problem> {
     let catalog = node.catalog().await?.with_draft(draft.name());
     let found = caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id).cloned();
-    if found.is_err()
-        && let Some(note) = tessera_api::erasure_note_id(tessera_ingest::without_ending(&id))
-        && node.with_batch(catalog.clone(), &note).await?.batches.contains_key(&note)
+    // The records of a draft's batches go if it is discarded, and come after the erasure if it is published.
+    let sent = found.as_ref().map_or(Some(0), |it| it.source.traces.drafted_after.map(|it| it.get()));
+    let note = tessera_ingest::erasures::note_id(&id);
+    if let Some(sent) = sent
+        && node
+            .with_batch(catalog.clone(), &note)
+            .await?
+            .batches
+            .get(&note)
+            .is_some_and(|it| it.sequence > sent)
     {
-        return Ok(Json([unknown_erasure()]).into_response());
+        return Ok(Json(Vec::from_iter((limit != Some(0)).then(unknown_erasure))).into_response());
     }
     let batch = found?;
     let is_purged = batch.has_lost_triples() && caller.datasets.is_some();

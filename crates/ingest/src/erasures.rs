@@ -5,12 +5,27 @@
 
 use std::sync::Arc;
 
-use tessera_api::{BatchKind, ERASURE_PREFIX};
+use tessera_api::{BatchKind, first_derived_id};
 use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_consensus::GuardCheck;
 use tessera_node::Error;
 
-use crate::Uploads;
+use crate::{Uploads, without_ending};
+
+/// The Python package names the file of such a graph so, and then by a hash that leaves out their labels.
+pub const GRAPH_WITH_BLANK_NODES: &str = "rdflib-blank-";
+const NOTE_PREFIX: &str = "erase-file-";
+
+/// The id of the empty erasure which notes that the file of a draft's batch `id` may have what was erased.
+/// It has the file's hash, or else a hash of the name by which the file is known.
+pub fn note_id(id: &str) -> String {
+    let name = match first_derived_id(without_ending(id)).and_then(|first| first.rsplit_once('-')) {
+        Some((name, _)) if name.starts_with(GRAPH_WITH_BLANK_NODES) => name,
+        Some((_, hash)) => return format!("{NOTE_PREFIX}{hash}"),
+        None => id,
+    };
+    format!("{NOTE_PREFIX}{:016x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
+}
 
 /// Refuses any change once an erasure has been saved that `catalog` lacks.
 pub fn same_erasures(catalog: &Catalog) -> GuardCheck {
@@ -72,9 +87,9 @@ impl Uploads {
     }
 }
 
-/// Whether it is [only a note](tessera_api::erasure_note_id) beside the erasure's own patch.
+/// Whether it is [only a note](note_id) beside the erasure's own patch.
 fn is_note(id: &str) -> bool {
-    id.strip_prefix(ERASURE_PREFIX).is_some_and(|rest| rest.starts_with("file-"))
+    id.starts_with(NOTE_PREFIX)
 }
 
 fn may_remove(Batch { source, .. }: &Batch) -> bool {

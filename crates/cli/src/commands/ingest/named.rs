@@ -15,6 +15,7 @@ impl Ingest {
     pub(super) fn choose_named(&self, upload: &Upload, id: &str) -> anyhow::Result<Choice> {
         let retry = || Ok(Choice::Send(id.to_owned(), None));
         if self.client.batch(id)?.is_none() {
+            self.check_not_erased_in_drafts(upload, id)?;
             return retry();
         }
         let sequence = self.client.last_sequence()?;

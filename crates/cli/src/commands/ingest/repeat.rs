@@ -10,6 +10,7 @@ use anyhow::Context;
 use tessera_api::{
     Batch, BatchKind, Bearing, ERASURE_PREFIX, Later, ListedBatch, Part, Resets, first_derived_id,
 };
+use tessera_ingest::erasures::GRAPH_WITH_BLANK_NODES;
 use tessera_rdf::{Action, BadLines, Format, Removals, Source, UNNAMED_GRAPH, graph_iri};
 
 use super::digest::file_name;
@@ -17,9 +18,6 @@ use super::dropped::still_imports;
 use super::parts::parts_of;
 use super::{Ingest, Upload, file_bytes};
 use crate::exit::bad_input;
-
-/// The Python package names such a graph's file so, and then by a hash that leaves out their labels.
-const GRAPH_WITH_BLANK_NODES: &str = "rdflib-blank-";
 
 impl Ingest {
     /// Whether to send all of a file whose last batch is `saved`, but for a repeat that was `taken_back`.
@@ -252,7 +250,8 @@ impl Ingest {
 
     /// A patch that only deletes can bring nothing back.
     fn adds_any(&self, upload: &Upload) -> anyhow::Result<bool> {
-        if self.format_of(upload)?.0 != Format::Patch {
+        // A pipe can be read only once.
+        if self.format_of(upload)?.0 != Format::Patch || file_bytes(&upload.path).is_none() {
             return Ok(true);
         }
         let source = Source::open(std::slice::from_ref(&upload.path), BadLines::Skip)?;
@@ -359,9 +358,11 @@ fn erasure_risk(upload: &Upload) -> String {
 
 pub(super) fn erasure_refusal(upload: &Upload) -> anyhow::Error {
     let risk = erasure_risk(upload);
-    bad_input(format!(
-        "{risk}. Take that out of the file. If no file of this command has any of it, pass --again"
-    ))
+    let advice = match upload.id {
+        Some(_) => ", and give a new --id",
+        None => ". If no file of this command has any of it, pass --again",
+    };
+    bad_input(format!("{risk}. Take that out of the file{advice}"))
 }
 
 fn is_erasure(ListedBatch { batch, source, .. }: &ListedBatch) -> bool {
