@@ -1496,6 +1496,7 @@ components:
               rules: { oneOf: [$ref: "#/components/schemas/RuleSets", type: "null"], description: Null if as before. }
               published_ms: { type: [integer, "null"] }
               from_draft: { $ref: "#/components/schemas/Version/properties/from_draft" }
+              draft_id: { type: integer, description: The id of that draft. }
               batches: { type: array, items: { type: string }, description: "Those that it lists, if lost batches were once put back among them." }
               triples: { type: integer }
         batches:
