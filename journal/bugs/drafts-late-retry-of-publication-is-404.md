@@ -22,4 +22,6 @@ For the same reason a late request from before the restore could publish or disc
 
 **Test.** `a_repeated_publication_gets_its_answer_after_restores`.
 
+A test of this fix found that `backup` compared the two kinds of id, to tell whether a draft whose chunk got 404 had been discarded. So it left out an open draft, and succeeded. It now goes by the name and the date (`a_backup_does_not_leave_out_a_draft_whose_batch_goes_live_meanwhile`).
+
 **Cost.** One more field of a version in a backup. A backup of release 0.4 lacks it, and a draft that ended without changes has no version to keep it.

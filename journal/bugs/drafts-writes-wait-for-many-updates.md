@@ -19,3 +19,6 @@ That is the bound by which a live update overtakes waiting batches. Only the oth
 
 **Still open** for over 64 updates that may each read an earlier one's changes, as all of several steps do, and a confined token's deletions from every graph. `known_issues/drafts-writes-wait-for-update.py` shows it.
 A later try could skip those that the live changes cannot reach. That needs a bound on what those changes imply together with the draft's.
+
+**A hang that was seen once** with such a draft did not come back. Four runs on three nodes had 80 to 200 increments of one counter, the publication sent to up to three nodes at once, and up to 20 live writes a second.
+Each was published in 23 to 39 s on a busy machine, with the right count. Writes waited for up to 18 s.

@@ -13,4 +13,7 @@ The gate no longer renames a result's path and parameters to compare it with an 
 
 **Tests.** `in_the_canonical_form_a_shape_may_use_any_name_of_a_thing`, `a_shape_holds_whichever_names_its_terms_gain_or_lose`, and `the_old_violation_of_a_target_that_is_an_alias_stops_no_draft`.
 
-**Cost.** One look-up of names for each query and page of focus nodes. Data that conformed only because of this no longer does. A datatype that has an alias is still missed if a query compares it through a variable or a parameter.
+**Cost.** One look-up of names for each query and page of focus nodes. Data that conformed only because of this no longer does. An IRI with a lesser name is still missed as text or as a datatype if a query first binds it, or the datatype, to a variable.
+
+**A test of this fix** found that a parameter was renamed even in `STR($ns)`, so the gate let a violation through. Such uses now get the IRI as it is written.
+It also found an old violation refused, if a draft gives a lesser name to a target that the data did not have (`drafts-gate-refuses-old-violation-of-unused-term`). That is open, and was not tried.

@@ -81,6 +81,7 @@ impl Publication<'_> {
                 cut.extend(batch.has_lost_triples().then_some((id, batch)));
             } else if let Some(first) = Batch::first_id(id).filter(|_| batch.has_removed_for_good())
                 && let Some((earlier, _)) = cut.iter().find(|it| batch.may_clash_with(it.1))
+                && self.node.consensus.local().was_in_force_at_purge(draft, id)
             {
                 let [first, earlier] = [first, earlier].map(|id| self.caller.shown_id(id));
                 return Err(self.refusal(&format!(

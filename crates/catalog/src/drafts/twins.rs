@@ -5,7 +5,7 @@
 use tessera_api::BatchKind;
 
 use super::{DraftChange, renamed, start_of};
-use crate::{Batch, Catalog};
+use crate::{Batch, Catalog, Draft, Event};
 
 impl Batch {
     /// The id that the batch `id` was sent under, if it may be a twin.
@@ -38,6 +38,21 @@ impl Catalog {
         let alike = self.batches.range(start.to_owned()..).take_while(|(other, _)| other.starts_with(start));
         let twins = alike.filter(|(other, it)| it.purged.is_none() && it.is_twin_of(other, (id, first)));
         twins.map(|(other, _)| other.clone()).collect()
+    }
+
+    /// Whether a purge may have come while the batch `id` was in the `draft`, and before it was withdrawn there.
+    pub fn was_in_force_at_purge(&self, draft: &Draft, id: &str) -> bool {
+        let job_at = |position: &usize| draft.links.get(position).map(|link| link.id);
+        let withdrawal = draft
+            .changes
+            .iter()
+            .find(|(_, it)| matches!(&***it, DraftChange::Withdrawal(other) if other == id));
+        let saved = draft.positions.get(id).and_then(job_at).unwrap_or(0);
+        let withdrawn = withdrawal.and_then(|it| job_at(it.0)).unwrap_or(u64::MAX);
+        let is_between = |event: &Event| matches!(event, Event::Purged { next_job, .. } if saved < next_job.0 && next_job.0 <= withdrawn);
+        // A restore into a new cluster gives other links. But no purge leaves a chunk of a withdrawn batch.
+        self.changes().any(is_between)
+            || draft.batch(id).is_some_and(|it| it.purged.is_some() && !it.chunks.is_empty())
     }
 
     /// Whether the live batch `first` has been withdrawn with its twins. To take a batch out of one draft says nothing about another.

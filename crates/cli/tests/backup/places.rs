@@ -42,6 +42,21 @@ fn a_chunk_that_is_spoilt_as_it_is_salvaged_is_in_no_backup() {
 }
 
 #[test]
+fn a_backup_does_not_leave_out_a_draft_whose_batch_goes_live_meanwhile() {
+    let (cluster, _folder, place) = with_a_batch();
+    let file = cluster.directory().join("release.ttl");
+    fs::write(&file, "<x:drug> <x:has> [ <x:dose> 1 ] .").unwrap();
+    let release = ["ingest", "--replace", "--graph=x:drugs", file.to_str().unwrap()];
+    cluster.tessera(&[&release[..], &["--draft=night"]].concat());
+    let backup = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
+    cluster.tessera(&release);
+    if !resume(backup).status.success() {
+        back_up(&cluster, &[&place]);
+    }
+    assert!(restored(&place).tessera(&["draft", "list"]).contains("night"));
+}
+
+#[test]
 fn a_sound_chunk_is_never_written_again() {
     let (cluster, folder, place) = with_a_batch();
     back_up(&cluster, &[&place]);

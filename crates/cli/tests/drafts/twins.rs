@@ -64,6 +64,7 @@ fn a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples() {
     for graph in ["g", "other"] {
         let site = Site::start(1);
         site.update("--draft trial", &format!("INSERT DATA {{ GRAPH :{graph} {{ :note :is :here }} }}"));
+        site.update("--draft trial", "DELETE DATA { GRAPH :g { :typo :is :here } }");
         let release = site.file("release.ttl", ":bad :is :here .");
         let send = |draft| site.ok(&format!("ingest --id bad --replace --graph x:g {draft}"), &release);
         send("--draft trial");
@@ -81,6 +82,20 @@ fn a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples() {
             assert_eq!(site.select("", "?x :is :here"), "note");
         }
     }
+}
+
+#[test]
+fn its_withdrawal_before_a_purge_stops_no_draft_that_has_corrected_itself() {
+    let site = Site::start(1);
+    site.update("--draft trial", "INSERT DATA { GRAPH :g { :note :is :here . :typo :is :here } }");
+    site.update("--draft trial", "DELETE DATA { GRAPH :g { :typo :is :here } }");
+    for draft in ["--draft trial", ""] {
+        site.update(&format!("--id bad {draft}"), "DELETE DATA { GRAPH :g { :note :is :here } }");
+    }
+    site.ok("withdraw bad", "");
+    site.ok("admin purge", "");
+    site.ok("draft publish trial", "");
+    assert_eq!(site.select("", "?x :is :here"), "note");
 }
 
 #[test]

@@ -70,8 +70,11 @@ impl Batch<'_> {
                 }
             };
             query.for_each_iri(rename);
-            for parameter in &mut parameters {
+            for (parameter, variable) in
+                parameters.iter_mut().rev().zip(constraint.query.prebound().iter().rev())
+            {
                 if let Term::NamedNode(iri) = parameter {
+                    query.spell_out(variable, iri);
                     rename(iri);
                 }
             }

@@ -72,8 +72,12 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
             "sh:targetClass :Donor ; sh:sparql [ sh:select 'PREFIX : <http://e/> SELECT $this {{ {pattern} }}' ]"
         )
     };
-    let component = ":Own a sh:ConstraintComponent ; sh:parameter [ sh:path :never ] ; \
-        sh:validator [ sh:ask 'ASK { FILTER NOT EXISTS { $value ?p $never } }' ]";
+    let own = |value: &str, pattern: &str| {
+        format!(
+            "sh:targetClass :Donor ; :never {value} . :Own a sh:ConstraintComponent ; \
+             sh:parameter [ sh:path :never ] ; sh:validator [ sh:ask 'ASK {{ {pattern} }}' ]"
+        )
+    };
     // Only Ann fails each of these.
     for turtle in [
         "sh:targetNode :ann2, :ann, :bo ; sh:path :age ; sh:maxCount 0".into(),
@@ -85,7 +89,9 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
         "sh:targetClass :Donor ; sh:path :consent ; sh:not [ sh:in ( :refused2 ) ]".into(),
         "sh:targetClass :Donor ; sh:path :consent ; sh:class :Answer2".into(),
         "sh:targetClass :Donor ; sh:closed true ; sh:ignoredProperties ( rdf:type owl:sameAs :consent2 :age2 )".into(),
-        format!("sh:targetClass :Donor ; :never :refused2 . {component}"),
+        own(":refused2", "FILTER NOT EXISTS { $value ?p $never }"),
+        own(":refused2", r#"FILTER NOT EXISTS { $value ?p $never FILTER STRENDS(STR($never), "2") }"#),
+        own("xsd:integer", "FILTER NOT EXISTS { $value <http://e/age> ?age FILTER(DATATYPE(?age) = $never) }"),
         select("$this :consent2 :refused2"),
         select("$this :consent2+ ?it FILTER(?it IN (:refused2))"),
         select("FILTER NOT EXISTS { $this :consent2 :given2 }"),

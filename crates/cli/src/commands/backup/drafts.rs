@@ -21,7 +21,9 @@ pub(super) fn copy(
 ) -> anyhow::Result<Chunks> {
     let mut copied = Chunks::new();
     for draft in std::mem::take(&mut history.drafts) {
-        let is_gone = || client.drafts().is_ok_and(|all| all.iter().all(|it| it.id != draft.id.to_string()));
+        // Clients see other ids than a history has.
+        let is_it = |it: &tessera_api::Draft| (&it.draft, it.created_ms) == (&draft.draft, draft.created_ms);
+        let is_gone = || client.drafts().is_ok_and(|all| !all.iter().any(is_it));
         match copy_missing(draft.batches(), present, client, archive, progress) {
             Err(error) if error.downcast_ref().and_then(Error::status) == Some(404) && is_gone() => continue,
             chunks => copied.extend(chunks.with_context(|| format!("draft {}", draft.draft))?),

@@ -7,16 +7,23 @@ use spargebra::term::{NamedNodePattern, TermPattern};
 use super::super::algebra::operands_mut;
 use super::parts_mut;
 
-type Visit<'a> = &'a mut dyn FnMut(&mut NamedNode);
+/// A place in a query.
+pub(super) enum Use<'a> {
+    /// An IRI that names a thing.
+    Thing(&'a mut NamedNode),
+    /// An IRI or a variable that counts as text or as a datatype: the argument of a function, or what `DATATYPE` is compared with.
+    Text(&'a mut Expression),
+}
 
-/// Visits all but those that count as text or as a datatype: the arguments of functions, and what `DATATYPE` is compared with.
+type Visit<'a> = &'a mut dyn FnMut(Use);
+
 pub(super) fn for_each_iri(pattern: &mut GraphPattern, visit: Visit) {
     match pattern {
         GraphPattern::Bgp { patterns } => {
             for triple in patterns {
                 in_terms([&mut triple.subject, &mut triple.object], visit);
                 if let NamedNodePattern::NamedNode(predicate) = &mut triple.predicate {
-                    visit(predicate);
+                    visit(Use::Thing(predicate));
                 }
             }
         }
@@ -35,15 +42,15 @@ pub(super) fn for_each_iri(pattern: &mut GraphPattern, visit: Visit) {
 fn in_terms(terms: [&mut TermPattern; 2], visit: Visit) {
     for term in terms {
         if let TermPattern::NamedNode(iri) = term {
-            visit(iri);
+            visit(Use::Thing(iri));
         }
     }
 }
 
 fn in_path(path: &mut Path, visit: Visit) {
     match path {
-        Path::NamedNode(iri) => visit(iri),
-        Path::NegatedPropertySet(iris) => iris.iter_mut().for_each(visit),
+        Path::NamedNode(iri) => visit(Use::Thing(iri)),
+        Path::NegatedPropertySet(iris) => iris.iter_mut().map(Use::Thing).for_each(visit),
         Path::Sequence(left, right) | Path::Alternative(left, right) => {
             in_path(left, visit);
             in_path(right, visit);
@@ -56,17 +63,21 @@ fn in_path(path: &mut Path, visit: Visit) {
 
 fn in_expression(expression: &mut Expression, visit: Visit) {
     match expression {
-        Expression::NamedNode(iri) => visit(iri),
+        Expression::NamedNode(iri) => visit(Use::Thing(iri)),
         Expression::Exists(pattern) => for_each_iri(pattern, visit),
         other => {
             let is_call = matches!(other, Expression::FunctionCall(..));
-            let mut operands = operands_mut(other);
-            if is_call
-                || operands.iter().any(|it| matches!(it, Expression::FunctionCall(Function::Datatype, _)))
-            {
-                operands.retain(|it| !matches!(it, Expression::NamedNode(_)));
+            let operands = operands_mut(other);
+            let is_text = is_call
+                || operands.iter().any(|it| matches!(it, Expression::FunctionCall(Function::Datatype, _)));
+            for operand in operands {
+                match operand {
+                    Expression::NamedNode(_) | Expression::Variable(_) if is_text => {
+                        visit(Use::Text(operand))
+                    }
+                    _ => in_expression(operand, visit),
+                }
             }
-            operands.into_iter().for_each(|operand| in_expression(operand, visit));
         }
     }
 }

@@ -112,7 +112,22 @@ impl PreboundQuery {
 
     /// Lets `visit` see, or change, each IRI by which it names a thing of the data.
     pub fn for_each_iri(&mut self, mut visit: impl FnMut(&mut NamedNode)) {
-        iris::for_each_iri(&mut self.pattern, &mut visit);
+        iris::for_each_iri(&mut self.pattern, &mut |place| {
+            if let iris::Use::Thing(iri) = place {
+                visit(iri);
+            }
+        });
+    }
+
+    /// Writes `iri` in the place of a pre-bound variable, wherever that counts as text or as a datatype.
+    pub fn spell_out(&mut self, variable: &Variable, iri: &NamedNode) {
+        iris::for_each_iri(&mut self.pattern, &mut |place| {
+            if let iris::Use::Text(operand) = place
+                && matches!(operand, Expression::Variable(it) if it == variable)
+            {
+                *operand = iri.clone().into();
+            }
+        });
     }
 
     /// Whether it uses the variable of this name.
