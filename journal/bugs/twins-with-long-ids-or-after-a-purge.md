@@ -1,4 +1,4 @@
-# Five more ways in which a twin misled its draft
+# More ways in which a twin misled its draft
 
 **Found by** an independent test of the core. A *twin* is a draft's copy of a batch that has gone live too. The tests are in `cli/tests/drafts/twins.rs`.
 
@@ -55,3 +55,14 @@ To refuse the live withdrawal would let any forgotten draft keep a bad release i
 **Cost.** A record does not say why it lost its triples. A test of this fix found a sound draft refused, whose twin had been withdrawn before the purge, and which had corrected itself.
 The ids of jobs now tell whether a purge came between the twin and its withdrawal (`its_withdrawal_before_a_purge_stops_no_draft_that_has_corrected_itself`).
 To go by the twin's chunks alone would have missed the loss after a second purge. It still may, if the draft was then restored into a new cluster.
+
+## After a purge a twin was applied for no reason (partly mended)
+**How it showed.** A draft replaced two graphs. After a purge the second release went live too, and one of its triples was deleted. The publication brought that back.
+
+**Cause.** A purge erases which graphs a batch reaches, since their names may be personal. Any earlier change then seemed to clash with the twin.
+
+**Fix.** A replacement's graph stays on record, and now counts.
+
+**Test.** `after_a_purge_a_release_is_still_not_applied_again_for_that_of_another_graph`.
+
+**Still open** if the twin or the earlier change is an addition or a patch (`drafts-purged-twin-undoes-deletion`). Their graphs could be read from their chunks. That was found too late to be tried.

@@ -2,7 +2,7 @@
 //!
 //! Its sender knows only the first id. So a withdrawal of that takes the twins too, and a twin takes effect only where the draft's order needs it.
 
-use tessera_api::BatchKind;
+use tessera_api::{BatchKind, GraphPatterns};
 
 use super::{DraftChange, renamed, start_of};
 use crate::{Batch, Catalog, Draft, Event};
@@ -24,8 +24,12 @@ impl Batch {
     /// Whether it may matter if this batch comes before or after the `other`.
     pub fn may_clash_with(&self, other: &Self) -> bool {
         let reach = self.source.traces.reach.as_ref().filter(|it| it.everywhere.is_none());
+        // A purge erases the reach, but not the graph that a replacement is of.
+        let replaced = self.source.graph.as_ref().filter(|_| self.source.kind == BatchKind::Replace);
+        let graphs =
+            reach.map(|it| it.graphs.clone()).or_else(|| replaced.map(|it| GraphPatterns(vec![it.clone()])));
         (self.source.kind, other.source.kind) != (BatchKind::Add, BatchKind::Add)
-            && reach.is_none_or(|it| other.may_reach(&it.graphs))
+            && graphs.is_none_or(|it| other.may_reach(&it))
     }
 }
 

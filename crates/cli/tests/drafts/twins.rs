@@ -64,7 +64,7 @@ fn a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples() {
     for graph in ["g", "other"] {
         let site = Site::start(1);
         site.update("--draft trial", &format!("INSERT DATA {{ GRAPH :{graph} {{ :note :is :here }} }}"));
-        site.update("--draft trial", "DELETE DATA { GRAPH :g { :typo :is :here } }");
+        site.update("--draft trial", &format!("DELETE DATA {{ GRAPH :{graph} {{ :typo :is :here }} }}"));
         let release = site.file("release.ttl", ":bad :is :here .");
         let send = |draft| site.ok(&format!("ingest --id bad --replace --graph x:g {draft}"), &release);
         send("--draft trial");
@@ -96,6 +96,21 @@ fn its_withdrawal_before_a_purge_stops_no_draft_that_has_corrected_itself() {
     site.ok("admin purge", "");
     site.ok("draft publish trial", "");
     assert_eq!(site.select("", "?x :is :here"), "note");
+}
+
+#[test]
+fn after_a_purge_a_release_is_still_not_applied_again_for_that_of_another_graph() {
+    let site = Site::start(1);
+    let send = |name: &str, draft: &str| {
+        let file = site.file("release.ttl", &format!(":{name} :is :here ."));
+        site.ok(&format!("ingest --id {name} --replace --graph x:{name} {draft}"), &file);
+    };
+    ["notes", "lab"].into_iter().for_each(|name| send(name, "--draft night"));
+    site.ok("admin purge", "");
+    send("lab", "");
+    site.update("", "DELETE DATA { :lab :is :here }");
+    site.ok("draft publish night", "");
+    assert_eq!(site.select("", "?x :is :here"), "notes");
 }
 
 #[test]
