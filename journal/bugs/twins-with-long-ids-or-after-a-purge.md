@@ -52,7 +52,8 @@ To refuse the live withdrawal would let any forgotten draft keep a bad release i
 
 **Test.** `a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples`.
 
-**Cost.** A record does not say why it lost its triples. A test of this fix found a sound draft refused, whose twin had been withdrawn before the purge, and which had corrected itself.
+**Cost.** A record does not say why it lost its triples, so the draft is refused too if something else took them. `--force` publishes it.
+A test of this fix found a sound draft refused, whose twin had been withdrawn before the purge, and which had corrected itself.
 The ids of jobs now tell whether a purge came between the twin and its withdrawal (`its_withdrawal_before_a_purge_stops_no_draft_that_has_corrected_itself`).
 To go by the twin's chunks alone would have missed the loss after a second purge. It still may, if the draft was then restored into a new cluster.
 

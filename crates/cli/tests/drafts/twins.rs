@@ -64,7 +64,7 @@ fn a_withdrawal_after_that_purge_stops_the_draft_if_it_has_lost_triples() {
     for graph in ["g", "other"] {
         let site = Site::start(1);
         site.update("--draft trial", &format!("INSERT DATA {{ GRAPH :{graph} {{ :note :is :here }} }}"));
-        site.update("--draft trial", &format!("DELETE DATA {{ GRAPH :{graph} {{ :typo :is :here }} }}"));
+        (graph == "g").then(|| site.update("--draft trial", "DELETE DATA { GRAPH :g { :typo :is :here } }"));
         let release = site.file("release.ttl", ":bad :is :here .");
         let send = |draft| site.ok(&format!("ingest --id bad --replace --graph x:g {draft}"), &release);
         send("--draft trial");
