@@ -23,7 +23,8 @@ And one backup of a graph ended the lending there until its record was sealed (`
 
 **Tests.** Two more nights in the test above, and a backup in `a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first`. That test and the one of a discarded draft now begin with a live release.
 
-**Cost.** A replacement reads the records of all batches if another draft replaces its graph too. Two overlapping releases of a new graph share no node.
+**Cost.** A replacement reads the records of all batches if another draft replaces its graph too. Two overlapping releases share no node if their graph is new, or has been filled only by quads or updates.
+A file that is dropped from a staging graph without a copy passes for a release, so of the next two overlapping jobs the second gets 409, once (`drafts-jobs-refuse-each-other-after-dropped-staging`).
 
 **What no rule for lending can mend.** Take a file that is loaded and copied, then one that is loaded in a draft, and then a third. If the third is copied next, it must not have borrowed. If the draft is published next, it should have.
 Up to the third file the two histories are the same, and its labels are final once it is saved. We choose the larger diff over the refusal. The same holds, the other way round, when a graph of releases is first used for staging by two jobs at once: the second gets 409, once.

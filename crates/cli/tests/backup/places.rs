@@ -47,6 +47,8 @@ fn a_backup_does_not_leave_out_a_draft_whose_batch_goes_live_meanwhile() {
     let file = cluster.directory().join("release.ttl");
     fs::write(&file, "<x:drug> <x:has> [ <x:dose> 1 ] .").unwrap();
     let release = ["ingest", "--replace", "--graph=x:drugs", file.to_str().unwrap()];
+    // The backup stops at the older draft.
+    cluster.tessera(&["update", "--draft=first", "INSERT DATA { <x:a> <x:b> <x:c> }"]);
     cluster.tessera(&[&release[..], &["--draft=night"]].concat());
     let backup = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
     cluster.tessera(&release);
