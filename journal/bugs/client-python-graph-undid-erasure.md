@@ -14,3 +14,6 @@ equal hashes do not show that it is the same data.
 **Costs.** A graph with blank nodes whose labels never change gets a new id once, so to repeat its `extend` across the upgrade adds those nodes again. The package now makes a pass over the lines with a regular expression.
 
 **Tests.** `test_a_file_that_is_parsed_anew_brings_back_nobody_who_was_erased` and `test_a_graph_and_its_patch_are_repeated_together`.
+
+**After an independent test.** The first fix refused a graph whose last batch had lost triples to any purge, so a job with a staging graph stopped after each routine one (`client-python-routine-purge-stops-job`).
+It now refuses only if an edit may have removed them. The test is `test_a_routine_purge_stops_no_job_whose_graph_has_blank_nodes`.

@@ -162,6 +162,15 @@ def test_a_file_that_is_parsed_anew_brings_back_nobody_who_was_erased(url, metho
     assert cluster.ask(f"ASK {{ {ann} ?p ?o }}")
 
 
+def test_a_routine_purge_stops_no_job_whose_graph_has_blank_nodes(url):
+    cluster = tessera.connect(url)
+    for _ in range(3):
+        cluster.extend(rdflib.Graph().parse(data="<x:ben> <x:lives> [ <x:street> 'Elm' ] ."), graph="x:stage")
+        cluster.update("MOVE <x:stage> TO <x:lab>")
+        cluster.command("admin", "purge")
+        assert len(cluster.query("SELECT * { GRAPH <x:lab> { ?s ?p ?o } }")) == 2
+
+
 def test_a_graph_and_its_patch_are_repeated_together(url, tmp_path):
     (patch := tmp_path / "fix.rdfp").write_text("D <x:flo> <x:has> <x:gout> .\n")
     cluster, night = tessera.connect(url), [rdflib.Graph().parse(data="<x:flo> <x:has> <x:gout>, <x:flu> ."), patch]
