@@ -1,7 +1,7 @@
 //! Keeps an erasure in force until its purge, which makes all earlier batches final.
 //!
 //! An erasure deletes only what is asserted. What earlier batches have deleted or replaced of that person is still on the disks, and nobody
-//! knows which triples those are. So such batches cannot be withdrawn meanwhile, unless [blocked terms](crate::blocking) tell.
+//! knows which triples those are. So such batches cannot be withdrawn meanwhile, unless blocked terms tell.
 
 use std::sync::Arc;
 
