@@ -242,7 +242,10 @@ impl Ingest {
         let alike = self.client.batches_beginning(name)?;
         let Some(last) = alike.iter().max_by_key(|it| it.batch.sequence) else { return Ok(()) };
         let undoing = self.client.undone_by(&last.batch.batch, usize::MAX)?;
-        if has_lost_triples(last) || self.may_have_erased_terms(last, &undoing)? {
+        let may_be_edit = |it: &Later| matches!(it.bearing, Bearing::Edit | Bearing::Unclear);
+        if self.may_have_erased_terms(last, &undoing)?
+            || (has_lost_triples(last) && self.judge(upload, last)?.values().flatten().any(may_be_edit))
+        {
             return Err(erasure_refusal(upload));
         }
         Ok(())
