@@ -171,6 +171,22 @@ def test_a_routine_purge_stops_no_job_whose_graph_has_blank_nodes(url):
         assert len(cluster.query("SELECT * { GRAPH <x:lab> { ?s ?p ?o } }")) == 2
 
 
+def test_an_erasure_beside_a_draft_stops_a_graph_with_blank_nodes_only_once(url):
+    def data():
+        return rdflib.Graph().parse(data="<x:ben> <x:lives> [ <x:street> 'Elm' ] .")
+
+    cluster = tessera.connect(url)
+    cluster.update("INSERT DATA { GRAPH <x:other> { <x:zed> <x:has> <x:flu> } }")
+    draft = cluster.draft("week")
+    for _ in range(2):
+        draft.replace("x:lab", data())
+    cluster.erase("<x:zed>")
+    draft.publish()
+    cluster.replace("x:lab", data(), again=True)
+    cluster.replace("x:lab", data())
+    assert len(cluster.query("SELECT * { GRAPH <x:lab> { ?s ?p ?o } }")) == 2
+
+
 def test_a_graph_and_its_patch_are_repeated_together(url, tmp_path):
     (patch := tmp_path / "fix.rdfp").write_text("D <x:flo> <x:has> <x:gout> .\n")
     cluster, night = tessera.connect(url), [rdflib.Graph().parse(data="<x:flo> <x:has> <x:gout>, <x:flu> ."), patch]

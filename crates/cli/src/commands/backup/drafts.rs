@@ -23,7 +23,11 @@ pub(super) fn copy(
     for draft in std::mem::take(&mut history.drafts) {
         // Clients see other ids than a history has.
         let is_it = |it: &tessera_api::Draft| (&it.draft, it.created_ms) == (&draft.draft, draft.created_ms);
-        let is_gone = || client.drafts().is_ok_and(|all| !all.iter().any(is_it));
+        // A draft that has been published is gone too.
+        let is_gone = || {
+            client.drafts().is_ok_and(|all| !all.iter().any(is_it))
+                && draft.batches().all(|it| matches!(client.batch(id_in(&it.batch)), Ok(None)))
+        };
         match copy_missing(draft.batches(), present, client, archive, progress) {
             Err(error) if error.downcast_ref().and_then(Error::status) == Some(404) && is_gone() => continue,
             chunks => copied.extend(chunks.with_context(|| format!("draft {}", draft.draft))?),

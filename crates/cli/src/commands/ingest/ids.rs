@@ -50,8 +50,7 @@ impl Ingest {
             saved.push(batch);
         };
         if saved.is_empty() {
-            self.check_not_erased_in_drafts(upload, &unused)?;
-            self.check_not_erased_under_other_labels(upload, &unused)?;
+            self.check_new_is_not_erased(upload, &unused)?;
             return Ok(Choice::Send(unused, None));
         }
         let sequence = self.client.last_sequence()?;

@@ -231,20 +231,20 @@ impl Ingest {
         }
     }
 
-    /// Refuses a program's graph that is to get its `first` id, if it differs only in the labels of its blank nodes from one that an erasure has touched.
-    pub(super) fn check_not_erased_under_other_labels(
-        &self,
-        upload: &Upload,
-        first: &str,
-    ) -> anyhow::Result<()> {
-        let name = file_name(first).filter(|it| it.starts_with(GRAPH_WITH_BLANK_NODES));
-        let Some(name) = name.filter(|_| !self.args.again) else { return Ok(()) };
-        let alike = self.client.batches_beginning(name)?;
-        let Some(last) = alike.iter().max_by_key(|it| it.batch.sequence) else { return Ok(()) };
+    /// Refuses a file that is to get its `first` id, if an erasure may have touched it in a draft, or under other labels of its blank nodes.
+    pub(super) fn check_new_is_not_erased(&self, upload: &Upload, first: &str) -> anyhow::Result<()> {
+        let name = file_name(first).filter(|it| it.starts_with(GRAPH_WITH_BLANK_NODES) && !self.args.again);
+        let alike = name.map(|name| self.client.batches_beginning(name)).transpose()?.unwrap_or_default();
+        let Some(last) = alike.iter().max_by_key(|it| it.batch.sequence) else {
+            return self.check_not_erased_in_drafts(upload, first);
+        };
+        // A purge may have taken only what the job's own steps had removed. Edits alone are not listed for a replacement.
+        let was_undone_by_steps = || {
+            let later = Vec::from_iter(self.judge(upload, last)?.into_values().flatten());
+            anyhow::Ok(!later.is_empty() && later.iter().all(|it| it.bearing.is_due()))
+        };
         let undoing = self.client.undone_by(&last.batch.batch, usize::MAX)?;
-        let may_be_edit = |it: &Later| matches!(it.bearing, Bearing::Edit | Bearing::Unclear);
-        if self.may_have_erased_terms(last, &undoing)?
-            || (has_lost_triples(last) && self.judge(upload, last)?.values().flatten().any(may_be_edit))
+        if self.may_have_erased_terms(last, &undoing)? || (has_lost_triples(last) && !was_undone_by_steps()?)
         {
             return Err(erasure_refusal(upload));
         }
