@@ -6,19 +6,25 @@ The bugs that are open were found since, or are what a fix has left. They are in
 a copy that keeps the seed running fails on 0.2 and passes too.
 
 ## What the fixes since 0.4 cost
-The [changelog](../../CHANGELOG.md) has the costs in availability and format, and each entry has its own. The main job has no cost that three runs can show.
-These are seconds from `tessera bench --triples 50M --nodes 6 --workers 4 --nights 2` on a quiet machine of 32 cores: the median and range of three runs of each commit, in turn. All answers were right.
-That job uses no drafts, imports or gzip, which have gained checks that were not timed.
+The [changelog](../../CHANGELOG.md) has the costs in availability and format, and each entry has its own. The first run has no cost that five runs can show. A night takes about 0.03 s longer, or 3 to 6%.
+These are seconds from `tessera bench --triples 50M --nodes 6 --workers 4 --nights 2` on a quiet machine of 32 cores: the median and range of five runs of each commit, in turn. All answers were right.
+That job uses no drafts, imports, gzip, zones or repeated files, which have gained checks that were not timed. Nor was the lower number of look-ups at once on small nodes.
 
-| | 80cea84b | ad2ddfd6 |
+| | 80cea84b | f9250028 |
 |---|---|---|
-| ingesting | 1.29 (1.26 to 1.34) | 1.30 (1.29 to 1.31) |
-| the first run | 3.66 (3.64 to 3.77) | 3.64 (3.61 to 3.78) |
-| the first night | 0.64 (0.62 to 0.69) | 0.62 (0.62 to 0.64) |
-| the second night | 0.59 (0.58 to 0.62) | 0.61 (0.61 to 0.65) |
+| ingesting | 1.21 (1.20 to 1.27) | 1.23 (1.16 to 1.32) |
+| the first run | 3.55 (3.37 to 3.87) | 3.53 (3.45 to 3.82) |
+| the first night | 0.59 (0.56 to 0.60) | 0.61 (0.57 to 0.63) |
+| the second night | 0.54 (0.50 to 0.56) | 0.57 (0.57 to 0.60) |
 
-A second measurement, at ff445e94, was disturbed by other work on its host. The first run took 3.77 (3.44 to 5.07) against 3.61 (3.60 to 4.34), and the first night 0.62 (0.59 to 1.51) against 0.61 (0.60 to 0.62).
-A third, at 50b748cb, was disturbed too. The whole command took 12.1 s (11.9 to 17.6) against 12.0 (11.6 to 13.3), and 134 s of CPU (133 to 196) against 137 (132 to 147).
+Earlier measurements, each against 80cea84b in the same way:
+
+| commit | runs | result |
+|---|---|---|
+| ad2ddfd6 | 3 | The first run took 3.64 (3.61 to 3.78) against 3.66 (3.64 to 3.77), and the first night 0.62 (0.62 to 0.64) against 0.64 (0.62 to 0.69). |
+| ff445e94 | disturbed by other work on its host | The first run took 3.77 (3.44 to 5.07) against 3.61 (3.60 to 4.34), and the first night 0.62 (0.59 to 1.51) against 0.61 (0.60 to 0.62). |
+| 50b748cb | disturbed | The whole command took 12.1 s (11.9 to 17.6) against 12.0 (11.6 to 13.3), and 134 s of CPU (133 to 196) against 137 (132 to 147). |
+| 6da167de | 5, disturbed | Ingesting took 1.44 (1.40 to 1.52) against 1.36 (1.31 to 1.43), the first run 4.28 (4.23 to 4.38) against 4.10 (3.94 to 4.45), and the first night 0.70 (0.66 to 0.72) against 0.68 (0.65 to 0.68). |
 
 ## What the fixes since 0.2 cost
 Each entry has its own cost in availability or format. The largest are that [a restart with a dead voter needs an operator](timers-replaced-voters.md),

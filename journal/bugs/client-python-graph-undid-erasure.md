@@ -17,3 +17,8 @@ equal hashes do not show that it is the same data.
 
 **After an independent test.** The first fix refused a graph whose last batch had lost triples to any purge, so a job with a staging graph stopped after each routine one (`client-python-routine-purge-stops-job`).
 It now refuses only if an edit may have removed them. The test is `test_a_routine_purge_stops_no_job_whose_graph_has_blank_nodes`.
+
+**After a second test.** That mend let `replace` undo a deletion and its purge again, since the cluster lists nothing for a replacement that only edits have followed. A case of the first test covers that, and had not been rerun.
+A graph that has lost triples now goes through only if steps of its job are listed, and nothing else.
+The same test found that [an erasure's note](erase-undone-by-file-of-a-discarded-draft.md) on such a graph stopped it for good, as each parse has a new id (`client-python-note-stops-job-for-good`).
+The note is now held against the last batch of that name, if there is one: `test_an_erasure_beside_a_draft_stops_a_graph_with_blank_nodes_only_once`. No tester has tried these two mends.

@@ -20,3 +20,5 @@ An independent test of that fix found five bugs in it:
 **Cost.** One small request for each new file, in place of one for each command. A file that its draft had superseded is refused once, even if it is innocent, and so is any file under the `--id` of one that was cut. An erasure by release 0.4 left no note.
 
 **Test.** `an_erasure_in_a_draft_outlasts_it_and_stops_a_confined_token_too`, and `drafts/erased_files.rs`.
+
+**Left.** A second erasure's note has the id of the first, so it is a retry and keeps the older place (`erase-second-erasure-leaves-no-note`). Notes need a number, as repeated files have. It was found too late for an attempt.
