@@ -17,3 +17,6 @@ The place had got a later backup meanwhile, and the command took the last. It st
 They were on no node that was up, and the alarm had yet to come. The command then retried refills that the alarm forbade. `GET /admin/restore` now answers 503 until the node's history and the archive have been compared.
 
 **Test.** `repeats::no_batch_is_called_lost_before_the_archive_has_been_compared`.
+
+**At the release.** An independent test's script upgraded rich data of 0.3 and 0.4 in place, from a backup and by salvage, and that of 0.4 from its archive too. All was equal afterwards.
+Its one failure was this refusal, after salvage of 0.4, for a draft of rules. It has no expected failure, since it needs the old binary.
