@@ -201,6 +201,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 
 ## Trying to break it
 - [The promises of 0.4, checked](promises-of-0.4.md)
+- [The promises of 0.5, checked](promises-of-0.5.md)
 - [Testing the promises under faults](fault-testing.md)
 - [A review of the cluster](cluster-review.md)
 - [A review of the engine, after hubs, records and leaps](engine-review.md)

@@ -10,3 +10,4 @@
 **Left.** Such a token can slip outside the dataset, unless it is confined to it. To tell it the patterns would show a writer what only admins may see today, and that was not built.
 
 **Tests.** `test_erase_warns_of_a_text_that_still_has_the_name`, and `test_a_writer_who_is_no_admin_changes_a_dataset`, which imitates the refusal. The script has a real token.
+The expected failure is `client-python-writer-slips-out-of-dataset`.

@@ -17,3 +17,4 @@ The gate no longer renames a result's path and parameters to compare it with an 
 
 **A test of this fix** found that a parameter was renamed even in `STR($ns)`, so the gate let a violation through. Such uses now get the IRI as it is written.
 It also found an old violation refused, if a draft gives a lesser name to a target that the data did not have (`drafts-gate-refuses-old-violation-of-unused-term`). That is open, and was not tried.
+The expected failure of what is left is `shapes-query-misses-alias-as-text`. 0.4 gets that case right, but missed every alias in a shape, which is worse.
