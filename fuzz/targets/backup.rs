@@ -2,7 +2,7 @@
 #![no_main]
 
 use tessera_api::Restore;
-use tessera_catalog::Command;
+use tessera_catalog::InputCommand;
 use tessera_ingest::backup::{changes_of, records_of, rule_files};
 
 // The first line is the request to restore, and the rest are commands.
@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     };
     let (changes, rules, accept_loss) = (changes_of(&history), rules.map(rule_files), accept_data_loss);
     let Ok(history) = records_of(history) else { return };
-    let restore = Command::Restore {
+    let restore = InputCommand::Restore {
         part,
         backup,
         last_seen,
@@ -33,6 +33,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         changes,
         rules,
         at_ms: 0,
-    };
+    }
+    .into();
     tessera_fuzz::apply_commands(Some(restore), commands);
 });

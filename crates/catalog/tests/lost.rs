@@ -1,10 +1,10 @@
 //! What a restore makes of the batches of a lost history, beside those that the cluster has saved since.
 
 use tessera_api::{BatchKind, Purged, Source};
-use tessera_catalog::Command::*;
+use tessera_catalog::Command::{Create, Recovered};
 use tessera_catalog::{
-    Batch, Catalog, Command, Event, History, Holder, JobId, NodeId, Outcome, Profile, Purpose, Refusal,
-    Rules, RulesId, Version,
+    Batch, Catalog, Command, DraftCommand, Event, FileCommand, History, Holder, InputCommand, JobId, NodeId,
+    Outcome, Profile, Purpose, Refusal, Rules, RulesId, RunCommand, SettingCommand, Version,
 };
 use tessera_rules::RuleFile;
 
@@ -38,7 +38,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
         batches: batches(backup),
         ..History::default()
     };
-    Restore {
+    InputCommand::Restore {
         backup: backup.into(),
         last_seen,
         history: history.into(),
@@ -50,6 +50,7 @@ fn restore(backup: &str, last_seen: u64, accept_loss: bool) -> Command {
         rules: None,
         at_ms: 0,
     }
+    .into()
 }
 
 fn created() -> Catalog {
@@ -68,10 +69,12 @@ fn created() -> Catalog {
 }
 
 fn supply(catalog: &mut Catalog) {
-    for batch in Vec::from_iter(catalog.restore.iter().flat_map(|it| it.awaited.keys().cloned())) {
-        let open = Open { owner: Holder { node: NodeId(0), incarnation: 0 }, purpose: Purpose::Write };
+    for batch in Vec::from_iter(catalog.inputs.restore().iter().flat_map(|it| it.awaited.keys().cloned())) {
+        let open =
+            FileCommand::Open { owner: Holder { node: NodeId(0), incarnation: 0 }, purpose: Purpose::Write }
+                .into();
         let Ok(Outcome::Job(job)) = catalog.apply(&open) else { panic!("no job") };
-        catalog.apply(&SaveBatch { job, batch, upload: Box::default() }).unwrap();
+        catalog.apply(&InputCommand::SaveBatch { job, batch, upload: Box::default() }.into()).unwrap();
     }
 }
 
@@ -81,12 +84,13 @@ fn alarmed(ours: &str) -> Catalog {
     catalog.apply(&restore(ours, 1, false)).unwrap();
     supply(&mut catalog);
     let events = vec![Event::of_version(&Version { version: 2, ..Version::default() })];
-    catalog.apply(&ReportLost { address: "node".into(), events, at_ms: 0 }).unwrap();
+    catalog.apply(&InputCommand::ReportLost { address: "node".into(), events, at_ms: 0 }.into()).unwrap();
     catalog
 }
 
 fn live(catalog: &Catalog) -> String {
-    let word = |id: &String| format!("{id}{}", if catalog.batches[id].purged.is_some() { "!" } else { "" });
+    let word =
+        |id: &String| format!("{id}{}", if catalog.inputs.batches()[id].purged.is_some() { "!" } else { "" });
     Vec::from_iter(catalog.in_sequence(catalog.live_batches()).iter().map(word)).join(" ")
 }
 
@@ -128,7 +132,7 @@ fn lost_batches_go_back_to_the_fork_and_a_purge_is_taken_whole_or_not_at_all() {
 #[test]
 fn lost_batches_are_kept_despite_a_purge_on_request_unless_their_graph_was_replaced() {
     let mut command = restore("a b release-2", 5, true);
-    let Restore { keep_lost, .. } = &mut command else { unreachable!() };
+    let Command::Inputs(InputCommand::Restore { keep_lost, .. }) = &mut command else { unreachable!() };
     *keep_lost = true;
     let mut catalog = alarmed("a! patch-c! release-3!");
     catalog.apply(&command).unwrap();
@@ -140,7 +144,7 @@ fn lost_batches_are_kept_despite_a_purge_on_request_unless_their_graph_was_repla
 #[test]
 fn a_purged_patch_that_was_saved_after_a_lost_batch_counts_as_later() {
     let mut catalog = alarmed("a! patch-b!");
-    std::sync::Arc::make_mut(&mut catalog.batches["patch-b"]).source.saved_ms = 1;
+    std::sync::Arc::make_mut(&mut catalog.inputs.stage_batches()["patch-b"]).source.saved_ms = 1;
     let refusal = Refusal::RemovedSince { lost: "c".into(), by: "patch-b".into() };
     assert_eq!(catalog.apply(&restore("a! patch-b! c", 5, false)), Err(refusal));
 }
@@ -169,7 +173,7 @@ fn a_restore_goes_on_from_another_backup_that_has_what_it_awaits() {
     ] {
         let (mut catalog, mut command) = (alarmed("a"), restore(second, 5, accept_loss));
         catalog.apply(&restore("a! b! c", 5, false)).unwrap();
-        if let Restore { backup, .. } = &mut command {
+        if let Command::Inputs(InputCommand::Restore { backup, .. }) = &mut command {
             *backup = "second".into();
         }
         let applied = catalog.apply(&command);
@@ -181,12 +185,15 @@ fn a_restore_goes_on_from_another_backup_that_has_what_it_awaits() {
 #[test]
 fn a_backup_keeps_the_record_of_a_version_that_lists_batches_again() {
     let mut command = restore("a b c", 5, false);
-    let Restore { history, .. } = &mut command else { unreachable!() };
+    let Command::Inputs(InputCommand::Restore { history, .. }) = &mut command else { unreachable!() };
     history.versions.push(Version { version: 4, ..history.versions[0].clone() });
     history.batches[1].1.version = 4;
     let mut catalog = created();
     catalog.apply(&command).unwrap();
-    assert_eq!([1, 4].map(|version| catalog.main.versions[&version].batches.join(" ")), ["a c", "b c"]);
+    assert_eq!(
+        [1, 4].map(|version| catalog.runs.main().versions[&version].batches.join(" ")),
+        ["a c", "b c"]
+    );
 }
 
 fn rules(name: &str) -> Rules {
@@ -209,21 +216,35 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
                 catalog = old.pop().unwrap();
                 catalog.apply(&Recovered { jobs_skipped: step << 32 }).unwrap();
             }
-            (_, Err(_)) => drop(catalog.apply(&SetRules { rules: rules(word), at_ms }).unwrap()),
+            (_, Err(_)) => {
+                _ = catalog.apply(&RunCommand::SetRules { rules: rules(word), at_ms }.into()).unwrap()
+            }
             (_, Ok(disk)) => {
                 let (disk, is_given_up) = (&disks[disk - 1], word.ends_with('?'));
                 let events = Vec::from_iter(disk.changes().cloned());
-                catalog.apply(&ReportLost { address: "node".into(), events: events.clone(), at_ms }).unwrap();
+                catalog
+                    .apply(
+                        &InputCommand::ReportLost { address: "node".into(), events: events.clone(), at_ms }
+                            .into(),
+                    )
+                    .unwrap();
                 assert!(catalog.check_serving().is_err(), "no alarm at {word} in {story}");
                 let mut command = restore("-", 5 + step, is_given_up);
-                let Restore { history, changes, rules: given, .. } = &mut command else { unreachable!() };
+                let Command::Inputs(InputCommand::Restore { history, changes, rules: given, .. }) =
+                    &mut command
+                else {
+                    unreachable!()
+                };
                 if !is_given_up {
-                    (history.rules, *changes) = (disk.main.rules.clone(), events);
+                    (history.rules, *changes) = (disk.runs.main().rules.clone(), events);
                 }
                 *given = word.split_once('=').map(|(_, name)| rules(name));
                 if word.ends_with(['!', '.']) {
                     assert_eq!(catalog.apply(&command), Err(Refusal::ChangedOnBothSides("the rules".into())));
-                    let Restore { keep_lost, accept_loss, .. } = &mut command else { unreachable!() };
+                    let Command::Inputs(InputCommand::Restore { keep_lost, accept_loss, .. }) = &mut command
+                    else {
+                        unreachable!()
+                    };
                     (*keep_lost, *accept_loss) = (word.ends_with('!'), word.ends_with('.'));
                 }
                 catalog.apply(&command).unwrap();
@@ -231,9 +252,9 @@ fn rules_after(story: &str, clock: fn(u64) -> u64) -> String {
         }
         // A salvage goes by this.
         let last = catalog.changes().filter_map(Event::change_of_rules).max();
-        assert!(last.is_none_or(|last| last.rules == RulesId::of(&catalog.main.rules)), "{story}");
+        assert!(last.is_none_or(|last| last.rules == RulesId::of(&catalog.runs.main().rules)), "{story}");
     }
-    catalog.main.rules[0].name.clone()
+    catalog.runs.main().rules[0].name.clone()
 }
 
 #[test]
@@ -273,7 +294,7 @@ fn after_restores_the_rules_are_those_that_were_set_last() {
 #[test]
 fn the_last_change_is_to_the_rules_that_a_backup_without_changes_has_restored() {
     let mut catalog = created();
-    catalog.apply(&SetRules { rules: rules("a"), at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::SetRules { rules: rules("a"), at_ms: 0 }.into()).unwrap();
     catalog.apply(&restore("-", 5, false)).unwrap();
     let last = catalog.changes().filter_map(Event::change_of_rules).max().unwrap();
     assert_eq!(last.rules, RulesId::of(&Rules::default()));
@@ -283,20 +304,31 @@ fn the_last_change_is_to_the_rules_that_a_backup_without_changes_has_restored() 
 fn the_ids_that_follow_those_of_lost_chunks_are_not_used_either() {
     let open = |catalog: &mut Catalog| {
         let owner = Holder { node: NodeId(0), incarnation: 0 };
-        let Ok(Outcome::Job(job)) = catalog.apply(&Open { owner, purpose: Purpose::Write }) else { panic!() };
+        let Ok(Outcome::Job(job)) =
+            catalog.apply(&FileCommand::Open { owner, purpose: Purpose::Write }.into())
+        else {
+            panic!()
+        };
         job
     };
     // A node whose copy of the catalog is behind takes this job for a lost one.
     let mut catalog = created();
     let job = open(&mut catalog);
-    catalog.apply(&PassOver { jobs: vec![job], known: Vec::new() }).unwrap();
+    catalog.apply(&InputCommand::PassOver { jobs: vec![job], known: Vec::new() }.into()).unwrap();
     catalog
-        .apply(&ReportLost { address: "node".into(), events: vec![Event::Claimed { job }], at_ms: 0 })
+        .apply(
+            &InputCommand::ReportLost {
+                address: "node".into(),
+                events: vec![Event::Claimed { job }],
+                at_ms: 0,
+            }
+            .into(),
+        )
         .unwrap();
     assert!(!catalog.is_claimed(job) && catalog.check_serving().is_ok());
     assert_eq!(open(&mut catalog), JobId(job.0 + 1));
 
-    catalog.apply(&PassOver { jobs: vec![JobId(1 << 40)], known: Vec::new() }).unwrap();
+    catalog.apply(&InputCommand::PassOver { jobs: vec![JobId(1 << 40)], known: Vec::new() }.into()).unwrap();
     assert!(open(&mut catalog) > JobId((1 << 40) + 1_000_000));
 }
 
@@ -304,10 +336,10 @@ fn the_ids_that_follow_those_of_lost_chunks_are_not_used_either() {
 fn a_batch_of_release_0_4_is_missed_although_its_draft_has_ended() {
     use tessera_catalog::{DraftChange, DraftRecord, FileId, Label, ToDraft};
     let (mut catalog, draft) = (created(), ToDraft { name: "night".into(), ..ToDraft::default() });
-    catalog.apply(&SetRulesInDraft { draft: draft.clone(), rules: rules("a") }).unwrap();
-    let id = catalog.drafts["night"].id;
+    catalog.apply(&DraftCommand::SetRulesInDraft { draft: draft.clone(), rules: rules("a") }.into()).unwrap();
+    let id = catalog.drafts.open()["night"].id;
     catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
-    catalog.drafts.clear();
+    catalog.drafts.stage_open().clear();
     let is_missed = [id, 500].map(|job| {
         let labels = vec![Label {
             id: FileId { job: JobId(job), number: 0 },
@@ -335,7 +367,7 @@ fn a_lost_batch_in_a_draft_of_release_0_4_is_held_only_against_patches_since_the
     use tessera_catalog::{BackedUpChange, DraftChange, DraftIds, DraftRecord, ToDraft};
     let is_taken = ["a patch!", "a"].map(|backup| {
         let (mut catalog, mut command) = (alarmed("a patch!"), restore(backup, 2, false));
-        let Restore { history, .. } = &mut command else { unreachable!() };
+        let Command::Inputs(InputCommand::Restore { history, .. }) = &mut command else { unreachable!() };
         let record = DraftRecord {
             draft: ToDraft { name: "night".into(), ..ToDraft::default() },
             id: 500,
@@ -356,9 +388,11 @@ fn a_lost_batch_in_a_draft_of_release_0_4_is_held_only_against_patches_since_the
 #[test]
 fn a_recovery_notes_from_where_an_archive_of_release_0_4_was_written() {
     let mut catalog = created();
-    catalog.apply(&SetArchive { place: Some("/archive".into()), mark: None, at_ms: 0 }).unwrap();
+    catalog
+        .apply(&SettingCommand::SetArchive { place: Some("/archive".into()), mark: None, at_ms: 0 }.into())
+        .unwrap();
     catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
-    assert_eq!(catalog.archive.unwrap().first_addresses, ["node".to_owned()].into());
+    assert_eq!(catalog.settings.archive().as_ref().unwrap().first_addresses, ["node".to_owned()].into());
 }
 
 /// Up to two changes on each side of a fork, under clocks that are right, stand still or run backwards.
@@ -376,8 +410,13 @@ fn a_setting_is_the_clusters_if_it_has_changed_that_since_the_fork_whatever_the_
                 let (value, at_ms) = ((value != '-').then(|| value.to_string()), clock(step));
                 let packed = value.clone().unwrap_or_default().into_bytes().into();
                 let shapes = tessera_catalog::StandingShapes { number: at_ms, packed, ..Default::default() };
-                catalog.apply(&Set { kind: Grant, changes: vec![("group".into(), value)], at_ms }).unwrap();
-                catalog.apply(&SetShapes { shapes }).unwrap();
+                catalog
+                    .apply(
+                        &SettingCommand::Set { kind: Grant, changes: vec![("group".into(), value)], at_ms }
+                            .into(),
+                    )
+                    .unwrap();
+                catalog.apply(&SettingCommand::SetShapes { shapes }.into()).unwrap();
             }
         };
         let mut catalog = created();
@@ -387,13 +426,17 @@ fn a_setting_is_the_clusters_if_it_has_changed_that_since_the_fork_whatever_the_
         catalog.apply(&Recovered { jobs_skipped: 1 << 32 }).unwrap();
         change(&mut catalog, since);
         let events = vec![Event::of_version(&Version { version: 2, ..Version::default() })];
-        catalog.apply(&ReportLost { address: "node".into(), events, at_ms: 0 }).unwrap();
+        catalog.apply(&InputCommand::ReportLost { address: "node".into(), events, at_ms: 0 }.into()).unwrap();
 
         let [plain, decided] = [false, true].map(|accept_loss| {
             let mut command = restore("-", 5, accept_loss);
-            let Restore { history, changes, .. } = &mut command else { unreachable!() };
-            (history.shapes, *changes) =
-                (disk.shapes.clone(), disk.settings.values().cloned().map(Event::Set).collect());
+            let Command::Inputs(InputCommand::Restore { history, changes, .. }) = &mut command else {
+                unreachable!()
+            };
+            (history.shapes, *changes) = (
+                disk.settings.shapes().clone(),
+                disk.settings.standing().values().cloned().map(Event::Set).collect(),
+            );
             command
         });
         let case = format!("{lost:?} is lost, then {since:?}, clock {kind}");
@@ -405,8 +448,11 @@ fn a_setting_is_the_clusters_if_it_has_changed_that_since_the_fork_whatever_the_
         }
         let last = format!("a{lost}{since}").pop().filter(|it| *it != '-').map(String::from);
         assert_eq!(catalog.setting(Grant, "group"), last.as_deref(), "{case}");
-        assert_eq!(*catalog.shapes.packed, *last.unwrap_or_default().as_bytes(), "{case}");
-        assert!(disk.settings.values().all(|it| !catalog.lacks(&Event::Set(it.clone()))), "{case}");
+        assert_eq!(*catalog.settings.shapes().packed, *last.unwrap_or_default().as_bytes(), "{case}");
+        assert!(
+            disk.settings.standing().values().all(|it| !catalog.lacks(&Event::Set(it.clone()))),
+            "{case}"
+        );
     }
 }
 
@@ -416,9 +462,9 @@ fn a_batch_that_was_sent_again_keeps_its_first_place_after_batches_without_links
     for has_links in [true, false] {
         let (mut catalog, mut command) = (alarmed("a release"), restore("a release patch", 5, false));
         let link = |id, after| has_links.then_some(Link { id, after });
-        let again = std::sync::Arc::make_mut(&mut catalog.batches["release"]);
+        let again = std::sync::Arc::make_mut(&mut catalog.inputs.stage_batches()["release"]);
         (again.source.saved_ms, again.link) = (1, link(7, 0));
-        let Restore { history, .. } = &mut command else { unreachable!() };
+        let Command::Inputs(InputCommand::Restore { history, .. }) = &mut command else { unreachable!() };
         (history.batches[1].1.link, history.batches[2].1.link) = (link(8, 0), link(9, 8));
         catalog.apply(&command).unwrap();
         supply(&mut catalog);
@@ -429,9 +475,11 @@ fn a_batch_that_was_sent_again_keeps_its_first_place_after_batches_without_links
 #[test]
 fn a_restart_does_not_advise_giving_up_the_archive_for_trouble_from_before() {
     let (mut catalog, place) = (created(), "/archive".to_owned());
-    catalog.apply(&SetArchive { place: Some(place.clone()), mark: None, at_ms: 0 }).unwrap();
+    catalog
+        .apply(&SettingCommand::SetArchive { place: Some(place.clone()), mark: None, at_ms: 0 }.into())
+        .unwrap();
     let note = tessera_catalog::ArchiveNote::Behind { since_ms: 0, error: Some("it is full".into()) };
-    catalog.apply(&NoteArchive { place: place.clone(), term: 0, note }).unwrap();
+    catalog.apply(&SettingCommand::NoteArchive { place: place.clone(), term: 0, note }.into()).unwrap();
     catalog.apply(&Recovered { jobs_skipped: 1000 }).unwrap();
     assert_eq!(catalog.check_serving(), Err(Refusal::ComparingArchive(place)));
 }
@@ -445,18 +493,20 @@ fn a_block_is_held_against_a_lost_batch_across_the_upgrade_from_0_4() {
         let mut catalog = created();
         catalog.apply(&restore("a", 1, false)).unwrap();
         supply(&mut catalog);
-        std::sync::Arc::make_mut(&mut catalog.batches["a"]).source.saved_ms = 10;
+        std::sync::Arc::make_mut(&mut catalog.inputs.stage_batches()["a"]).source.saved_ms = 10;
         let (name, value) = ("term".to_owned(), Some(String::new()));
         if is_older {
             let block = Setting { kind: Blocked, name, number: at_ms, value, seen: Default::default() };
-            catalog.settings = tessera_catalog::last_settings([&block]);
+            *catalog.settings.stage_standing() = tessera_catalog::last_settings([&block]);
         } else {
-            catalog.apply(&Set { kind: Blocked, changes: vec![(name, value)], at_ms }).unwrap();
+            catalog
+                .apply(&SettingCommand::Set { kind: Blocked, changes: vec![(name, value)], at_ms }.into())
+                .unwrap();
         }
         let events = vec![Event::of_version(&Version { version: 2, ..Version::default() })];
-        catalog.apply(&ReportLost { address: "node".into(), events, at_ms: 0 }).unwrap();
+        catalog.apply(&InputCommand::ReportLost { address: "node".into(), events, at_ms: 0 }.into()).unwrap();
         let mut command = restore("a lost", 5, false);
-        let Restore { history, .. } = &mut command else { unreachable!() };
+        let Command::Inputs(InputCommand::Restore { history, .. }) = &mut command else { unreachable!() };
         history.batches[0].1.source.saved_ms = 10;
         let question = asks.then(|| Refusal::ErasedSince("lost".into()));
         assert_eq!(catalog.apply(&command).err(), question, "{is_older}, {at_ms}");

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessera_catalog::{Catalog, Command, Holder, LayoutId, NodeId, Placement, Profile, Rules, Slot, policy};
+use tessera_catalog::{
+    Catalog, Command, Holder, LayoutId, MemberCommand, NodeId, Placement, Profile, Rules, RunCommand, Slot,
+    policy,
+};
 
 fn profile(node: usize, machine: usize, workers: u32) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
@@ -23,7 +26,7 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
         .map(|node| profile(node, node / nodes_each, workers[node % workers.len()]));
     let mut catalog = Catalog::default();
     catalog.apply(&Command::Create { nodes: nodes.collect(), rules: Rules::default() }).unwrap();
-    catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
     let mut nodes = catalog.usable_nodes();
     nodes.pop_last();
     attempt(&mut catalog, &nodes);
@@ -33,28 +36,30 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
 /// Starts an attempt on the balanced placement, and checks that it is.
 fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
     let placement =
-        policy::place(catalog, catalog.main.run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
-    catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }).unwrap();
+        policy::place(catalog, catalog.runs.main().run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
+    catalog
+        .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }.into())
+        .unwrap();
     assert_balanced(catalog, nodes);
     current(catalog)
 }
 
 fn assert_balanced(catalog: &Catalog, nodes: &BTreeSet<NodeId>) {
     let placement = current(catalog);
-    let total: u32 = nodes.iter().map(|node| catalog.nodes[node].profile.workers).sum();
+    let total: u32 = nodes.iter().map(|node| catalog.members.nodes()[node].profile.workers).sum();
     for node in nodes {
-        let due =
-            placement.homes.len() as f64 * f64::from(catalog.nodes[node].profile.workers) / f64::from(total);
+        let due = placement.homes.len() as f64 * f64::from(catalog.members.nodes()[node].profile.workers)
+            / f64::from(total);
         let given = placement.homes.iter().filter(|homes| homes[0] == *node).count() as f64;
         assert!((given - due).abs() < 1.0, "node {node} works on {given} partitions, not {due}");
     }
     assert!(placement.homes.iter().all(|homes| catalog.machines(homes.iter().copied()) == 2));
-    let closure = catalog.main.run.as_ref().unwrap().closure.as_deref();
+    let closure = catalog.runs.main().run.as_ref().unwrap().closure.as_deref();
     assert_eq!(policy::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
 }
 
 fn current(catalog: &Catalog) -> Placement {
-    Placement::clone(catalog.layouts.values().next().unwrap())
+    Placement::clone(catalog.runs.layouts().values().next().unwrap())
 }
 
 /// How many copies of partitions must be made, and how many partitions are worked on where they are not.
@@ -109,7 +114,8 @@ fn a_slow_node_sheds_work_by_trading_roles() {
             catalog.apply(&speeds).unwrap();
         }
         let after =
-            policy::place(&catalog, catalog.main.run.as_ref().unwrap().closure.as_deref(), &nodes).unwrap();
+            policy::place(&catalog, catalog.runs.main().run.as_ref().unwrap().closure.as_deref(), &nodes)
+                .unwrap();
         let given = |node: &NodeId| after.homes.iter().filter(|homes| homes[0] == *node).count();
         assert_eq!(Vec::from_iter(nodes.iter().map(given)), expected, "{case}");
         assert_eq!(movement(&before, &after), (0, 0), "{case}");
@@ -127,14 +133,16 @@ fn many_partitions_are_shared_out_closely_by_speed() {
         let nodes = (0..speeds.len()).map(|node| profile(node, node, 1)).collect();
         let mut catalog = Catalog::default();
         catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
-        catalog.partitions = Some(partitions);
-        catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+        catalog
+            .apply(&tessera_catalog::SettingCommand::SetPartitions { count: partitions, at_ms: 0 }.into())
+            .unwrap();
+        catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
         let nodes = catalog.usable_nodes();
         let before = attempt(&mut catalog, &nodes);
         let percent = nodes.iter().copied().zip(speeds.iter().copied()).collect();
-        catalog.apply(&Command::NoteSpeeds { percent }).unwrap();
+        catalog.apply(&MemberCommand::NoteSpeeds { percent }.into()).unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().id;
-        catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
+        catalog.apply(&RunCommand::EndAttempt { term: 0, attempt, reason: String::new() }.into()).unwrap();
         catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &nodes, 0).unwrap()).unwrap();
 
         let after = current(&catalog);
@@ -173,7 +181,7 @@ fn an_attempt_waits_for_no_partition_to_move() {
         let held = before.homes.iter().filter(|homes| lost.is_some_and(|it| homes.contains(&it))).count();
         assert_eq!(movement(&before, &after), (held, 0), "{machines} x {nodes_each}");
         let holders = &before.nodes() & &nodes;
-        let workers = |node: &NodeId| catalog.nodes[node].profile.workers as usize;
+        let workers = |node: &NodeId| catalog.members.nodes()[node].profile.workers as usize;
         let total: usize = holders.iter().map(workers).sum();
         for node in &holders {
             let due = (after.homes.len() * workers(node)).div_ceil(total);
@@ -188,8 +196,8 @@ fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
     for (machines, nodes_each, workers) in SHAPES {
         let mut catalog = cluster(machines, nodes_each, workers);
         let attempt = catalog.attempt(Slot::Live).unwrap().id;
-        catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
-        catalog.apply(&Command::Drain { node: NodeId(0), draining: true }).unwrap();
+        catalog.apply(&RunCommand::EndAttempt { term: 0, attempt, reason: String::new() }.into()).unwrap();
+        catalog.apply(&MemberCommand::Drain { node: NodeId(0), draining: true }.into()).unwrap();
         let usable = catalog.usable_nodes();
         for troubled in [BTreeSet::from([*usable.last().unwrap()]), BTreeSet::new()] {
             catalog.apply(&policy::rebalance(&catalog, &troubled).unwrap()).unwrap();
@@ -201,7 +209,7 @@ fn between_attempts_a_troubled_node_gets_nothing_and_holds_up_nobody() {
 
 /// The pairs of machines whose loss together takes both copies of a partition, in any layout.
 fn fatal_pairs(catalog: &Catalog) -> BTreeSet<BTreeSet<&str>> {
-    let homes = catalog.layouts.values().flat_map(|placement| &placement.homes);
+    let homes = catalog.runs.layouts().values().flat_map(|placement| &placement.homes);
     homes.map(|homes| homes.iter().map(|node| catalog.machine(*node)).collect()).collect()
 }
 
@@ -214,7 +222,7 @@ fn most<K: Ord>(keys: impl Iterator<Item = K>) -> usize {
 /// Ends the attempt, and lets the coordinator move partitions as it would between runs.
 fn settle(catalog: &mut Catalog) {
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
-    catalog.apply(&Command::EndAttempt { term: 0, attempt, reason: String::new() }).unwrap();
+    catalog.apply(&RunCommand::EndAttempt { term: 0, attempt, reason: String::new() }.into()).unwrap();
     if let Some(command) = policy::rebalance(catalog, &BTreeSet::new()) {
         catalog.apply(&command).unwrap();
     }
@@ -227,7 +235,9 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
     for (nodes_each, workers) in [(1, 4), (2, 2)] {
         let mut catalog = cluster(200, nodes_each, &[workers]);
         let placement = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap();
-        catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
+        catalog
+            .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }.into())
+            .unwrap();
         let mut figures = BTreeMap::<&str, Vec<usize>>::new();
         let mut note = |what, figure| figures.entry(what).or_default().push(figure);
         note("pairs", fatal_pairs(&catalog).len());
@@ -238,7 +248,7 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
             let mut lost = catalog.usable_nodes();
             lost.retain(|node| catalog.machine(*node) == catalog.machine(victim));
             for node in &lost {
-                catalog.apply(&Command::Drain { node: *node, draining: true }).unwrap();
+                catalog.apply(&MemberCommand::Drain { node: *node, draining: true }.into()).unwrap();
             }
             catalog
                 .apply(&policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes(), 0).unwrap())
@@ -260,13 +270,21 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
             // The machine comes back, or a new one takes its place.
             for (number, node) in lost.into_iter().enumerate() {
                 let profile = profile(1_000 + step * nodes_each + number, 1_000 + step, workers);
-                let back = Command::Drain { node, draining: false };
-                catalog.apply(&if step % 3 == 0 { back } else { Command::Join { profile } }).unwrap();
+                let back = MemberCommand::Drain { node, draining: false }.into();
+                catalog
+                    .apply(&if step % 3 == 0 { back } else { MemberCommand::Join { profile }.into() })
+                    .unwrap();
             }
-            for node in catalog.nodes.clone().keys().filter(|node| **node >= NodeId(200 * nodes_each as u32))
+            for node in catalog
+                .members
+                .nodes()
+                .clone()
+                .keys()
+                .filter(|node| **node >= NodeId(200 * nodes_each as u32))
             {
-                let holder = Holder { node: *node, incarnation: catalog.nodes[node].profile.incarnation };
-                catalog.apply(&Command::Ready { holder, missing: Vec::new() }).unwrap();
+                let holder =
+                    Holder { node: *node, incarnation: catalog.members.nodes()[node].profile.incarnation };
+                catalog.apply(&MemberCommand::Ready { holder, missing: Vec::new() }.into()).unwrap();
             }
             catalog
                 .apply(&policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes(), 0).unwrap())
@@ -279,7 +297,7 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
         }
         // During a rebuild there are two layouts.
         let rebuilt = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap();
-        catalog.layouts.insert(LayoutId(u64::MAX), rebuilt.into());
+        catalog.runs.stage_layouts().insert(LayoutId(u64::MAX), rebuilt.into());
         note("pairs", fatal_pairs(&catalog).len());
         for (what, figures) in &mut figures {
             figures.sort_unstable();
@@ -303,7 +321,7 @@ fn voters_are_on_different_machines_and_keep_their_votes() {
     assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 5, 9, 11, 13]));
     let unfit = BTreeSet::from([NodeId(0), NodeId(9)]);
     assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &unfit), ids([1, 2, 5, 11, 13]));
-    catalog.apply(&Command::Drain { node: NodeId(5), draining: true }).unwrap();
+    catalog.apply(&MemberCommand::Drain { node: NodeId(5), draining: true }.into()).unwrap();
     assert_eq!(policy::voters(&catalog, &ids([1, 5, 9, 11, 13]), &none), ids([1, 2, 9, 11, 13]));
 }
 
@@ -328,7 +346,7 @@ fn load_portions(catalog: &mut Catalog, speed: impl Fn(u32, u32) -> f64) -> Vec<
         let loaded =
             Some(Loaded { chunks: round + 1, triples: u64::from(round) + 1, all_triples: 9, chunks_hash: 0 });
         let checkpoint = Checkpoint { number, round, loaded, ..Checkpoint::default() };
-        catalog.apply(&Command::Checkpoint { term: 0, attempt, checkpoint }).unwrap();
+        catalog.apply(&RunCommand::Checkpoint { term: 0, attempt, checkpoint }.into()).unwrap();
         coordinator.tracker().unwrap().portion_loaded(catalog, &efforts);
         catalog.apply(&policy::note_present_speeds(catalog, &efforts).unwrap()).unwrap();
         if let Step::Propose(end) = coordinator.next(catalog, &observed) {

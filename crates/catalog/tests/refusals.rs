@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tessera_catalog::FileCommand;
+use tessera_catalog::MemberCommand;
+use tessera_catalog::SettingCommand;
 
-use tessera_catalog::Command::{self, *};
+use tessera_catalog::Command::{self, Create, Recovered};
 use tessera_catalog::coordinator::{Coordinator, DiskUse, Observation, Saved, Step, WaitForHolders};
 use tessera_catalog::{
     Batch, Catalog, Change, Changeset, Event, FileId, Guard, Health, History, Holder, JobId, Label, NewChunk,
     NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Round, Rules, RulesId, Slot, Upload,
     Version,
 };
+use tessera_catalog::{InputCommand, RunCommand};
 use tessera_rules::RuleFile;
 
 const ATTEMPT: JobId = JobId(3);
@@ -43,16 +47,17 @@ fn label(job: u64) -> Label {
 fn save(job: u64, batch: &str, holders: &[u32]) -> Command {
     let file = NewFile { label: label(job), holders: holders.iter().copied().map(holder).collect() };
     let chunks = vec![NewChunk { file, triples: 7 }];
-    SaveBatch {
+    InputCommand::SaveBatch {
         job: JobId(job),
         batch: batch.into(),
         upload: Upload { content_hash: [job as u8; 32], chunks, ..Upload::default() }.into(),
     }
+    .into()
 }
 
 fn start_attempt(term: u64) -> Command {
     let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-    StartAttempt { term, run: 1, placement, afresh: false, at_ms: 0 }
+    RunCommand::StartAttempt { term, run: 1, placement, afresh: false, at_ms: 0 }.into()
 }
 
 fn checkpoint(fixpoint: bool, holders: &[u32]) -> Command {
@@ -64,15 +69,15 @@ fn checkpoint_of(attempt: JobId, fixpoint: bool, holders: &[u32]) -> Command {
     let changes = vec![Change { partition: 0, keep: 0, segments: vec![label(attempt.0)], holders }];
     let checkpoint =
         tessera_catalog::Checkpoint { changesets_taken: 1, fixpoint, changes, ..Default::default() };
-    Checkpoint { term: 0, attempt, checkpoint }
+    RunCommand::Checkpoint { term: 0, attempt, checkpoint }.into()
 }
 
 /// Batch `a` is saved, jobs 1 and 2 are open, and an attempt has just started.
 fn running() -> Catalog {
     let mut catalog = Catalog::default();
-    let open = Open { owner: holder(2), purpose: Purpose::Write };
+    let open = Command::from(FileCommand::Open { owner: holder(2), purpose: Purpose::Write });
     let create = Create { nodes: (0..4).map(|node| profile(node, 0)).collect(), rules: Rules::default() };
-    let run = StartRun { rebuild: false, at_ms: 0 };
+    let run = RunCommand::StartRun { rebuild: false, at_ms: 0 }.into();
     for command in [create, open.clone(), open.clone(), open, save(0, "a", &[0, 1, 2]), run, start_attempt(0)]
     {
         catalog.apply(&command).unwrap();
@@ -81,28 +86,37 @@ fn running() -> Catalog {
 }
 
 fn end_attempt() -> Command {
-    EndAttempt { term: 0, attempt: ATTEMPT, reason: "a node was slow".into() }
+    RunCommand::EndAttempt { term: 0, attempt: ATTEMPT, reason: "a node was slow".into() }.into()
 }
 
 fn publish() -> Command {
-    Publish { term: 0, attempt: ATTEMPT, triples: 9, details: String::new(), at_ms: 0 }
+    RunCommand::Publish { term: 0, attempt: ATTEMPT, triples: 9, details: String::new(), at_ms: 0 }.into()
 }
 
+#[allow(clippy::too_many_lines, reason = "it is one table of cases")]
 #[test]
 fn what_would_break_a_promise_is_refused_and_changes_nothing() {
     use Refusal::*;
     let done = || checkpoint(true, &[0, 1]);
     let save_b = || save(1, "b", &[0, 1, 2]);
-    let seal = || NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 };
-    let fail = || FailRun { term: 0, run: 1, reason: String::new(), at_ms: 0 };
-    let stop = || StopRunaway { term: 0, attempt: ATTEMPT, reason: String::new(), at_ms: 0 };
-    let withdraw = || Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None };
-    let set_rules =
-        || SetRules { rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]), at_ms: 0 };
-    let restart = |node| Join { profile: profile(node, 1) };
-    let silence = |node| Silent { holder: holder(node), health: Health::Down };
+    let seal = || RunCommand::NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 }.into();
+    let fail = || RunCommand::FailRun { term: 0, run: 1, reason: String::new(), at_ms: 0 }.into();
+    let stop =
+        || RunCommand::StopRunaway { term: 0, attempt: ATTEMPT, reason: String::new(), at_ms: 0 }.into();
+    let withdraw = || {
+        InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }.into()
+    };
+    let set_rules = || {
+        RunCommand::SetRules {
+            rules: Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]),
+            at_ms: 0,
+        }
+        .into()
+    };
+    let restart = |node| MemberCommand::Join { profile: profile(node, 1) }.into();
+    let silence = |node| MemberCommand::Silent { holder: holder(node), health: Health::Down }.into();
     let moved = || Profile { disk: 0, ..profile(4, 0) };
-    let lose = Lost { holder: holder(1), files: vec![file(ATTEMPT.0)] };
+    let lose = FileCommand::Lost { holder: holder(1), files: vec![file(ATTEMPT.0)] }.into();
     // (case, commands of which only the last is refused, why)
     let cases = [
         ("a second creation", vec![Create { nodes: vec![], rules: Rules::default() }], AlreadyCreated),
@@ -114,20 +128,31 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
         ("a batch under the seal", vec![seal(), save_b()], Sealed),
         ("a withdrawal under the seal", vec![seal(), withdraw()], Sealed),
         ("new rules under the seal", vec![seal(), set_rules()], Sealed),
-        ("an old coordinator", vec![Elected { term: 1 }, start_attempt(0)], Superseded),
+        ("an old coordinator", vec![RunCommand::Elected { term: 1 }.into(), start_attempt(0)], Superseded),
         ("a checkpoint with one copy", vec![checkpoint(true, &[0])], ShortOfCopies(file(3))),
         ("a checkpoint after a restart", vec![restart(1), done()], Superseded),
-        ("publishing after an election", vec![done(), Elected { term: 1 }, publish()], Superseded),
-        ("a checkpoint after an election", vec![Elected { term: 1 }, done()], Superseded),
-        ("sealing after an election", vec![Elected { term: 1 }, seal()], Superseded),
-        ("ending an attempt after an election", vec![Elected { term: 1 }, end_attempt()], Superseded),
         (
-            "a rebuild after an election",
-            vec![Elected { term: 1 }, TurnToRebuild { term: 0, attempt: ATTEMPT }],
+            "publishing after an election",
+            vec![done(), RunCommand::Elected { term: 1 }.into(), publish()],
             Superseded,
         ),
-        ("failing after an election", vec![Elected { term: 1 }, fail()], Superseded),
-        ("stopping after an election", vec![Elected { term: 1 }, stop()], Superseded),
+        ("a checkpoint after an election", vec![RunCommand::Elected { term: 1 }.into(), done()], Superseded),
+        ("sealing after an election", vec![RunCommand::Elected { term: 1 }.into(), seal()], Superseded),
+        (
+            "ending an attempt after an election",
+            vec![RunCommand::Elected { term: 1 }.into(), end_attempt()],
+            Superseded,
+        ),
+        (
+            "a rebuild after an election",
+            vec![
+                RunCommand::Elected { term: 1 }.into(),
+                RunCommand::TurnToRebuild { term: 0, attempt: ATTEMPT }.into(),
+            ],
+            Superseded,
+        ),
+        ("failing after an election", vec![RunCommand::Elected { term: 1 }.into(), fail()], Superseded),
+        ("stopping after an election", vec![RunCommand::Elected { term: 1 }.into(), stop()], Superseded),
         ("publishing after a recovery", vec![done(), Recovered { jobs_skipped: 1 }, publish()], Superseded),
         ("publishing after a successor", vec![done(), start_attempt(0), publish()], Superseded),
         ("publishing after a withdrawal", vec![done(), withdraw(), publish()], Superseded),
@@ -135,25 +160,37 @@ fn what_would_break_a_promise_is_refused_and_changes_nothing() {
         ("publishing without a batch", vec![done(), save_b(), publish()], OmitsBatch("b".into())),
         ("publishing half way", vec![checkpoint(false, &[0, 1]), publish()], Unfinished),
         ("publishing one copy", vec![done(), lose, publish()], PartitionShortOfCopies(0)),
-        ("removing a needed copy", vec![Remove { node: NodeId(2) }], NotDrained(NodeId(2))),
+        (
+            "removing a needed copy",
+            vec![MemberCommand::Remove { node: NodeId(2) }.into()],
+            NotDrained(NodeId(2)),
+        ),
         (
             "a clone that claims to be the original",
-            vec![Reclaim { profile: Profile { disk: 0, ..profile(4, 0) } }],
+            vec![MemberCommand::Reclaim { profile: Profile { disk: 0, ..profile(4, 0) } }.into()],
             DiskInUse(NodeId(0)),
         ),
         (
             "a disk that was left behind in a move",
             vec![
                 silence(0),
-                Join { profile: moved() },
-                Ready { holder: holder(0), missing: Vec::new() },
-                Reclaim { profile: profile(0, 1) },
+                MemberCommand::Join { profile: moved() }.into(),
+                MemberCommand::Ready { holder: holder(0), missing: Vec::new() }.into(),
+                MemberCommand::Reclaim { profile: profile(0, 1) }.into(),
             ],
             DiskInUse(NodeId(0)),
         ),
-        ("a cloned disk", vec![Join { profile: Profile { disk: 0, ..profile(4, 0) } }], DiskInUse(NodeId(0))),
-        ("a removed disk", vec![Remove { node: NodeId(3) }, restart(3)], Removed),
-        ("too few machines", vec![Remove { node: NodeId(0) }], TooFewMachines { machines: 2, copies: 3 }),
+        (
+            "a cloned disk",
+            vec![MemberCommand::Join { profile: Profile { disk: 0, ..profile(4, 0) } }.into()],
+            DiskInUse(NodeId(0)),
+        ),
+        ("a removed disk", vec![MemberCommand::Remove { node: NodeId(3) }.into(), restart(3)], Removed),
+        (
+            "too few machines",
+            vec![MemberCommand::Remove { node: NodeId(0) }.into()],
+            TooFewMachines { machines: 2, copies: 3 },
+        ),
     ];
     for (case, mut commands, refusal) in cases {
         let (mut catalog, last) = (running(), commands.pop().unwrap());
@@ -170,7 +207,10 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
     let mut catalog = running();
     for (command, outcome) in [
         (checkpoint(true, &[0, 1]), Outcome::Done),
-        (NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 }, Outcome::Changeset(false)),
+        (
+            RunCommand::NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 }.into(),
+            Outcome::Changeset(false),
+        ),
         (save(0, "a", &[]), saved(false, 1)),
         (publish(), Outcome::Version(1)),
         (save(1, "b", &[0, 1, 3]), saved(true, 2)),
@@ -182,8 +222,10 @@ fn a_batch_that_waited_for_the_seal_belongs_to_the_version_after() {
 
 #[test]
 fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
-    let withdraw =
-        |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None, if_after: None };
+    let withdraw = |batch: &str| {
+        InputCommand::Withdraw { batch: batch.into(), along: Vec::new(), if_match: None, if_after: None }
+            .into()
+    };
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     let saved = |sequence| Ok(Outcome::Saved { created: true, triples: 7, version: 1, sequence });
     let mut catalog = running();
@@ -192,13 +234,13 @@ fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
         (withdraw("a"), Ok(Outcome::Version(1))),
         (start_attempt(0), Ok(Outcome::Job(JobId(4)))),
         (withdraw("b"), Err(Refusal::Guarded)),
-        (SetRules { rules, at_ms: 0 }, Err(Refusal::Guarded)),
+        (RunCommand::SetRules { rules, at_ms: 0 }.into(), Err(Refusal::Guarded)),
         (withdraw("a"), Ok(Outcome::Version(1))),
         (save(2, "c", &[0, 1, 2]), saved(3)),
         (withdraw("c"), Ok(Outcome::Version(1))),
-        (LiftGuard { guard: Guard { run: 1, setback: 2 } }, Ok(Outcome::Done)),
+        (RunCommand::LiftGuard { guard: Guard { run: 1, setback: 2 } }.into(), Ok(Outcome::Done)),
         (withdraw("b"), Err(Refusal::Guarded)),
-        (LiftGuard { guard: Guard { run: 1, setback: 1 } }, Ok(Outcome::Done)),
+        (RunCommand::LiftGuard { guard: Guard { run: 1, setback: 1 } }.into(), Ok(Outcome::Done)),
         (withdraw("b"), Ok(Outcome::Version(1))),
     ] {
         assert_eq!(catalog.apply(&command), outcome, "{command:?}");
@@ -208,8 +250,8 @@ fn after_one_setback_only_changes_that_undo_no_work_pass_the_guard() {
 #[test]
 fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
     let saved = |commands: &[Command]| [&[checkpoint_of(JobId(4), false, &[0, 1])], commands].concat();
-    let silence = |node| Silent { holder: holder(node), health: Health::Down };
-    let end = EndAttempt { term: 0, attempt: JobId(4), reason: String::new() };
+    let silence = |node| MemberCommand::Silent { holder: holder(node), health: Health::Down }.into();
+    let end = RunCommand::EndAttempt { term: 0, attempt: JobId(4), reason: String::new() }.into();
     let (held, passed) = (Err(Refusal::Guarded), Ok(Outcome::Version(1)));
     for (case, commands, outcome) in [
         ("the coordinator has ended the attempt", saved(std::slice::from_ref(&end)), &held),
@@ -220,17 +262,21 @@ fn between_attempts_the_guard_holds_if_there_is_a_checkpoint_to_go_on_from() {
         let mut catalog = running();
         let set_back = [
             save(1, "b", &[0, 1, 2]),
-            Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None },
+            InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }
+                .into(),
             start_attempt(0),
         ];
         set_back.iter().chain(&commands).for_each(|it| assert!(catalog.apply(it).is_ok(), "{case}"));
         assert_eq!(
-            &catalog.apply(&Withdraw {
-                batch: "b".into(),
-                along: Vec::new(),
-                if_match: None,
-                if_after: None
-            }),
+            &catalog.apply(
+                &InputCommand::Withdraw {
+                    batch: "b".into(),
+                    along: Vec::new(),
+                    if_match: None,
+                    if_after: None
+                }
+                .into()
+            ),
             outcome,
             "{case}"
         );
@@ -250,7 +296,7 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         batches,
         ..History::default()
     };
-    let restore = Restore {
+    let restore = InputCommand::Restore {
         backup: "first".into(),
         last_seen: 5,
         history: history.into(),
@@ -261,11 +307,14 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         changes: Vec::new(),
         rules: None,
         at_ms: 0,
-    };
+    }
+    .into();
     assert_eq!(running().apply(&restore), Err(Refusal::NotEmpty));
 
-    let (open, run) =
-        (Open { owner: holder(2), purpose: Purpose::Write }, StartRun { rebuild: false, at_ms: 0 });
+    let (open, run): (Command, Command) = (
+        FileCommand::Open { owner: holder(2), purpose: Purpose::Write }.into(),
+        RunCommand::StartRun { rebuild: false, at_ms: 0 }.into(),
+    );
     let saved = |version, sequence| Ok(Outcome::Saved { created: false, triples: 7, version, sequence });
     let mut catalog = Catalog::default();
     for (command, outcome) in [
@@ -281,7 +330,8 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
         (restore, Ok(Outcome::Done)),
         (run.clone(), Err(Refusal::Restoring)),
         (
-            Withdraw { batch: "b".into(), along: Vec::new(), if_match: None, if_after: None },
+            InputCommand::Withdraw { batch: "b".into(), along: Vec::new(), if_match: None, if_after: None }
+                .into(),
             Err(Refusal::Restoring),
         ),
         (save(1, "b", &[0, 1, 2]), saved(6, 2)),
@@ -294,13 +344,13 @@ fn a_restore_takes_only_the_batches_of_its_backup_and_runs_only_with_all() {
 #[test]
 fn two_holders_do_not_both_give_up_a_copy_on_the_word_of_the_other() {
     let mut catalog = running();
-    catalog.apply(&SetCopies { batch: Some(1), segment: None, at_ms: 0 }).unwrap();
+    catalog.apply(&SettingCommand::SetCopies { batch: Some(1), segment: None, at_ms: 0 }.into()).unwrap();
     // Node 2 was down at the time, so nobody has read its copy.
     for (node, read) in [(0, 1), (1, 0)] {
         let files = vec![(file(0), vec![NodeId(read)])];
-        catalog.apply(&Release { node: NodeId(node), files }).unwrap();
+        catalog.apply(&FileCommand::Release { node: NodeId(node), files }.into()).unwrap();
     }
-    assert_eq!(catalog.files[&file(0)].holders, [NodeId(1), NodeId(2)]);
+    assert_eq!(catalog.files.recorded()[&file(0)].holders, [NodeId(1), NodeId(2)]);
 }
 
 #[test]
@@ -317,8 +367,8 @@ fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
     let mut catalog = Catalog::default();
     for command in [
         Create { nodes: (0..3).map(|node| profile(node, 0)).collect(), rules: Rules::default() },
-        Open { owner: holder(2), purpose: Purpose::Upload },
-        Restore {
+        FileCommand::Open { owner: holder(2), purpose: Purpose::Upload }.into(),
+        InputCommand::Restore {
             backup: "first".into(),
             last_seen: 5,
             history: history.into(),
@@ -329,7 +379,8 @@ fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
             changes: Vec::new(),
             rules: None,
             at_ms: 0,
-        },
+        }
+        .into(),
     ] {
         catalog.apply(&command).unwrap();
     }
@@ -339,15 +390,18 @@ fn an_upload_from_before_a_restore_fills_no_record_that_it_awaits() {
 #[test]
 fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_back() {
     let batch = |job| Batch { content_hash: [job; 32], sequence: 1, version: 1, ..Batch::default() };
-    let report = |id: &str, job| ReportLost {
-        address: "node-1".into(),
-        events: Event::of_batch(id, &batch(job)),
-        at_ms: 0,
+    let report = |id: &str, job| {
+        InputCommand::ReportLost {
+            address: "node-1".into(),
+            events: Event::of_batch(id, &batch(job)),
+            at_ms: 0,
+        }
+        .into()
     };
     let restore = |ids: &[(&str, u8)], accept_loss| {
         let batches = ids.iter().map(|(id, job)| (id.to_string(), batch(*job))).collect();
         let history = History { batches, ..History::default() };
-        Restore {
+        InputCommand::Restore {
             backup: "salvaged".into(),
             last_seen: 3,
             history: history.into(),
@@ -359,9 +413,10 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
             rules: None,
             at_ms: 0,
         }
+        .into()
     };
     let mut catalog = running();
-    catalog.apply(&Close { job: JobId(2) }).unwrap();
+    catalog.apply(&FileCommand::Close { job: JobId(2) }.into()).unwrap();
     let collects = |catalog: &Catalog| catalog.is_garbage(file(2), NodeId(1));
     catalog.apply(&report("a", 0)).unwrap();
     assert!(catalog.check_serving().is_ok() && collects(&catalog), "the reporter was only behind");
@@ -369,11 +424,12 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     // The second is another content under an id that is in use.
     let reports = [report("b", 1), report("a", 9)];
     reports.iter().for_each(|report| _ = catalog.apply(report).unwrap());
-    assert!(catalog.main.run.is_none() && !collects(&catalog));
+    assert!(catalog.runs.main().run.is_none() && !collects(&catalog));
     for command in [
         save(1, "b", &[0, 1, 2]),
-        Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None },
-        StartRun { rebuild: false, at_ms: 0 },
+        InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }
+            .into(),
+        RunCommand::StartRun { rebuild: false, at_ms: 0 }.into(),
     ] {
         assert!(matches!(catalog.apply(&command), Err(Refusal::LostHistory { .. })), "{command:?}");
     }
@@ -383,8 +439,8 @@ fn lost_history_stops_publication_and_collection_until_a_restore_has_brought_it_
     reports.iter().for_each(|report| _ = catalog.apply(report).unwrap());
     assert!(catalog.check_serving().is_ok() && catalog.awaits("b") && !collects(&catalog));
     catalog.apply(&save(1, "b", &[0, 1, 2])).unwrap();
-    assert!(collects(&catalog) && catalog.batches.values().all(|batch| batch.version == 4));
-    assert_eq!(catalog.batches["b"].sequence, 2);
+    assert!(collects(&catalog) && catalog.inputs.batches().values().all(|batch| batch.version == 4));
+    assert_eq!(catalog.inputs.batches()["b"].sequence, 2);
 }
 
 #[test]
@@ -393,7 +449,7 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
     let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
     for (setback, minutes) in [(1, 10), (2, 20), (3, 40)] {
         let rules = vec![RuleFile { name: setback.to_string(), text: String::new() }];
-        catalog.apply(&SetRules { rules: Arc::new(rules), at_ms: 0 }).unwrap();
+        catalog.apply(&RunCommand::SetRules { rules: Arc::new(rules), at_ms: 0 }.into()).unwrap();
         // Each look is at a new attempt, as in a run that keeps running out of memory.
         let mut step_after = |minutes| {
             catalog.apply(&start_attempt(0)).unwrap();
@@ -401,7 +457,9 @@ fn the_coordinator_lifts_a_guard_later_after_each_setback() {
             coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: [].into(), straggler: None })
         };
         assert!(matches!([step_after(0), step_after(minutes - 1)], [Step::Wait(_), Step::Wait(_)]));
-        let Step::Propose(lift @ LiftGuard { .. }) = step_after(minutes) else { panic!("the guard stays") };
+        let Step::Propose(lift @ Command::Runs(RunCommand::LiftGuard { .. })) = step_after(minutes) else {
+            panic!("the guard stays")
+        };
         catalog.apply(&lift).unwrap();
     }
 }
@@ -413,12 +471,12 @@ fn the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took() {
         [(1, Health::Down, 30), (1, Health::Gone, 30), (200, Health::Gone, 200), (5000, Health::Down, 600)]
     {
         let (mut catalog, now, mut saved) = (running(), Instant::now(), checkpoint(false, &[0, 1]));
-        let Checkpoint { checkpoint, .. } = &mut saved else { unreachable!() };
+        let Command::Runs(RunCommand::Checkpoint { checkpoint, .. }) = &mut saved else { unreachable!() };
         checkpoint.rounds.push(Round { micros: took * 1_000_000, ..Round::default() });
-        let silence = |node| Silent { holder: holder(node), health };
+        let silence = |node| MemberCommand::Silent { holder: holder(node), health }.into();
         let third = Profile { machine: "third".into(), ..profile(4, 0) };
-        let ready = Ready { holder: holder(4), missing: Vec::new() };
-        for command in [saved, Join { profile: third }, ready, silence(0), silence(1)] {
+        let ready = MemberCommand::Ready { holder: holder(4), missing: Vec::new() }.into();
+        for command in [saved, MemberCommand::Join { profile: third }.into(), ready, silence(0), silence(1)] {
             catalog.apply(&command).unwrap();
         }
         let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
@@ -427,7 +485,7 @@ fn the_holders_of_a_checkpoint_are_awaited_for_about_as_long_as_it_took() {
             coordinator.answering([2, 3, 4].map(NodeId).into());
             let step =
                 coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: [].into(), straggler: None });
-            matches!(step, Step::Propose(StartAttempt { afresh: true, .. }))
+            matches!(step, Step::Propose(Command::Runs(RunCommand::StartAttempt { afresh: true, .. })))
         };
         assert_eq!((0..1000).find(starts_afresh), Some(patience));
     }
@@ -438,9 +496,10 @@ fn a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint() {
     // (seconds that each leader lasts, seconds after which the checkpoint is given up)
     for (lasts, expected) in [(1000, 30), (15, 40), (20, 30), (29, 39)] {
         let (mut catalog, start) = (running(), Instant::now());
-        let silence = |node| Silent { holder: holder(node), health: Health::Down };
-        let third = Join { profile: Profile { machine: "third".into(), ..profile(4, 0) } };
-        let ready = Ready { holder: holder(4), missing: Vec::new() };
+        let silence = |node| MemberCommand::Silent { holder: holder(node), health: Health::Down }.into();
+        let third =
+            MemberCommand::Join { profile: Profile { machine: "third".into(), ..profile(4, 0) } }.into();
+        let ready = MemberCommand::Ready { holder: holder(4), missing: Vec::new() }.into();
         for command in [checkpoint(false, &[0, 1]), third, ready, silence(0), silence(1)] {
             catalog.apply(&command).unwrap();
         }
@@ -449,14 +508,14 @@ fn a_new_leader_goes_on_with_the_wait_for_the_holders_of_a_checkpoint() {
             let now = start + Duration::from_secs(*seconds);
             wait.look(&catalog, Slot::Live, now);
             if seconds.is_multiple_of(lasts) {
-                catalog.apply(&Elected { term: seconds + 1 }).unwrap();
+                catalog.apply(&RunCommand::Elected { term: seconds + 1 }.into()).unwrap();
                 coordinator = Some(Coordinator::new(Slot::Live, seconds + 1, None, now).after(wait));
             }
             let coordinator = coordinator.as_mut().unwrap();
             coordinator.answering([2, 3, 4].map(NodeId).into());
             let step =
                 coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: [].into(), straggler: None });
-            matches!(step, Step::Propose(StartAttempt { afresh: true, .. }))
+            matches!(step, Step::Propose(Command::Runs(RunCommand::StartAttempt { afresh: true, .. })))
         };
         assert_eq!((0..1000).find(starts_afresh), Some(expected), "{lasts}");
     }
@@ -467,10 +526,13 @@ fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
     // (the checkpoint was recorded before the election, how the second member's input was shared out)
     for (is_recorded, sharing) in [(true, 7), (false, 7), (false, 8)] {
         let (mut catalog, now) = (running(), Instant::now());
-        let Checkpoint { checkpoint: whole, .. } = checkpoint(true, &[0, 1]) else { unreachable!() };
+        let Command::Runs(RunCommand::Checkpoint { checkpoint: whole, .. }) = checkpoint(true, &[0, 1])
+        else {
+            unreachable!()
+        };
         let recorded = is_recorded.then(|| checkpoint(true, &[0, 1]));
-        let seal = NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 };
-        for command in recorded.into_iter().chain([seal, Elected { term: 1 }]) {
+        let seal = RunCommand::NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 }.into();
+        for command in recorded.into_iter().chain([seal, RunCommand::Elected { term: 1 }.into()]) {
             catalog.apply(&command).unwrap();
         }
         let mut coordinator = Coordinator::new(Slot::Live, 1, None, now);
@@ -513,7 +575,9 @@ fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken(
     for (case, slow, elected_at, room, expected) in cases {
         let (mut catalog, start) = (running(), Instant::now());
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(2), NodeId(0)]] };
-        catalog.apply(&StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
+        catalog
+            .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }.into())
+            .unwrap();
         let mut coordinator = Coordinator::new(Slot::Live, 0, None, start);
         let observe = |second: u64, is_slow: bool| Observation {
             now: start + Duration::from_secs(second),
@@ -535,7 +599,9 @@ fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken(
         let next = (second + 1..second + 9).find_map(|second| {
             coordinator.answering([0, 1, 2].map(NodeId).into());
             match coordinator.next(&catalog, &observe(second, false)) {
-                Step::Propose(StartAttempt { placement, .. }) => Some(placement.nodes()),
+                Step::Propose(Command::Runs(RunCommand::StartAttempt { placement, .. })) => {
+                    Some(placement.nodes())
+                }
                 _ => None,
             }
         });
@@ -546,23 +612,26 @@ fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken(
 #[test]
 fn a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended() {
     let mut afresh = start_attempt(1);
-    if let StartAttempt { afresh, .. } = &mut afresh {
+    if let Command::Runs(RunCommand::StartAttempt { afresh, .. }) = &mut afresh {
         *afresh = true;
     }
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     for (command, words) in [
         (
-            Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None },
+            InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }
+                .into(),
             "a batch was withdrawn",
         ),
-        (SetRules { rules, at_ms: 0 }, "the rules were changed"),
+        (RunCommand::SetRules { rules, at_ms: 0 }.into(), "the rules were changed"),
         (afresh, "no node that was up"),
     ] {
         let mut catalog = running();
-        for command in [checkpoint(false, &[0, 1]), end_attempt(), Elected { term: 1 }, command] {
+        for command in
+            [checkpoint(false, &[0, 1]), end_attempt(), RunCommand::Elected { term: 1 }.into(), command]
+        {
             catalog.apply(&command).unwrap();
         }
-        let reason = catalog.reports[&1].attempts[0].ended_by.as_ref().unwrap();
+        let reason = catalog.runs.reports()[&1].attempts[0].ended_by.as_ref().unwrap();
         assert!(reason.starts_with("a node was slow") && reason.contains(words), "{reason}");
     }
 }
@@ -570,7 +639,7 @@ fn a_report_says_why_a_checkpoint_was_given_up_after_its_attempt_had_ended() {
 /// Saves the batch of `job` with something changed.
 fn save_with(job: u64, batch: &str, change: impl Fn(&mut Upload)) -> Command {
     let mut command = save(job, batch, &[0, 1, 2]);
-    let SaveBatch { upload, .. } = &mut command else { unreachable!() };
+    let Command::Inputs(InputCommand::SaveBatch { upload, .. }) = &mut command else { unreachable!() };
     change(upload);
     command
 }
@@ -585,7 +654,10 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
 
     let mut withdrawn = catalog.clone();
     withdrawn
-        .apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None })
+        .apply(
+            &InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }
+                .into(),
+        )
         .unwrap();
     assert_eq!(withdrawn.apply(&matching(1, "b", 1)), Err(Refusal::Changed(1)));
     assert!(matches!(catalog.apply(&matching(1, "b", 1)), Ok(Outcome::Saved { created: true, .. })));
@@ -596,8 +668,12 @@ fn if_match_fails_unless_the_version_has_every_batch_and_withdrawal() {
 #[test]
 fn a_batch_that_is_to_follow_a_sequence_is_refused_after_another_but_may_be_repeated() {
     let after = |job, batch, sequence| {
-        let SaveBatch { job, batch, upload } = save(job, batch, &[0, 1, 2]) else { unreachable!() };
-        SaveBatch { job, batch, upload: Upload { if_after: Some(sequence), ..*upload }.into() }
+        let Command::Inputs(InputCommand::SaveBatch { job, batch, upload }) = save(job, batch, &[0, 1, 2])
+        else {
+            unreachable!()
+        };
+        InputCommand::SaveBatch { job, batch, upload: Upload { if_after: Some(sequence), ..*upload }.into() }
+            .into()
     };
     let mut catalog = running();
     assert_eq!(catalog.apply(&after(1, "b", 0)), Err(Refusal::Changed(0)));
@@ -608,11 +684,14 @@ fn a_batch_that_is_to_follow_a_sequence_is_refused_after_another_but_may_be_repe
 
 #[test]
 fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_are_too_few() {
-    let set_rules = |name: &str| SetRules {
-        rules: Arc::new(vec![RuleFile { name: name.into(), text: String::new() }]),
-        at_ms: 0,
+    let set_rules = |name: &str| {
+        RunCommand::SetRules {
+            rules: Arc::new(vec![RuleFile { name: name.into(), text: String::new() }]),
+            at_ms: 0,
+        }
+        .into()
     };
-    let run = |rebuild| StartRun { rebuild, at_ms: 0 };
+    let run = |rebuild| RunCommand::StartRun { rebuild, at_ms: 0 }.into();
     // (partitions, how the run is started, whether the engine asks for a rebuild, whether that is from the batches)
     let cases = [
         (8, run(false), false, false),
@@ -623,16 +702,22 @@ fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_
     for (partitions, start, gives_way, from_batches) in cases {
         let mut catalog = running();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]; partitions] };
-        let attempt =
-            |run, afresh| StartAttempt { term: 0, run, placement: placement.clone(), afresh, at_ms: 0 };
-        let publish = Publish { term: 0, attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 };
+        let attempt = |run, afresh| {
+            RunCommand::StartAttempt { term: 0, run, placement: placement.clone(), afresh, at_ms: 0 }.into()
+        };
+        let publish =
+            RunCommand::Publish { term: 0, attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 }
+                .into();
         let version = [attempt(1, true), checkpoint_of(JobId(4), true, &[0, 1]), publish];
         for command in version.into_iter().chain([set_rules("a"), start, attempt(2, false)]) {
             catalog.apply(&command).unwrap();
         }
         if gives_way {
             catalog
-                .apply(&TurnToRebuild { term: 0, attempt: catalog.attempt(Slot::Live).unwrap().id })
+                .apply(
+                    &RunCommand::TurnToRebuild { term: 0, attempt: catalog.attempt(Slot::Live).unwrap().id }
+                        .into(),
+                )
                 .unwrap();
             catalog.apply(&attempt(2, false)).unwrap();
         }
@@ -645,7 +730,7 @@ fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_
             (!is_rebuild).then(|| catalog.rules_of(catalog.latest()).clone())
         );
         let (report, has_start) =
-            (&catalog.reports[&2], catalog.main.run.as_ref().unwrap().closure.is_some());
+            (&catalog.runs.reports()[&2], catalog.runs.main().run.as_ref().unwrap().closure.is_some());
         assert_eq!(
             (report.rebuild, report.from_batches, has_start),
             (is_rebuild, from_batches, !from_batches)
@@ -658,14 +743,20 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
     let patch = save_with(1, "b", |upload| upload.source.kind = tessera_api::BatchKind::Patch);
     for (rounds, is_guarded) in [(vec![], false), (vec![checkpoint(true, &[0, 1])], true)] {
         let mut catalog = running();
-        for command in rounds.iter().chain(&[TurnToRebuild { term: 0, attempt: ATTEMPT }, start_attempt(0)]) {
+        for command in rounds
+            .iter()
+            .chain(&[RunCommand::TurnToRebuild { term: 0, attempt: ATTEMPT }.into(), start_attempt(0)])
+        {
             catalog.apply(command).unwrap();
         }
         assert_eq!(
             catalog.attempt(Slot::Live).unwrap().changesets,
             [Changeset { batches: vec!["a".into()], ..Changeset::default() }]
         );
-        assert_eq!(catalog.apply(&TurnToRebuild { term: 0, attempt: ATTEMPT }), Err(Refusal::Superseded));
+        assert_eq!(
+            catalog.apply(&RunCommand::TurnToRebuild { term: 0, attempt: ATTEMPT }.into()),
+            Err(Refusal::Superseded)
+        );
         assert_eq!(catalog.apply(&patch) == Err(Refusal::Guarded), is_guarded);
         assert!(catalog.apply(&save(2, "c", &[0, 1, 2])).is_ok());
     }
@@ -674,92 +765,114 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
 #[test]
 fn versions_under_the_same_rules_share_one_copy_of_them() {
     let mut catalog = running();
-    catalog.apply(&CancelRun { run: 1, at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::CancelRun { run: 1, at_ms: 0 }.into()).unwrap();
     let sets = ["rdfs", "rdfs", "owl-rl", "rdfs"].map(|name| Arc::new(RuleFile::built_in_set(name).unwrap()));
     for (rules, run) in sets.iter().zip(2..) {
-        catalog.apply(&SetRules { rules: rules.clone(), at_ms: 0 }).unwrap();
-        catalog.apply(&StartRun { rebuild: true, at_ms: 0 }).unwrap();
+        catalog.apply(&RunCommand::SetRules { rules: rules.clone(), at_ms: 0 }.into()).unwrap();
+        catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-        catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
+        catalog
+            .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }.into())
+            .unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().id;
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
-        catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+        catalog
+            .apply(
+                &RunCommand::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }
+                    .into(),
+            )
+            .unwrap();
     }
-    assert!(catalog.main.versions.values().skip(1).map(|version| catalog.rules_of(version)).eq(&sets));
+    assert!(catalog.runs.main().versions.values().skip(1).map(|version| catalog.rules_of(version)).eq(&sets));
     // Version 0 has no rules.
-    assert_eq!(catalog.rule_sets.len(), 3);
+    assert_eq!(catalog.runs.rule_sets().len(), 3);
 }
 
 #[test]
 fn a_lost_version_takes_no_new_reader_and_is_recomputed_though_nothing_waits() {
     let mut catalog = running();
-    let (read, run) =
-        (Open { owner: holder(2), purpose: Purpose::Read(1) }, StartRun { rebuild: false, at_ms: 0 });
+    let (read, run): (Command, Command) = (
+        FileCommand::Open { owner: holder(2), purpose: Purpose::Read(1) }.into(),
+        RunCommand::StartRun { rebuild: false, at_ms: 0 }.into(),
+    );
     for command in [checkpoint(true, &[0, 1]), publish(), read.clone(), run.clone()] {
         catalog.apply(&command).unwrap();
     }
-    assert_eq!(catalog.main.run, None);
+    assert_eq!(catalog.runs.main().run, None);
     for node in [0, 1] {
-        catalog.apply(&Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] }).unwrap();
+        catalog
+            .apply(&FileCommand::Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] }.into())
+            .unwrap();
     }
     assert_eq!(catalog.apply(&read), Err(Refusal::VersionLost(1)));
     catalog.apply(&run).unwrap();
-    assert!(catalog.main.run.is_some());
+    assert!(catalog.runs.main().run.is_some());
 }
 
 #[test]
 fn an_earlier_version_is_kept_while_its_holders_may_return() {
     let mut catalog = running();
-    let gone = |node| Silent { holder: holder(node), health: Health::Gone };
-    let join = |node| Join { profile: Profile { machine: format!("new-{node}"), ..profile(node, 0) } };
-    let ready = Ready { holder: holder(4), missing: Vec::new() };
-    let run = StartRun { rebuild: false, at_ms: 0 };
+    let gone = |node| MemberCommand::Silent { holder: holder(node), health: Health::Gone }.into();
+    let join = |node| {
+        MemberCommand::Join { profile: Profile { machine: format!("new-{node}"), ..profile(node, 0) } }.into()
+    };
+    let ready = MemberCommand::Ready { holder: holder(4), missing: Vec::new() }.into();
+    let run = RunCommand::StartRun { rebuild: false, at_ms: 0 }.into();
     for command in [checkpoint(true, &[0, 1]), publish(), join(4), join(5), ready, gone(0), gone(1), run] {
         catalog.apply(&command).unwrap();
     }
     let placement = Placement { homes: vec![vec![NodeId(2), NodeId(4)]] };
-    catalog.apply(&StartAttempt { term: 0, run: 2, placement, afresh: true, at_ms: 0 }).unwrap();
+    catalog
+        .apply(&RunCommand::StartAttempt { term: 0, run: 2, placement, afresh: true, at_ms: 0 }.into())
+        .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
-    catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
-    assert!(catalog.main.closures.keys().eq(&[1, 2]));
+    catalog
+        .apply(&RunCommand::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }.into())
+        .unwrap();
+    assert!(catalog.runs.main().closures.keys().eq(&[1, 2]));
     assert_eq!(catalog.under_replicated(), 1, "the chunk counts, but not the segment of the earlier version");
 
-    let lost = |node| Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] };
+    let lost = |node| FileCommand::Lost { holder: holder(node), files: vec![file(ATTEMPT.0)] }.into();
     for command in [
-        SetTag { name: "cited".into(), version: Some(1), at_ms: 0 },
-        Drain { node: NodeId(0), draining: true },
+        SettingCommand::SetTag { name: "cited".into(), version: Some(1), at_ms: 0 }.into(),
+        MemberCommand::Drain { node: NodeId(0), draining: true }.into(),
     ] {
         catalog.apply(&command).unwrap();
     }
     assert_eq!((catalog.tagged("cited"), catalog.under_replicated()), (Ok(1), 2));
-    catalog.apply(&SetTag { name: "cited".into(), version: None, at_ms: 0 }).unwrap();
-    let place = Place {
-        layout: catalog.main.closures[&1].layout,
+    catalog.apply(&SettingCommand::SetTag { name: "cited".into(), version: None, at_ms: 0 }.into()).unwrap();
+    let place = RunCommand::Place {
+        layout: catalog.runs.main().closures[&1].layout,
         placement: Placement { homes: vec![vec![NodeId(2), NodeId(4)]] },
-    };
-    let removals = [0, 1]
-        .map(|node| [Lost { holder: holder(node), files: vec![file(0)] }, Remove { node: NodeId(node) }]);
+    }
+    .into();
+    let removals = [0, 1].map(|node| {
+        [
+            FileCommand::Lost { holder: holder(node), files: vec![file(0)] }.into(),
+            MemberCommand::Remove { node: NodeId(node) }.into(),
+        ]
+    });
     for commands in [[&[place], removals.as_flattened()].concat(), vec![lost(0), lost(1)]] {
         let mut catalog = catalog.clone();
         commands.iter().for_each(|command| _ = catalog.apply(command).unwrap());
-        assert!(catalog.main.closures.keys().eq(&[2]), "{commands:?}");
+        assert!(catalog.runs.main().closures.keys().eq(&[2]), "{commands:?}");
     }
 }
 
 #[test]
 fn a_node_waits_for_the_segments_that_it_came_back_without() {
     let mut catalog = running();
-    let ready = Ready { holder: holder(0), missing: vec![file(ATTEMPT.0)] };
+    let ready = MemberCommand::Ready { holder: holder(0), missing: vec![file(ATTEMPT.0)] }.into();
     [checkpoint(true, &[0, 1]), publish(), ready].iter().for_each(|it| _ = catalog.apply(it).unwrap());
     assert_eq!(catalog.copies_awaited(NodeId(0)), 1);
     let files = vec![file(ATTEMPT.0)];
     let Ok(Outcome::Job(job)) =
-        catalog.apply(&Open { owner: holder(2), purpose: Purpose::Fetch(files.clone()) })
+        catalog.apply(&FileCommand::Open { owner: holder(2), purpose: Purpose::Fetch(files.clone()) }.into())
     else {
         panic!()
     };
-    catalog.apply(&Fetched { job, files }).unwrap();
+    catalog.apply(&FileCommand::Fetched { job, files }.into()).unwrap();
     assert_eq!(catalog.copies_awaited(NodeId(0)), 0);
 }
 
@@ -768,8 +881,10 @@ fn a_segment_in_one_zone_is_short_of_copies_and_another_zone_is_first_in_line() 
     let mut catalog = running();
     [checkpoint(true, &[0, 1]), publish()].iter().for_each(|it| _ = catalog.apply(it).unwrap());
     for (node, zone) in (0..).zip(["a", "a", "b", "b"]) {
-        catalog.apply(&Join { profile: Profile { zone: zone.into(), ..profile(node, 0) } }).unwrap();
-        catalog.apply(&Ready { holder: holder(node), missing: Vec::new() }).unwrap();
+        catalog
+            .apply(&MemberCommand::Join { profile: Profile { zone: zone.into(), ..profile(node, 0) } }.into())
+            .unwrap();
+        catalog.apply(&MemberCommand::Ready { holder: holder(node), missing: Vec::new() }.into()).unwrap();
     }
     assert_eq!(catalog.under_replicated(), 1);
     let lines = [2, 3].map(|node| tessera_catalog::policy::Watch::new(NodeId(node)).look(&catalog).stand_in);
@@ -778,36 +893,44 @@ fn a_segment_in_one_zone_is_short_of_copies_and_another_zone_is_first_in_line() 
 
 /// Publishes one more version, by a rebuild.
 fn publish_another(catalog: &mut Catalog) {
-    let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
+    let Ok(Outcome::Run(run)) = catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into())
+    else {
+        panic!()
+    };
     let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-    catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
+    catalog
+        .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }.into())
+        .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
-    catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+    catalog
+        .apply(&RunCommand::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }.into())
+        .unwrap();
 }
 
 /// Publishes the run in progress.
 fn finish_run(catalog: &mut Catalog) {
-    assert!(catalog.main.run.is_some());
+    assert!(catalog.runs.main().run.is_some());
     publish_another(catalog);
 }
 
-const PURGE: Command = Purge { at_ms: 0, drop_tags: false };
+const PURGE: Command = Command::Inputs(InputCommand::Purge { at_ms: 0, drop_tags: false });
 
-const FOLLOW: Command = NoteFollowers { until_ms: 1 };
+const FOLLOW: Command = Command::Inputs(InputCommand::NoteFollowers { until_ms: 1 });
 
 #[test]
 fn each_version_has_its_own_grace_once_there_are_followers() {
     let mut catalog = running();
     finish_run(&mut catalog);
-    let grace = |catalog: &Catalog| (catalog.followers.await_latest, catalog.followers.waited_ms);
+    let grace =
+        |catalog: &Catalog| (catalog.inputs.followers().await_latest, catalog.inputs.followers().waited_ms);
     assert_eq!(grace(&catalog), (false, 0));
-    for command in [FOLLOW, NoteGrace { version: 1, waited_ms: 9 }, FOLLOW] {
+    for command in [FOLLOW, InputCommand::NoteGrace { version: 1, waited_ms: 9 }.into(), FOLLOW] {
         catalog.apply(&command).unwrap();
     }
     assert_eq!(grace(&catalog), (true, 9), "no request lengthens it");
     publish_another(&mut catalog);
-    catalog.apply(&NoteGrace { version: 1, waited_ms: 10 }).unwrap();
+    catalog.apply(&InputCommand::NoteGrace { version: 1, waited_ms: 10 }.into()).unwrap();
     assert_eq!(grace(&catalog), (true, 0));
 }
 
@@ -819,28 +942,37 @@ fn nothing_is_taken_from_the_version_before_a_purge() {
     catalog.apply(&save(1, "published", &[0, 1, 2])).unwrap();
     finish_run(&mut catalog);
     catalog.apply(&save(2, "waiting", &[0, 1, 2])).unwrap();
-    let withdraw =
-        |batch: &str| Withdraw { batch: batch.into(), along: Vec::new(), if_match: None, if_after: None };
+    let withdraw = |batch: &str| {
+        InputCommand::Withdraw { batch: batch.into(), along: Vec::new(), if_match: None, if_after: None }
+            .into()
+    };
     let rules = Arc::new(vec![RuleFile { name: "new".into(), text: String::new() }]);
     assert_eq!(catalog.apply(&withdraw("published")), Err(Refusal::Purging));
-    assert_eq!(catalog.apply(&SetRules { rules, at_ms: 0 }), Err(Refusal::Purging));
+    assert_eq!(catalog.apply(&RunCommand::SetRules { rules, at_ms: 0 }.into()), Err(Refusal::Purging));
     catalog.apply(&withdraw("waiting")).unwrap();
-    catalog.apply(&SetRules { rules: Rules::default(), at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::SetRules { rules: Rules::default(), at_ms: 0 }.into()).unwrap();
 }
 
 #[test]
 fn a_purge_ends_with_a_run_that_was_to_publish_a_deletion_for_followers() {
     // (whether anybody follows, whether a withdrawal waits, whether the purge goes on)
     for (is_followed, withdraws, goes_on) in [(true, true, false), (true, false, true), (false, true, true)] {
-        for end in
-            [CancelRun { run: 2, at_ms: 0 }, FailRun { term: 0, run: 2, reason: String::new(), at_ms: 0 }]
-        {
+        for end in [
+            RunCommand::CancelRun { run: 2, at_ms: 0 }.into(),
+            RunCommand::FailRun { term: 0, run: 2, reason: String::new(), at_ms: 0 }.into(),
+        ] {
             let mut catalog = running();
             finish_run(&mut catalog);
-            let withdraw = Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None };
+            let withdraw = InputCommand::Withdraw {
+                batch: "a".into(),
+                along: Vec::new(),
+                if_match: None,
+                if_after: None,
+            }
+            .into();
             let change = if withdraws { withdraw } else { save(1, "b", &[0, 1, 2]) };
             is_followed.then(|| catalog.apply(&FOLLOW).unwrap());
-            for command in [change, StartRun { rebuild: false, at_ms: 0 }, PURGE, end] {
+            for command in [change, RunCommand::StartRun { rebuild: false, at_ms: 0 }.into(), PURGE, end] {
                 catalog.apply(&command).unwrap();
             }
             assert_eq!(
@@ -857,18 +989,18 @@ fn a_purge_that_an_upgrade_interrupts_publishes_the_rebuild_first() {
         let mut catalog = running();
         finish_run(&mut catalog);
         assert_eq!(catalog.apply(&PURGE), Ok(Outcome::Run(2)));
-        catalog.edition = 0;
+        *catalog.runs.stage_edition() = 0;
         catalog.apply(&Recovered { jobs_skipped: 1 }).unwrap();
         assert!(catalog.running_purge().is_none());
         assert_eq!(catalog.apply(&PURGE), Ok(Outcome::Run(2)));
         if is_cancelled {
-            catalog.apply(&CancelRun { run: 2, at_ms: 0 }).unwrap();
-            assert!(catalog.main.run.is_none() && catalog.is_purge_unfinished());
+            catalog.apply(&RunCommand::CancelRun { run: 2, at_ms: 0 }.into()).unwrap();
+            assert!(catalog.runs.main().run.is_none() && catalog.is_purge_unfinished());
         } else {
             finish_run(&mut catalog);
             assert!(catalog.purge_to_rewrite().is_some() && !catalog.has_news() && catalog.is_readable(1));
-            assert_eq!((catalog.reports[&2].version, catalog.reports[&2].ended_ms), (3, None));
-            assert!(catalog.followers.await_latest);
+            assert_eq!((catalog.runs.reports()[&2].version, catalog.runs.reports()[&2].ended_ms), (3, None));
+            assert!(catalog.inputs.followers().await_latest);
         }
     }
 }
@@ -877,7 +1009,7 @@ fn a_purge_that_an_upgrade_interrupts_publishes_the_rebuild_first() {
 fn purging() -> Catalog {
     let mut catalog = running();
     let rules = Arc::new(vec![RuleFile { name: "own.srl".into(), text: String::new() }]);
-    catalog.apply(&SetRules { rules, at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::SetRules { rules, at_ms: 0 }.into()).unwrap();
     finish_run(&mut catalog);
     [FOLLOW, PURGE, save(1, "b", &[0, 1, 2])].iter().for_each(|it| _ = catalog.apply(it).unwrap());
     catalog
@@ -885,11 +1017,13 @@ fn purging() -> Catalog {
 
 /// Takes that purge to its next fixpoint.
 fn rewrite_and_rebuild(catalog: &mut Catalog) {
-    let Ok(Outcome::Job(job)) = catalog.apply(&Open { owner: holder(2), purpose: Purpose::Write }) else {
+    let Ok(Outcome::Job(job)) =
+        catalog.apply(&FileCommand::Open { owner: holder(2), purpose: Purpose::Write }.into())
+    else {
         panic!()
     };
     let (through, (batches, volumes)) = (catalog.purge_to_rewrite().unwrap().through, Default::default());
-    catalog.apply(&RewriteBatches { job, run: 2, through, batches, volumes }).unwrap();
+    catalog.apply(&InputCommand::RewriteBatches { job, run: 2, through, batches, volumes }.into()).unwrap();
     finish_run(catalog);
 }
 
@@ -898,15 +1032,17 @@ fn purges_that_are_repeated_beside_additions_do_not_start_over_for_ever() {
     let mut catalog = purging();
     let is_refused = (0..9).any(|number| {
         catalog.apply(&PURGE).unwrap();
-        let Ok(Outcome::Job(job)) = catalog.apply(&Open { owner: holder(0), purpose: Purpose::Write }) else {
+        let Ok(Outcome::Job(job)) =
+            catalog.apply(&FileCommand::Open { owner: holder(0), purpose: Purpose::Write }.into())
+        else {
             panic!()
         };
         let saved = catalog.apply(&save(job.0, &format!("b{number}"), &[0, 1, 2]));
         saved.inspect_err(|refusal| assert_eq!(*refusal, Refusal::Purging)).is_err()
     });
-    let before = catalog.purge.clone();
+    let before = catalog.inputs.purge().clone();
     catalog.apply(&PURGE).unwrap();
-    assert!(is_refused && catalog.purge == before);
+    assert!(is_refused && *catalog.inputs.purge() == before);
 }
 
 #[test]
@@ -915,10 +1051,12 @@ fn a_purge_hides_no_lost_conclusion_behind_its_stand_in() {
         let mut catalog = purging();
         rewrite_and_rebuild(&mut catalog);
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-        catalog.apply(&StartAttempt { term: 0, run: 2, placement, afresh, at_ms: 0 }).unwrap();
+        catalog
+            .apply(&RunCommand::StartAttempt { term: 0, run: 2, placement, afresh, at_ms: 0 }.into())
+            .unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().clone();
         assert_eq!(attempt.changesets[0].batches, [if afresh { "a" } else { "b" }]);
-        catalog.apply(&TurnToRebuild { term: 0, attempt: attempt.id }).unwrap();
+        catalog.apply(&RunCommand::TurnToRebuild { term: 0, attempt: attempt.id }.into()).unwrap();
         assert_eq!(catalog.apply(&save(2, "c", &[0, 1, 2])), Err(Refusal::Purging));
     }
 }
@@ -934,11 +1072,11 @@ fn a_purge_that_gives_way_twice_keeps_both_steps_unless_the_later_deletes() {
             while let Some((since, version)) = catalog.next_step() {
                 let rows = StepRows::Small(PackedRows { kind, ..PackedRows::default() });
                 let step = ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() };
-                catalog.apply(&RecordStep { step: step.into() }).unwrap();
+                catalog.apply(&RunCommand::RecordStep { step: step.into() }.into()).unwrap();
             }
         }
         rewrite_and_rebuild(&mut catalog);
-        assert_eq!(catalog.last_purge.version, 4);
+        assert_eq!(catalog.inputs.last_purge().version, 4);
         let are_kept = [2, 4].map(|version| catalog.change_route(1, version, 0).is_some());
         assert_eq!(are_kept, [later == RowsKind::Additions; 2]);
     }
@@ -953,20 +1091,20 @@ fn large_steps_are_kept_by_their_age() {
         publish_another(catalog);
         let (since, version) = catalog.next_step().unwrap();
         let step = ChangeStep { since, version, at_ms, rows: StepRows::Large, datasets: Vec::new() };
-        catalog.apply(&RecordStep { step: step.into() }).unwrap();
+        catalog.apply(&RunCommand::RecordStep { step: step.into() }.into()).unwrap();
     };
     (1..=10).for_each(|day| publish(&mut catalog, day * DAY_MS));
     let reach = |since| catalog.change_route(since, 10, 10 * DAY_MS).and_then(|route| route.compared);
     assert_eq!([reach(2), reach(3)], [None, Some((3, 10))]);
-    assert!(catalog.main.closures.keys().copied().eq(3..=10) && !catalog.is_readable(7));
+    assert!(catalog.runs.main().closures.keys().copied().eq(3..=10) && !catalog.is_readable(7));
     (0..100).for_each(|_| publish(&mut catalog, 10 * DAY_MS));
-    assert_eq!(catalog.main.closures.len(), 108);
+    assert_eq!(catalog.runs.main().closures.len(), 108);
     let rules = Arc::new(vec![RuleFile { name: "long".into(), text: " ".repeat(200_000) }]);
-    catalog.apply(&SetRules { rules, at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::SetRules { rules, at_ms: 0 }.into()).unwrap();
     (0..100).for_each(|_| publish(&mut catalog, 10 * DAY_MS));
-    assert_eq!(catalog.main.closures.len(), 65, "the catalog has no room for more of these");
-    catalog.apply(&FreeOldVersions).unwrap();
-    assert_eq!(catalog.main.closures.len(), 3);
+    assert_eq!(catalog.runs.main().closures.len(), 65, "the catalog has no room for more of these");
+    catalog.apply(&RunCommand::FreeOldVersions.into()).unwrap();
+    assert_eq!(catalog.runs.main().closures.len(), 3);
 }
 
 #[test]
@@ -981,7 +1119,7 @@ fn a_week_of_hourly_loads_displaces_no_small_step() {
             assert!(count > 10, "an edit keeps no closure");
             step.rows = StepRows::Large;
         }
-        catalog.apply(&RecordStep { step: step.into() }).unwrap();
+        catalog.apply(&RunCommand::RecordStep { step: step.into() }.into()).unwrap();
     }
     assert!((1..2 * 168).all(|since| catalog.change_route(since, 2 * 168, 0).is_some()));
 }
@@ -994,9 +1132,9 @@ fn with_large_steps() -> Catalog {
         publish_another(&mut catalog);
         let step =
             ChangeStep { since: version - 1, version, at_ms: 0, rows: StepRows::Large, datasets: Vec::new() };
-        catalog.apply(&RecordStep { step: step.into() }).unwrap();
+        catalog.apply(&RunCommand::RecordStep { step: step.into() }.into()).unwrap();
         if version == 2 {
-            catalog.apply(&Open { owner: holder(0), purpose: Purpose::Read(2) }).unwrap();
+            catalog.apply(&FileCommand::Open { owner: holder(0), purpose: Purpose::Read(2) }.into()).unwrap();
         }
     }
     catalog
@@ -1005,13 +1143,18 @@ fn with_large_steps() -> Catalog {
 #[test]
 fn a_run_is_no_runaway_while_large_steps_take_its_room() {
     let (mut catalog, start) = (with_large_steps(), Instant::now());
-    let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: true, at_ms: 0 }) else { panic!() };
+    let Ok(Outcome::Run(run)) = catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into())
+    else {
+        panic!()
+    };
     let mut coordinator = Coordinator::new(Slot::Live, 0, None, start);
     let (mut proposed, at) = (Vec::new(), |seconds| start + Duration::from_secs(seconds));
     for now in (0..60).map(at) {
-        if catalog.main.run.is_some() && catalog.attempt(Slot::Live).is_none() {
+        if catalog.runs.main().run.is_some() && catalog.attempt(Slot::Live).is_none() {
             let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-            catalog.apply(&StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }).unwrap();
+            catalog
+                .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }.into())
+                .unwrap();
         }
         if let Some(tracker) = coordinator.tracker() {
             let full = DiskUse { run_bytes: 1 << 30, room_bytes: 0 };
@@ -1024,10 +1167,17 @@ fn a_run_is_no_runaway_while_large_steps_take_its_room() {
         }
     }
     assert!(
-        matches!(proposed[..], [FreeLargeSteps { .. }, EndAttempt { .. }, StopRunaway { .. }]),
+        matches!(
+            proposed[..],
+            [
+                Command::Runs(RunCommand::FreeLargeSteps { .. }),
+                Command::Runs(RunCommand::EndAttempt { .. }),
+                Command::Runs(RunCommand::StopRunaway { .. })
+            ]
+        ),
         "{proposed:?}"
     );
-    assert!(catalog.main.closures.keys().eq(&[2, 8, 9, 10]));
+    assert!(catalog.runs.main().closures.keys().eq(&[2, 8, 9, 10]));
 }
 
 #[test]
@@ -1044,7 +1194,7 @@ fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
         if let Some(command) = catalog.way_to_keep_room(NodeId(0), room_bytes) {
             catalog.apply(&command).unwrap();
         }
-        assert_eq!(Vec::from_iter(catalog.main.closures.keys().copied()), kept, "{room_bytes}");
+        assert_eq!(Vec::from_iter(catalog.runs.main().closures.keys().copied()), kept, "{room_bytes}");
         assert_eq!(catalog.is_readable(2), room_bytes > 0);
     }
 }
@@ -1053,10 +1203,10 @@ fn a_short_disk_gives_up_the_oldest_large_steps_before_any_reader() {
 fn readers_give_way_to_a_short_disk_without_any_large_step() {
     let mut catalog = with_large_steps();
     assert!(!catalog.are_readers_in_the_way(NodeId(0), 0));
-    catalog.apply(&FreeLargeSteps { before: 5 }).unwrap();
+    catalog.apply(&RunCommand::FreeLargeSteps { before: 5 }.into()).unwrap();
     assert_eq!([0, 1].map(|room_bytes| catalog.are_readers_in_the_way(NodeId(0), room_bytes)), [true, false]);
-    catalog.apply(&FreeReadVersions).unwrap();
-    assert!(catalog.main.closures.keys().copied().eq(5..=10));
+    catalog.apply(&RunCommand::FreeReadVersions.into()).unwrap();
+    assert!(catalog.runs.main().closures.keys().copied().eq(5..=10));
 }
 
 #[test]
@@ -1066,14 +1216,17 @@ fn only_large_steps_and_those_not_yet_recorded_keep_closures() {
     let record = |(since, version), is_small: bool| {
         let rows = is_small.then(|| PackedRows { count: 1, ..PackedRows::default() });
         let rows = rows.map_or(StepRows::Large, StepRows::Small);
-        RecordStep { step: Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() }) }
+        RunCommand::RecordStep {
+            step: Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() }),
+        }
+        .into()
     };
     for version in 1..=12 {
         publish_another(&mut catalog);
         catalog.apply(&record((version - 1, version), ![1, 4, 7].contains(&version))).unwrap();
     }
-    catalog.apply(&FreeLargeSteps { before: 1 }).unwrap();
-    assert!(catalog.main.closures.keys().eq(&[3, 4, 6, 7, 10, 11, 12]) && !catalog.is_readable(7));
+    catalog.apply(&RunCommand::FreeLargeSteps { before: 1 }.into()).unwrap();
+    assert!(catalog.runs.main().closures.keys().eq(&[3, 4, 6, 7, 10, 11, 12]) && !catalog.is_readable(7));
     assert_eq!(catalog.apply(&record((11, 12), true)), Err(Refusal::Superseded));
     let route = |catalog: &Catalog, since, version, days: u64| {
         catalog.change_route(since, version, days * 86_400_000).map(|it| (it.steps.len(), it.compared))
@@ -1084,10 +1237,10 @@ fn only_large_steps_and_those_not_yet_recorded_keep_closures() {
 
     // A leader that is far behind skips versions, and leaves no gap.
     (0..70).for_each(|_| publish_another(&mut catalog));
-    assert_eq!((catalog.next_step(), catalog.main.closures.len()), (Some((12, 19)), 69));
+    assert_eq!((catalog.next_step(), catalog.runs.main().closures.len()), (Some((12, 19)), 69));
     assert_eq!((route(&catalog, 8, 82, 0), route(&catalog, 13, 82, 0)), (Some((4, Some((12, 82)))), None));
-    catalog.apply(&FreeOldVersions).unwrap();
-    assert!(catalog.main.closures.keys().eq(&[80, 81, 82]));
+    catalog.apply(&RunCommand::FreeOldVersions.into()).unwrap();
+    assert!(catalog.runs.main().closures.keys().eq(&[80, 81, 82]));
     assert_eq!((route(&catalog, 7, 9, 0), route(&catalog, 8, 82, 0)), (Some((2, None)), None));
 }
 
@@ -1098,25 +1251,30 @@ fn an_update_that_was_tested_before_a_refill_is_refused_if_that_has_changed_labe
         for command in [checkpoint(true, &[0, 1]), publish()] {
             catalog.apply(&command).unwrap();
         }
-        let (SaveBatch { upload: again, .. }, SaveBatch { job, batch, mut upload }) =
-            (save(1, "a", &[0, 1, 2]), save(2, "b", &[0, 1, 2]))
+        let (
+            Command::Inputs(InputCommand::SaveBatch { upload: again, .. }),
+            Command::Inputs(InputCommand::SaveBatch { job, batch, mut upload }),
+        ) = (save(1, "a", &[0, 1, 2]), save(2, "b", &[0, 1, 2]))
         else {
             unreachable!()
         };
         upload.if_at = Some(catalog.position());
-        let (old, new) = (catalog.batches["a"].chunks.clone(), again.chunks);
+        let (old, new) = (catalog.inputs.batches()["a"].chunks.clone(), again.chunks);
         catalog
-            .apply(&RefillBatch {
-                job: JobId(1),
-                batch: "a".into(),
-                old,
-                new,
-                rows_hash: [0; 32],
-                is_relabelled,
-            })
+            .apply(
+                &InputCommand::RefillBatch {
+                    job: JobId(1),
+                    batch: "a".into(),
+                    old,
+                    new,
+                    rows_hash: [0; 32],
+                    is_relabelled,
+                }
+                .into(),
+            )
             .unwrap();
-        assert_eq!(catalog.latest().version < catalog.main.labels_from, is_relabelled);
-        let refusal = catalog.apply(&SaveBatch { job, batch, upload }).err();
+        assert_eq!(catalog.latest().version < catalog.runs.main().labels_from, is_relabelled);
+        let refusal = catalog.apply(&InputCommand::SaveBatch { job, batch, upload }.into()).err();
         assert_eq!(refusal, is_relabelled.then_some(Refusal::Changed(1)));
     }
 }
@@ -1126,10 +1284,13 @@ fn a_withdrawal_takes_a_twin_that_its_node_did_not_know_of() {
     let mut catalog = running();
     for (job, id, content) in [(1, "a-again-1-1", 0), (2, "a-again-2-1", 2)] {
         let upload = Upload { content_hash: [content; 32], ..Upload::default() }.into();
-        catalog.apply(&SaveBatch { job: JobId(job), batch: id.into(), upload }).unwrap();
+        catalog.apply(&InputCommand::SaveBatch { job: JobId(job), batch: id.into(), upload }.into()).unwrap();
     }
     catalog
-        .apply(&Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None })
+        .apply(
+            &InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }
+                .into(),
+        )
         .unwrap();
     assert!(catalog.live_batches().eq(["a-again-2-1"]));
 }
@@ -1139,40 +1300,48 @@ fn a_dataset_whose_failure_may_pass_is_tried_again_unasked_and_ever_more_rarely(
     fn begin_attempt(catalog: &mut Catalog) -> (u64, JobId) {
         let run = catalog.run(Slot::Live).unwrap().id;
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-        catalog.apply(&StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }).unwrap();
+        catalog
+            .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }.into())
+            .unwrap();
         (run, catalog.attempt(Slot::Live).unwrap().id)
     }
     let (mut catalog, now, mut at_ms) = (running(), Instant::now(), 0);
     let graphs = tessera_api::GraphPatterns(vec!["x:g".into()]);
     let definition = tessera_catalog::DatasetDefinition { name: "study".into(), graphs, rules: None }.into();
-    for command in [CreateDataset { definition, at_ms }, end_attempt()] {
+    for command in [RunCommand::CreateDataset { definition, at_ms }.into(), end_attempt()] {
         catalog.apply(&command).unwrap();
     }
     for (cause, pause) in [("disks", Some(15)), ("crashes", Some(30)), ("disks", Some(60)), ("data", None)] {
         assert!(catalog.dataset_in(Slot::Live).is_some());
         let ((run, attempt), reason) = (begin_attempt(&mut catalog), cause.to_owned());
         if cause == "crashes" {
-            catalog.apply(&EndAttempt { term: 0, attempt, reason: reason.clone() }).unwrap();
+            catalog
+                .apply(&RunCommand::EndAttempt { term: 0, attempt, reason: reason.clone() }.into())
+                .unwrap();
         }
         let failure = match cause {
-            "disks" => StopRunaway { term: 0, attempt, reason, at_ms },
-            _ => FailRun { term: 0, run, reason, at_ms },
+            "disks" => RunCommand::StopRunaway { term: 0, attempt, reason, at_ms }.into(),
+            _ => RunCommand::FailRun { term: 0, run, reason, at_ms }.into(),
         };
         catalog.apply(&failure).unwrap();
         let (_, attempt) = begin_attempt(&mut catalog);
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
-        catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms }).unwrap();
-        assert!(catalog.datasets["study"].failure().is_some());
+        catalog
+            .apply(
+                &RunCommand::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms }.into(),
+            )
+            .unwrap();
+        assert!(catalog.runs.datasets()["study"].failure().is_some());
 
         let asks_for_run = |seconds: &u64| {
             let observed =
                 Observation { now, at_ms: at_ms + seconds * 1000, slow: [].into(), straggler: None };
             let step = Coordinator::new(Slot::Live, 0, None, now).next(&catalog, &observed);
-            matches!(step, Step::Propose(StartRun { .. }))
+            matches!(step, Step::Propose(Command::Runs(RunCommand::StartRun { .. })))
         };
         assert_eq!((0..1000).find(asks_for_run), pause, "{cause}");
         at_ms += pause.unwrap_or(0) * 1000;
-        catalog.apply(&StartRun { rebuild: false, at_ms }).unwrap();
+        catalog.apply(&RunCommand::StartRun { rebuild: false, at_ms }.into()).unwrap();
     }
 }
 
@@ -1181,7 +1350,7 @@ fn with_dataset() -> Catalog {
     let mut catalog = running();
     let graphs = tessera_api::GraphPatterns(vec!["x:g".into()]);
     let definition = tessera_catalog::DatasetDefinition { name: "study".into(), graphs, rules: None }.into();
-    [CreateDataset { definition, at_ms: 0 }, end_attempt()]
+    [RunCommand::CreateDataset { definition, at_ms: 0 }.into(), end_attempt()]
         .iter()
         .for_each(|it| _ = catalog.apply(it).unwrap());
     catalog
@@ -1191,14 +1360,24 @@ fn with_dataset() -> Catalog {
 fn end_next_run(catalog: &mut Catalog, succeeds: bool) {
     let (run, placement) =
         (catalog.run(Slot::Live).unwrap().id, Placement { homes: vec![vec![NodeId(0), NodeId(1)]] });
-    catalog.apply(&StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }).unwrap();
+    catalog
+        .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }.into())
+        .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     if succeeds {
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
-        catalog.apply(&Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }).unwrap();
+        catalog
+            .apply(
+                &RunCommand::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }
+                    .into(),
+            )
+            .unwrap();
     } else {
         catalog
-            .apply(&StopRunaway { term: 0, attempt, reason: "the disks are full".into(), at_ms: 0 })
+            .apply(
+                &RunCommand::StopRunaway { term: 0, attempt, reason: "the disks are full".into(), at_ms: 0 }
+                    .into(),
+            )
             .unwrap();
     }
 }
@@ -1208,7 +1387,7 @@ fn starts_run_unasked(catalog: &Catalog) -> bool {
     let observed = Observation { now: now + later, at_ms: 1_000_000, slow: [].into(), straggler: None };
     matches!(
         Coordinator::new(Slot::Live, 0, None, now).next(catalog, &observed),
-        Step::Propose(StartRun { .. })
+        Step::Propose(Command::Runs(RunCommand::StartRun { .. }))
     )
 }
 
@@ -1227,9 +1406,11 @@ fn a_dataset_is_still_tried_again_after_a_purge() {
     [true, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
     let Ok(Outcome::Run(run)) = catalog.apply(&PURGE) else { panic!() };
     let (through, (batches, volumes)) = (catalog.purge_to_rewrite().unwrap().through, Default::default());
-    catalog.apply(&RewriteBatches { job: JobId(1), run, through, batches, volumes }).unwrap();
+    catalog
+        .apply(&InputCommand::RewriteBatches { job: JobId(1), run, through, batches, volumes }.into())
+        .unwrap();
     [false, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
-    assert!(catalog.purge.is_none() && catalog.datasets["study"].failure().is_some());
+    assert!(catalog.inputs.purge().is_none() && catalog.runs.datasets()["study"].failure().is_some());
     assert!(starts_run_unasked(&catalog));
 }
 
@@ -1238,18 +1419,24 @@ fn a_try_of_a_dataset_that_is_cancelled_does_not_count() {
     for was_rebuilt in [false, true] {
         let mut catalog = with_dataset();
         [false, true].into_iter().for_each(|succeeds| end_next_run(&mut catalog, succeeds));
-        let Ok(Outcome::Run(run)) = catalog.apply(&StartRun { rebuild: false, at_ms: 0 }) else { panic!() };
+        let Ok(Outcome::Run(run)) = catalog.apply(&RunCommand::StartRun { rebuild: false, at_ms: 0 }.into())
+        else {
+            panic!()
+        };
         if was_rebuilt {
             end_next_run(&mut catalog, true);
         }
-        catalog.apply(&CancelRun { run, at_ms: 0 }).unwrap();
+        catalog.apply(&RunCommand::CancelRun { run, at_ms: 0 }.into()).unwrap();
         assert!(starts_run_unasked(&catalog), "{was_rebuilt}");
         // The next run takes it along, although no pause has passed.
 
-        let Command::SaveBatch { job, batch, mut upload } = save(1, "b", &[0, 1, 2]) else { panic!() };
+        let Command::Inputs(InputCommand::SaveBatch { job, batch, mut upload }) = save(1, "b", &[0, 1, 2])
+        else {
+            panic!()
+        };
         upload.source.traces.reach = Some(Box::default());
-        catalog.apply(&SaveBatch { job, batch, upload }).unwrap();
-        catalog.apply(&StartRun { rebuild: false, at_ms: 0 }).unwrap();
+        catalog.apply(&InputCommand::SaveBatch { job, batch, upload }.into()).unwrap();
+        catalog.apply(&RunCommand::StartRun { rebuild: false, at_ms: 0 }.into()).unwrap();
         assert!(catalog.dataset_in(Slot::Live).is_some(), "{was_rebuilt}");
     }
 }

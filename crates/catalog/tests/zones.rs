@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use tessera_catalog::coordinator::{Coordinator, Observation, Step};
 use tessera_catalog::{
-    Catalog, Change, Checkpoint, Command, FileId, Health, JobId, Label, NewFile, NodeId, Outcome, Placement,
-    Profile, Purpose, Refusal, Rules, Slot, policy,
+    Catalog, Change, Checkpoint, Command, FileCommand, FileId, Health, JobId, Label, MemberCommand, NewFile,
+    NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RunCommand, Slot, policy,
 };
 
 /// A machine for each letter, which is its zone. A dot has none.
@@ -27,8 +27,10 @@ fn cluster(zones: &str) -> Catalog {
 
 fn with_zone(catalog: &Catalog, zone: &str, health: Health) -> Catalog {
     let mut after = catalog.clone();
-    for node in catalog.nodes.keys().filter(|node| catalog.zone(**node) == zone) {
-        after.apply(&Command::Silent { holder: catalog.holder(*node).unwrap(), health }).unwrap();
+    for node in catalog.members.nodes().keys().filter(|node| catalog.zone(**node) == zone) {
+        after
+            .apply(&MemberCommand::Silent { holder: catalog.holder(*node).unwrap(), health }.into())
+            .unwrap();
     }
     after
 }
@@ -56,7 +58,8 @@ fn few_sets_of_machines_hold_chunks_and_a_new_machine_moves_little() {
         let (catalog, machines) = (cluster(&zones), zones.len());
         let (before, after) = (chunks(&catalog), chunks(&cluster(&(zones.clone() + &zones[..1]))));
         let sets = BTreeSet::from_iter(&before);
-        let fullest = catalog.nodes.keys().map(|node| sets.iter().filter(|set| set.contains(node)).count());
+        let fullest =
+            catalog.members.nodes().keys().map(|node| sets.iter().filter(|set| set.contains(node)).count());
         let fullest = (fullest.max().unwrap() * machines) as f64 / (3 * sets.len()) as f64;
         let moved: usize = before.iter().zip(&after).map(|(old, new)| (new - old).len()).sum();
         let moved = (moved * (machines + 1)) as f64 / (3 * before.len()) as f64;
@@ -85,8 +88,9 @@ fn equal_zones_share_the_partitions_evenly() {
     for machines in [2, 4, 16, 66] {
         let catalog = cluster(&"abc".repeat(machines));
         let homes = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap().homes;
-        let held = catalog.nodes.keys().map(|node| homes.iter().filter(|it| it.contains(node)).count());
-        let (most, due) = (held.max().unwrap(), 2 * homes.len() / catalog.nodes.len());
+        let held =
+            catalog.members.nodes().keys().map(|node| homes.iter().filter(|it| it.contains(node)).count());
+        let (most, due) = (held.max().unwrap(), 2 * homes.len() / catalog.members.nodes().len());
         assert!(most <= due + due / 4, "{machines}: {most} copies, not {due}");
     }
 }
@@ -142,7 +146,7 @@ fn a_node_that_returns_to_its_zone_never_ends_the_quorum() {
         let mut catalog = whole.clone();
         for node in (0..3).filter(|it| *it != back).chain([one, other]) {
             let holder = whole.holder(NodeId(node)).unwrap();
-            catalog.apply(&Command::Silent { holder, health: Health::Down }).unwrap();
+            catalog.apply(&MemberCommand::Silent { holder, health: Health::Down }.into()).unwrap();
         }
         let voters = policy::voters(&catalog, &seven, &none);
         let up = voters.iter().filter(|node| catalog.is_up(**node)).count();
@@ -158,9 +162,11 @@ fn none_of_three_zones_gets_a_quorum_while_another_can_vote() {
         let (whole, mut voters) = (cluster(zones), none.clone());
         for step in 0..2_000_u64 {
             let (mut catalog, bits) = (whole.clone(), xxhash_rust::xxh3::xxh3_64(&step.to_le_bytes()));
-            for node in whole.nodes.keys().filter(|node| (bits >> (2 * node.0)) & 3 == 0) {
+            for node in whole.members.nodes().keys().filter(|node| (bits >> (2 * node.0)) & 3 == 0) {
                 let health = if (bits >> (32 + node.0)) & 1 == 0 { Health::Down } else { Health::Gone };
-                catalog.apply(&Command::Silent { holder: whole.holder(*node).unwrap(), health }).unwrap();
+                catalog
+                    .apply(&MemberCommand::Silent { holder: whole.holder(*node).unwrap(), health }.into())
+                    .unwrap();
             }
             voters.retain(|node| bits >> 61 > 0 || catalog.is_up(*node));
             let can_vote = by_zone(&catalog, &(&voters | &catalog.usable_nodes())).len();
@@ -185,14 +191,16 @@ fn label(job: JobId, number: u64) -> Label {
 fn finish_on(catalog: &mut Catalog, homes: [u32; 2]) -> (JobId, Command) {
     let holders = Vec::from(homes.map(NodeId));
     let placement = Placement { homes: vec![holders.clone()] };
-    catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
-    catalog.apply(&Command::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
+    catalog
+        .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }.into())
+        .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     let segments = vec![label(attempt, 0), label(attempt, 1)];
     let changes = vec![Change { partition: 0, keep: 0, segments, holders }];
     let checkpoint = Checkpoint { changesets_taken: 1, fixpoint: true, changes, ..Checkpoint::default() };
-    catalog.apply(&Command::Checkpoint { term: 0, attempt, checkpoint }).unwrap();
-    (attempt, Command::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 })
+    catalog.apply(&RunCommand::Checkpoint { term: 0, attempt, checkpoint }.into()).unwrap();
+    (attempt, RunCommand::Publish { term: 0, attempt, triples: 9, details: String::new(), at_ms: 0 }.into())
 }
 
 #[test]
@@ -226,11 +234,11 @@ fn no_merge_leaves_a_version_in_one_zone() {
         let (attempt, publish) = finish_on(&mut catalog, [0, 2]);
         catalog.apply(&publish).unwrap();
         let holders = Vec::from(holders.map(|node| catalog.holder(NodeId(node)).unwrap()));
-        let open = Command::Open { owner: holders[0], purpose: Purpose::Merge };
+        let open = FileCommand::Open { owner: holders[0], purpose: Purpose::Merge }.into();
         let Ok(Outcome::Job(job)) = catalog.apply(&open) else { panic!() };
         let parts = vec![label(attempt, 0).id, label(attempt, 1).id];
         let merges = vec![(parts, NewFile { label: label(job, 0), holders })];
-        _ = catalog.apply(&Command::Merge { job, merges });
+        _ = catalog.apply(&FileCommand::Merge { job, merges }.into());
         assert_eq!(catalog.label(label(job, 0).id).is_some(), is_taken);
         assert_eq!(catalog.under_replicated(), 0);
     }
@@ -240,12 +248,13 @@ fn no_merge_leaves_a_version_in_one_zone() {
 fn slow_nodes_are_left_out_of_a_run_only_while_two_zones_remain() {
     for (slow, expected) in [(vec![3], 3), (vec![2, 3], 4)] {
         let (mut catalog, now) = (cluster("aabc"), Instant::now());
-        catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+        catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
         let observed =
             Observation { now, at_ms: 0, slow: slow.into_iter().map(NodeId).collect(), straggler: None };
         let mut coordinator = Coordinator::new(Slot::Live, 0, None, now);
         coordinator.answering(catalog.usable_nodes());
-        let Step::Propose(Command::StartAttempt { placement, .. }) = coordinator.next(&catalog, &observed)
+        let Step::Propose(Command::Runs(RunCommand::StartAttempt { placement, .. })) =
+            coordinator.next(&catalog, &observed)
         else {
             panic!("no attempt")
         };
@@ -261,6 +270,6 @@ fn one_of_three_zones_takes_no_change_until_a_second_is_up_or_the_others_are_dra
     assert_eq!(without_b.check_zones(), Ok(()));
     let mut alone = with_zone(&without_b, "c", Health::Down);
     assert_eq!(alone.check_zones(), Err(Refusal::ZoneAway("b".into())));
-    alone.apply(&Command::Drain { node: NodeId(3), draining: true }).unwrap();
+    alone.apply(&MemberCommand::Drain { node: NodeId(3), draining: true }.into()).unwrap();
     assert_eq!(alone.check_zones(), Ok(()));
 }

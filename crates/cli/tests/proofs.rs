@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
-use tessera_catalog::{Command, FileId, NewFile, Purpose};
+use tessera_catalog::{FileCommand, FileId, NewFile, Purpose};
 use tessera_consensus::Consensus;
 use tessera_node::files::FileStore;
 use tessera_peer::{Network, offset_port};
@@ -246,7 +246,7 @@ fn assert_verify_fails(cluster: &Cluster, complaint: &str) {
 async fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry>) {
     let (store, consensus) = (FileStore::open(&cluster.data(0), Some(0)).unwrap(), stand_in(cluster).await);
     let (me, catalog) = (consensus.ready().await, consensus.read().await.unwrap());
-    for &id in catalog.main.closures[&1].partitions.iter().flatten() {
+    for &id in catalog.runs.main().closures[&1].partitions.iter().flatten() {
         let segment = store.open_segment(catalog.label(id).unwrap()).unwrap();
         let mut entries = Vec::new();
         Reader::new([segment.run(Order::BySubject)]).for_each(Span::ALL, |entry| {
@@ -260,7 +260,7 @@ async fn forge_inferred_triples(cluster: &Cluster, forge: fn(Entry) -> Vec<Entry
         let label = store.stage(FileId { job, number: 0 }, 0, |mut out| forged.write_to(&mut out)).unwrap();
         store.adopt(&[label]).unwrap();
         let merged = NewFile { label, holders: vec![me] };
-        consensus.propose(Command::Merge { job, merges: vec![(vec![id], merged)] }).await.unwrap();
+        consensus.propose(FileCommand::Merge { job, merges: vec![(vec![id], merged)] }.into()).await.unwrap();
     }
     consensus.shutdown().await;
 }

@@ -35,7 +35,7 @@ impl<R: Request> Call for Wire<R> {
 
 /// The process that `catalog` has on record for a member.
 pub fn addressee(catalog: &Catalog, node: NodeId) -> Addressee {
-    let profile = &catalog.nodes[&node].profile;
+    let profile = &catalog.members.nodes()[&node].profile;
     let name = ProcessName { cluster: catalog.cluster, node: node.0, incarnation: profile.incarnation };
     Addressee { address: profile.address.clone(), name }
 }
@@ -44,13 +44,13 @@ impl Consensus {
     /// The latest process of a member of `catalog`, for a call that any of its processes can answer.
     pub fn latest_addressee(&self, catalog: &Catalog, node: NodeId) -> Addressee {
         let now = self.local();
-        addressee(if now.nodes.contains_key(&node) { &now } else { catalog }, node)
+        addressee(if now.members.nodes().contains_key(&node) { &now } else { catalog }, node)
     }
 
     /// The latest leader that this node knows of, if it is a member.
     pub fn leader_addressee(&self) -> Option<Addressee> {
         let (catalog, address) = (self.local(), self.leader_address()?);
-        let there = catalog.nodes.iter().filter(|(_, node)| node.profile.address == address);
+        let there = catalog.members.nodes().iter().filter(|(_, node)| node.profile.address == address);
         // A dead member may have had the same address.
         there.map(|(id, _)| *id).max_by_key(|id| catalog.is_up(*id)).map(|id| addressee(&catalog, id))
     }

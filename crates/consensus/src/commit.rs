@@ -7,7 +7,7 @@ use openraft::ReadPolicy;
 use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Command, Outcome, Refusal, policy};
+use tessera_catalog::{Command, MemberCommand, Outcome, Refusal, policy};
 use tokio::time::{sleep, timeout};
 
 use crate::Consensus;
@@ -79,7 +79,9 @@ impl Request for Propose {
 
     async fn answer(self, node: Consensus) -> Result<Self::Reply, Error> {
         let instance = instance_in(self.cluster, &node)?;
-        if let Command::Join { profile } | Command::Reclaim { profile } = &*self.proposal.command {
+        if let Command::Members(MemberCommand::Join { profile })
+        | Command::Members(MemberCommand::Reclaim { profile }) = &*self.proposal.command
+        {
             let replica = instance.applied.borrow().replica.clone();
             // An original that cannot be called would never be up, and its copy would give way for nothing.
             if let Some(copy) = replica.catalog.copy_in_place_of(profile)
@@ -103,7 +105,7 @@ impl Request for Propose {
                     Some(admitted)
                 }
             };
-        let is_removal = matches!(*command, Command::Remove { .. });
+        let is_removal = matches!(*command, Command::Members(MemberCommand::Remove { .. }));
         let sent_in = self.clients_turn.or(self.turn).filter(|_| is_an_operators(&command));
         if let Some(sent_in) = sent_in {
             let taken = self.turn.map_or(0, |turn| turn.number);
@@ -116,7 +118,7 @@ impl Request for Propose {
                 node.0.turns.admit_operator(sent_in.number);
             }
         }
-        if let Command::Remove { node: leaving } = *command {
+        if let Command::Members(MemberCommand::Remove { node: leaving }) = *command {
             let replica = instance.applied.borrow().replica.clone();
             let voters = replica.voters().into_keys().collect();
             if !policy::keeps_quorum_without(&replica.catalog, leaving, &voters, &node.answering()) {
@@ -166,7 +168,7 @@ impl Request for ReadIndex {
             };
             let applied = &instance.applied.borrow().replica;
             let version = readable_version(&applied.catalog).filter(|_| applied.position() >= position);
-            Ok(Committed { position, version, access_changes: applied.catalog.access_changes })
+            Ok(Committed { position, version, access_changes: applied.catalog.settings.access_changes() })
         };
         node.0.reads_as_leader.join(&node.0.network.urgent_runtime(), read).await
     }
@@ -187,7 +189,10 @@ impl Consensus {
     }
 
     pub(crate) async fn submit(&self, proposal: Proposal) -> Result<Outcome, Error> {
-        let is_join = matches!(*proposal.command, Command::Join { .. } | Command::Reclaim { .. });
+        let is_join = matches!(
+            *proposal.command,
+            Command::Members(MemberCommand::Join { .. }) | Command::Members(MemberCommand::Reclaim { .. })
+        );
         let (position, verdict) = self.ask_leader(|leader| self.propose_to(leader, &proposal)).await?;
         let result = verdict.ok_or(Error::unavailable("this node's copy is too far behind"))?;
         // Nothing is pushed to a node that was turned away.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Command, Refusal};
+use tessera_catalog::{Catalog, Command, Refusal, RunCommand};
 
 use crate::turns::{Line, Ordering};
 
@@ -41,6 +41,6 @@ pub fn these_guards() -> GuardCheck {
 
 /// Whether it is a client's change. A run only publishes what has been saved, and an update must not be refused after that.
 pub(crate) fn is_guarded(command: &Command) -> bool {
-    !matches!(command, Command::StartRun { rebuild: false, .. })
+    !matches!(command, Command::Runs(RunCommand::StartRun { rebuild: false, .. }))
         && Ordering::of(command).is_some_and(|it| it.line == Line::Clients)
 }

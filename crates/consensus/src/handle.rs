@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command, Holder, NodeId, Outcome, Refusal, Slot};
+use tessera_catalog::{
+    Catalog, Command, DraftCommand, Holder, InputCommand, NodeId, Outcome, Refusal, RunCommand,
+    SettingCommand, Slot,
+};
 use tessera_failpoints::planted;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -37,38 +40,44 @@ impl Consensus {
     pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
         let outcome = self.commit(&command).await?;
         match &command {
-            Command::SaveBatch { upload, .. } if upload.hold.is_some() => {}
-            Command::SaveBatch { batch, .. } | Command::RefillBatch { batch, .. } => {
+            Command::Inputs(InputCommand::SaveBatch { upload, .. }) if upload.hold.is_some() => {}
+            Command::Inputs(InputCommand::SaveBatch { batch, .. })
+            | Command::Inputs(InputCommand::RefillBatch { batch, .. }) => {
                 self.confirm_history(Some(batch)).await?
             }
-            Command::SaveBatches { pack, batches, .. } => self.confirm_group(pack.label.id, batches).await?,
-            Command::Withdraw { .. } | Command::SetRules { .. } => self.confirm_history(None).await?,
-            Command::SaveInDraft { .. }
-            | Command::WithdrawInDraft { .. }
-            | Command::SetRulesInDraft { .. }
-            | Command::DiscardDraft { .. }
-            | Command::PublishDraft { .. } => self.confirm_history(None).await?,
+            Command::Inputs(InputCommand::SaveBatches { pack, batches, .. }) => {
+                self.confirm_group(pack.label.id, batches).await?
+            }
+            Command::Inputs(InputCommand::Withdraw { .. }) | Command::Runs(RunCommand::SetRules { .. }) => {
+                self.confirm_history(None).await?
+            }
+            Command::Drafts(DraftCommand::SaveInDraft { .. })
+            | Command::Drafts(DraftCommand::WithdrawInDraft { .. })
+            | Command::Drafts(DraftCommand::SetRulesInDraft { .. })
+            | Command::Drafts(DraftCommand::DiscardDraft { .. })
+            | Command::Drafts(DraftCommand::PublishDraft { .. }) => self.confirm_history(None).await?,
             _ if command.changes_a_guard() => self.confirm_history(None).await.map_err(|error| {
                 Error::unavailable(format!("the setting is in force, but old disks could undo it: {error}"))
             })?,
-            Command::Purge { .. }
-            | Command::Set { .. }
-            | Command::SetCopies { .. }
-            | Command::SetPartitions { .. }
-            | Command::KeepVersions { .. }
-            | Command::KeepChanges { .. }
-            | Command::SetArchive { .. }
-            | Command::CreateDraft { .. }
-            | Command::SetTag { .. }
-            | Command::CreateDataset { .. }
-            | Command::DropDataset { .. } => self.confirm_on_most().await?,
+            Command::Inputs(InputCommand::Purge { .. })
+            | Command::Settings(SettingCommand::Set { .. })
+            | Command::Settings(SettingCommand::SetCopies { .. })
+            | Command::Settings(SettingCommand::SetPartitions { .. })
+            | Command::Settings(SettingCommand::KeepVersions { .. })
+            | Command::Settings(SettingCommand::KeepChanges { .. })
+            | Command::Settings(SettingCommand::SetArchive { .. })
+            | Command::Drafts(DraftCommand::CreateDraft { .. })
+            | Command::Settings(SettingCommand::SetTag { .. })
+            | Command::Runs(RunCommand::CreateDataset { .. })
+            | Command::Runs(RunCommand::DropDataset { .. }) => self.confirm_on_most().await?,
             _ => {}
         }
         Ok(outcome)
     }
 
     async fn commit(&self, command: &Command) -> Result<Outcome, Error> {
-        let check = |catalog: Arc<Catalog>| these_guards()(&catalog).map(|()| catalog.access_changes);
+        let check =
+            |catalog: Arc<Catalog>| these_guards()(&catalog).map(|()| catalog.settings.access_changes());
         loop {
             self.check_in_touch()?;
             let access_changes = is_guarded(command).then(|| check(self.local())).transpose()?;
@@ -102,7 +111,7 @@ impl Consensus {
             let has_it = |replica: &Replica| {
                 replica.epoch == position.epoch
                     && version.is_some()
-                    && replica.catalog.access_changes >= access_changes
+                    && replica.catalog.settings.access_changes() >= access_changes
                     && readable_version(&replica.catalog) >= version
             };
             self.wait_for_copy(|replica| has_it(replica) || replica.position() >= position).await
@@ -147,7 +156,7 @@ impl Consensus {
     pub fn status(&self) -> Status {
         let replica = self.0.copy.borrow().replica.clone();
         let at = |leader: Leader| {
-            replica.catalog.nodes.iter().find(|(_, it)| it.profile.address == leader.address)
+            replica.catalog.members.nodes().iter().find(|(_, it)| it.profile.address == leader.address)
         };
         Status {
             leader: self.recent_leader().and_then(at).map(|(id, _)| *id),

@@ -284,7 +284,7 @@ impl Request for Found {
         let (cluster, (_, (term, _))) = (self.0.epoch.cluster, self.0.rank());
         let is_empty = node.identity().cluster.is_none();
         if is_empty && term > 0 {
-            node.confirm_cluster(cluster, &self.0.catalog.members()).await?;
+            node.confirm_cluster(cluster, &self.0.catalog.roster()).await?;
         }
         let mut kept = node.0.logs.lock().await;
         if kept.fenced_for != Some(self.0.epoch) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tessera_catalog::{Command, JobId, Outcome, Purpose};
+use tessera_catalog::{FileCommand, JobId, Outcome, Purpose};
 
 use crate::{Consensus, Error};
 
@@ -25,7 +25,7 @@ impl OpenJob {
 
     /// Closes it now, which dropping it does only after a while. If that fails, it is as good as dropped.
     pub async fn close(self) {
-        _ = self.node.propose(Command::Close { job: self.id }).await;
+        _ = self.node.propose(FileCommand::Close { job: self.id }.into()).await;
     }
 }
 
@@ -40,7 +40,7 @@ impl Consensus {
     pub async fn open(&self, purpose: Purpose) -> Result<OpenJob, Error> {
         let _opening = self.0.opening_jobs.read().await;
         let owner = self.holder().ok_or(Error::unavailable("the node has not joined yet"))?;
-        let Outcome::Job(id) = self.propose(Command::Open { owner, purpose }).await? else {
+        let Outcome::Job(id) = self.propose(FileCommand::Open { owner, purpose }.into()).await? else {
             unreachable!("opening yields a job")
         };
         self.0.held_jobs.lock().insert(id);
@@ -67,13 +67,17 @@ impl Consensus {
                 let _none_opening = self.0.opening_jobs.write().await;
                 self.unheld_jobs()
             };
-            join_all(dropped.into_iter().map(|job| self.propose(Command::Close { job }))).await;
+            join_all(dropped.into_iter().map(|job| self.propose(FileCommand::Close { job }.into()))).await;
         }
     }
 
     fn unheld_jobs(&self) -> BTreeSet<JobId> {
         let (catalog, held) = (self.local(), self.0.held_jobs.lock());
-        let own = catalog.jobs.iter().filter(|(_, job)| job.owner.incarnation == self.0.profile.incarnation);
+        let own = catalog
+            .files
+            .jobs()
+            .iter()
+            .filter(|(_, job)| job.owner.incarnation == self.0.profile.incarnation);
         let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let own = own
             .filter(|(_, job)| !matches!(&job.purpose, Purpose::Holding(batch) if batch.is_awaited(now_ms)));

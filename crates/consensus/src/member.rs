@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tessera_catalog::{Command, Holder, NodeId, Refusal, policy};
+use tessera_catalog::{Holder, MemberCommand, NodeId, Refusal, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::Request;
@@ -163,10 +163,13 @@ impl Consensus {
         }
         // The leader pushes nothing to a node that it does not know, so ask it how far the log is.
         let after = self.committed().await?.position;
-        let mut joined = self.propose_after(after, Command::Join { profile: self.0.profile.clone() }).await;
+        let mut joined =
+            self.propose_after(after, MemberCommand::Join { profile: self.0.profile.clone() }.into()).await;
         // A copy of this disk may have been started while this node was down.
         if matches!(joined, Err(Error::Refused(Refusal::DiskInUse(_)))) {
-            joined = self.propose_after(after, Command::Reclaim { profile: self.0.profile.clone() }).await;
+            joined = self
+                .propose_after(after, MemberCommand::Reclaim { profile: self.0.profile.clone() }.into())
+                .await;
         }
         if let Err(Error::Refused(refusal @ Refusal::NoRoomForRecords { .. })) = &joined {
             _ = self.0.too_small.set(refusal.clone());
@@ -203,7 +206,7 @@ impl Consensus {
         let (catalog, holds) = (self.local(), self.0.config.holds.clone());
         let ready = blocking(move || {
             let missing = catalog.files_on(holder.node).filter(|(id, file)| !holds(file.label(*id)));
-            Command::Ready { holder, missing: missing.map(|(id, _)| id).collect() }
+            MemberCommand::Ready { holder, missing: missing.map(|(id, _)| id).collect() }.into()
         });
         self.propose(ready.await?).await.map(drop)
     }

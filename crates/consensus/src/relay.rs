@@ -63,7 +63,7 @@ impl Consensus {
     /// A node that is slow or not up neither is a relay nor has one.
     fn relay(&self) -> Option<String> {
         let (catalog, slow, leader) = (self.local(), self.slow_nodes(), self.leader_address()?);
-        let tree = catalog.nodes.iter().filter(|(id, node)| {
+        let tree = catalog.members.nodes().iter().filter(|(id, node)| {
             node.health == Health::Up && !slow.contains(id) && node.profile.address != leader
         });
         let tree = Vec::from_iter(tree.map(|(_, node)| &node.profile));

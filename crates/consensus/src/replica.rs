@@ -7,7 +7,7 @@ use std::time::Duration;
 use imbl::{OrdMap, Vector};
 use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Branch, Catalog, Command, NodeId, Outcome, Refusal};
+use tessera_catalog::{Branch, Catalog, Command, NodeId, Outcome, Refusal, RunCommand};
 
 use crate::entry::{Entry, LogId, Proposal, StoredMembership, Verdict, bytes_of};
 use crate::recovery::{Epoch, InstanceId, Location, LogEnd, Rank};
@@ -75,7 +75,8 @@ impl Replica {
     }
 
     fn member_with(&self, instance: InstanceId) -> Option<NodeId> {
-        let (location, nodes) = (self.membership.membership().get_node(&instance)?, &self.catalog.nodes);
+        let (location, nodes) =
+            (self.membership.membership().get_node(&instance)?, self.catalog.members.nodes());
         let (node, _) = (nodes.iter().find(|(_, node)| node.profile.disk == location.disk))
             .or_else(|| nodes.iter().find(|(_, node)| node.profile.address == location.address))?;
         Some(*node)
@@ -102,11 +103,13 @@ impl Replica {
 
     /// Roughly the size of what grows in it, once encoded.
     pub fn bytes(&self) -> usize {
-        let Catalog { batches, restore, files, main: Branch { versions, rules, .. }, rule_sets, .. } =
-            &*self.catalog;
+        let Catalog { inputs, files, runs, .. } = &*self.catalog;
+        let Branch { versions, rules, .. } = runs.main();
+        let (batches, restore, files, rule_sets) =
+            (inputs.batches(), inputs.restore(), files.recorded(), runs.rule_sets());
         let rule_files = rule_sets.values().chain([rules]).flat_map(|rules| rules.iter());
         200 * (batches.len() + restore.as_ref().map_or(0, |restore| restore.awaited.len()))
-            + 50 * (files.len() + versions.len() + 3 * self.catalog.ledger.volumes.len())
+            + 50 * (files.len() + versions.len() + 3 * self.catalog.inputs.ledger().volumes.len())
             + rule_files.map(|file| file.text.len()).sum::<usize>()
             + self.catalog.kept_changes_bytes() as usize
     }
@@ -121,7 +124,7 @@ impl Replica {
         match &entry.payload {
             // Every leader begins its term with a blank entry.
             EntryPayload::Blank => {
-                Some(self.command(&Command::Elected { term: entry.log_id.leader_id.term }))
+                Some(self.command(&RunCommand::Elected { term: entry.log_id.leader_id.term }.into()))
             }
             EntryPayload::Membership(instances) => {
                 self.membership = StoredMembership::new(Some(entry.log_id), instances.clone());
@@ -142,7 +145,7 @@ impl Replica {
         if index > proposal.after + WINDOW {
             return None;
         }
-        let is_stale = proposal.access_changes.is_some_and(|it| it != self.catalog.access_changes);
+        let is_stale = proposal.access_changes.is_some_and(|it| it != self.catalog.settings.access_changes());
         let is_allowed = match proposal.last_cancellation {
             _ if is_stale => Err(Refusal::GuardsChanged),
             Some(seen) => self.catalog.check_not_cancelled(seen, &proposal.command),
@@ -214,11 +217,11 @@ mod tests {
             let verdict = replica.apply(&Entry { log_id: LogId::new_term_index(1, index), payload });
             (verdict, replica.catalog.revision)
         };
-        let first = Proposal::new(0, Command::Elected { term: 1 });
+        let first = Proposal::new(0, RunCommand::Elected { term: 1 }.into());
         assert_eq!(apply(&first), (Some(Ok(Outcome::Done)), 1));
         assert_eq!(apply(&first), (Some(Ok(Outcome::Done)), 1));
         for after in 0..WINDOW {
-            apply(&Proposal::new(after, Command::SetRules { rules: Rules::default(), at_ms: 0 }));
+            apply(&Proposal::new(after, RunCommand::SetRules { rules: Rules::default(), at_ms: 0 }.into()));
         }
         assert_eq!(apply(&first), (None, 1));
     }
@@ -228,7 +231,10 @@ mod tests {
         let after = |ids: &[u64]| {
             let mut replica = Replica::default();
             for &id in ids {
-                replica.apply_once(&Proposal { id, ..Proposal::new(0, Command::Elected { term: 1 }) }, 1);
+                replica.apply_once(
+                    &Proposal { id, ..Proposal::new(0, RunCommand::Elected { term: 1 }.into()) },
+                    1,
+                );
             }
             replica
         };
@@ -250,7 +256,10 @@ mod tests {
         for (batches, is_at_hand) in [(0, false), (10_000, true)] {
             let (mut applied, batch) = (Applied::default(), Arc::default());
             let catalog = Arc::make_mut(&mut applied.replica.catalog);
-            catalog.batches.extend((0..batches).map(|id: u32| (id.to_string(), Arc::clone(&batch))));
+            catalog
+                .inputs
+                .stage_batches()
+                .extend((0..batches).map(|id: u32| (id.to_string(), Arc::clone(&batch))));
             for index in 1..=3_000 {
                 applied
                     .apply(Entry { log_id: LogId::new_term_index(1, index), payload: EntryPayload::Blank });

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Members, Profile, Refusal};
+use tessera_catalog::{Profile, Refusal, Roster};
 
 use crate::calls::Request;
 use crate::heartbeat::Leader;
@@ -67,9 +67,9 @@ pub struct ListMembers(u64);
 
 impl Request for ListMembers {
     const NAME: &'static str = "cluster.members";
-    type Reply = Members;
+    type Reply = Roster;
 
-    async fn answer(self, node: Consensus) -> Result<Members, Error> {
+    async fn answer(self, node: Consensus) -> Result<Roster, Error> {
         node.check_cluster(self.0)?;
         Ok(node.known_members().await)
     }
@@ -116,19 +116,19 @@ impl Consensus {
         self.call(address, Identify(self.0.profile.address.clone()), ANSWER_TIME_MAX).await
     }
 
-    pub(crate) async fn members_known_to(&self, address: &str, cluster: u64) -> Result<Members, Error> {
+    pub(crate) async fn members_known_to(&self, address: &str, cluster: u64) -> Result<Roster, Error> {
         self.call(address, ListMembers(cluster), ANSWER_TIME_MAX).await
     }
 
     /// Those of the latest catalog that this node has, in memory or in a log.
-    pub(crate) async fn known_members(&self) -> Members {
+    pub(crate) async fn known_members(&self) -> Roster {
         let mut replicas = vec![self.0.copy.borrow().replica.clone()];
         replicas.extend(self.instance().map(|instance| instance.applied.borrow().replica.clone()));
         // A leader has all that a log could add, and need not wait for its disk.
         if self.0.leadership.borrow().is_none() {
             replicas.extend(self.0.logs.lock().await.earlier.clone());
         }
-        replicas.iter().max_by_key(|it| it.rank()).map(|it| it.catalog.members()).unwrap_or_default()
+        replicas.iter().max_by_key(|it| it.rank()).map(|it| it.catalog.roster()).unwrap_or_default()
     }
 
     /// Whether every seed is this very process, under whatever name.
@@ -145,7 +145,7 @@ impl Consensus {
     /// and members, so one of them has to know better. One that has joined but never voted may have written nothing.
     /// A node whose joining an override has lost may join again, if other members' logs list it.
     pub(crate) async fn check_may_grow(&self, replica: &Replica, joining: &Profile) -> Result<(), Refusal> {
-        let (own, disks) = (&self.0.profile, replica.catalog.members().disks);
+        let (own, disks) = (&self.0.profile, replica.catalog.roster().disks);
         let is_member =
             disks.iter().any(|(address, disk)| *address == joining.address || *disk == joining.disk);
         let is_first = disks.len() == 1 && joining.incarnation != own.incarnation;
@@ -161,10 +161,10 @@ impl Consensus {
     /// Whether an override has lost the node's joining, and the voters that it last knew will be asked before this voter goes on
     /// by itself after a restart. So some must be members on other machines, and none may have been removed.
     async fn is_listed_in_lost_logs(&self, replica: &Replica, node: &Profile) -> bool {
-        let members = replica.catalog.members();
+        let members = replica.catalog.roster();
         let is_gone = |voter: &String| members.lists(voter) && !members.disks.contains_key(voter);
         let is_elsewhere = |voter: &String| {
-            let mut profiles = replica.catalog.nodes.values().map(|it| &it.profile);
+            let mut profiles = replica.catalog.members.nodes().values().map(|it| &it.profile);
             profiles.any(|it| it.address == *voter && it.machine != self.0.profile.machine)
         };
         replica.epoch.follows_an_override()
@@ -201,7 +201,7 @@ impl Consensus {
     }
 
     /// Makes this node one of `cluster`, whose catalog has these `members`, if the seeds allow it.
-    pub(crate) async fn confirm_cluster(&self, cluster: u64, members: &Members) -> Result<(), Error> {
+    pub(crate) async fn confirm_cluster(&self, cluster: u64, members: &Roster) -> Result<(), Error> {
         if self.0.is_confirmed.load(SeqCst) {
             return self.check_cluster(cluster);
         }
@@ -233,7 +233,7 @@ impl Consensus {
     pub(crate) async fn seed_in_doubt(
         &self,
         cluster: u64,
-        members: &Members,
+        members: &Roster,
         is_only_voter: bool,
     ) -> Option<String> {
         let seeds = self.ask_seeds(cluster, members, if is_only_voter { usize::MAX } else { 0 }).await;
@@ -241,7 +241,7 @@ impl Consensus {
     }
 
     /// Refuses if a seed's cluster has a better claim to this node than `cluster`.
-    pub(crate) async fn check_unclaimed(&self, cluster: u64, members: &Members) -> Result<(), Error> {
+    pub(crate) async fn check_unclaimed(&self, cluster: u64, members: &Roster) -> Result<(), Error> {
         let seeds = self.ask_seeds(cluster, members, LISTED_SEEDS_ASKED).await;
         self.rival(cluster, &seeds).map_or(Ok(()), |what| Err(Error::Unavailable(what)))
     }
@@ -260,7 +260,7 @@ impl Consensus {
     }
 
     /// Asks all seeds that are not listed, and so many that are. Unless that is all of them, one that vouches is enough.
-    async fn ask_seeds(&self, cluster: u64, members: &Members, listed_max: usize) -> Vec<Seed<'_>> {
+    async fn ask_seeds(&self, cluster: u64, members: &Roster, listed_max: usize) -> Vec<Seed<'_>> {
         let (listed, unlisted): (Vec<_>, Vec<_>) =
             self.0.config.seeds.iter().partition(|seed| members.lists(seed));
         let (mut unlisted_left, mut seeds) = (unlisted.len(), Vec::<Seed>::new());

@@ -161,7 +161,8 @@ impl Consensus {
         if let Some(holder) = self.0.ready.borrow().filter(|it| catalog.holder(it.node) == Some(*it)) {
             return Some(holder);
         }
-        let (node, _) = catalog.nodes.iter().find(|(_, node)| node.profile.incarnation == incarnation)?;
+        let (node, _) =
+            catalog.members.nodes().iter().find(|(_, node)| node.profile.incarnation == incarnation)?;
         Some(Holder { node: *node, incarnation })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
-use tessera_catalog::{Command, Health};
+use tessera_catalog::{Health, MemberCommand};
 use tokio::time::{sleep, timeout};
 
 use crate::Consensus;
@@ -54,8 +54,11 @@ impl Consensus {
     pub fn sign_off(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
             if let Some(holder) = self.holder().filter(|_| self.others_can_go_on()) {
-                _ = timeout(STEP_TIME_MAX, self.propose(Command::Silent { holder, health: Health::Down }))
-                    .await;
+                _ = timeout(
+                    STEP_TIME_MAX,
+                    self.propose(MemberCommand::Silent { holder, health: Health::Down }.into()),
+                )
+                .await;
             }
         })
     }

@@ -19,7 +19,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Command, NodeId};
+use tessera_catalog::{
+    Command as C, Command, DraftCommand as D, FileCommand as F, InputCommand as I, MemberCommand as M,
+    NodeId, RunCommand as R, SettingCommand as S,
+};
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -86,97 +89,107 @@ pub struct Ordering {
 impl Ordering {
     /// `None` for a command that is safe however late it comes.
     pub fn of(command: &Command) -> Option<Self> {
-        use Command as C;
         let (line, only_adds) = match command {
-            C::SaveBatch { upload, .. } | C::SaveInDraft { upload, .. } => {
+            C::Inputs(I::SaveBatch { upload, .. }) | C::Drafts(D::SaveInDraft { upload, .. }) => {
                 (Line::Clients, upload.only_adds())
             }
-            C::SaveBatches { batches, .. } => (Line::Clients, batches.iter().all(|(_, it)| it.only_adds())),
-            C::StartRun { rebuild, .. } => (Line::Clients, !rebuild),
-            C::StartDraftRun { rebase: true, .. } | C::CatchUpDraft { .. } | C::CreateDraft { .. } => {
-                (Line::Clients, true)
+            C::Inputs(I::SaveBatches { batches, .. }) => {
+                (Line::Clients, batches.iter().all(|(_, it)| it.only_adds()))
             }
-            C::Withdraw { .. }
-            | C::WithdrawInDraft { .. }
-            | C::SetRulesInDraft { .. }
-            | C::PublishDraft { .. }
-            | C::DiscardDraft { .. }
-            | C::CreateDataset { .. }
-            | C::DropDataset { .. }
-            | C::Purge { .. }
-            | C::Restore { .. }
-            | C::CancelRun { .. }
-            | C::CancelDraft { .. }
-            | C::SetRules { .. }
-            | C::SetCopies { .. }
-            | C::KeepVersions { .. }
-            | C::SetPartitions { .. }
-            | C::KeepChanges { .. }
-            | C::Set { .. }
-            | C::SetArchive { .. }
-            | C::SetTag { .. }
-            | C::Protect { .. }
-            | C::SetShapes { .. }
-            | C::Drain { .. }
-            | C::Remove { .. } => (Line::Clients, false),
-            C::Ready { holder, .. } | C::Lost { holder, .. } => (Line::Copies(holder.node), false),
-            C::Release { node, .. } => (Line::Copies(*node), false),
-            C::Join { profile } | C::Reclaim { profile } => (Line::Joins(profile.address.clone()), false),
+            C::Runs(R::StartRun { rebuild, .. }) => (Line::Clients, !rebuild),
+            C::Drafts(
+                D::StartDraftRun { rebase: true, .. } | D::CatchUpDraft { .. } | D::CreateDraft { .. },
+            ) => (Line::Clients, true),
+            C::Inputs(I::Withdraw { .. } | I::Purge { .. } | I::Restore { .. })
+            | C::Drafts(
+                D::WithdrawInDraft { .. }
+                | D::SetRulesInDraft { .. }
+                | D::PublishDraft { .. }
+                | D::DiscardDraft { .. }
+                | D::CancelDraft { .. },
+            )
+            | C::Runs(
+                R::CreateDataset { .. } | R::DropDataset { .. } | R::CancelRun { .. } | R::SetRules { .. },
+            )
+            | C::Settings(
+                S::SetCopies { .. }
+                | S::KeepVersions { .. }
+                | S::SetPartitions { .. }
+                | S::KeepChanges { .. }
+                | S::Set { .. }
+                | S::SetArchive { .. }
+                | S::SetTag { .. }
+                | S::Protect { .. }
+                | S::SetShapes { .. },
+            )
+            | C::Members(M::Drain { .. } | M::Remove { .. }) => (Line::Clients, false),
+            C::Members(M::Ready { holder, .. }) | C::Files(F::Lost { holder, .. }) => {
+                (Line::Copies(holder.node), false)
+            }
+            C::Files(F::Release { node, .. }) => (Line::Copies(*node), false),
+            C::Members(M::Join { profile } | M::Reclaim { profile }) => {
+                (Line::Joins(profile.address.clone()), false)
+            }
             // These are written by a founder or by the leader itself, and never sent.
             C::Create { .. }
-            | C::Elected { .. }
             | C::Recovered { .. }
-            | C::Overridden
-            | C::Silent { .. }
-            | C::RaiseCopies { .. } => return None,
+            | C::Runs(R::Elected { .. })
+            | C::Members(M::Overridden | M::Silent { .. })
+            | C::Settings(S::RaiseCopies { .. }) => return None,
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
-            C::Close { .. }
-            | C::OpenScratchDraft { .. }
-            | C::OpenDraftPart { .. }
-            | C::PassDatasets { .. }
-            | C::NoteArchive { .. }
-            | C::RestorePart { .. }
-            | C::RestoreInDraft { .. }
-            | C::RewriteDrafts { .. }
-            | C::NoteKeyedHashes { .. }
-            | C::RewriteBatches { .. }
-            | C::RefillBatch { .. }
-            | C::Seal { .. }
-            | C::Reopen { .. }
-            | C::Repack { .. }
-            | C::Fetched { .. }
-            | C::Merge { .. }
-            | C::StartAttempt { .. }
-            | C::NextChangeset { .. }
-            | C::Checkpoint { .. }
-            | C::InTurn(_)
-            | C::TurnToRebuild { .. }
-            | C::DoublePartitions { .. }
-            | C::LiftGuard { .. }
-            | C::EndAttempt { .. }
-            | C::Publish { .. }
-            | C::FailRun { .. }
-            | C::StopRunaway { .. }
-            | C::RecordStep { .. } => return None,
+            C::InTurn(_)
+            | C::Files(F::Close { .. } | F::Fetched { .. } | F::Merge { .. })
+            | C::Drafts(
+                D::OpenScratchDraft { .. }
+                | D::OpenDraftPart { .. }
+                | D::PassDatasets { .. }
+                | D::RestoreInDraft { .. }
+                | D::RewriteDrafts { .. },
+            )
+            | C::Settings(S::NoteArchive { .. })
+            | C::Inputs(
+                I::RestorePart { .. }
+                | I::NoteKeyedHashes { .. }
+                | I::RewriteBatches { .. }
+                | I::RefillBatch { .. }
+                | I::Seal { .. }
+                | I::Reopen { .. }
+                | I::Repack { .. },
+            )
+            | C::Runs(R::StartAttempt { .. } | R::NextChangeset { .. } | R::Checkpoint { .. })
+            | C::Runs(
+                R::TurnToRebuild { .. }
+                | R::DoublePartitions { .. }
+                | R::LiftGuard { .. }
+                | R::EndAttempt { .. }
+                | R::Publish { .. }
+                | R::FailRun { .. }
+                | R::StopRunaway { .. }
+                | R::RecordStep { .. },
+            ) => return None,
             // These state what stays true, or can only cost time.
-            C::Erased { .. }
-            | C::Spared { .. }
-            | C::CannotErase { .. }
-            | C::NoteRound { .. }
-            | C::StartDraftRun { rebase: false, .. }
-            | C::NoteEffect { .. }
-            | C::KeepNamed { .. }
-            | C::NoteFollowers { .. }
-            | C::NoteGrace { .. }
-            | C::NoteChanges { .. }
-            | C::ReportLost { .. }
-            | C::PassOver { .. }
-            | C::Open { .. }
-            | C::NoteSpeeds { .. }
-            | C::Place { .. }
-            | C::FreeLargeSteps { .. }
-            | C::FreeReadVersions
-            | C::FreeOldVersions => return None,
+            C::Inputs(
+                I::Erased { .. }
+                | I::Spared { .. }
+                | I::CannotErase { .. }
+                | I::NoteEffect { .. }
+                | I::NoteFollowers { .. }
+                | I::NoteGrace { .. }
+                | I::ReportLost { .. }
+                | I::PassOver { .. },
+            )
+            | C::Runs(
+                R::NoteRound { .. }
+                | R::KeepNamed { .. }
+                | R::NoteChanges { .. }
+                | R::Place { .. }
+                | R::FreeLargeSteps { .. }
+                | R::FreeReadVersions
+                | R::FreeOldVersions,
+            )
+            | C::Drafts(D::StartDraftRun { rebase: false, .. })
+            | C::Files(F::Open { .. })
+            | C::Members(M::NoteSpeeds { .. }) => return None,
         };
         Some(Self { line, only_adds })
     }
@@ -184,22 +197,20 @@ impl Ordering {
 
 /// Whether only an operator asks for it.
 pub fn is_an_operators(command: &Command) -> bool {
-    use Command as C;
     let is_a_writers = matches!(
         command,
-        C::SaveBatch { .. }
-            | C::SaveBatches { .. }
-            | C::Withdraw { .. }
-            | C::StartRun { .. }
-            | C::CancelRun { .. }
-            | C::CancelDraft { .. }
-            | C::SaveInDraft { .. }
-            | C::WithdrawInDraft { .. }
-            | C::CreateDraft { .. }
-            | C::StartDraftRun { .. }
-            | C::SetTag { .. }
-            | C::PublishDraft { .. }
-            | C::DiscardDraft { .. }
+        C::Inputs(I::SaveBatch { .. } | I::SaveBatches { .. } | I::Withdraw { .. })
+            | C::Runs(R::StartRun { .. } | R::CancelRun { .. })
+            | C::Drafts(
+                D::CancelDraft { .. }
+                    | D::SaveInDraft { .. }
+                    | D::WithdrawInDraft { .. }
+                    | D::CreateDraft { .. }
+                    | D::StartDraftRun { .. }
+                    | D::PublishDraft { .. }
+                    | D::DiscardDraft { .. }
+            )
+            | C::Settings(S::SetTag { .. })
     );
     !is_a_writers && Ordering::of(command).is_some_and(|it| it.line == Line::Clients)
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tessera_api::{CopyCounts, Init, RuleSet, Status};
-use tessera_catalog::{Command, Content, NodeId, PARTITIONS_MAX, Refusal, Rules};
+use tessera_catalog::{
+    Command, Content, DraftCommand, MemberCommand, NodeId, PARTITIONS_MAX, Refusal, Rules, RunCommand,
+    SettingCommand,
+};
 use tessera_consensus::Error;
 use tessera_node::{Node, now_ms};
 use tessera_rules::{RuleError, RuleFile};
@@ -36,20 +39,20 @@ pub(crate) async fn init(
     caller.confirm(&node).await?;
     let catalog = node.catalog().await?;
     let (batch, segment) = (init.batch_copies, init.segment_copies);
-    let changes_copies = batch.is_some_and(|it| it != catalog.copies.batch)
-        || segment.is_some_and(|it| it != catalog.copies.segment);
-    if RuleFile::renewed(catalog.rules_of(&catalog.main.versions[&0])) != RuleFile::renewed(&rules)
-        || (changes_copies && !catalog.batches.is_empty())
+    let changes_copies = batch.is_some_and(|it| it != catalog.settings.copies().batch)
+        || segment.is_some_and(|it| it != catalog.settings.copies().segment);
+    if RuleFile::renewed(catalog.rules_of(&catalog.runs.main().versions[&0])) != RuleFile::renewed(&rules)
+        || (changes_copies && !catalog.inputs.batches().is_empty())
     {
         return Err(Problem::conflict(
             "the cluster exists already, with other settings; see `tessera admin`",
         ));
     }
-    if let Some(count) = init.partitions.filter(|&count| Some(count) != catalog.partitions) {
-        _ = change(&node, Command::SetPartitions { count, at_ms: now_ms() }).await?;
+    if let Some(count) = init.partitions.filter(|&count| Some(count) != catalog.settings.partitions()) {
+        _ = change(&node, SettingCommand::SetPartitions { count, at_ms: now_ms() }.into()).await?;
     }
-    if batch.or(segment).is_some() && catalog.batches.is_empty() {
-        change(&node, Command::SetCopies { batch, segment, at_ms: now_ms() }).await
+    if batch.or(segment).is_some() && catalog.inputs.batches().is_empty() {
+        change(&node, SettingCommand::SetCopies { batch, segment, at_ms: now_ms() }.into()).await
     } else {
         Ok(Json(describe(&node, &catalog)))
     }
@@ -64,8 +67,8 @@ pub(crate) async fn set_rules(
     caller.changes(Vec::from_iter(sets.iter().map(|set| set.name.as_str())).join(", "));
     let rules = resolve(&node, sets).await?;
     match draft {
-        Some(draft) => change(&node, Command::SetRulesInDraft { draft, rules }).await,
-        None => change(&node, Command::SetRules { rules, at_ms: now_ms() }).await,
+        Some(draft) => change(&node, DraftCommand::SetRulesInDraft { draft, rules }.into()).await,
+        None => change(&node, RunCommand::SetRules { rules, at_ms: now_ms() }.into()).await,
     }
 }
 
@@ -74,13 +77,13 @@ pub(crate) async fn set_copies(
     caller: WithCaller,
     Json(CopyCounts { batch, segment }): Json<CopyCounts>,
 ) -> StatusAnswer {
-    let now = node.catalog().await?.copies;
+    let now = node.catalog().await?.settings.copies();
     caller.changes(format!(
         "{} copies of a batch, {} of a segment",
         batch.unwrap_or(now.batch),
         segment.unwrap_or(now.segment)
     ));
-    change(&node, Command::SetCopies { batch, segment, at_ms: now_ms() }).await
+    change(&node, SettingCommand::SetCopies { batch, segment, at_ms: now_ms() }.into()).await
 }
 
 pub(crate) async fn keep_versions(
@@ -89,7 +92,7 @@ pub(crate) async fn keep_versions(
     Json(count): Json<u64>,
 ) -> StatusAnswer {
     caller.changes(format!("{count} versions"));
-    change(&node, Command::KeepVersions { count, at_ms: now_ms() }).await
+    change(&node, SettingCommand::KeepVersions { count, at_ms: now_ms() }.into()).await
 }
 
 pub(crate) async fn keep_changes(
@@ -98,22 +101,26 @@ pub(crate) async fn keep_changes(
     Json(seconds): Json<u64>,
 ) -> StatusAnswer {
     caller.changes(format!("{seconds} seconds of changes"));
-    change(&node, Command::KeepChanges { kept_ms: seconds.saturating_mul(1000), at_ms: now_ms() }).await
+    change(
+        &node,
+        SettingCommand::KeepChanges { kept_ms: seconds.saturating_mul(1000), at_ms: now_ms() }.into(),
+    )
+    .await
 }
 
 pub(crate) async fn drain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
-    change(&node, Command::Drain { node: NodeId(id), draining: true }).await
+    change(&node, MemberCommand::Drain { node: NodeId(id), draining: true }.into()).await
 }
 
 pub(crate) async fn undrain(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
-    change(&node, Command::Drain { node: NodeId(id), draining: false }).await
+    change(&node, MemberCommand::Drain { node: NodeId(id), draining: false }.into()).await
 }
 
 /// Answers 503 until the node's data has moved, and until it has lost its vote.
 pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -> StatusAnswer {
     // To drain it with each try would end the turns of other operators' requests, which might never get through.
-    if node.consensus.local().nodes.get(&NodeId(id)).is_none_or(|it| !it.draining) {
-        match node.consensus.propose(Command::Drain { node: NodeId(id), draining: true }).await {
+    if node.consensus.local().members.nodes().get(&NodeId(id)).is_none_or(|it| !it.draining) {
+        match node.consensus.propose(MemberCommand::Drain { node: NodeId(id), draining: true }.into()).await {
             // An earlier try may have removed it. The removal says so too, but not while the node still votes.
             Ok(_) | Err(Error::Refused(Refusal::UnknownNode(_))) => {}
             Err(error) => return Err(error.into()),
@@ -123,7 +130,7 @@ pub(crate) async fn remove(State(node): State<Arc<Node>>, Path(id): Path<u32>) -
     if node.consensus.local().files_on(NodeId(id)).any(|(_, file)| file.content == Content::Chunk) {
         return Err(Refusal::NotDrained(NodeId(id)).into());
     }
-    change(&node, Command::Remove { node: NodeId(id) }).await
+    change(&node, MemberCommand::Remove { node: NodeId(id) }.into()).await
 }
 
 /// The operator's override for a cluster that has lost too many voters to recover by itself.

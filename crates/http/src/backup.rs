@@ -45,7 +45,7 @@ async fn history(State(node): State<Arc<Node>>, headers: HeaderMap) -> Result<im
     if catalog.is_restoring() {
         return Err(Refusal::Restoring.into());
     }
-    let shapes = validation::past_shapes(&catalog.shapes);
+    let shapes = validation::past_shapes(catalog.settings.shapes());
     let parts =
         backup::history_in_json(node, catalog, |history| history.shapes = shapes).map_err(io::Error::other);
     Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(parts)))

@@ -45,9 +45,15 @@ impl Caller {
     ) -> Result<String, Error> {
         let Some(own) = self.ending().map(|ending| format!("{id}{ending}")) else { return Ok(id.to_owned()) };
         let catalog = node.catalog_with_batch(&own).await?;
-        let is_plain = !catalog.batches.contains_key(&own)
+        let is_plain = !catalog.inputs.batches().contains_key(&own)
             && (self.datasets.is_none()
-                || node.with_batch(catalog, id).await?.batches.get(id).is_some_and(|it| counts(&it.source)));
+                || node
+                    .with_batch(catalog, id)
+                    .await?
+                    .inputs
+                    .batches()
+                    .get(id)
+                    .is_some_and(|it| counts(&it.source)));
         Ok(if is_plain { id.to_owned() } else { own })
     }
 
@@ -104,7 +110,7 @@ impl FromRequestParts<Arc<Node>> for StoredId {
         // It is shown whole ids, so it may mean another's batch, or the one that it sent while it was confined.
         if stored != *id
             && !caller.is_confined()
-            && node.catalog_with_batch(&id).await?.batches.contains_key(&*id)
+            && node.catalog_with_batch(&id).await?.inputs.batches().contains_key(&*id)
         {
             if caller.role == Role::Admin {
                 return Ok(Self(id.0));

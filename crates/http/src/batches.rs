@@ -16,7 +16,7 @@ use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, Delivery, ListedBatch, Part, Prefixes, RunStarted, Withdrawal};
-use tessera_catalog::{Command, Outcome};
+use tessera_catalog::{DraftCommand, InputCommand, Outcome};
 use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
 use tessera_node::Node;
 use tessera_rdf::{Chunk, Compression, Format};
@@ -390,7 +390,7 @@ async fn withdraw(
     caller.check_withdrawal(node, draft.name(), &batch).await?;
     let view = node.catalog_with_batch(&batch).await?.with_draft(draft.name());
     let mut along = Vec::new();
-    if view.batches.contains_key(&batch) {
+    if view.inputs.batches().contains_key(&batch) {
         along = reads.batches.going_with(&view, &batch).boxed().await?;
     }
     drop(view);
@@ -405,14 +405,16 @@ async fn withdraw(
         uploads.check_stays_erased(draft.name(), id).await?;
     }
     if let Some(draft) = draft.0 {
-        node.propose_for_batches(Command::WithdrawInDraft { draft, batch, along, if_id: None }).await?;
+        node.propose_for_batches(DraftCommand::WithdrawInDraft { draft, batch, along, if_id: None }.into())
+            .await?;
         return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
     }
     let if_match = if_match(&headers)?;
     let outcome = match unless_undone {
         true => withdraw_unless_undone((node, &reads, &caller), (batch, along), if_match).boxed().await?,
         false => {
-            node.propose_for_batches(Command::Withdraw { batch, along, if_match, if_after: None }).await?
+            node.propose_for_batches(InputCommand::Withdraw { batch, along, if_match, if_after: None }.into())
+                .await?
         }
     };
     match outcome {
@@ -432,7 +434,7 @@ async fn start_purge(
     State(node): State<Arc<Node>>,
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    let purge = Command::Purge { at_ms: node.checked_ms().await, drop_tags };
+    let purge = InputCommand::Purge { at_ms: node.checked_ms().await, drop_tags }.into();
     crate::twins::withdraw_left_over(&node, &node.catalog().await?, &purge).await?;
     match node.propose(purge).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),

@@ -7,7 +7,7 @@ use axum::http::Uri;
 use axum::routing::post;
 use axum::{Json, Router};
 use tessera_api::SettingKind;
-use tessera_catalog::Command;
+use tessera_catalog::SettingCommand;
 use tessera_ingest::Blocked;
 use tessera_node::{Node, now_ms};
 
@@ -39,6 +39,6 @@ async fn change(
     if new > BLOCKED_MAX.saturating_sub(catalog.settings_of(kind).count()) {
         return Err(Problem::bad_request(format!("at most {BLOCKED_MAX} terms can be blocked")));
     }
-    node.propose(Command::Set { kind, changes, at_ms: now_ms() }).await?;
+    node.propose(SettingCommand::Set { kind, changes, at_ms: now_ms() }.into()).await?;
     Ok(Json(node.consensus.local().settings_of(kind).count()))
 }

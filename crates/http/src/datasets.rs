@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Dataset, DatasetDefinition};
+use tessera_catalog::{Catalog, Dataset, DatasetDefinition, RunCommand};
 use tessera_node::{Node, now_ms};
 
 use crate::Problem;
@@ -23,7 +23,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 
 async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::Dataset>>, Problem> {
     let catalog = node.catalog().await?;
-    Ok(Json(catalog.datasets.values().map(|dataset| describe(&catalog, dataset)).collect()))
+    Ok(Json(catalog.runs.datasets().values().map(|dataset| describe(&catalog, dataset)).collect()))
 }
 
 async fn create(
@@ -40,7 +40,7 @@ async fn create(
     caller.changes(graphs.0.join(" "));
     let rules = if new.rules.is_empty() { None } else { Some(resolve(&node, new.rules).await?) };
     let definition = Arc::new(DatasetDefinition { name: name.clone(), graphs, rules });
-    node.propose(Command::CreateDataset { definition, at_ms: now_ms() }).await?;
+    node.propose(RunCommand::CreateDataset { definition, at_ms: now_ms() }.into()).await?;
     let catalog = node.consensus.local();
     Ok(Json(describe(&catalog, catalog.dataset(&name)?)))
 }
@@ -51,7 +51,7 @@ async fn remove(
 ) -> Result<Json<api::Dataset>, Problem> {
     let catalog = node.catalog().await?;
     let described = describe(&catalog, catalog.dataset(&name)?);
-    node.propose(Command::DropDataset { name, at_ms: node.checked_ms().await }).await?;
+    node.propose(RunCommand::DropDataset { name, at_ms: node.checked_ms().await }.into()).await?;
     Ok(Json(described))
 }
 
@@ -80,6 +80,6 @@ fn describe(catalog: &Catalog, dataset: &Dataset) -> api::Dataset {
         since: dataset.since,
         computed_in: latest.map(|number| catalog.base_of(number)),
         triples: latest.and_then(|number| Some(catalog.version(number)?.triples)),
-        bytes: segments.map(|id| catalog.files[&id].bytes).sum(),
+        bytes: segments.map(|id| catalog.files.recorded()[&id].bytes).sum(),
     }
 }

@@ -6,8 +6,8 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tessera_api::BatchKind;
 use tessera_catalog::{
-    Batch, Catalog, Command, DraftChange, DraftPart, DraftUpdate, Event, JobId, Purpose, Refusal, Rules,
-    RulesId, RunState, ToDraft, scratch_draft,
+    Batch, Catalog, DraftChange, DraftCommand, DraftPart, DraftUpdate, Event, FileCommand, JobId, Purpose,
+    Refusal, Rules, RulesId, RunState, ToDraft, scratch_draft,
 };
 use tessera_failpoints::failpoint;
 use tessera_ingest::DescribeUpdate;
@@ -100,7 +100,7 @@ impl Publication<'_> {
                 last_run.is_some_and(|it| matches!(it.state, RunState::Failed(_) | RunState::Runaway(_)));
             match error {
                 // It is no worse off than before.
-                _ if has_failed && catalog.datasets[name].failure().is_some() => {}
+                _ if has_failed && catalog.runs.datasets()[name].failure().is_some() => {}
                 Error::Conflict(why) => return Err(self.refusal(&why)),
                 other => return Err(other.into()),
             }
@@ -110,7 +110,7 @@ impl Publication<'_> {
 
     /// Waits until the `run` of the publication has made the closures of the datasets, and lets it go on unless they have a new contradiction.
     pub async fn check_datasets(&self, run: u64, checker: JobId) -> Result<(), Problem> {
-        let is_over = |catalog: &Catalog| catalog.main.run.as_ref().is_none_or(|it| it.id != run);
+        let is_over = |catalog: &Catalog| catalog.runs.main().run.as_ref().is_none_or(|it| it.id != run);
         let mut catalogs = self.node.consensus.watch();
         let is_due = |catalog: &Arc<Catalog>| is_over(catalog) || !catalog.datasets_to_check().is_empty();
         let catalog = loop {
@@ -125,12 +125,12 @@ impl Publication<'_> {
         failpoint("draft-before-checking-datasets");
         let objections = self.reads.queries.objections_to_datasets(&catalog).await?;
         if !objections.is_empty() {
-            self.node.propose(Command::Close { job: checker }).await?;
+            self.node.propose(FileCommand::Close { job: checker }.into()).await?;
             return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
         }
         Ok(self
             .node
-            .propose(Command::PassDatasets { checker, at_ms: self.node.checked_ms().await })
+            .propose(DraftCommand::PassDatasets { checker, at_ms: self.node.checked_ms().await }.into())
             .await
             .map(drop)?)
     }
@@ -141,7 +141,7 @@ impl Publication<'_> {
         }
         catalog.check_unchanged(self.if_match)?;
         if let Some(seen) = self.if_match
-            && catalog.version(seen).is_none_or(|it| *catalog.rules_of(it) != catalog.main.rules)
+            && catalog.version(seen).is_none_or(|it| *catalog.rules_of(it) != catalog.runs.main().rules)
         {
             return Err(Refusal::Changed(seen).into());
         }
@@ -153,7 +153,7 @@ impl Publication<'_> {
 
     /// Refuses rules that would undo a later change of the live ones.
     pub async fn check_rules(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
-        let (draft, live) = (catalog.draft(self.name)?, &catalog.main.rules);
+        let (draft, live) = (catalog.draft(self.name)?, &catalog.runs.main().rules);
         let is_sound = match draft.replaced_rules {
             _ if draft.contents().rules.is_none_or(|own| own == live) => true,
             Some(replaced) => replaced == RulesId::of(live),
@@ -165,7 +165,7 @@ impl Publication<'_> {
                 then.version(base).is_some_and(|it| are_live(then.rules_of(it)))
                     && changes.filter(|it| it.number > draft.created_ms).all(|it| {
                         it.rules == RulesId::of(live)
-                            || catalog.rule_sets.get(&it.rules).is_some_and(are_live)
+                            || catalog.runs.rule_sets().get(&it.rules).is_some_and(are_live)
                     })
             }
         };
@@ -184,7 +184,13 @@ impl Publication<'_> {
         let (created_ms, mut last) = (catalog.draft(self.name)?.created_ms, catalog.last_outdated());
         loop {
             let view = self.node.with_version(catalog.clone(), last).await?;
-            match view.main.versions.range(..=last).next_back().map(|(number, it)| (*number, it.published_ms))
+            match view
+                .runs
+                .main()
+                .versions
+                .range(..=last)
+                .next_back()
+                .map(|(number, it)| (*number, it.published_ms))
             {
                 Some((number @ 1.., date)) if date.is_none_or(|it| it > created_ms) => last = number - 1,
                 found => return Ok((view, found.map_or(0, |it| it.0))),
@@ -303,16 +309,13 @@ impl Publication<'_> {
     ) -> Result<(), Problem> {
         let before = self.closure_before(position).await?;
         let job = self.node.consensus.open(Purpose::Read(before.version)).await?;
-        self.node.propose(Command::OpenScratchDraft { job: job.id() }).await?;
+        self.node.propose(DraftCommand::OpenScratchDraft { job: job.id() }.into()).await?;
         let name = scratch_draft(job.id());
         let (draft, batch) = (ToDraft { name: name.clone(), ..ToDraft::default() }, gone[0].clone());
         self.node
-            .propose_for_batches(Command::WithdrawInDraft {
-                draft,
-                batch,
-                along: gone[1..].to_vec(),
-                if_id: None,
-            })
+            .propose_for_batches(
+                DraftCommand::WithdrawInDraft { draft, batch, along: gone[1..].to_vec(), if_id: None }.into(),
+            )
             .await?;
         let input = self.with_outline(self.reads.queries.closure_after(&name, None).await?, kept).await?;
         match self.try_on(input, (id, record), kept).await? {

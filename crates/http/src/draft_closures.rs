@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Command, Draft, DraftChange, DraftPart, DraftUpdate, Refusal};
+use tessera_catalog::{Catalog, Draft, DraftChange, DraftCommand, DraftPart, DraftUpdate, Refusal};
 use tessera_node::Error;
 use tessera_query::sparql::Outline;
 use tessera_read::{EarlierClosure, VersionReader};
@@ -30,7 +30,8 @@ pub(crate) fn has_many_updates(draft: &Draft) -> bool {
 impl Publication<'_> {
     /// Whether one more closure can be kept for the next try.
     pub fn can_keep_more(&self, catalog: &Catalog) -> bool {
-        let parts = catalog.drafts.values().filter(|it| it.whole().is_some_and(|whole| whole == self.name));
+        let parts =
+            catalog.drafts.open().values().filter(|it| it.whole().is_some_and(|whole| whole == self.name));
         catalog.draft(self.name).is_ok_and(Draft::can_catch_up)
             && parts.filter(|it| it.dataset().is_none()).count() < KEPT_CLOSURES_MAX
     }
@@ -38,7 +39,9 @@ impl Publication<'_> {
     pub async fn closure_of(&self, part: DraftPart) -> Result<Arc<VersionReader>, Error> {
         let name = part.name_in(self.name);
         let opened = async {
-            self.node.propose(Command::OpenDraftPart { draft: self.name.to_owned(), part }).await?;
+            self.node
+                .propose(DraftCommand::OpenDraftPart { draft: self.name.to_owned(), part }.into())
+                .await?;
             self.reads.queries.closure_after(&name, None).await
         };
         opened.await.map_err(|error| match error {
@@ -52,7 +55,7 @@ impl Publication<'_> {
     /// The closure that the change at this `position` reads.
     pub async fn closure_before(&self, position: usize) -> Result<Arc<VersionReader>, Error> {
         let (catalog, part) = (self.node.consensus.local(), DraftPart::First(position));
-        match catalog.drafts.contains_key(&part.name_in(self.name))
+        match catalog.drafts.open().contains_key(&part.name_in(self.name))
             || position > 0 && self.can_keep_more(&catalog)
         {
             true => self.closure_of(part).await,

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{self as api, VERSION_HEADER};
 use tessera_catalog::{
-    Catalog, Command, Draft, DraftChange, PublishedDraft, Refusal, Version, public_draft_id,
+    Catalog, Draft, DraftChange, DraftCommand, PublishedDraft, Refusal, Version, public_draft_id,
 };
 use tessera_consensus::{after_cancellation, last_cancellation};
 use tessera_node::{Node, now_ms};
@@ -34,7 +34,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 
 async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<api::Draft>>, Problem> {
     let catalog = node.catalog().await?;
-    let listed = catalog.drafts.iter().filter(|(name, _)| !tessera_catalog::is_scratch_draft(name));
+    let listed = catalog.drafts.open().iter().filter(|(name, _)| !tessera_catalog::is_scratch_draft(name));
     Ok(Json(listed.map(|(name, draft)| describe(&catalog, name, draft)).collect()))
 }
 
@@ -53,7 +53,7 @@ async fn create(
 ) -> Result<Json<api::Draft>, Problem> {
     let mut named = InDraft::default();
     named.set(&head, &name)?;
-    node.propose(Command::CreateDraft { draft: named.0.expect("it has been set") }).await?;
+    node.propose(DraftCommand::CreateDraft { draft: named.0.expect("it has been set") }.into()).await?;
     look_up(State(node), Path(name)).await
 }
 
@@ -82,7 +82,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
         age_seconds: now_ms().saturating_sub(draft.created_ms) / 1000,
         base: draft.base,
         changes: draft.changes.values().map(change).collect(),
-        run: closure.and_then(|number| Some(catalog.previews.get(&number)?.run)),
+        run: closure.and_then(|number| Some(catalog.drafts.previews().get(&number)?.run)),
         triples: closure.and_then(|number| Some(catalog.version(number)?.triples)),
         running: catalog.runs_of_draft(name),
     }
@@ -117,7 +117,7 @@ async fn discard(
         (id_of(&catalog, &draft, options.id)?, describe(&catalog, &draft, catalog.draft(&draft)?));
     caller.check_draft(&node, &catalog, &draft).await?;
     let changes = caller.is_confined().then_some(described.changes.len());
-    node.propose(Command::DiscardDraft { draft, id, changes }).await?;
+    node.propose(DraftCommand::DiscardDraft { draft, id, changes }.into()).await?;
     Ok(Json(described))
 }
 
@@ -130,7 +130,7 @@ async fn cancel(
     let catalog = node.catalog().await?;
     let id = id_of(&catalog, &draft, options.id)?;
     caller.check_draft(&node, &catalog, &draft).await?;
-    node.propose(Command::CancelDraft { draft: draft.clone(), id, at_ms: now_ms() }).await?;
+    node.propose(DraftCommand::CancelDraft { draft: draft.clone(), id, at_ms: now_ms() }.into()).await?;
     look_up(State(node), Path(draft)).await
 }
 
@@ -158,7 +158,7 @@ async fn publish(
     let published = async {
         let catalog = node.catalog().await?;
         let id = *id.insert(id_of(&catalog, &name, id)?);
-        let seen = last_cancellation().unwrap_or(catalog.cancellations.last);
+        let seen = last_cancellation().unwrap_or(catalog.runs.cancellations().last);
         // Whoever joins a publication must be allowed to begin it.
         let own = Publication {
             node: &node,
@@ -206,8 +206,8 @@ async fn publish(
             };
             let is_ours =
                 |draft: &PublishedDraft| draft.name == name && Some(public(draft.id)) == id.map(public);
-            while let Some(run) = catalog.main.run.as_ref().map(|run| run.id)
-                && catalog.main.next_draft.as_ref().is_some_and(is_ours)
+            while let Some(run) = catalog.runs.main().run.as_ref().map(|run| run.id)
+                && catalog.runs.main().next_draft.as_ref().is_some_and(is_ours)
             {
                 catalog = until_ended(&node, run).await?;
             }
@@ -234,12 +234,13 @@ async fn version_from(
 ) -> Result<Option<u64>, Problem> {
     let number = |it: &Arc<Version>| it.draft.as_deref().is_some_and(&is_ours).then_some(it.version);
     let mut found = catalog
-        .main
+        .runs
+        .main()
         .empty_drafts
         .iter()
         .find_map(|(other, version)| are_same(catalog, id, *other).then_some(*version))
-        .or_else(|| catalog.main.versions.values().rev().find_map(number));
-    let mut volumes = catalog.ledger.volumes.iter().rev();
+        .or_else(|| catalog.runs.main().versions.values().rev().find_map(number));
+    let mut volumes = catalog.inputs.ledger().volumes.iter().rev();
     while found.is_none()
         && let Some(volume) = volumes.next()
     {

@@ -22,7 +22,9 @@ fn unless_changed(is_same: impl Fn(&Catalog) -> bool + Send + Sync + 'static) ->
 
 /// Refuses a change that was `checked` against some protected graphs, once others are.
 pub(crate) fn same_protection(checked: Option<Arc<Protection>>) -> GuardCheck {
-    unless_changed(move |now| checked.as_ref().is_none_or(|it| it.patterns == now.protection.patterns))
+    unless_changed(move |now| {
+        checked.as_ref().is_none_or(|it| it.patterns == now.settings.protection().patterns)
+    })
 }
 
 /// For a route that checks its change against the protected graphs, the blocked terms and the erasures.
@@ -33,7 +35,7 @@ pub(crate) async fn under_same_guards(
 ) -> Result<Response, Problem> {
     let catalog = uploads.node.catalog().await?;
     let (blocks, protection) =
-        (uploads.same_blocks(&catalog), same_protection(Some(catalog.protection.clone())));
+        (uploads.same_blocks(&catalog), same_protection(Some(catalog.settings.protection().clone())));
     let erasures = same_erasures(&catalog);
     drop(catalog);
     Ok(guarded(Arc::new(move |now| blocks(now).and(protection(now)).and(erasures(now))), next.run(request))
@@ -71,10 +73,14 @@ impl Publication<'_> {
     /// Proposes a publication that has been checked under the guards of `catalog`. Under others it is outdated.
     pub async fn propose(&self, catalog: &Catalog, command: Command) -> Result<Outcome, Error> {
         let (rights, blocks, shapes) =
-            (self.caller.guard(), self.uploads.same_blocks(catalog), catalog.shapes.number);
+            (self.caller.guard(), self.uploads.same_blocks(catalog), catalog.settings.shapes().number);
         let check = move |now: &Catalog| {
             rights(now)?;
-            if blocks(now).is_ok() && now.shapes.number == shapes { Ok(()) } else { Err(Refusal::Outdated) }
+            if blocks(now).is_ok() && now.settings.shapes().number == shapes {
+                Ok(())
+            } else {
+                Err(Refusal::Outdated)
+            }
         };
         guarded(Arc::new(check), self.node.propose(command)).await
     }

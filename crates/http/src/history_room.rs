@@ -77,7 +77,7 @@ impl HistoryRoom {
                 _ => Ok(()),
             }
         };
-        let members = catalog.nodes.keys().filter(|_| bytes > FITS_ANY_NODE);
+        let members = catalog.members.nodes().keys().filter(|_| bytes > FITS_ANY_NODE);
         try_join_all(members.copied().map(check)).await.map(drop)
     }
 

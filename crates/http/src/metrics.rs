@@ -150,7 +150,7 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
         (
             "sealed_batches",
             "Batches whose records are in files, and not in memory.",
-            node.consensus.local().ledger.batches,
+            node.consensus.local().inputs.ledger().batches,
         ),
         ("catalog_bytes", "The memory of the batches' records that are not sealed.", node.catalog_bytes()),
         (
@@ -168,10 +168,10 @@ fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
 }
 
 fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
-    let published = catalog.reports.values().rfind(|report| report.has_made_version());
+    let published = catalog.runs.reports().values().rfind(|report| report.has_made_version());
     let published_ms = published.and_then(|report| report.ended_ms).unwrap_or(0);
-    let round = catalog.main.run.as_ref().and_then(|run| run.round).unwrap_or(0);
-    let restarts = status.run.and_then(|run| restarts(catalog.reports.get(&run)?));
+    let round = catalog.runs.main().run.as_ref().and_then(|run| run.round).unwrap_or(0);
+    let restarts = status.run.and_then(|run| restarts(catalog.runs.reports().get(&run)?));
     vec![
         ("version", "The latest published version.", status.version),
         ("version_published_timestamp_seconds", "When it was published.", published_ms / 1000),
@@ -226,7 +226,7 @@ fn of_cluster(status: &Status, catalog: &Catalog) -> Vec<Metric> {
         (
             "lost_history",
             "Batches, withdrawals and versions that only nodes know.",
-            catalog.lost.events.len() as u64,
+            catalog.inputs.lost().events.len() as u64,
         ),
         ("nodes", "Members of the cluster.", status.nodes.len() as u64),
         ("nodes_up", "Members that are up.", status.nodes.iter().filter(|node| node.live).count() as u64),

@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use tessera_api::{GraphPatterns, SettingKind};
-use tessera_catalog::Command;
+use tessera_catalog::SettingCommand;
 use tessera_node::{Node, now_ms};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 
@@ -16,7 +16,7 @@ use crate::{Caller, Problem};
 const PATTERNS_BYTES_MAX: usize = 64 << 10;
 
 pub(crate) async fn list(State(node): State<Arc<Node>>) -> Result<Json<Vec<String>>, Problem> {
-    Ok(Json(node.catalog().await?.protection.patterns.clone()))
+    Ok(Json(node.catalog().await?.settings.protection().patterns.clone()))
 }
 
 pub(crate) async fn set(
@@ -26,7 +26,7 @@ pub(crate) async fn set(
 ) -> Result<Json<Vec<String>>, Problem> {
     let GraphPatterns(patterns) = patterns(sent)?;
     caller.changes(patterns.join(" "));
-    node.propose(Command::Protect { patterns, at_ms: now_ms() }).await?;
+    node.propose(SettingCommand::Protect { patterns, at_ms: now_ms() }.into()).await?;
     list(State(node)).await
 }
 
@@ -46,11 +46,14 @@ pub(crate) async fn change(
 ) -> Result<Json<Vec<String>>, Problem> {
     let GraphPatterns(sent) = patterns(sent)?;
     if !remove {
-        patterns(node.catalog().await?.protection.patterns.iter().chain(&sent).cloned().collect())?;
+        patterns(
+            node.catalog().await?.settings.protection().patterns.iter().chain(&sent).cloned().collect(),
+        )?;
     }
     caller.changes(format!("{} {}", if remove { "less" } else { "also" }, sent.join(" ")));
     let changes = sent.into_iter().map(|pattern| (pattern, (!remove).then(String::new))).collect();
-    node.propose(Command::Set { kind: SettingKind::Protected, changes, at_ms: now_ms() }).await?;
+    node.propose(SettingCommand::Set { kind: SettingKind::Protected, changes, at_ms: now_ms() }.into())
+        .await?;
     list(State(node)).await
 }
 

@@ -9,7 +9,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessera_catalog::{Catalog, Command, JobId, Outcome, PublishedDraft, Purpose, Refusal, RunState};
+use tessera_catalog::{
+    Catalog, Command, DraftCommand, JobId, Outcome, PublishedDraft, Purpose, Refusal, RunState,
+};
 use tessera_consensus::{OpenJob, last_cancellation};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
@@ -158,7 +160,15 @@ impl Publication<'_> {
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
         let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
         let kept_ms = self.node.config.keep_named.as_millis() as u64;
-        Command::PublishDraft { job, checker, draft, preview, kept_ms, at_ms: self.node.checked_ms().await }
+        DraftCommand::PublishDraft {
+            job,
+            checker,
+            draft,
+            preview,
+            kept_ms,
+            at_ms: self.node.checked_ms().await,
+        }
+        .into()
     }
 
     /// That is no try, and no live change waits for it.
@@ -180,7 +190,7 @@ impl Publication<'_> {
         // The draft may be what mends the data.
         let may_go_first = || self.node.consensus.local().has_rebuild_failed();
         publish_waiting(self.node).await.or_else(|error| if may_go_first() { Ok(()) } else { Err(error) })?;
-        match self.node.consensus.local().main.run.as_ref().map(|run| run.id) {
+        match self.node.consensus.local().runs.main().run.as_ref().map(|run| run.id) {
             Some(run) => until_ended(self.node, run).await.map(drop),
             None => Ok(()),
         }
@@ -193,7 +203,12 @@ impl Publication<'_> {
         let catches_up = tries.catches_up || catalog.stranded_changes().is_some();
         if catches_up || catalog.draft(self.name)?.base != catalog.latest().version {
             match catches_up {
-                true => _ = self.node.propose(Command::CatchUpDraft { draft: self.name.to_owned() }).await?,
+                true => {
+                    _ = self
+                        .node
+                        .propose(DraftCommand::CatchUpDraft { draft: self.name.to_owned() }.into())
+                        .await?
+                }
                 false => _ = start_draft_run(self.node, self.name, true, Some(0)).await?,
             }
             catalog = self.node.consensus.local();
@@ -218,7 +233,7 @@ impl Publication<'_> {
             .await?;
         let (checked, preview, now) =
             (catalog.draft(self.name)?, reader.version, self.node.consensus.local());
-        let made = now.previews.get(&preview).map(|it| (it.base, it.changes));
+        let made = now.drafts.previews().get(&preview).map(|it| (it.base, it.changes));
         if made != Some((checked.base, checked.changes.len())) {
             return Ok(None);
         }
@@ -235,7 +250,7 @@ impl Publication<'_> {
             return Err(Problem::retry("the draft has changed since its publication was asked for"));
         }
         failpoint("draft-before-publication");
-        let checking = match self.force || now.datasets.is_empty() {
+        let checking = match self.force || now.runs.datasets().is_empty() {
             true => None,
             false => Some(self.node.consensus.open(Purpose::Check).await?),
         };

@@ -48,7 +48,10 @@ impl Occasion {
         let fruitless = catalog.all_reports().filter(|(_, it)| {
             matches!(it.state, RunState::Cancelled | RunState::Failed(_) | RunState::Runaway(_))
         });
-        Self { request, state: (catalog.position(), catalog.access_changes, fruitless.map(|it| *it.0).max()) }
+        Self {
+            request,
+            state: (catalog.position(), catalog.settings.access_changes(), fruitless.map(|it| *it.0).max()),
+        }
     }
 
     /// Whether this request may be given the refusal of a publication that began on the `first` occasion. One without a number is taken

@@ -81,7 +81,7 @@ impl Target {
                 for id in with {
                     target.check_held(&catalog, release, id, tested).await?;
                 }
-                Ok(catalog.last_sequence)
+                Ok(catalog.inputs.last_sequence())
             }
             .boxed()
         };
@@ -97,7 +97,8 @@ impl Target {
     ) -> Result<(), Error> {
         let (_, held) = catalog.held(self.draft.name(), release, id)?;
         let (source, tested) = (&held.upload.source, tested.max(held.upload.if_after.unwrap_or(0)));
-        let is_used = self.uploads.node.with_batch(catalog.clone(), id).await?.batches.contains_key(id);
+        let is_used =
+            self.uploads.node.with_batch(catalog.clone(), id).await?.inputs.batches().contains_key(id);
         if is_used || !self.caller.writable.has(source.graph.as_deref()) {
             return Err(Refusal::NotHeld.into());
         }
@@ -237,7 +238,9 @@ impl Publication<'_> {
     async fn check_withdrawn_imports(&self, catalog: &Catalog, view: &Arc<Catalog>) -> Result<(), Problem> {
         let (contents, mut imports) = (catalog.draft(self.name)?.contents(), Vec::new());
         for &id in &contents.withdrawn {
-            let Some(live) = catalog.batches.get(id).filter(|it| it.withdrawn.is_none()) else { continue };
+            let Some(live) = catalog.inputs.batches().get(id).filter(|it| it.withdrawn.is_none()) else {
+                continue;
+            };
             let refills = |(other, it): &(&String, &Arc<Batch>)| {
                 it.source.graph == live.source.graph && !contents.withdrawn.contains(other)
             };

@@ -48,7 +48,8 @@ pub(crate) async fn undone_by(
         && node
             .with_batch(catalog.clone(), &note)
             .await?
-            .batches
+            .inputs
+            .batches()
             .get(&note)
             .is_some_and(|it| it.sequence > sent)
     {
@@ -140,7 +141,7 @@ impl Target {
                 let (Self { uploads, reads, caller, draft, .. }, id, found) = &*all;
                 let passed = OptionFuture::from(besides).await.transpose()?;
                 let (catalog, asker) = (uploads.node.catalog().await?, asker(caller, draft));
-                let (last, file) = (catalog.last_sequence, (id.as_str(), &source));
+                let (last, file) = (catalog.inputs.last_sequence(), (id.as_str(), &source));
                 let since = if tested == first { judged } else { tested.max(judged) };
                 let (view, found) = (catalog.with_draft(draft.name()), &mut *found.lock().await);
                 if reads.batches.is_opposed(view, file, since.saturating_add(1)..=last, asker, found).await? {
@@ -176,8 +177,8 @@ impl Publication<'_> {
             for earlier in earlier {
                 let stored = format!("{earlier}{}", id.strip_prefix(shown).unwrap_or_default());
                 let live = self.node.with_batch(catalog.clone(), &stored).await?;
-                is_cut = live.batches.get(&stored).is_some_and(|it| it.has_lost_triples());
-                if let Some(version) = live.batches.get(&stored).and_then(|it| it.withdrawn)
+                is_cut = live.inputs.batches().get(&stored).is_some_and(|it| it.has_lost_triples());
+                if let Some(version) = live.inputs.batches().get(&stored).and_then(|it| it.withdrawn)
                     && version > self.base_by_date(catalog).await?.1
                 {
                     return Err(refusal(format!("the withdrawal of batch {earlier}")));

@@ -15,7 +15,7 @@ pub(crate) const WAIT_MAX: Duration = Duration::from_secs(20);
 /// Waits until the present reservations have ended, or those before `own`. One whose node is down does not count.
 pub(crate) async fn wait_for_earlier(node: &Node, own: Option<JobId>) {
     let reservations = |catalog: &Catalog| {
-        let jobs = catalog.jobs.iter().filter(|(_, job)| job.purpose == Purpose::Reservation);
+        let jobs = catalog.files.jobs().iter().filter(|(_, job)| job.purpose == Purpose::Reservation);
         Vec::from_iter(jobs.filter(|(_, job)| catalog.is_up(job.owner.node)).map(|(id, _)| *id))
     };
     let earlier =

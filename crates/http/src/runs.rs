@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, Refusal, Report, RunState, Slot};
+use tessera_catalog::{Catalog, Refusal, Report, RunCommand, RunState, Slot};
 use tessera_node::{Node, now_ms};
 use tessera_run::{details_so_far, start_run};
 use tokio::time::timeout;
@@ -48,7 +48,7 @@ async fn start(
         None if caller.datasets.is_some() => {
             let run = start_run(&node, false).await?;
             let catalog = node.consensus.local();
-            catalog.reports.get(&run).map_or(catalog.latest().version, |report| report.version)
+            catalog.runs.reports().get(&run).map_or(catalog.latest().version, |report| report.version)
         }
         None => start_run(&node, rebuild).await?,
         Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
@@ -61,7 +61,7 @@ async fn last_cancellation(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Arc<Caller>>,
 ) -> Result<Json<u64>, Problem> {
-    let numbers = node.consensus.read().await?.cancellations;
+    let numbers = *node.consensus.read().await?.runs.cancellations();
     Ok(Json(if caller.datasets.is_none() && caller.role >= Role::Write {
         numbers.last
     } else {
@@ -71,7 +71,8 @@ async fn last_cancellation(
 
 /// The report of a run. To a caller who may not see them, those of drafts do not exist.
 fn find_report<'a>(catalog: &'a Catalog, caller: &Caller, run: u64) -> Result<&'a Arc<Report>, Refusal> {
-    let report = if caller.role >= Role::Write { catalog.report(run) } else { catalog.reports.get(&run) };
+    let report =
+        if caller.role >= Role::Write { catalog.report(run) } else { catalog.runs.reports().get(&run) };
     report.ok_or(Refusal::UnknownRun(run))
 }
 
@@ -84,10 +85,10 @@ async fn cancel(
     // A run is a purge from its start or never, so only one that has yet to start could slip through.
     find_report(&catalog, &caller, run)?;
     let ends_purge = catalog.does_purge_need_run() && catalog.draft_of_run(run).is_none();
-    if ends_purge || catalog.purge.as_ref().is_some_and(|purge| purge.run == run) {
+    if ends_purge || catalog.inputs.purge().as_ref().is_some_and(|purge| purge.run == run) {
         caller.role.require(Role::Admin)?;
     }
-    node.propose(Command::CancelRun { run, at_ms: now_ms() }).await?;
+    node.propose(RunCommand::CancelRun { run, at_ms: now_ms() }.into()).await?;
     report(State(node), Extension(caller), Path(run), Query(WaitOptions::default())).await
 }
 
@@ -140,9 +141,9 @@ async fn wait_while(
 fn state_of_version(catalog: &Catalog, version: u64) -> Option<api::RunState> {
     match version.saturating_sub(catalog.latest().version) {
         0 => Some(api::RunState::Published),
-        1 if catalog.main.run.is_some() => Some(api::RunState::Running),
+        1 if catalog.runs.main().run.is_some() => Some(api::RunState::Running),
         1 => {
-            let (run, report) = catalog.reports.iter().rev().find(|(_, it)| it.version == version)?;
+            let (run, report) = catalog.runs.reports().iter().rev().find(|(_, it)| it.version == version)?;
             Some(describe(*run, report, api::Run::default()).state)
         }
         _ => None,
@@ -155,7 +156,7 @@ async fn report(
     Path(run): Path<u64>,
     Query(WaitOptions { wait_ms, wait_for }): Query<WaitOptions>,
 ) -> Result<Json<api::Run>, Problem> {
-    let is_running = |catalog: &Arc<Catalog>| catalog.main.run.as_ref().is_some_and(|it| it.id == run);
+    let is_running = |catalog: &Arc<Catalog>| catalog.runs.main().run.as_ref().is_some_and(|it| it.id == run);
     let catalog = node.catalog().await?;
     if caller.datasets.is_some() {
         let is_pending = |it: &Catalog| state_of_version(it, run) == Some(api::RunState::Running);
@@ -177,10 +178,13 @@ async fn report(
     let described = describe(run, report, details.unwrap_or_default());
     let no_changes_because =
         described.changes.is_none().then(|| why_no_changes(&catalog, run, report)).flatten();
-    let keeping =
-        catalog.nodes.keys().find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
+    let keeping = catalog
+        .members
+        .nodes()
+        .keys()
+        .find(|it| report.state == RunState::Erasing && catalog.holds_up_purges(**it));
     let mut erasing =
-        catalog.nodes.keys().filter(|it| report.state == RunState::Erasing && catalog.is_up(**it));
+        catalog.members.nodes().keys().filter(|it| report.state == RunState::Erasing && catalog.is_up(**it));
     let failing = erasing.find_map(|node| catalog.erasing_error(*node));
     let lost_input = || catalog.lost_input().filter(|_| is_running(&catalog)).map(|lost| lost.to_string());
     let archive = catalog.unerased_archive(report.version).filter(|_| report.state == RunState::Erasing);
@@ -203,7 +207,9 @@ fn why_no_changes(catalog: &Catalog, run: u64, report: &Report) -> Option<String
         Some(json) => serde_json::from_str(json).ok(),
         None if !report.has_made_version() || catalog.closure_made_by(run).is_some() => None,
         None if catalog.draft_of_run(run).is_some() => Some("the draft has another closure by now".into()),
-        None if report.version < catalog.last_purge.version => Some("a purge has dropped its version".into()),
+        None if report.version < catalog.inputs.last_purge().version => {
+            Some("a purge has dropped its version".into())
+        }
         None => Some("its version is no longer kept".into()),
     }
 }

@@ -63,7 +63,8 @@ pub(crate) async fn last(
 ) -> Result<Json<u64>, Problem> {
     let catalog = node.catalog().await?;
     let next = catalog.latest().version + 1;
-    let shown = Sequences::of(&caller, &node, catalog.clone(), next).await?.shown(catalog.last_sequence);
+    let shown =
+        Sequences::of(&caller, &node, catalog.clone(), next).await?.shown(catalog.inputs.last_sequence());
     Ok(Json(if caller.datasets.is_some() { shown.max(next * NUMBERS_PER_VERSION) } else { shown }))
 }
 

@@ -53,10 +53,10 @@ pub(crate) async fn cluster(
 pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
     let (latest, consensus) = (catalog.latest(), node.consensus.status());
     let mut stored_bytes = BTreeMap::<NodeId, u64>::new();
-    for file in catalog.files.values() {
+    for file in catalog.files.recorded().values() {
         file.holders.iter().for_each(|holder| *stored_bytes.entry(*holder).or_default() += file.bytes);
     }
-    let nodes = catalog.nodes.iter().map(|(id, member)| NodeStatus {
+    let nodes = catalog.members.nodes().iter().map(|(id, member)| NodeStatus {
         id: id.0,
         address: member.profile.address.clone(),
         machine: member.profile.machine.clone(),
@@ -70,7 +70,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         draining: member.draining,
         stored_bytes: stored_bytes.get(id).copied().unwrap_or(0),
     });
-    let noted = catalog.reports.values().rev().find_map(|report| {
+    let noted = catalog.runs.reports().values().rev().find_map(|report| {
         let changes: Changes = serde_json::from_str(report.changes.as_ref()?).ok()?;
         Some((report.version, changes.contradictions))
     });
@@ -81,22 +81,22 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         triples: latest.triples,
         contradictions,
         contradictions_version,
-        rules: names(&catalog.main.rules),
+        rules: names(&catalog.runs.main().rules),
         batches: catalog.batch_count(),
         pending_batches: pending().filter(|batch| batch.version > latest.version).count() as u64,
         pending_withdrawals: pending().filter(|batch| batch.withdrawn.is_some()).count() as u64,
-        pending_rules: catalog.main.rules != *catalog.rules_of(latest),
+        pending_rules: catalog.runs.main().rules != *catalog.rules_of(latest),
         unfinished_purge: catalog.is_purge_unfinished(),
-        run: catalog.main.run.as_ref().map(|run| run.id),
-        last_run: catalog.reports.get_max().map(|(run, _)| *run),
+        run: catalog.runs.main().run.as_ref().map(|run| run.id),
+        last_run: catalog.runs.reports().get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,
         unfinished_restore: catalog.is_restoring(),
         lost_batches: catalog.lost_batches(),
-        batch_copies: catalog.copies.batch,
-        segment_copies: catalog.copies.segment,
-        versions_kept: catalog.versions_kept,
-        changes_kept_seconds: catalog.changes_kept_ms / 1000,
-        archive: catalog.archive.as_ref().map(|state| tessera_api::ArchiveStatus {
+        batch_copies: catalog.settings.copies().batch,
+        segment_copies: catalog.settings.copies().segment,
+        versions_kept: catalog.settings.versions_kept(),
+        changes_kept_seconds: catalog.settings.changes_kept_ms() / 1000,
+        archive: catalog.settings.archive().as_ref().map(|state| tessera_api::ArchiveStatus {
             place: state.place.clone(),
             backup: state.backup.clone(),
             version: state.version,
@@ -106,8 +106,13 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
             },
             error: state.error.clone(),
         }),
-        failed_datasets: catalog.datasets.values().filter_map(|it| Some(it.failure()?.to_string())).collect(),
-        former_archives: catalog.former_archives.iter().cloned().collect(),
+        failed_datasets: catalog
+            .runs
+            .datasets()
+            .values()
+            .filter_map(|it| Some(it.failure()?.to_string()))
+            .collect(),
+        former_archives: catalog.settings.former_archives().iter().cloned().collect(),
         nodes: nodes.collect(),
     }
 }

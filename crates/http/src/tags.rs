@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde::Deserialize;
-use tessera_catalog::Command;
+use tessera_catalog::SettingCommand;
 use tessera_node::{Node, now_ms};
 use tessera_read::{VersionName, find_version};
 
@@ -62,7 +62,7 @@ fn check_tag(name: &str) -> Result<(), Problem> {
 }
 
 async fn list(State(node): State<Arc<Node>>) -> Tags {
-    Ok(Json(node.catalog().await?.tags.clone()))
+    Ok(Json(node.catalog().await?.settings.tags().clone()))
 }
 
 async fn lost(State(node): State<Arc<Node>>) -> Tags {
@@ -82,16 +82,19 @@ async fn set(
 ) -> Tags {
     check_tag(&name)?;
     let catalog = node.with_version(node.catalog().await?, options.version.unwrap_or(0)).await?;
-    node.propose(Command::SetTag {
-        name,
-        version: Some(find_version(&catalog, options.version)?.version),
-        at_ms: now_ms(),
-    })
+    node.propose(
+        SettingCommand::SetTag {
+            name,
+            version: Some(find_version(&catalog, options.version)?.version),
+            at_ms: now_ms(),
+        }
+        .into(),
+    )
     .await?;
     list(State(node)).await
 }
 
 async fn delete(State(node): State<Arc<Node>>, Path(name): Path<String>) -> Tags {
-    node.propose(Command::SetTag { name, version: None, at_ms: now_ms() }).await?;
+    node.propose(SettingCommand::SetTag { name, version: None, at_ms: now_ms() }.into()).await?;
     list(State(node)).await
 }

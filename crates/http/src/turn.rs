@@ -37,7 +37,7 @@ pub(crate) async fn from_now_on<T>(
     match last_cancellation() {
         Some(_) => work.await,
         None => {
-            let seen = node.consensus.read().await?.cancellations.last;
+            let seen = node.consensus.read().await?.runs.cancellations().last;
             after_cancellation(Some(seen), work).await
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tessera_api::BatchKind;
-use tessera_catalog::{Batch, Catalog, Command, Draft, ToDraft};
+use tessera_catalog::{Batch, Catalog, Command, Draft, DraftCommand, ToDraft};
 use tessera_node::{Error, Node, now_ms};
 use tessera_read::{name_nodes_of_twin, start_draft_run};
 
@@ -39,7 +39,7 @@ pub(crate) async fn idle_twins(
         let mut place = (!contents.withdrawn.contains(id)).then_some(u64::MAX);
         if let Some(first_id) = Batch::first_id(id)
             && let view = node.with_batch(catalog.clone(), first_id).await?
-            && let Some((first_id, first)) = view.batches.get_key_value(first_id)
+            && let Some((first_id, first)) = view.inputs.batches().get_key_value(first_id)
             && batch.is_twin_of(id, (first_id, first))
         {
             // An erasure has been made on the live side too.
@@ -138,12 +138,13 @@ pub(crate) async fn withdraw_all(
         if_closure: None,
         request: None,
     };
-    let command = Command::WithdrawInDraft {
+    let command = DraftCommand::WithdrawInDraft {
         draft: to,
         batch,
         along: going.into_iter().collect(),
         if_id: Some(draft.id),
-    };
+    }
+    .into();
     node.propose_for_batches(command).await?;
     Ok(true)
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use tessera_api::BatchKind;
-use tessera_catalog::{Catalog, Command, Outcome, Refusal};
+use tessera_catalog::{Catalog, InputCommand, Outcome, Refusal};
 use tessera_node::{Error, Node};
 use tessera_read::Reads;
 
@@ -24,7 +24,7 @@ async fn check(
 ) -> Result<(), Error> {
     let view = node.with_batch(catalog.clone(), id).await?;
     // An addition has nothing to bring back. Of any other batch, a caller who may withdraw it reads all graphs.
-    if let Some(batch) = view.batches.get(id)
+    if let Some(batch) = view.inputs.batches().get(id)
         && batch.source.kind != BatchKind::Add
         && batch.withdrawn.is_none()
         && reads.batches.edit_since(catalog, batch, since.max(batch.sequence), false).await?.is_some()
@@ -47,9 +47,9 @@ pub(crate) async fn withdraw_unless_undone(
     for _ in 0..TRIES_MAX {
         let catalog = node.catalog().await?;
         check(asker, &catalog, &batch, since).await?;
-        since = catalog.last_sequence;
+        since = catalog.inputs.last_sequence();
         let (batch, along) = (batch.clone(), along.clone());
-        let command = Command::Withdraw { batch, along, if_match, if_after: Some(since) };
+        let command = InputCommand::Withdraw { batch, along, if_match, if_after: Some(since) }.into();
         match node.propose_for_batches(command).await {
             Err(Error::Refused(Refusal::Changed(_))) if if_match.is_none() => {}
             outcome => return outcome,
@@ -70,7 +70,7 @@ impl Publication<'_> {
         for id in draft.contents().withdrawn {
             check((self.node, self.reads, self.caller), catalog, id, since).await?;
         }
-        *checked = (draft.changes.len(), catalog.last_sequence);
+        *checked = (draft.changes.len(), catalog.inputs.last_sequence());
         Ok(())
     }
 }

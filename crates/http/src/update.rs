@@ -108,8 +108,11 @@ pub(crate) async fn update(
     let is_fixed = outline.reads.is_none();
     let may_delete_anywhere =
         outline.kind == BatchKind::Patch && !deletes_only_unnamed && write.draft.0.is_none();
-    let protection =
-        if may_delete_anywhere { node.catalog().await?.protection.clone() } else { Arc::default() };
+    let protection = if may_delete_anywhere {
+        node.catalog().await?.settings.protection().clone()
+    } else {
+        Arc::default()
+    };
     if !protection.patterns.is_empty() {
         // Whether it is refused depends on what the protected graphs hold at its place in the order.
         outline.reads.get_or_insert_default();
@@ -129,7 +132,7 @@ pub(crate) async fn update(
         && update.outline.kind == BatchKind::Patch
         && head.headers.contains_key(BATCH_HEADER)
     {
-        true => node.catalog_with_batch(&write.id).await?.batches.get(&write.id).cloned(),
+        true => node.catalog_with_batch(&write.id).await?.inputs.batches().get(&write.id).cloned(),
         false => None,
     };
     let nothing = Footprint::default();
@@ -165,7 +168,9 @@ impl Update<'_> {
             now_ms: now_ms(),
             only_graphs: self.failed_graphs.clone(),
             names_graphs: outline.deletes_everywhere && caller.is_confined(),
-            idle_graph: caller.idle_graph(&self.node.consensus.local().protection).map(str::to_owned),
+            idle_graph: caller
+                .idle_graph(self.node.consensus.local().settings.protection())
+                .map(str::to_owned),
         };
         let digests = &Digests::default();
         if new.draft.is_some() {
@@ -346,7 +351,12 @@ impl Update<'_> {
                 catalog.check_unchanged(if_match)?;
                 let has_changed = *tests > TESTS_MAX
                     || (minds_drafts
-                        && catalog.main.versions.range(version + 1..).any(|(_, it)| it.draft.is_some()))
+                        && catalog
+                            .runs
+                            .main()
+                            .versions
+                            .range(version + 1..)
+                            .any(|(_, it)| it.draft.is_some()))
                     || queries.may_have_changed(&catalog, name, read).await;
                 if has_changed && !planted("stale-where") {
                     return Err(Refusal::Changed(version).into());

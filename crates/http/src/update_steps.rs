@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, GraphPatterns};
-use tessera_catalog::{Command, Purpose, Refusal, ToDraft, scratch_draft};
+use tessera_catalog::{DraftCommand, Purpose, Refusal, ToDraft, scratch_draft};
 use tessera_failpoints::failpoint;
 use tessera_ingest::{NewBatch, Uploads};
 use tessera_node::{Error, now_ms};
@@ -65,7 +65,7 @@ impl Evaluation<'_> {
     async fn in_scratch_draft(&self, mut reader: Arc<VersionReader>) -> Result<Chunks, Error> {
         let (node, began) = (self.uploads.node.clone(), Instant::now());
         let job = node.consensus.open(Purpose::Read(reader.version)).await?;
-        node.propose(Command::OpenScratchDraft { job: job.id() }).await?;
+        node.propose(DraftCommand::OpenScratchDraft { job: job.id() }.into()).await?;
         let (name, mut saved, mut stop) = (scratch_draft(job.id()), Vec::new(), None);
         for step in 0..self.outline.steps - 1 {
             let mut chunks = self.step(step, reader.clone()).await?.peekable();

@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use serde::Deserialize;
 use tessera_api as api;
-use tessera_catalog::{Catalog, Command, StandingShapes};
+use tessera_catalog::{Catalog, SettingCommand, StandingShapes};
 use tessera_node::{Node, now_ms};
 use tessera_read::{Reads, unpack_shapes};
 
@@ -83,7 +83,7 @@ async fn set_shapes(
 ) -> StatusAnswer {
     caller.changes("the shapes".to_owned());
     let shapes = StandingShapes { number: now_ms(), infer, ..shapes_in(&reads, request).await? };
-    change(&node, Command::SetShapes { shapes }).await
+    change(&node, SettingCommand::SetShapes { shapes }.into()).await
 }
 
 async fn clear_shapes(
@@ -93,7 +93,7 @@ async fn clear_shapes(
 ) -> StatusAnswer {
     caller.changes("no shapes".to_owned());
     let shapes = StandingShapes { number: now_ms(), ..StandingShapes::default() };
-    change(&node, Command::SetShapes { shapes }).await
+    change(&node, SettingCommand::SetShapes { shapes }.into()).await
 }
 
 fn standing(catalog: &Catalog) -> Result<&StandingShapes, Problem> {

@@ -14,7 +14,7 @@ use axum::{Extension, Json, Router, http};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
 use tessera_api::{Graphs, Verifying};
-use tessera_catalog::Command;
+use tessera_catalog::InputCommand;
 use tessera_node::{Node, shortened};
 use tessera_query::Form;
 use tessera_read::{ProofFormat, Reads};
@@ -107,9 +107,13 @@ async fn note_follower(node: &Node, version: &str, wait: Option<Duration>) -> Re
     let is_latest =
         version == "latest" || version.parse().is_ok_and(|it: u64| it >= catalog.latest().version);
     let end_ms = node.last_checked_ms() + wait.unwrap_or_default().as_millis() as u64;
-    if let Some(until_ms) = catalog.followers.renewal(end_ms).filter(|_| is_latest || wait.is_some()) {
+    if let Some(until_ms) = catalog.inputs.followers().renewal(end_ms).filter(|_| is_latest || wait.is_some())
+    {
         let consensus = node.consensus.clone();
-        let noted = tokio::spawn(async move { consensus.propose(Command::NoteFollowers { until_ms }).await });
+        let noted =
+            tokio::spawn(
+                async move { consensus.propose(InputCommand::NoteFollowers { until_ms }.into()).await },
+            );
         _ = timeout(NOTING_TIME_MAX, noted).await;
     }
     Ok(())

@@ -171,7 +171,7 @@ async fn publish(node: &Node, version: u64) -> Result<bool, Error> {
     let Some(run) = join_run(node, version).await? else { return Ok(true) };
     let mut catalogs = node.consensus.watch();
     let is_over = |catalog: &Arc<Catalog>| {
-        is_published(catalog) || catalog.main.run.as_ref().is_none_or(|it| it.id != run)
+        is_published(catalog) || catalog.runs.main().run.as_ref().is_none_or(|it| it.id != run)
     };
     while !timeout(CHECK_EVERY, catalogs.wait_for(is_over)).await.is_ok_and(|over| over.is_ok()) {
         // That may take an operator.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tessera_api as api;
 use tessera_catalog::{
-    Batch, ChangeOfRules, Command, Event, History, JobId, Purpose, RuleSets, Rules, RulesId, Version,
+    Batch, ChangeOfRules, Event, History, InputCommand, JobId, Purpose, RuleSets, Rules, RulesId, Version,
     last_settings,
 };
 use tessera_node::{Error, Node, now_ms};
@@ -169,7 +169,7 @@ pub async fn begin_restore(
     // Lost batches are put among all the cluster's own, which may then be numbered anew.
     let catalog = node.consensus.read().await?;
     if catalog.has_lost_history() && part.is_none() {
-        for volume in catalog.ledger.volumes.iter() {
+        for volume in catalog.inputs.ledger().volumes.iter() {
             node.reopen(&catalog, volume).await?;
         }
     }
@@ -183,23 +183,26 @@ pub async fn begin_restore(
         let (versions, batches) = (last_part(&mut history.versions), last_part(&mut history.batches));
         let (drafts, other_places) = (last_part(&mut history.drafts), last_part(&mut history.other_places));
         let part = Arc::new(History { versions, batches, drafts, other_places, ..History::default() });
-        node.propose(Command::RestorePart { job: job.id(), part }).await?;
+        node.propose(InputCommand::RestorePart { job: job.id(), part }.into()).await?;
     }
     let parts = job.as_ref().map(|job| job.id());
-    node.propose(Command::Restore {
-        backup,
-        last_seen,
-        history: history.into(),
-        parts,
-        accept_loss,
-        keep_lost,
-        part,
-        changes,
-        rules,
-        at_ms: now_ms(),
-    })
+    node.propose(
+        InputCommand::Restore {
+            backup,
+            last_seen,
+            history: history.into(),
+            parts,
+            accept_loss,
+            keep_lost,
+            part,
+            changes,
+            rules,
+            at_ms: now_ms(),
+        }
+        .into(),
+    )
     .await?;
-    Ok(node.consensus.local().restore.iter().flat_map(|it| it.awaited_keys().cloned()).collect())
+    Ok(node.consensus.local().inputs.restore().iter().flat_map(|it| it.awaited_keys().cloned()).collect())
 }
 
 /// The memory that [`begin_restore`] takes.
@@ -315,11 +318,12 @@ impl Uploads {
             return self.restore_in_draft(id, chunks).await;
         }
         let catalog = self.node.catalog_with_batch(&id).await?;
-        let awaited = catalog.restore.as_ref().and_then(|restore| restore.awaited.get(&id));
+        let awaited = catalog.inputs.restore().as_ref().and_then(|restore| restore.awaited.get(&id));
         let record =
             awaited.or(catalog.batch_seen_from(catalog.draft_that_lost(&id), &id).map(Arc::as_ref)).cloned();
         let record = record.ok_or_else(|| Error::NotFound(format!("no restore awaits the batch {id}")))?;
-        let survivors = match catalog.restore.as_ref().and_then(|restore| restore.left_here.get(&id)) {
+        let survivors = match catalog.inputs.restore().as_ref().and_then(|restore| restore.left_here.get(&id))
+        {
             Some(chunks) => Some(survivors_in(&self.node, chunks).await?),
             None => None,
         };

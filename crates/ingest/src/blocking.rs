@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessera_api::{BatchKind, GraphPatterns, SettingKind};
-use tessera_catalog::{Batch, Catalog, Refusal, Settings};
+use tessera_catalog::{Batch, Catalog, Refusal, StandingSettings};
 use tessera_consensus::GuardCheck;
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
@@ -36,13 +36,13 @@ pub struct BlockedRow {
 
 /// Spares each upload the reading of all settings.
 #[derive(Default)]
-pub(crate) struct LastBlocked(Mutex<(Settings, Arc<Blocked>)>);
+pub(crate) struct LastBlocked(Mutex<(StandingSettings, Arc<Blocked>)>);
 
 impl LastBlocked {
     pub fn of(&self, catalog: &Catalog) -> Arc<Blocked> {
         let mut last = self.0.lock();
-        if !last.0.ptr_eq(&catalog.settings) {
-            *last = (catalog.settings.clone(), Arc::new(Blocked::of(catalog)));
+        if !last.0.ptr_eq(catalog.settings.standing()) {
+            *last = (catalog.settings.standing().clone(), Arc::new(Blocked::of(catalog)));
         }
         last.1.clone()
     }
@@ -179,7 +179,8 @@ impl Uploads {
         let may_undo = |it: &&Arc<Batch>| {
             it.source.kind != BatchKind::Add && it.withdrawn.is_none() && it.purged.is_none()
         };
-        let Some(batch) = catalog.batches.get(id).filter(may_undo).filter(|_| !blocked.hashes.is_empty())
+        let Some(batch) =
+            catalog.inputs.batches().get(id).filter(may_undo).filter(|_| !blocked.hashes.is_empty())
         else {
             return Ok(rows);
         };

@@ -90,7 +90,7 @@ impl Uploads {
             }
             (node, self.node.while_up(node, put).await.and_then(|put| put))
         });
-        let wanted = catalog.copies.batch.saturating_sub(file.holders.len());
+        let wanted = catalog.settings.copies().batch.saturating_sub(file.holders.len());
         let mut puts: FuturesUnordered<_> = untried.by_ref().take(wanted).collect();
         let (started, mut patience, mut failure) = (Instant::now(), 2 * PATIENCE, None);
         while !are_enough(catalog, &file.holders) {
@@ -129,5 +129,8 @@ impl Uploads {
 
 pub(crate) fn too_few_machines(catalog: &Catalog, failure: Option<String>) -> Error {
     let reason = failure.unwrap_or_else(|| "too few are up".to_owned());
-    Error::unavailable(format!("a batch must be saved on {} machines, but {reason}", catalog.copies.batch))
+    Error::unavailable(format!(
+        "a batch must be saved on {} machines, but {reason}",
+        catalog.settings.copies().batch
+    ))
 }

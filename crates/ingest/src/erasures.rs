@@ -29,9 +29,10 @@ pub fn note_id(id: &str) -> String {
 
 /// Refuses any change once an erasure has been saved that `catalog` lacks.
 pub fn same_erasures(catalog: &Catalog) -> GuardCheck {
-    let last = catalog.last_sequence;
+    let last = catalog.inputs.last_sequence();
     Arc::new(move |now| {
-        let is_any_new = now.batches.values().any(|it| it.source.traces.is_erasure && it.sequence > last);
+        let is_any_new =
+            now.inputs.batches().values().any(|it| it.source.traces.is_erasure && it.sequence > last);
         if is_any_new { Err(Refusal::GuardsChanged) } else { Ok(()) }
     })
 }
@@ -42,7 +43,7 @@ impl Uploads {
         let catalog = self.node.catalog_with_batch(id).await?;
         let is_withdrawn = |it: &Arc<Batch>| it.withdrawn.is_some();
         let view = catalog.clone().with_draft(draft);
-        if view.batches.get(id).is_none_or(is_withdrawn)
+        if view.inputs.batches().get(id).is_none_or(is_withdrawn)
             || !self.is_before_erasure(&view, catalog.batch_in(draft, id)?).await?
         {
             return Ok(());
@@ -56,7 +57,7 @@ impl Uploads {
     /// Whether a draft withdraws a live batch of that kind. An erasure has searched each draft, but not what two of them bring back together.
     pub async fn may_undo_erasure(&self, catalog: &Arc<Catalog>, draft: &str) -> Result<bool, Error> {
         for id in catalog.draft(draft)?.contents().withdrawn {
-            if let Some(batch) = catalog.batches.get(id).filter(|it| it.withdrawn.is_none())
+            if let Some(batch) = catalog.inputs.batches().get(id).filter(|it| it.withdrawn.is_none())
                 && self.is_before_erasure(&catalog.clone().with_draft(Some(draft)), batch).await?
             {
                 return Ok(true);
@@ -71,7 +72,7 @@ impl Uploads {
             return Ok(false);
         }
         let sent = sent_at(catalog, batch);
-        let mut pages = self.node.pages(catalog.clone(), sent.0.max(catalog.ledger.final_through));
+        let mut pages = self.node.pages(catalog.clone(), sent.0.max(catalog.inputs.ledger().final_through));
         while let Some(page) = pages.next().await? {
             for (_, it) in page.iter().filter(|(id, it)| it.source.traces.is_erasure && !is_note(id)) {
                 if it.withdrawn.is_none()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tessera_catalog::{Chunk, Command, FileId, NewFile, Purpose, Upload};
+use tessera_catalog::{Chunk, FileId, InputCommand, NewFile, Purpose, Upload};
 use tessera_consensus::{GuardCheck, HasLeft, OpenJob, for_client, guarded, these_guards, this_client};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
@@ -98,7 +98,7 @@ impl Uploads {
         self.read_back(vec![&mut file]).await?;
         failpoint("group-before-save");
         let clients = Vec::from_iter(members.iter().map(|member| member.has_client_left.clone()));
-        let save = self.node.propose(Command::SaveBatches { job: job.id(), pack: file, batches });
+        let save = self.node.propose(InputCommand::SaveBatches { job: job.id(), pack: file, batches }.into());
         let guards = Vec::from_iter(members.iter().map(|member| member.guard.clone()));
         let save = guarded(Arc::new(move |now| guards.iter().try_for_each(|check| check(now))), save);
         for_client(move || clients.iter().any(|has_left| has_left()), save).await?;

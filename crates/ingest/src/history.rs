@@ -47,12 +47,12 @@ pub fn history_in_json(
 
 /// The history of `catalog`, but for its versions, its batches, its shapes and its revision.
 pub fn describe_standing(catalog: &Catalog) -> api::History {
-    let mut history = describe_history(&catalog.main.rules, std::iter::empty(), std::iter::empty());
+    let mut history = describe_history(&catalog.runs.main().rules, std::iter::empty(), std::iter::empty());
     describe_changes(&mut history, catalog.changes(), &RuleSets::new());
     history.cluster = Some(catalog.cluster);
     history.drafts = crate::drafts::backup::describe_all(catalog);
     history.draft_ids = catalog.all_draft_ids();
-    history.settings.extend(catalog.settings.values().map(|it| api::Setting::clone(it)));
+    history.settings.extend(catalog.settings.standing().values().map(|it| api::Setting::clone(it)));
     history
 }
 
@@ -67,9 +67,9 @@ pub fn versions_in(
     let (versions, rule_sets) = (sealed.versions.clone(), sealed.rule_sets.clone());
     view.put_in_view(&Records { batches: Vec::new(), versions, rule_sets });
     let within =
-        view.main.versions.range(*range.start()..).take_while(|(version, _)| *version <= range.end());
+        view.runs.main().versions.range(*range.start()..).take_while(|(version, _)| *version <= range.end());
     let described = within.map(|(version, it)| api::PastVersion {
-        batches: catalog.lost.reordered.contains(version).then(|| it.batches.clone()),
+        batches: catalog.inputs.lost().reordered.contains(version).then(|| it.batches.clone()),
         draft_id: draft_id_of(it, catalog.cluster),
         ..describe_version(it, view.rules_of(it), rules_before)
     });
@@ -81,7 +81,7 @@ fn volumes(
     node: Arc<Node>,
     catalog: Arc<Catalog>,
 ) -> impl Stream<Item = Result<((u64, u64), Arc<Records>), Error>> {
-    let sealed = stream::iter(catalog.ledger.volumes.to_vec()).then(move |volume| {
+    let sealed = stream::iter(catalog.inputs.ledger().volumes.to_vec()).then(move |volume| {
         let (node, catalog, end) = (node.clone(), catalog.clone(), volume.through);
         async move { Ok(((end.sequence, end.version), node.read_volume(&catalog, &volume).await?)) }
     });
@@ -105,5 +105,5 @@ pub fn with_checksums(catalog: &Catalog, id: &str, batch: &Batch) -> api::PastBa
 
 /// By this a backup knows one of the cluster's chunks again.
 pub fn checksum_of(catalog: &Catalog, chunk: &Chunk) -> String {
-    format!("{:016x}", chunk.checksum(catalog.files[&chunk.file].checksums))
+    format!("{:016x}", chunk.checksum(catalog.files.recorded()[&chunk.file].checksums))
 }

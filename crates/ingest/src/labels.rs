@@ -108,7 +108,7 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
 /// The last replacement of `graph` in each other draft than that of the `view`. One whose nodes may get into another graph counts only for its twin, `id`.
 fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'a String, &'a Arc<Batch>)> {
     let iri = graph.map(|term| &term[1..term.len() - 1]);
-    let last = view.drafts.values().filter_map(|draft| {
+    let last = view.drafts.open().values().filter_map(|draft| {
         let DraftContents { batches, withdrawn, .. } = draft.contents();
         let &(other, batch) = batches.iter().rfind(|(other, it)| {
             it.source.kind == BatchKind::Replace
@@ -116,7 +116,8 @@ fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'
                 && !withdrawn.contains(other)
         })?;
         let is_free = other == id || !batches.iter().any(|(_, it)| may_name_stored_nodes(it));
-        (is_free && !view.batches.contains_key(other) && !view.is_batch_lost(batch)).then_some((other, batch))
+        (is_free && !view.inputs.batches().contains_key(other) && !view.is_batch_lost(batch))
+            .then_some((other, batch))
     });
     last.collect()
 }
@@ -260,7 +261,7 @@ impl Uploads {
         let (catalog, mut is_changed) =
             (self.node.consensus.local().with_draft(labels.draft.as_deref()), false);
         if !labels.keeps_any() {
-            return (catalog.last_sequence, false);
+            return (catalog.inputs.last_sequence(), false);
         }
         let mut pages =
             self.node.pages(catalog.clone(), sequence).only_from(|it| it.changed_in > labels.version);
@@ -285,7 +286,7 @@ impl Uploads {
             labels.keep_none();
             is_changed = true;
         }
-        (catalog.last_sequence, is_changed)
+        (catalog.inputs.last_sequence(), is_changed)
     }
 
     /// A replacement in a `draft` that has a blank node which a live batch after version `since` has added to another graph.

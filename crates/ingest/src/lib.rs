@@ -216,7 +216,7 @@ impl Uploads {
     pub async fn was_saved_by_0_4(&self, new: &NewBatch) -> Result<bool, Error> {
         let id = new.again.as_ref().unwrap_or(&new.id);
         let catalog = self.node.catalog_with_batch(id).await?;
-        let in_any_draft = || catalog.drafts.values().find_map(|draft| draft.batch(id));
+        let in_any_draft = || catalog.drafts.open().values().find_map(|draft| draft.batch(id));
         let first = catalog.batch_seen_from(new.draft.as_ref().map(|it| &*it.name), id).or_else(in_any_draft);
         Ok(first.is_some_and(|it| !it.source.traces.numbers_by_graph))
     }

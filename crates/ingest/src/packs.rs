@@ -97,15 +97,17 @@ impl<'a> NewFiles<'a> {
         let encode = spawn_blocking(move || (volume::encode(&records), records));
         let ((content, hashes), records) = encode.await.map_err(Error::internal)?;
         let (content, mut labels) = (Bytes::from(content), Vec::new());
-        let is_small = self.catalog.machines(self.catalog.nodes.keys().copied()) < MACHINES_FOR_ONE_FILE;
+        let is_small =
+            self.catalog.machines(self.catalog.members.nodes().keys().copied()) < MACHINES_FOR_ONE_FILE;
         for _ in 0..=usize::from(is_small) {
             labels.push(
                 self.write(FileId::of_volume(self.job, self.name().number), content.clone()).await?.label,
             );
         }
         let (hashes, written) = (part_of(&content, hashes, labels[0].id), self.written.lock());
-        let label =
-            |id| written.get(&id).map_or_else(|| self.catalog.files[&id].label(id), |file| file.label);
+        let label = |id| {
+            written.get(&id).map_or_else(|| self.catalog.files.recorded()[&id].label(id), |file| file.label)
+        };
         Ok(Arc::new(Volume { hashes, ..old.holding(&records, labels, label) }))
     }
 

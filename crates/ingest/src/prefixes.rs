@@ -21,7 +21,8 @@ pub(crate) fn new_in(opening: &Opening, catalog: &Catalog) -> Prefixes {
 
 /// All that the cluster knows.
 pub fn known(catalog: &Catalog) -> Prefixes {
-    let mut batches = Vec::from_iter(catalog.batches.values().filter(|it| !it.source.prefixes.0.is_empty()));
+    let mut batches =
+        Vec::from_iter(catalog.inputs.batches().values().filter(|it| !it.source.prefixes.0.is_empty()));
     batches.sort_by_key(|batch| batch.sequence);
     let mut known = Prefixes::well_known();
     for (prefix, namespace) in batches.into_iter().flat_map(|batch| &batch.source.prefixes.0) {

@@ -29,15 +29,15 @@ pub(crate) fn iri_of(chunk: &Chunk, graph: Option<u32>) -> Option<std::borrow::C
 pub async fn check_withdrawal(node: &Node, id: &str) -> Result<(), Error> {
     let catalog = node.catalog_with_batch(id).await?;
     tessera_failpoints::failpoint("withdrawal-before-save");
-    let batch = catalog.batches.get(id).filter(|it| it.withdrawn.is_none() && it.purged.is_none());
-    let patterns = GraphPatterns(catalog.protection.patterns.clone());
+    let batch = catalog.inputs.batches().get(id).filter(|it| it.withdrawn.is_none() && it.purged.is_none());
+    let patterns = GraphPatterns(catalog.settings.protection().patterns.clone());
     let Some(batch) = batch.filter(|it| !patterns.0.is_empty() && it.may_reach(&patterns)) else {
         return Ok(());
     };
     let version = node.with_version(catalog.clone(), batch.version).await?;
     let is_from_a_draft = version.version(batch.version).is_some_and(|record| record.draft.is_some());
     // Its deletions from every graph were then found to reach no protected one.
-    let was_checked = !is_from_a_draft && batch.sequence > catalog.protection.since;
+    let was_checked = !is_from_a_draft && batch.sequence > catalog.settings.protection().since;
     if was_checked && batch.source.traces.reach.as_ref().is_some_and(|it| !it.graphs.overlaps(&patterns)) {
         return Ok(());
     }
@@ -46,7 +46,7 @@ pub async fn check_withdrawal(node: &Node, id: &str) -> Result<(), Error> {
         return Err(Error::Protected(reached.unwrap_or_default()));
     }
     for &chunk in &batch.chunks {
-        let (bytes, protection) = (node.read_chunk(chunk).await?, catalog.protection.clone());
+        let (bytes, protection) = (node.read_chunk(chunk).await?, catalog.settings.protection().clone());
         let check = move || {
             let chunk = Chunk::decode(&bytes).map_err(Error::internal)?;
             check_rows(&protection, &chunk)?;

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{BatchKind, KeyedHash, Purged};
 use tessera_catalog::{
-    Batch, Catalog, Command, NewChunk, Purge, Purpose, Records, Remaining, RewrittenVolumes, Volume,
+    Batch, Catalog, InputCommand, NewChunk, Purge, Purpose, Records, Remaining, RewrittenVolumes, Volume,
 };
 use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
@@ -88,8 +88,9 @@ enum Left {
 /// Waits until the latest version has had its grace. Only time in which the cluster answers counts, and a new leader goes on with the same wait.
 async fn wait_for_followers(node: &Node, catalog: &Catalog) -> Result<(), Error> {
     let (version, grace) = (catalog.latest().version, node.config.purge_grace);
-    let mut waited = Duration::from_millis(catalog.followers.waited_ms);
-    if !catalog.followers.await_latest || catalog.changes_kept_ms == 0 || waited >= grace {
+    let mut waited = Duration::from_millis(catalog.inputs.followers().waited_ms);
+    if !catalog.inputs.followers().await_latest || catalog.settings.changes_kept_ms() == 0 || waited >= grace
+    {
         return Ok(());
     }
     tracing::info!(left = ?grace.saturating_sub(waited), "the purge waits for followers to read the latest version");
@@ -99,7 +100,8 @@ async fn wait_for_followers(node: &Node, catalog: &Catalog) -> Result<(), Error>
         node.catalog().await?;
         // If it has taken longer, this process may have been paused.
         waited += std::mem::replace(&mut counted_until, Instant::now()).elapsed().min(2 * GRACE_STEP);
-        node.propose(Command::NoteGrace { version, waited_ms: waited.as_millis() as u64 }).await?;
+        node.propose(InputCommand::NoteGrace { version, waited_ms: waited.as_millis() as u64 }.into())
+            .await?;
     }
     Ok(())
 }
@@ -112,7 +114,8 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
     }
     Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run)).await?;
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);
-    let (files, volumes) = (NewFiles::new(uploads, catalog, job.id()), catalog.ledger.volumes.to_vec());
+    let (files, volumes) =
+        (NewFiles::new(uploads, catalog, job.id()), catalog.inputs.ledger().volumes.to_vec());
     let (mut rewriter, mut next) =
         (Rewriter { files, catalog, through, volumes, open: BTreeMap::new() }, Some(0));
     while let Some(first) = next {
@@ -122,7 +125,7 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
     }
     let graphs = Arc::new(rewriter.erase_sources().await?);
 
-    let old = catalog.batches.iter().filter(|(id, batch)| {
+    let old = catalog.inputs.batches().iter().filter(|(id, batch)| {
         batch.sequence <= through && needs_keyed_hash(batch, rewriter.open.contains_key(*id))
     });
     for some in Vec::from_iter(old).chunks(HASHES_PER_COMMAND_MAX) {
@@ -130,7 +133,7 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
         for &(id, batch) in some {
             hashes.extend(rewriter.keyed_hash_of(batch).await.map(|hash| (id.clone(), hash)));
         }
-        uploads.node.propose(Command::NoteKeyedHashes { run, hashes }).await?;
+        uploads.node.propose(InputCommand::NoteKeyedHashes { run, hashes }.into()).await?;
     }
 
     let Rewriter { files, volumes, open, .. } = rewriter;
@@ -151,11 +154,15 @@ async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<
     });
     uploads.read_back(new.chain(&mut files).collect()).await?;
     failpoint("purge-before-rewrite");
-    let volumes =
-        RewrittenVolumes { revision: catalog.ledger.revision, volumes: volumes.into(), files, graphs };
+    let volumes = RewrittenVolumes {
+        revision: catalog.inputs.ledger().revision,
+        volumes: volumes.into(),
+        files,
+        graphs,
+    };
     uploads
         .node
-        .propose(Command::RewriteBatches { job: job.id(), run, through, batches, volumes })
+        .propose(InputCommand::RewriteBatches { job: job.id(), run, through, batches, volumes }.into())
         .await
         .map(drop)
 }
@@ -177,7 +184,7 @@ impl Rewriter<'_> {
     async fn page(&self, number: usize) -> Result<(Page, Arc<Records>), Error> {
         let (range, sealed) = match self.volumes.get(number) {
             Some(volume) => (volume.sequences(), self.files.read_volume(volume).await?),
-            None => (self.catalog.ledger.end().sequence + 1..=self.through, Arc::default()),
+            None => (self.catalog.inputs.ledger().end().sequence + 1..=self.through, Arc::default()),
         };
         let mut page = self.catalog.page(range, &sealed);
         for (id, batch) in &mut page {
@@ -235,7 +242,7 @@ impl Rewriter<'_> {
             }
             drop(applied);
             for ((id, batch), chunks) in page.into_iter().zip(chunks) {
-                if !self.catalog.batches.contains_key(&id) {
+                if !self.catalog.inputs.batches().contains_key(&id) {
                     batches.push((id, self.rewritten(&batch, chunks).await));
                 } else if batch.withdrawn.is_none() && chunks != batch.chunks {
                     self.open.insert(id, chunks);
@@ -307,10 +314,15 @@ impl Rewriter<'_> {
             let spent = batch.source.graph.iter().filter(|_| batch.graph_after_purge(id, through).is_none());
             Vec::from_iter(spent.chain(&batch.source.imports).cloned())
         };
-        let open = Page::from_iter(self.catalog.batches.iter().map(|(id, batch)| match self.open.get(id) {
-            Some(chunks) => (id.clone(), Arc::new(Batch { chunks: chunks.clone(), ..Batch::clone(batch) })),
-            None => (id.clone(), batch.clone()),
-        }));
+        let open =
+            Page::from_iter(self.catalog.inputs.batches().iter().map(
+                |(id, batch)| match self.open.get(id) {
+                    Some(chunks) => {
+                        (id.clone(), Arc::new(Batch { chunks: chunks.clone(), ..Batch::clone(batch) }))
+                    }
+                    None => (id.clone(), batch.clone()),
+                },
+            ));
         let mut kept = BTreeSet::from_iter(open.iter().flat_map(in_doubt));
         let mut unnamed = kept.clone();
         for number in &naming {

@@ -25,7 +25,8 @@ const UNPURGED_ERASURES_MAX: usize = 100;
 
 /// Whether even a full catalog must take another patch of `tessera erase`.
 pub(crate) fn has_room_for_erasure(catalog: &Catalog) -> bool {
-    let unpurged = catalog.batches.values().filter(|it| it.source.traces.is_erasure && it.purged.is_none());
+    let unpurged =
+        catalog.inputs.batches().values().filter(|it| it.source.traces.is_erasure && it.purged.is_none());
     unpurged.count() < UNPURGED_ERASURES_MAX
 }
 
@@ -92,9 +93,9 @@ fn a_restore_keeps_all_the_imports_that_a_request_could_name() {
 fn a_full_catalog_takes_only_a_few_erasures_between_purges() {
     let (mut catalog, mut erasure) = (Catalog::default(), tessera_catalog::Batch::default());
     erasure.source.traces.is_erasure = true;
-    catalog.batches.insert("erase-by-its-id-alone".to_owned(), Default::default());
+    catalog.inputs.stage_batches().insert("erase-by-its-id-alone".to_owned(), Default::default());
     for number in 0..=UNPURGED_ERASURES_MAX {
         assert_eq!(has_room_for_erasure(&catalog), number < UNPURGED_ERASURES_MAX);
-        catalog.batches.insert(number.to_string(), erasure.clone().into());
+        catalog.inputs.stage_batches().insert(number.to_string(), erasure.clone().into());
     }
 }

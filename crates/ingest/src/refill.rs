@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{BatchKind, LostBatches};
-use tessera_catalog::{Batch, Catalog, Command, FileId, NewChunk, Refusal};
+use tessera_catalog::{Batch, Catalog, FileId, InputCommand, NewChunk, Refusal};
 use tessera_consensus::addressee;
 use tessera_node::Error;
 use tessera_rdf::{Chunk, Kind, Piece, Scope};
@@ -58,8 +58,8 @@ impl Uploads {
     /// The error for a batch that cannot be read. It is final only once the catalog calls the batch lost.
     pub fn unreadable(&self, id: &str, hindrance: &str) -> Error {
         let catalog = self.node.consensus.local();
-        let in_drafts = catalog.drafts.values().filter_map(|draft| draft.batch(id));
-        if in_drafts.chain(catalog.batches.get(id)).any(|batch| catalog.is_batch_lost(batch)) {
+        let in_drafts = catalog.drafts.open().values().filter_map(|draft| draft.batch(id));
+        if in_drafts.chain(catalog.inputs.batches().get(id)).any(|batch| catalog.is_batch_lost(batch)) {
             Error::Gone(format!("{hindrance}no node has {}", LostBatches::new(1, vec![id.to_owned()])))
         } else {
             Error::unavailable(format!("no node that is up can read all of batch {id}"))
@@ -70,7 +70,7 @@ impl Uploads {
     pub(crate) async fn can_read(&self, catalog: &Catalog, batch: &Batch) -> bool {
         let slow = &self.node.consensus.slow_nodes();
         let is_sound = |file: FileId| async move {
-            let mut holders = catalog.files[&file].holders.clone();
+            let mut holders = catalog.files.recorded()[&file].holders.clone();
             holders.sort_by_key(|node| slow.contains(node));
             for node in holders.into_iter().filter(|node| catalog.is_up(*node)) {
                 let to = addressee(catalog, node);
@@ -141,14 +141,10 @@ impl Uploads {
         self.read_back(new.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
         let (job, old) = (self.job_of(state).await?, saved.chunks.clone());
         self.node
-            .propose_for_batches(Command::RefillBatch {
-                job,
-                batch: id.to_owned(),
-                old,
-                new,
-                rows_hash,
-                is_relabelled,
-            })
+            .propose_for_batches(
+                InputCommand::RefillBatch { job, batch: id.to_owned(), old, new, rows_hash, is_relabelled }
+                    .into(),
+            )
             .await?;
         tracing::warn!(batch = id, is_relabelled, "refilled a batch that could not be read");
         Ok(saved.acknowledgement(id))

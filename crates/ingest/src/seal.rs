@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tessera_catalog::{Catalog, Chunk, Command, FileId, Purpose, Records, Refusal, Seal, Volume};
+use tessera_catalog::{Catalog, Chunk, FileId, InputCommand, Purpose, Records, Refusal, Seal, Volume};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::files::chunk_in;
@@ -50,7 +50,7 @@ pub(crate) async fn keep_repacking(uploads: Arc<Uploads>) {
 /// Says whether any of the `lost` chunks was found.
 async fn repack(uploads: &Uploads, catalog: &Catalog, mut lost: Vec<Chunk>) -> Result<bool, Error> {
     let (node, mut found, mut outcome) = (&uploads.node, Vec::<(Chunk, Bytes)>::new(), Ok(false));
-    for member in Vec::from_iter(catalog.nodes.keys().filter(|it| catalog.is_up(**it))) {
+    for member in Vec::from_iter(catalog.members.nodes().keys().filter(|it| catalog.is_up(**it))) {
         if !lost.is_empty() && found.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < PACK_BYTES {
             match node.remnants_on(catalog, *member, &lost).await {
                 Ok(more) => found.extend(more),
@@ -70,7 +70,7 @@ async fn repack(uploads: &Uploads, catalog: &Catalog, mut lost: Vec<Chunk>) -> R
     files.end_pack().await?;
     let mut packs = files.all();
     uploads.read_back(packs.iter_mut().collect()).await?;
-    node.propose(Command::Repack { job: job.id(), packs, moves }).await?;
+    node.propose(InputCommand::Repack { job: job.id(), packs, moves }.into()).await?;
     tracing::warn!(chunks = found.len(), "found chunks of a lost pack, and packed them anew");
     Ok(true)
 }
@@ -111,7 +111,7 @@ pub(crate) async fn keep_sealing(uploads: Arc<Uploads>) {
 
 /// The job is opened after `catalog` was read, so that [its id vouches](tessera_catalog::Ledger) for the records.
 async fn seal(uploads: &Uploads, catalog: &Catalog, old: Arc<Volume>) -> Result<(), Error> {
-    if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
+    if catalog.machines(catalog.usable_nodes()) < catalog.settings.copies().batch {
         return Err(Refusal::Superseded.into());
     }
     let job = uploads.node.consensus.open(Purpose::Merge).await?;
@@ -119,13 +119,16 @@ async fn seal(uploads: &Uploads, catalog: &Catalog, old: Arc<Volume>) -> Result<
     let digest = open.digest();
     pack(&files, &old, &mut open).await?;
     let mut records = Arc::unwrap_or_clone(files.read_volume(&old).await?);
-    records.batches.retain(|(id, _)| !catalog.batches.contains_key(id));
+    records.batches.retain(|(id, _)| !catalog.inputs.batches().contains_key(id));
     records.overlay(&open);
     let new = files.write_volume(&old, records).await?;
     let mut files = Vec::from_iter(new.files().filter_map(|id| files.get(id)));
     uploads.read_back(files.iter_mut().collect()).await?;
     failpoint("seal-before-commit");
-    uploads.node.propose(Command::Seal { job: job.id(), seal: Seal { old, new, digest, files } }).await?;
+    uploads
+        .node
+        .propose(InputCommand::Seal { job: job.id(), seal: Seal { old, new, digest, files } }.into())
+        .await?;
     failpoint("seal-after-commit");
     Ok(())
 }

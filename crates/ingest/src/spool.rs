@@ -103,8 +103,9 @@ impl Uploads {
             Ok((turn, spool))
         };
         let (mut catalogs, purged) =
-            (self.node.consensus.watch(), self.node.consensus.local().last_purge.version);
-        let until_purge = async { drop(catalogs.wait_for(|now| now.last_purge.version != purged).await) };
+            (self.node.consensus.watch(), self.node.consensus.local().inputs.last_purge().version);
+        let until_purge =
+            async { drop(catalogs.wait_for(|now| now.inputs.last_purge().version != purged).await) };
         tokio::select! {
             biased;
             admitted = receive => admitted,

@@ -74,8 +74,9 @@ impl Node {
     pub async fn agreed_ms(&self) -> Result<u64, Error> {
         let mut last = self.clock.median.lock().await;
         let catalog = self.consensus.local();
-        let nodes =
-            Vec::from_iter(catalog.nodes.keys().filter(|id| catalog.is_up(**id)).take(CLOCKS_MAX).copied());
+        let nodes = Vec::from_iter(
+            catalog.members.nodes().keys().filter(|id| catalog.is_up(**id)).take(CLOCKS_MAX).copied(),
+        );
         if let Some((median, _)) =
             last.filter(|(it, asked)| it.1.elapsed() < ASK_EVERY && *asked >= nodes.len())
         {
@@ -97,7 +98,7 @@ impl Node {
         let median = Reading(times[(times.len() - 1) / 2], Instant::now());
         if times.iter().filter(|ms| ms.abs_diff(median.0) <= SKEW_MS_MAX).count() > 1 || times.len() > 2 {
             *confirmed = Some(median);
-        } else if catalog.nodes.len() == 1 {
+        } else if catalog.members.nodes().len() == 1 {
             // Nothing else could ever correct it.
             *confirmed = None;
         }

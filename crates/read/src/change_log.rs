@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, ChangeStep, Command, PackedRows, RowsKind, StepRows};
+use tessera_catalog::{Catalog, ChangeStep, PackedRows, RowsKind, RunCommand, StepRows};
 use tessera_node::Error;
 use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
 
@@ -44,8 +44,8 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
     let (mut rows, mut datasets) = (small_rows(versions, catalog, since, version).await?, Vec::new());
     // A purge keeps no closures, and the size of other graphs must not decide whether a dataset keeps its rows.
     let is_before_purge =
-        catalog.purge.as_ref().is_some_and(|purge| purge.found.is_some_and(|found| found <= since));
-    for (name, dataset) in &catalog.datasets {
+        catalog.inputs.purge().as_ref().is_some_and(|purge| purge.found.is_some_and(|found| found <= since));
+    for (name, dataset) in catalog.runs.datasets() {
         match [since, version].map(|it| catalog.closure_in(it, Some(name))) {
             _ if (rows.is_none() && !is_before_purge) || dataset.since.is_none_or(|first| first > since) => {}
             _ if dataset.has_failed_in(since) || dataset.has_failed_in(version) => {
@@ -67,7 +67,7 @@ async fn record(versions: &Arc<Versions>, catalog: &Catalog) -> Result<(), Error
     if !is_before_purge && !catalog.has_room_for_rows_of(&step) {
         (step.rows, step.datasets) = (StepRows::Large, Vec::new());
     }
-    versions.node.propose(Command::RecordStep { step: Arc::new(step) }).await.map(drop)
+    versions.node.propose(RunCommand::RecordStep { step: Arc::new(step) }.into()).await.map(drop)
 }
 
 /// The rows between two closures, unless they are many.

@@ -97,7 +97,7 @@ impl Versions {
         let number = number.unwrap_or(catalog.latest().version);
         let catalog = self.node.with_version(catalog, number).await?;
         let version = find_version(&catalog, Some(number))?.version;
-        let before = || catalog.main.versions.range(..version).next_back().map_or(0, |(it, _)| *it);
+        let before = || catalog.runs.main().versions.range(..version).next_back().map_or(0, |(it, _)| *it);
         let dataset = wanted.dataset.map(|name| catalog.dataset_since(&name, version)).transpose()?;
         let since =
             since.or(dataset.filter(|it| it.since == Some(version)).map(|_| 0)).unwrap_or_else(before);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tessera_api::{Batch, BatchKind, Effect, Graphs, ListedGraph};
-use tessera_catalog::Command;
+use tessera_catalog::{Command, InputCommand};
 use tessera_node::Error;
 use tessera_rdf::{Action, Chunk, Structures};
 
@@ -96,8 +96,9 @@ impl Versions {
         let reader = self.open_dataset_in(&catalog, version, dataset).ok()?;
         let effect = self.count_effect(reader, record, sequence).await?;
         if dataset.is_none() {
-            self.unnoted_effects
-                .send_modify(|it| it.push(Command::NoteEffect { batch: batch.batch.clone(), effect }));
+            self.unnoted_effects.send_modify(|it| {
+                it.push(InputCommand::NoteEffect { batch: batch.batch.clone(), effect }.into())
+            });
         }
         Some(effect)
     }
@@ -113,7 +114,7 @@ impl Versions {
     /// What the batch `id` of a draft did in the closure of `reader`.
     pub async fn effect_in_draft(&self, reader: VersionReader, id: &str) -> Option<Effect> {
         let catalog = self.node.consensus.local();
-        let own = catalog.batches_of_preview(catalog.previews.get(&reader.version)?, Vec::new());
+        let own = catalog.batches_of_preview(catalog.drafts.previews().get(&reader.version)?, Vec::new());
         let (_, record) = own.into_iter().find(|(other, _)| *other == id)?;
         record.purged.is_none().then_some(())?;
         self.count_effect(reader, &record, record.sequence).await

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessera_api::{Changes, Contradictions};
-use tessera_catalog::{Catalog, Command};
+use tessera_catalog::{Catalog, RunCommand};
 use tessera_node::{Error, Node};
 use tessera_query::{Closure, Error as QueryError, VersionPair};
 use tessera_rules::RuleSet;
@@ -52,7 +52,7 @@ async fn note_while_kept(
     version: u64,
 ) -> Result<(), Error> {
     let before = || catalog.kept_versions(..version).next_back().unwrap_or(0);
-    let since = catalog.previews.get(&version).map_or_else(before, |preview| preview.base);
+    let since = catalog.drafts.previews().get(&version).map_or_else(before, |preview| preview.base);
     let is_dropped =
         |now: &Arc<Catalog>| [since, version].iter().any(|it| *it > 0 && now.kept_closure(*it).is_none());
     let mut catalogs = versions.node.consensus.watch();
@@ -78,7 +78,8 @@ async fn note(
         Err(problem) => return give_up(node, run, problem.to_string()).await,
     };
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
-    let earlier_report = catalog.reports.values().rfind(|it| it.version == since && it.has_made_version());
+    let earlier_report =
+        catalog.runs.reports().values().rfind(|it| it.version == since && it.has_made_version());
     let earlier_report = earlier_report.and_then(|it| serde_json::from_str(it.changes.as_ref()?).ok());
     let mut changes = match compare(catalog, [earlier, later], rules, earlier_report).await {
         Err(problem @ (Error::Query(QueryError::OverLimit(_)) | Error::Internal(_))) => {
@@ -93,12 +94,12 @@ async fn note(
     // A purge drops the version before, of which only the counts are left.
     if since == 0
         && let Some(counts) =
-            catalog.reports.range(..run).rev().find_map(|(_, it)| it.contradictions.as_ref())
+            catalog.runs.reports().range(..run).rev().find_map(|(_, it)| it.contradictions.as_ref())
     {
         discount(&mut changes.contradictions, counts.clone(), key);
     }
     let changes = serde_json::to_string(&changes).expect("changes are JSON");
-    node.propose(Command::NoteChanges { run, changes, contradictions }).await.map(drop)
+    node.propose(RunCommand::NoteChanges { run, changes, contradictions }.into()).await.map(drop)
 }
 
 async fn compare(
@@ -144,7 +145,9 @@ impl Versions {
 async fn give_up(node: &Node, run: u64, problem: String) -> Result<(), Error> {
     tracing::warn!(run, %problem, "giving up saying what a run changed");
     let changes = serde_json::Value::String(problem).to_string();
-    node.propose(Command::NoteChanges { run, changes, contradictions: BTreeMap::new() }).await.map(drop)
+    node.propose(RunCommand::NoteChanges { run, changes, contradictions: BTreeMap::new() }.into())
+        .await
+        .map(drop)
 }
 
 /// Takes as many contradictions for old as the version before had, given only its `counts`.

@@ -22,7 +22,7 @@ mod segment_files;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Command, JobId, Outcome, Slot};
+use tessera_catalog::{JobId, Outcome, RunCommand, Slot};
 use tessera_node::{Error, Node, now_ms};
 
 use self::calls::{attempt_ended, call_coordinator, most_derived};
@@ -45,7 +45,7 @@ pub fn start(node: &Arc<Node>) {
 
 /// Starts a run, or names the one in progress.
 pub async fn start_run(node: &Node, rebuild: bool) -> Result<u64, Error> {
-    match node.propose(Command::StartRun { rebuild, at_ms: now_ms() }).await? {
+    match node.propose(RunCommand::StartRun { rebuild, at_ms: now_ms() }.into()).await? {
         Outcome::Run(run) => Ok(run),
         other => Err(Error::internal(format!("starting a run yielded {other:?}"))),
     }
@@ -56,7 +56,7 @@ pub async fn join_run(node: &Node, version: u64) -> Result<Option<u64>, Error> {
     static ASKING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
     let _asking = tokio::time::timeout(ASKING_TIME_MAX, ASKING.lock()).await;
     let catalog = node.consensus.local();
-    match &catalog.main.run {
+    match &catalog.runs.main().run {
         _ if catalog.latest().version >= version => Ok(None),
         Some(run) => Ok(Some(run.id)),
         None => start_run(node, false).await.map(Some),

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{ArchiveNote, Catalog, Chunk, Command, NodeId};
+use tessera_catalog::{ArchiveNote, Catalog, Chunk, NodeId, SettingCommand};
 use tessera_failpoints::failpoint;
 use tessera_ingest::backup::checksum_of;
 use tessera_peer::Call;
@@ -63,7 +63,8 @@ impl Archiver {
         let write_all = |writer: Option<NodeId>, files: Vec<Vec<Chunk>>| {
             let writes = stream::iter(files).map(move |chunks| async move {
                 let checksums = Vec::from_iter(chunks.iter().map(|chunk| checksum_of(catalog, chunk)));
-                let request = Write { place: place.to_owned(), purge: catalog.last_purge.version, chunks };
+                let request =
+                    Write { place: place.to_owned(), purge: catalog.inputs.last_purge().version, chunks };
                 let stored = match writer {
                     Some(writer) => self.write_on(catalog, writer, request).await?,
                     None => self.clone().write_to_the_end(request).await?,
@@ -92,7 +93,8 @@ impl Archiver {
     fn deal_out(&self, catalog: &Catalog, files: &[Vec<Chunk>]) -> BTreeMap<NodeId, Vec<Vec<Chunk>>> {
         let (mut shares, slow) = (BTreeMap::<_, Vec<_>>::new(), self.node.consensus.slow_nodes());
         for chunks in files {
-            let holders = catalog.files[&chunks[0].file].holders.iter().filter(|node| catalog.is_up(**node));
+            let holders =
+                catalog.files.recorded()[&chunks[0].file].holders.iter().filter(|node| catalog.is_up(**node));
             let load = |node: &&NodeId| (slow.contains(node), shares.get(*node).map_or(0, Vec::len));
             if let Some(node) = holders.min_by_key(load) {
                 shares.entry(*node).or_default().push(chunks.clone());
@@ -146,10 +148,17 @@ impl Archiver {
     async fn report_if_purged_since(&self, purge: u64) -> bool {
         loop {
             if let Ok(now) = self.node.consensus.read().await {
-                let is_purged = now.last_purge.version != purge;
-                let Some(archive) = now.archive.as_ref().filter(|_| is_purged) else { return is_purged };
+                let is_purged = now.inputs.last_purge().version != purge;
+                let Some(archive) = now.settings.archive().as_ref().filter(|_| is_purged) else {
+                    return is_purged;
+                };
                 let (place, note) = (archive.place.clone(), ArchiveNote::LateWrite);
-                if self.node.propose(Command::NoteArchive { place, term: now.term, note }).await.is_ok() {
+                if self
+                    .node
+                    .propose(SettingCommand::NoteArchive { place, term: now.runs.term(), note }.into())
+                    .await
+                    .is_ok()
+                {
                     return true;
                 }
             }

@@ -33,7 +33,8 @@ pub(super) struct Claim {
 impl Claim {
     pub fn of(node: &Node) -> Self {
         let mut addresses = own_addresses(node);
-        addresses.extend(node.consensus.local().nodes.values().map(|it| it.profile.address.clone()));
+        addresses
+            .extend(node.consensus.local().members.nodes().values().map(|it| it.profile.address.clone()));
         Self { group: node.consensus.group(), addresses, objects_to: None }
     }
 }
@@ -67,7 +68,15 @@ fn checksum(claim: &Claim) -> String {
 
 impl Leader {
     pub(super) fn claim(&self) -> ArchiveClaim {
-        self.archiver.node.consensus.local().archive.as_ref().map(|it| it.claim).unwrap_or_default()
+        self.archiver
+            .node
+            .consensus
+            .local()
+            .settings
+            .archive()
+            .as_ref()
+            .map(|it| it.claim)
+            .unwrap_or_default()
     }
 
     pub(super) async fn keep_objecting(&self) {
@@ -92,7 +101,7 @@ impl Leader {
     fn check_addresses(&self, last: Option<&Claim>) -> anyhow::Result<()> {
         let (node, place) = (&self.archiver.node, &self.place);
         let group = node.consensus.group();
-        let of_0_4 = node.consensus.local().archive.clone().filter(|it| it.mark.is_none());
+        let of_0_4 = node.consensus.local().settings.archive().clone().filter(|it| it.mark.is_none());
         let earlier = match last {
             Some(last) => (last.group != group).then_some(&last.addresses),
             None => of_0_4.as_ref().map(|it| &it.first_addresses),

@@ -32,7 +32,7 @@ pub(super) async fn lacking(
             continue;
         };
         let mut view = catalog.clone();
-        for volume in catalog.ledger.volumes.iter() {
+        for volume in catalog.inputs.ledger().volumes.iter() {
             if history.batches.iter().any(|it| volume.sequences().contains(&it.sequence))
                 || history.versions.iter().any(|it| volume.versions().contains(&it.version))
             {

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_api::SettingKind;
-use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Command, Event, Refusal};
+use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Event, InputCommand, Refusal, SettingCommand};
 use tessera_failpoints::failpoint;
 use tessera_node::now_ms;
 use tokio::time::sleep;
@@ -27,8 +27,12 @@ const EVENTS_PER_REPORT: usize = 4096;
 
 pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
     let consensus = &archiver.node.consensus;
-    let duty =
-        || Some(((*consensus.leadership().borrow())?, consensus.local().archive.as_ref()?.place.clone()));
+    let duty = || {
+        Some((
+            (*consensus.leadership().borrow())?,
+            consensus.local().settings.archive().as_ref()?.place.clone(),
+        ))
+    };
     loop {
         if let Some((term, place)) = duty() {
             let (archived, has_backup_failed, untidy, memory) = Default::default();
@@ -86,7 +90,9 @@ pub(super) struct Memory {
 impl Leader {
     /// Never touches the place, so the lag is noted even if that hangs.
     async fn watch(&self) -> anyhow::Result<()> {
-        let Some(state) = self.archiver.node.consensus.local().archive.clone() else { return Ok(()) };
+        let Some(state) = self.archiver.node.consensus.local().settings.archive().clone() else {
+            return Ok(());
+        };
         if state.behind_since_ms.is_none() && self.is_behind() {
             self.note(ArchiveNote::Behind { since_ms: now_ms(), error: None }).await?;
         }
@@ -103,8 +109,18 @@ impl Leader {
     /// Commits nothing if that would change nothing, so an idle cluster stays idle.
     pub async fn note(&self, note: ArchiveNote) -> anyhow::Result<()> {
         let node = &self.archiver.node;
-        if node.consensus.local().archive.as_ref().is_some_and(|state| state.after(&note) != **state) {
-            node.propose(Command::NoteArchive { place: self.place.clone(), term: self.term, note }).await?;
+        if node
+            .consensus
+            .local()
+            .settings
+            .archive()
+            .as_ref()
+            .is_some_and(|state| state.after(&note) != **state)
+        {
+            node.propose(
+                SettingCommand::NoteArchive { place: self.place.clone(), term: self.term, note }.into(),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -129,10 +145,11 @@ impl Leader {
                 self.note_failure(&error).await;
             }
             let ended = Instant::now();
-            let pause = |catalog: Arc<Catalog>| match &catalog.archive {
+            let pause = |catalog: Arc<Catalog>| match catalog.settings.archive() {
                 Some(state) if state.is_awaited => LOOK_EVERY,
                 Some(state)
-                    if state.behind_since_ms.is_some() || state.erased < catalog.last_purge.version =>
+                    if state.behind_since_ms.is_some()
+                        || state.erased < catalog.inputs.last_purge().version =>
                 {
                     PAUSE
                 }
@@ -151,15 +168,15 @@ impl Leader {
     /// The latest catalog, if this is still its leader.
     pub async fn catalog(&self) -> anyhow::Result<Arc<Catalog>> {
         let catalog = self.archiver.node.consensus.read().await?;
-        let is_its_place = catalog.archive.as_ref().is_some_and(|state| state.place == self.place);
-        ensure!(catalog.term == self.term && is_its_place, Refusal::Superseded);
+        let is_its_place = catalog.settings.archive().as_ref().is_some_and(|state| state.place == self.place);
+        ensure!(catalog.runs.term() == self.term && is_its_place, Refusal::Superseded);
         Ok(catalog)
     }
 
     /// Adds a backup if one is due. The inner error says what else is amiss.
     async fn catch_up(&self, memory: &mut Memory) -> anyhow::Result<anyhow::Result<()>> {
         let (opened, consensus) = (self.archiver.open(&self.place).await, &self.archiver.node.consensus);
-        let state = consensus.local().archive.clone().unwrap_or_default();
+        let state = consensus.local().settings.archive().clone().unwrap_or_default();
         if opened.is_err() && state.is_awaited && self.archiver.is_seen_by_a_voter(&self.place).await {
             consensus.pass_on_the_lead(self.term);
         }
@@ -223,7 +240,8 @@ impl Leader {
         _ = refill::refill_volumes(node, &catalog, archive, &index).await;
         let (lacking, are_pages_sound) = compare::lacking(node, &catalog, archive, &index).await?;
         // A catalog that has noted a backup has all of it.
-        let is_unknown = catalog.archive.as_ref().is_some_and(|it| it.is_awaited && it.backup != last);
+        let is_unknown =
+            catalog.settings.archive().as_ref().is_some_and(|it| it.is_awaited && it.backup != last);
         ensure!(
             !is_unknown || !lacking.is_empty() || (sound == last && are_pages_sound),
             "backup {} is damaged, and may have changes that the cluster lacks; to do without it, delete its manifest",
@@ -237,7 +255,7 @@ impl Leader {
         }
         for events in lacking.chunks(EVENTS_PER_REPORT) {
             let (address, events) = (self.place.clone(), events.to_vec());
-            node.propose(Command::ReportLost { address, events, at_ms: now_ms() }).await?;
+            node.propose(InputCommand::ReportLost { address, events, at_ms: now_ms() }.into()).await?;
         }
         let known = Known::read(archive, index, HashSet::new()).await?;
         *memory = Memory { is_last_damaged: sound != last, last, known, tidied_at: None };

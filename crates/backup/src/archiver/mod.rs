@@ -25,7 +25,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_api::PastShapes;
-use tessera_catalog::{ArchiveClaim, Catalog, Command, StandingShapes};
+use tessera_catalog::{ArchiveClaim, Catalog, SettingCommand, StandingShapes};
 use tessera_ingest::Uploads;
 use tessera_node::{Error, Node, now_ms};
 use tessera_peer::Call;
@@ -96,7 +96,7 @@ impl Archiver {
         if let Some(place) = &place {
             let taken = self.take(place, &catalog).await;
             let mark = &*mark.insert(taken.map_err(|it| Error::bad_input(without_keys(&it)))?);
-            let members = catalog.nodes.keys().filter(|member| catalog.is_up(**member));
+            let members = catalog.members.nodes().keys().filter(|member| catalog.is_up(**member));
             let members =
                 members.map(|it| (catalog.name(*it), self.node.consensus.latest_addressee(&catalog, *it)));
             let checks = Vec::from_iter(members.map(|(name, to)| async move {
@@ -111,7 +111,7 @@ impl Archiver {
             }));
             try_join_all(checks).await?;
         }
-        self.node.propose(Command::SetArchive { place, mark, at_ms: now_ms() }).await.map(drop)
+        self.node.propose(SettingCommand::SetArchive { place, mark, at_ms: now_ms() }.into()).await.map(drop)
     }
 
     /// Whether another voter finds the archive.
@@ -145,8 +145,9 @@ impl Archiver {
         let data = std::path::absolute(&self.node.config.data)?;
         ensure!(!Path::new(place).starts_with(data), "{place} is within a node's data directory");
         let (place, claim) = (place.to_owned(), Claim::of(&self.node));
-        let awaited = catalog.archive.clone().filter(|it| it.is_awaited && it.place != place);
-        let (cluster, recorded) = (catalog.cluster, catalog.archive.as_ref().and_then(|it| it.mark.clone()));
+        let awaited = catalog.settings.archive().clone().filter(|it| it.is_awaited && it.place != place);
+        let (cluster, recorded) =
+            (catalog.cluster, catalog.settings.archive().as_ref().and_then(|it| it.mark.clone()));
         let marked = blocking(move || {
             let archive = Archive::open_unattended(&place, true)?;
             let (found, new) = (archive.mark()?, format!("{}{:016x}\n", mark_of(cluster), fastrand::u64(..)));
@@ -196,8 +197,11 @@ impl Archiver {
                 found => mend_mark(&archive, &catalog).map_or(found, Ok)?,
             };
             // Release 0.4 did not record the mark. A folder that it has marked by mistake has no backup.
-            let needs_a_backup =
-                catalog.archive.as_ref().is_some_and(|it| it.mark.is_none() && it.backup.is_some());
+            let needs_a_backup = catalog
+                .settings
+                .archive()
+                .as_ref()
+                .is_some_and(|it| it.mark.is_none() && it.backup.is_some());
             ensure!(
                 is_recorded_mark(&catalog, &mark) && !(needs_a_backup && archive.backups()?.is_empty()),
                 not_there(&name)
@@ -217,13 +221,13 @@ fn mark_of(cluster: u32) -> String {
 }
 
 fn is_recorded_mark(catalog: &Catalog, mark: &str) -> bool {
-    let recorded = catalog.archive.as_ref().and_then(|it| it.mark.as_deref());
+    let recorded = catalog.settings.archive().as_ref().and_then(|it| it.mark.as_deref());
     recorded.map_or_else(|| mark.starts_with(&mark_of(catalog.cluster)), |it| it == mark)
 }
 
 /// Writes the mark again, if the place has the very backup that the cluster has written last.
 fn mend_mark(archive: &Archive, catalog: &Catalog) -> Option<String> {
-    let state = catalog.archive.as_ref().filter(|it| it.claim == ArchiveClaim::Held)?;
+    let state = catalog.settings.archive().as_ref().filter(|it| it.claim == ArchiveClaim::Held)?;
     let (mark, backup) = state.mark.clone().zip(state.backup.as_ref())?;
     (archive.backups().ok()?.contains(backup) && archive.set_mark(mark.clone()).is_ok()).then_some(mark)
 }

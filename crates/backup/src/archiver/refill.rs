@@ -25,7 +25,7 @@ pub(super) async fn refill_volumes(
     archive: &Arc<Archive>,
     index: &Index,
 ) -> anyhow::Result<()> {
-    for volume in catalog.ledger.volumes.iter() {
+    for volume in catalog.inputs.ledger().volumes.iter() {
         let is_lost = volume.labels.iter().all(|it| catalog.is_any_lost(&[it.id]));
         let Some(&label) = volume.labels.first().filter(|_| is_lost) else { continue };
         let advice =
@@ -53,7 +53,7 @@ pub(super) async fn refill_lost(
     index: &Index,
 ) -> anyhow::Result<()> {
     let page_of = |sequence| index.pages.partition_point(|page| page.through.sequence < sequence);
-    let live = catalog.batches.iter().map(|(id, batch)| (page_of(batch.sequence), id, batch));
+    let live = catalog.inputs.batches().iter().map(|(id, batch)| (page_of(batch.sequence), id, batch));
     let all = live.chain(catalog.draft_batches().map(|(id, batch)| (0, id, batch)));
     let mut lost = Vec::from_iter(all.filter(|(.., batch)| catalog.is_batch_lost(batch)));
     // The latest first, since the refill of a replacement may have to read the patches after it.

@@ -18,11 +18,12 @@ pub(super) struct Span {
 
 /// All records but that of version 0, in order.
 pub(super) fn spans(catalog: &Catalog) -> Vec<Span> {
-    let mut batches = Vec::from_iter(catalog.batches.iter().map(|(id, batch)| (id.clone(), batch.clone())));
+    let mut batches =
+        Vec::from_iter(catalog.inputs.batches().iter().map(|(id, batch)| (id.clone(), batch.clone())));
     batches.sort_by_key(|(_, batch)| batch.sequence);
-    let versions = Vec::from_iter(catalog.main.versions.range(1..).map(|(_, record)| record.clone()));
+    let versions = Vec::from_iter(catalog.runs.main().versions.range(1..).map(|(_, record)| record.clone()));
     let (mut batches, mut versions) = (&batches[..], &versions[..]);
-    let (ledger, mut spans) = (&catalog.ledger, Vec::<Span>::new());
+    let (ledger, mut spans) = (catalog.inputs.ledger(), Vec::<Span>::new());
     loop {
         let volume = match ledger.volumes.get(spans.len()) {
             Some(sealed) => sealed.clone(),
@@ -41,7 +42,8 @@ pub(super) fn spans(catalog: &Catalog) -> Vec<Span> {
             versions: take_while(&mut versions, |record| record.version <= volume.through.version),
             rule_sets: Vec::new(),
         };
-        let all = (super::writer::VOLUME, &volume.labels, open, ledger.final_through, catalog.last_purge);
+        let all =
+            (super::writer::VOLUME, &volume.labels, open, ledger.final_through, catalog.inputs.last_purge());
         let key = checksum(&postcard::to_stdvec(&all).expect("records can be encoded"));
         spans.push(Span { volume, key });
     }

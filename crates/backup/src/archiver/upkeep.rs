@@ -33,7 +33,7 @@ impl Leader {
         let mut pause = TIDY_EVERY;
         loop {
             sleep(LOOK_EVERY).await;
-            let state = self.archiver.node.consensus.local().archive.clone().unwrap_or_default();
+            let state = self.archiver.node.consensus.local().settings.archive().clone().unwrap_or_default();
             let memory = self.memory.lock().await;
             let is_unerased = state.erased < memory.known.index.purge.version;
             let is_due = is_unerased || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);

@@ -83,7 +83,7 @@ pub(super) struct Writer<'a> {
 impl Writer<'_> {
     /// Writes all of a backup but its manifest.
     pub async fn write_pages(mut self) -> anyhow::Result<Index> {
-        let purge = self.catalog.last_purge;
+        let purge = self.catalog.inputs.last_purge();
         if std::mem::replace(&mut self.known.purge, purge) != purge {
             (self.known.of_drafts, self.known.of_page) = Default::default();
         }
@@ -142,10 +142,10 @@ impl Writer<'_> {
     /// The first page: version 0, the rules, the settings and the drafts.
     async fn all_else(&mut self) -> anyhow::Result<Manifest> {
         let mut history = describe_standing(self.catalog);
-        history.shapes = (self.archiver.describe_shapes)(&self.catalog.shapes);
+        history.shapes = (self.archiver.describe_shapes)(self.catalog.settings.shapes());
         history.versions = versions_in(self.catalog, 0..=0, &Default::default(), &mut None);
         let mut batches = Vec::new();
-        for draft in history.drafts.iter().map(|it| &self.catalog.drafts[&it.draft]) {
+        for draft in history.drafts.iter().map(|it| &self.catalog.drafts.open()[&it.draft]) {
             batches.extend(
                 draft.contents().batches.into_iter().map(|(id, it)| (key_of(draft.id, id), it.clone())),
             );

@@ -28,7 +28,7 @@ use self::step::LOOK_EVERY;
 pub use self::step::{Observation, Step};
 pub use self::tracker::AttemptTracker;
 pub use self::wait::WaitForHolders;
-use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunState, Slot, policy};
+use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunCommand, RunState, Slot, policy};
 
 /// How long to wait for the only holders of a segment, as while a whole cluster starts, before
 /// recomputing the closure without them.
@@ -138,7 +138,7 @@ impl Coordinator {
     pub fn next(&mut self, catalog: &Catalog, observed: &Observation) -> Step {
         self.follow(catalog, observed);
         if let Some(guard) = self.expired_guard(catalog, observed.now) {
-            return Step::Propose(Command::LiftGuard { guard });
+            return Step::Propose(RunCommand::LiftGuard { guard }.into());
         }
         let answering = self.answering.take();
         if let Some(tracker) = &mut self.tracker {
@@ -150,7 +150,10 @@ impl Coordinator {
         let (command, pause) = match (catalog.run(self.slot), answering) {
             (None, _) => (self.when_idle(catalog, observed), LOOK_EVERY),
             (Some(run), _) if let Some(reason) = self.tries.failure.take() => (
-                Some(Command::FailRun { term: self.term, run: run.id, reason, at_ms: observed.at_ms }),
+                Some(
+                    RunCommand::FailRun { term: self.term, run: run.id, reason, at_ms: observed.at_ms }
+                        .into(),
+                ),
                 PAUSES.0,
             ),
             // The zone's nodes can be removed, and so end the wait, only once their partitions have other homes.
@@ -182,7 +185,7 @@ impl Coordinator {
         } else if let Some(ended) = ended {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
-        if catalog.term == self.term && catalog.attempt(self.slot).is_some() {
+        if catalog.runs.term() == self.term && catalog.attempt(self.slot).is_some() {
             self.tracker = Some(AttemptTracker::new(catalog, self.slot, self.portion_triples, now, at_ms));
         }
     }
@@ -201,18 +204,19 @@ impl Coordinator {
             return None;
         }
         let is_scheduled = self.run_every.is_some_and(|every| idle >= every) && catalog.has_news();
-        let last = catalog.reports.get_max().map(|(_, report)| &report.state);
+        let last = catalog.runs.reports().get_max().map(|(_, report)| &report.state);
         let is_paused =
             matches!(last, Some(RunState::Cancelled | RunState::Runaway(_))) && idle < PAUSE_AFTER_STOP;
         let retries_dataset = catalog.needs_run_for_retry(at_ms);
         if !is_paused && (is_scheduled || retries_dataset || catalog.needs_recomputing()) {
-            return Some(Command::StartRun { rebuild: false, at_ms });
+            return Some(RunCommand::StartRun { rebuild: false, at_ms }.into());
         }
-        let failed = catalog.reports.values().rev().take_while(|it| matches!(it.state, RunState::Failed(_)));
+        let failed =
+            catalog.runs.reports().values().rev().take_while(|it| matches!(it.state, RunState::Failed(_)));
         if let [last, earlier @ ..] = &Vec::from_iter(failed)[..]
             && idle >= RETRY_PAUSES.1.min(RETRY_PAUSES.0 * (1 << earlier.len().min(16)))
         {
-            return Some(Command::StartRun { rebuild: last.from_batches, at_ms });
+            return Some(RunCommand::StartRun { rebuild: last.from_batches, at_ms }.into());
         }
         self.rebalance(catalog, observed)
     }
@@ -249,7 +253,8 @@ impl Coordinator {
             self.tries.failure = is_in_vain.then_some(reason);
             return None;
         }
-        policy::next_attempt(catalog, self.slot, &nodes, observed.at_ms).filter(|_| catalog.term == self.term)
+        policy::next_attempt(catalog, self.slot, &nodes, observed.at_ms)
+            .filter(|_| catalog.runs.term() == self.term)
     }
 }
 
@@ -271,7 +276,7 @@ fn patience(catalog: &Catalog, slot: Slot, run: &Run) -> Duration {
         let micros = catalog.report(run.id).iter().flat_map(|it| &it.rounds).map(|round| round.micros).sum();
         return Duration::from_micros(micros).clamp(CHECKPOINT_PATIENCE.0, CHECKPOINT_PATIENCE.1);
     }
-    let may_return = catalog.nodes.values().any(|node| node.health == Health::Down);
+    let may_return = catalog.members.nodes().values().any(|node| node.health == Health::Down);
     if may_return { PATIENCE } else { Duration::ZERO }
 }
 

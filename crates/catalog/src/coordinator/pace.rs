@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::loading::Portions;
 use crate::policy::{self, Effort};
+use crate::runs::loading::Portions;
 use crate::{Catalog, NodeId, Placement, Slot};
 
 /// Other shares must save more than this part of a portion's time, or it counts against them.
@@ -25,7 +25,7 @@ const SMALLER_AMONG_MANY: u64 = 4;
 /// The portions of the open attempt, if one is usually to have at least so many `triples` for each worker.
 pub(super) fn portions(catalog: &Catalog, slot: Slot, triples: u64) -> Portions {
     let members = &catalog.attempt(slot).expect("an attempt is open").participants;
-    let workers = members.iter().map(|it| u64::from(catalog.nodes[it].profile.workers)).sum();
+    let workers = members.iter().map(|it| u64::from(catalog.members.nodes()[it].profile.workers)).sum();
     // Each portion of a night would go through all the terms of the closure.
     let is_rebuild = catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild);
     let is_wary = is_rebuild && members.len() >= MANY_MEMBERS;
@@ -59,7 +59,7 @@ impl Pace {
         self.judged = efforts.clone();
 
         let closure = catalog.checkpointed(slot);
-        let present = &catalog.layouts[&closure.layout];
+        let present = &catalog.runs.layouts()[&closure.layout];
         let other = policy::place_with_the_files(catalog, closure, &present.nodes())?;
         let (member, time) = slowest(catalog, present, &speeds)?;
         let saving = 1.0 - slowest(catalog, &other, &speeds)?.1 / time;
@@ -77,7 +77,10 @@ fn slowest(
     let mut counts = BTreeMap::<NodeId, u32>::new();
     placement.homes.iter().for_each(|homes| *counts.entry(homes[0]).or_default() += 1);
     let time = |(id, partitions): (NodeId, u32)| {
-        Some((id, f64::from(partitions.div_ceil(catalog.nodes[&id].profile.workers)) / speeds.get(&id)?))
+        Some((
+            id,
+            f64::from(partitions.div_ceil(catalog.members.nodes()[&id].profile.workers)) / speeds.get(&id)?,
+        ))
     };
     counts.into_iter().filter_map(time).max_by(|a, b| a.1.total_cmp(&b.1))
 }

@@ -5,7 +5,7 @@
 //! while the attempt lasts. So each chunk goes to exactly one member, and all agree on its position.
 
 use super::Share;
-use crate::changesets::Reloading;
+use crate::runs::changesets::Reloading;
 use crate::{Batch, Chunk, SealedChanges};
 
 /// A chunk costs as much as this many triples, beside those that it has.

@@ -21,9 +21,9 @@ pub fn chunks_of<'c>(catalog: &'c Catalog, slot: Slot, batches: &[String]) -> Ve
 /// A share for every member. Each of the `chunks`, whose positions begin at `first`, is in exactly one.
 pub fn share_out(catalog: &Catalog, members: &[NodeId], first: u32, chunks: &[&Chunk]) -> ChunkShares {
     let count = chunks.len();
-    let chunks = (first..)
-        .zip(chunks)
-        .map(|(at, chunk)| ((at, **chunk), chunk.triples, catalog.files[&chunk.file].holders.as_slice()));
+    let chunks = (first..).zip(chunks).map(|(at, chunk)| {
+        ((at, **chunk), chunk.triples, catalog.files.recorded()[&chunk.file].holders.as_slice())
+    });
     deal(chunks.collect(), &capacities(catalog, &members.iter().copied().collect(), count))
 }
 

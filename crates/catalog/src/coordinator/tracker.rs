@@ -17,10 +17,11 @@ use super::shares::{ChunkShares, chunks_of, fingerprint, share_out};
 use super::step::LOOK_EVERY;
 use super::weighing::{UnsavedWork, others_have_room, saved_bytes};
 use super::{Fault, Observation, Portion, Saved, Share, Step, pace, runaway};
-use crate::loading::Portions;
 use crate::policy::Effort;
+use crate::runs::loading::Portions;
 use crate::{
-    Attempt, Catalog, Changeset, Checkpoint, Command, JobId, Loaded, NodeId, Refusal, Slot, planted,
+    Attempt, Catalog, Changeset, Checkpoint, Command, JobId, Loaded, NodeId, Refusal, RunCommand, Slot,
+    planted,
 };
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
@@ -78,7 +79,7 @@ impl AttemptTracker {
         let attempt = catalog.attempt(slot).expect("an attempt is open");
         Self {
             slot,
-            term: catalog.term,
+            term: catalog.runs.term(),
             attempt: attempt.id,
             members: attempt.participants.clone(),
             waiting: BTreeMap::new(),
@@ -127,7 +128,7 @@ impl AttemptTracker {
             .get_or_insert(Ending { reason: refusal.to_string(), is_explained: refusal.retry_may_help() });
     }
 
-    /// A member's share of a portion. `None` until `catalog` shows what [`Command::NextChangeset`] has decided about it.
+    /// A member's share of a portion. `None` until `catalog` shows what [`RunCommand::NextChangeset`](crate::RunCommand::NextChangeset) has decided about it.
     pub fn share(&mut self, catalog: &Catalog, member: NodeId, portion: Portion) -> Option<Share> {
         let attempt = catalog.attempt(self.slot).filter(|attempt| attempt.id == self.attempt)?;
         let Some(Changeset { batches, forgotten, sealed }) =
@@ -208,7 +209,7 @@ impl AttemptTracker {
             },
         };
         let reason = self.ending.insert(ending).reason.clone();
-        Step::Propose(Command::EndAttempt { term: self.term, attempt: self.attempt, reason })
+        Step::Propose(RunCommand::EndAttempt { term: self.term, attempt: self.attempt, reason }.into())
     }
 
     fn go_on(
@@ -223,16 +224,18 @@ impl AttemptTracker {
         let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
         self.unsaved.look(open.checkpoints, slow.is_some(), observed.now);
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
-            return Ok(Step::Propose(Command::TurnToRebuild { term, attempt }));
+            return Ok(Step::Propose(RunCommand::TurnToRebuild { term, attempt }.into()));
         }
         if self.faults.iter().any(|(_, fault)| *fault == Fault::PartitionFull)
             && catalog.checkpointed(self.slot).partitions.len() < crate::PARTITIONS_MAX
         {
-            return Ok(Step::Propose(Command::DoublePartitions { term, attempt }));
+            return Ok(Step::Propose(RunCommand::DoublePartitions { term, attempt }.into()));
         }
         if let Some(reason) = self.faults.iter().find_map(|(_, fault)| fault.as_end_of_run()) {
             let run = catalog.run(self.slot).expect("an attempt has a run").id;
-            return Ok(Step::Propose(Command::FailRun { term, run, reason, at_ms: observed.at_ms }));
+            return Ok(Step::Propose(
+                RunCommand::FailRun { term, run, reason, at_ms: observed.at_ms }.into(),
+            ));
         }
         if let Some(checkpoint) = self.checkpoint(catalog, open)? {
             return Ok(Step::Propose(self.record(checkpoint, open, observed.at_ms)));
@@ -248,13 +251,15 @@ impl AttemptTracker {
                 || observed.now - *self.finished_since.get_or_insert(observed.now) >= COPIES_TIME_MAX)
         {
             let (details, at_ms) = (String::new(), observed.at_ms);
-            return Ok(Step::Propose(Command::Publish { term, attempt, triples, details, at_ms }));
+            return Ok(Step::Propose(RunCommand::Publish { term, attempt, triples, details, at_ms }.into()));
         }
         if !is_finished && let Some(reason) = self.runaway(catalog) {
             if self.had_old_steps {
                 return self.make_room(catalog, observed.now);
             }
-            return Ok(Step::Propose(Command::StopRunaway { term, attempt, reason, at_ms: observed.at_ms }));
+            return Ok(Step::Propose(
+                RunCommand::StopRunaway { term, attempt, reason, at_ms: observed.at_ms }.into(),
+            ));
         }
         if !self.faults.is_empty() {
             return self.find_cause(catalog, observed.now, answering, avoided);
@@ -307,12 +312,12 @@ impl AttemptTracker {
         let (term, attempt, changeset) = (self.term, self.attempt, checkpoint.changesets_taken);
         let may_be_last = checkpoint.fixpoint && changeset as usize == open.changesets.len();
         let triples = self.waiting[&checkpoint.round].values().map(|report| report.lines).sum();
-        let record = Command::Checkpoint { term, attempt, checkpoint };
+        let record = RunCommand::Checkpoint { term, attempt, checkpoint }.into();
         if !may_be_last || self.slot == Slot::Side {
             return record;
         }
-        let publish = Command::Publish { term, attempt, triples, details: String::new(), at_ms };
-        Command::InTurn(vec![record, Command::NextChangeset { term, attempt, changeset }, publish])
+        let publish = RunCommand::Publish { term, attempt, triples, details: String::new(), at_ms }.into();
+        Command::InTurn(vec![record, RunCommand::NextChangeset { term, attempt, changeset }.into(), publish])
     }
 
     /// The lines of the canonical form, if the last checkpoint is a fixpoint. `None` until all members have reported its round to this leader.
@@ -336,7 +341,7 @@ impl AttemptTracker {
     /// A run matters more than old changes. If their room does not save this attempt, the next one shows whether it is a runaway.
     fn make_room(&mut self, catalog: &Catalog, now: Instant) -> Result<Step, Ending> {
         if catalog.has_old_large_steps() {
-            return Ok(Step::Propose(Command::FreeLargeSteps { before: catalog.oldest_kept() }));
+            return Ok(Step::Propose(RunCommand::FreeLargeSteps { before: catalog.oldest_kept() }.into()));
         }
         if now - *self.freeing_since.get_or_insert(now) < FREEING_TIME {
             return Ok(Step::Wait(now + LOOK_EVERY));

@@ -77,7 +77,8 @@ pub(super) fn others_have_room(
 
 /// How much of the run's checkpoint a node holds.
 pub(super) fn saved_bytes(catalog: &Catalog, slot: Slot, node: NodeId) -> u64 {
-    let segments = catalog.checkpointed(slot).partitions.iter().flatten().map(|id| &catalog.files[id]);
+    let segments =
+        catalog.checkpointed(slot).partitions.iter().flatten().map(|id| &catalog.files.recorded()[id]);
     segments.filter(|it| it.holders.contains(&node)).map(|it| it.bytes).sum()
 }
 

@@ -39,7 +39,7 @@ impl Catalog {
         if let stranded @ Some(_) = self.stranded_changes() {
             if self.draft(name)?.stranded != stranded {
                 self.rebase_with_room(name, 0);
-                let (last, draft) = (self.last_sequence, self.draft_mut(name));
+                let (last, draft) = (self.inputs.last_sequence(), self.draft_mut(name));
                 (draft.base_sequence, draft.stranded) = (last, stranded);
             }
             return Ok(());
@@ -65,7 +65,12 @@ impl Catalog {
 
     /// Whether a draft's base has this batch, or the base of a closure from which a draft may yet catch up.
     pub(crate) fn is_held_by_a_draft(&self, batch: &Batch) -> bool {
-        let of_previews = self.previews.values().filter(|it| it.dataset.is_none()).map(|it| it.base);
-        self.drafts.values().map(|draft| draft.base).chain(of_previews).any(|base| batch.is_held_by(base))
+        let of_previews = self.drafts.previews.values().filter(|it| it.dataset.is_none()).map(|it| it.base);
+        self.drafts
+            .open
+            .values()
+            .map(|draft| draft.base)
+            .chain(of_previews)
+            .any(|base| batch.is_held_by(base))
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tessera_api::{DraftIds, Link};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::edition::renewed;
+use crate::runs::edition::renewed;
 use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, ToDraft, Version};
 
 /// No job has an id from here on.
@@ -60,14 +60,14 @@ impl DraftChange {
 impl Catalog {
     /// The drafts of clients.
     pub fn listed_drafts(&self) -> impl Iterator<Item = (&String, &Arc<Draft>)> {
-        self.drafts.iter().filter(|(_, draft)| draft.scratch.is_none())
+        self.drafts.open.iter().filter(|(_, draft)| draft.scratch.is_none())
     }
 
     /// Other histories can tell by its id whether they have had the change.
     pub(crate) fn new_link_of_job(&mut self) -> Link {
         let id = self.new_job_id().0;
-        self.drafts_below = Some(self.next_job);
-        Link { id, after: self.last_link }
+        self.drafts.ids_below = Some(self.files.next_job());
+        Link { id, after: self.inputs.last_link() }
     }
 
     pub(super) fn link_next_change(&mut self, name: &str) {
@@ -124,10 +124,16 @@ impl Catalog {
 
     /// What this catalog has had of drafts, with what it has taken back.
     pub fn draft_ids(&self) -> DraftIds {
-        let end = self.drafts_below.unwrap_or(self.next_job);
-        let skipped = self.lost.closed_jobs.iter().chain(&self.skipped_jobs).filter(|ids| ids.start < end);
+        let end = self.drafts.ids_below.unwrap_or(self.files.next_job());
+        let skipped = self
+            .inputs
+            .lost()
+            .closed_jobs
+            .iter()
+            .chain(self.files.skipped_jobs())
+            .filter(|ids| ids.start < end);
         let mut unknown = Vec::from_iter(skipped.cloned().chain(std::iter::once(end..u64::MAX)));
-        for other in &self.lost.drafts_taken_back {
+        for other in &self.inputs.lost().drafts_taken_back {
             let pairs =
                 unknown.iter().flat_map(|ours| other.unknown.iter().map(move |theirs| (ours, theirs)));
             let common = pairs.map(|(ours, theirs)| ours.start.max(theirs.start)..ours.end.min(theirs.end));
@@ -141,8 +147,9 @@ impl Catalog {
 
     /// The same, and then those of the clusters that this one was restored from.
     pub fn all_draft_ids(&self) -> Vec<DraftIds> {
-        let (own, mut all) = (self.draft_ids(), self.lost.drafts_inherited.clone());
-        let is_open = |id: &u64| self.lost.ids_of_inherited.get(id).is_some_and(|id| own.open.contains(id));
+        let (own, mut all) = (self.draft_ids(), self.inputs.lost().drafts_inherited.clone());
+        let is_open =
+            |id: &u64| self.inputs.lost().ids_of_inherited.get(id).is_some_and(|id| own.open.contains(id));
         all.iter_mut().for_each(|ids| ids.open.retain(is_open));
         all.insert(0, own);
         all
@@ -150,8 +157,8 @@ impl Catalog {
 
     /// Its own, if they differ from those of the catalog `before`.
     pub fn draft_ids_since(&self, before: &Self) -> Option<DraftIds> {
-        let [old, new] =
-            [before, self].map(|it| (it.drafts_below, it.drafts_ended, it.lost.drafts_taken_back.len()));
+        let [old, new] = [before, self]
+            .map(|it| (it.drafts.ids_below, it.drafts.ended, it.inputs.lost().drafts_taken_back.len()));
         (old != new)
             .then(|| self.draft_ids())
             .filter(|ids| !before.is_created() || *ids != before.draft_ids())
@@ -190,11 +197,11 @@ impl Catalog {
     /// `None` if the records that are open do not tell.
     fn was_published_without(&self, record: &DraftRecord) -> Option<bool> {
         let from_draft = |it: &&Arc<Version>| it.draft.as_ref().is_some_and(|draft| draft.id == record.id);
-        let mut versions = self.main.versions.values().rev();
+        let mut versions = self.runs.main().versions.values().rev();
         match &*record.change {
             DraftChange::Batch { .. } => None,
             DraftChange::Withdrawal(id) => {
-                let (version, batch) = (versions.find(from_draft)?, self.batches.get(id)?);
+                let (version, batch) = (versions.find(from_draft)?, self.inputs.batches().get(id)?);
                 // The draft may have withdrawn its own twin of the batch.
                 let is_it = |other: &String| {
                     other == id || Batch::first_id(other).is_some_and(|it| id.starts_with(it))
@@ -227,11 +234,11 @@ impl Catalog {
 
     /// Whether this catalog has had a change, or the backup that it is restored from.
     pub(crate) fn has_heard_of_change(&self, record: &DraftRecord) -> bool {
-        let is_inherited = |link: Link| self.lost.drafts_inherited.iter().any(|ids| ids.knows(link.id));
-        match record
-            .link
-            .filter(|_| !self.lost.drafts_inherited.is_empty() && self.lost.closed_jobs.is_empty())
-        {
+        let is_inherited =
+            |link: Link| self.inputs.lost().drafts_inherited.iter().any(|ids| ids.knows(link.id));
+        match record.link.filter(|_| {
+            !self.inputs.lost().drafts_inherited.is_empty() && self.inputs.lost().closed_jobs.is_empty()
+        }) {
             Some(link) => is_inherited(link),
             None => !self.lacks(&record.event()),
         }
@@ -241,12 +248,12 @@ impl Catalog {
     pub(crate) fn has_had_in_drafts(&self, id: u64) -> bool {
         let coming = self.restored().into_iter().flat_map(|it| &it.taken_back);
         !self.is_of_other_history(JobId(id))
-            || self.lost.drafts_taken_back.iter().chain(coming).any(|ids| ids.knows(id))
+            || self.inputs.lost().drafts_taken_back.iter().chain(coming).any(|ids| ids.knows(id))
     }
 
     /// The same for a change without a link.
     pub(crate) fn knows_drafted(&self, name: &str, id: u64, position: usize, saved_ms: u64) -> bool {
-        match self.drafts.get(name).filter(|draft| draft.id == id) {
+        match self.drafts.open.get(name).filter(|draft| draft.id == id) {
             Some(draft) => {
                 !draft.links.contains_key(&position)
                     && draft.changes.get(&position).is_some_and(|change| change.saved_ms() == saved_ms)

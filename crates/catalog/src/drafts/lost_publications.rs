@@ -3,7 +3,7 @@
 //! A name and a date may mislead, so a change is taken out of a draft only if the restore puts it into effect anyway.
 
 use super::restoring::Planned;
-use crate::edition::renewed;
+use crate::runs::edition::renewed;
 use crate::{Catalog, DraftChange, History, RulesId, Version};
 
 impl Planned {
@@ -25,7 +25,7 @@ impl Planned {
         {
             return false;
         }
-        let mut sets = old.rule_sets.iter().chain(catalog.rule_sets.values());
+        let mut sets = old.rule_sets.iter().chain(catalog.runs.rule_sets().values());
         let rules = sets.find(|it| RulesId::of(it) == version.rules).map(renewed);
         let last_rules = self.changes.iter().rposition(|it| {
             it.link.is_none() && matches!(&*it.change, DraftChange::Rules(own) if Some(renewed(own)) == rules)

@@ -95,7 +95,7 @@ impl Catalog {
             let is_twin = Batch::first_id(id).is_some();
             match withdrawal {
                 Some(_) if is_twin && self.lost_purge().is_none() => false,
-                None if is_twin && !self.is_since_fork(self.last_purge_of_drafts, old) => false,
+                None if is_twin && !self.is_since_fork(self.drafts.last_purge, old) => false,
                 Some(is_new) => is_new && live.is_some_and(|it| it.has_removed_for_good()),
                 None => {
                     batch.has_removed_for_good()
@@ -106,7 +106,8 @@ impl Catalog {
         });
         let purged_there = changes().filter_map(|(draft, change)| {
             let (id, theirs) = change.as_batch().filter(|(_, it)| it.has_removed_for_good())?;
-            let live = self.batches.get(id).filter(|it| it.source.saved_ms == theirs.source.saved_ms);
+            let live =
+                self.inputs.batches().get(id).filter(|it| it.source.saved_ms == theirs.source.saved_ms);
             let is_withdrawn_here = match ours.get(&(draft, id)) {
                 Some((_, withdrawal)) => *withdrawal == Some(true),
                 None => live?.withdrawn.is_some() && !withdrawn_there.contains(&(draft, id)),
@@ -134,7 +135,7 @@ impl Catalog {
         merge.finish();
         // They must not pass for this cluster's.
         let named = old.draft_ids.iter().filter(|ids| ids.cluster.is_some());
-        Arc::make_mut(&mut self.lost).drafts_inherited = named.cloned().collect();
+        self.inputs.lost_mut().drafts_inherited = named.cloned().collect();
         self.finish_drafts();
     }
 
@@ -144,7 +145,7 @@ impl Catalog {
         let sides = old.sides_in(self);
         let brought = BTreeSet::from_iter(old.drafts.iter().map(|it| it.record.event().without_position()));
         let mut missing = Vec::new();
-        for event in &self.lost.clone().events {
+        for event in &self.inputs.lost().clone().events {
             let &Event::Drafted { id, link, .. } = event else { continue };
             let link = link.map(|id| Link { id, after: 0 });
             if !brought.contains(&event.without_position())
@@ -175,7 +176,7 @@ impl<'a> Merge<'a> {
             ..RestoredDrafts::default()
         });
         let drafts = Arc::unwrap_or_clone(std::mem::take(&mut restored.drafts));
-        let first_lost_version = catalog.lost.events.iter().filter_map(Event::version).min();
+        let first_lost_version = catalog.inputs.lost().events.iter().filter_map(Event::version).min();
         Self { catalog, restored, drafts, sides, first_lost_version }
     }
 
@@ -185,7 +186,12 @@ impl<'a> Merge<'a> {
         restored.awaited = restored.awaited.into_iter().filter(|(key, _)| keys.contains(key)).collect();
         restored.taken_back.extend(sides.into_iter().flatten().cloned());
         *catalog.restored_mut() = Some(RestoredDrafts { drafts: Arc::new(drafts), ..restored });
-        catalog.drafts.clone().keys().for_each(|name| catalog.forget_closure_of(name, "a restore has begun"));
+        catalog
+            .drafts
+            .open
+            .clone()
+            .keys()
+            .for_each(|name| catalog.forget_closure_of(name, "a restore has begun"));
     }
 
     /// Takes out the changes that a lost history has published or discarded.
@@ -194,7 +200,7 @@ impl<'a> Merge<'a> {
         self.drafts.retain_mut(|planned| {
             let was_published = planned.take_out_published(self.catalog, old, self.first_lost_version);
             let has_ended = |link| sides.iter().any(|ids| ids.has_ended(planned.id, link));
-            let awaited = &self.catalog.restore.as_ref().expect("a restore has begun").awaited;
+            let awaited = &self.catalog.inputs.restore().as_ref().expect("a restore has begun").awaited;
             planned.changes.retain(|PlannedChange { link, change, .. }| {
                 let Some((id, batch)) = change.as_batch() else { return !has_ended(*link) };
                 // Without the loss, to send it to a draft since the fork would only have repeated it.
@@ -275,12 +281,12 @@ impl<'a> Merge<'a> {
 
     /// Whether a draft or its change is to be taken. That the cluster `lacks` it counts only if the backup is its own.
     fn is_lost(&self, draft: &ToDraft, id: u64, link: Option<Link>, lacks: bool) -> bool {
-        let last_seen = self.catalog.restore.as_ref().map_or(0, |it| it.last_seen);
+        let last_seen = self.catalog.inputs.restore().as_ref().map_or(0, |it| it.last_seen);
         match &self.sides {
             Some(sides) => lacks && !sides.iter().any(|it| it.has_ended(id, link)),
             None => {
                 self.drafts.iter().all(|it| it.draft != *draft)
-                    && !self.catalog.restored_drafts.contains(&(last_seen, draft.name.clone(), draft.at_ms))
+                    && !self.catalog.drafts.restored.contains(&(last_seen, draft.name.clone(), draft.at_ms))
             }
         }
     }
@@ -297,7 +303,7 @@ impl<'a> Merge<'a> {
         let name =
             names.find(|name| self.drafts.iter().all(|it| it.draft.name != *name)).expect("an endless range");
         let (old, id) = (*id, if is_own && !has_ended { *id } else { self.catalog.new_job_id().0 });
-        Arc::make_mut(&mut self.catalog.lost).ids_of_inherited.extend((!is_own).then_some((old, id)));
+        self.catalog.inputs.lost_mut().ids_of_inherited.extend((!is_own).then_some((old, id)));
         Planned { draft: ToDraft { name, ..draft.clone() }, id, replaced_rules: None, changes: Vec::new() }
     }
 
@@ -378,7 +384,7 @@ impl<'a> Merge<'a> {
 
     /// The cluster may have used the number of a lost version too. So an update that has read one has read only the last common version here.
     fn date_update(&self, change: &mut DraftChange) {
-        let are_gone = self.catalog.restore.as_ref().is_some_and(|it| it.lost_versions.is_empty());
+        let are_gone = self.catalog.inputs.restore().as_ref().is_some_and(|it| it.lost_versions.is_empty());
         if let DraftChange::Batch { update: Some(update), .. } = change
             && let Some(first) = self.first_lost_version.filter(|_| are_gone)
         {

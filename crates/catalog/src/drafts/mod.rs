@@ -5,6 +5,9 @@
 //! is the scope of the batch's blank nodes. No draft has the id of a live batch.
 
 mod catching_up;
+mod command;
+mod draft;
+mod edits;
 mod history;
 mod lost_publications;
 mod merging;
@@ -18,12 +21,14 @@ mod runs;
 mod scratch;
 mod twins;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use imbl::OrdSet;
 
+pub use self::command::DraftCommand;
+use self::draft::{DRAFTS_MAX, renamed, start_of};
+pub use self::draft::{Draft, DraftChange, DraftContents, DraftUpdate, ToDraft};
 pub use self::history::DraftRecord;
 pub use self::parts::DraftPart;
 pub use self::previews::{Preview, is_preview};
@@ -35,446 +40,107 @@ pub(crate) use self::restoring::RestoredDrafts;
 pub use self::restoring::{AwaitedInDraft, BackedUpChange};
 pub(crate) use self::runs::DraftRun;
 pub use self::scratch::{is_scratch_draft, scratch_draft};
-use crate::{Batch, Catalog, JobId, NewChunk, Outcome, Refusal, Report, Rules, RulesId, Upload, read_map};
+use crate::Catalog;
+use crate::stored::stored_fields;
 
-/// Each keeps the closure of its base from being dropped, and every command looks at them all.
-const DRAFTS_MAX: usize = 256;
-/// Every node has the drafts in memory. So these bound the changes of all of them together, and the texts of their updates.
-const CHANGES_MAX: usize = 20_000;
-const REQUESTS_BYTES_MAX: usize = 8 << 20;
-
-/// A draft.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Draft {
-    /// Tells it from any other that has had its name.
-    pub id: u64,
-    /// Who made its first change.
-    pub owner: String,
-    /// When that was, in Unix time.
-    pub created_ms: u64,
-    /// By their positions, from 0.
-    #[serde(deserialize_with = "read_map")]
-    pub changes: OrdMap<usize, Arc<DraftChange>>,
-    /// The version that they come after.
-    pub base: u64,
-    /// If it also comes after [stranded changes](Catalog::stranded_changes), the end of those.
-    #[serde(default)]
-    pub(crate) stranded: Option<crate::Position>,
-    /// The base that it began with, or 0 if that is not known.
-    #[serde(default)]
-    pub first_base: u64,
-    /// The live rules when its own were last set, which those are meant to replace.
-    #[serde(default)]
-    pub replaced_rules: Option<RulesId>,
-    /// The [number](crate::Cancellations) of the last cancellation of one of its runs, or of its publication.
-    #[serde(default)]
-    pub(crate) last_cancellation: u64,
-    /// The [requests](ToDraft::request) that have changed it.
-    #[serde(default)]
-    requests: imbl::OrdSet<u64>,
-    /// The reports of its last few runs, and of those that have not ended.
-    pub reports: BTreeMap<u64, Arc<Report>>,
-    /// No batch of its base has a higher sequence number. In its closure its own batches count on from there.
-    pub(crate) base_sequence: u64,
-    /// How many of the numbers up to there are left for the live batches after its base.
-    #[serde(default)]
-    pub(crate) room: u64,
-    /// The number of its last [`Preview`].
-    pub(crate) preview: Option<u64>,
-    /// The one before, which is kept for reads that have only just begun.
-    pub(crate) earlier_preview: Option<u64>,
-    /// Those of its changes, by their positions. Release 0.4 gave none.
-    #[serde(default, deserialize_with = "read_map")]
-    links: OrdMap<usize, tessera_api::Link>,
-    /// Whether a restore by release 0.4 has left it without some of its changes. Until that is repeated it can only be discarded.
-    #[serde(default)]
-    is_partial: bool,
-    #[serde(default)]
-    scratch: Option<scratch::Scratch>,
-    /// The position of each of its batches.
-    #[serde(deserialize_with = "read_map")]
-    positions: OrdMap<String, usize>,
+/// The changes that wait in drafts, and the closures that are made of them.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Drafts {
+    open: OrdMap<String, Arc<Draft>>,
+    previews: OrdMap<u64, Arc<Preview>>,
+    /// The run in the side slot.
+    side: Option<DraftRun>,
+    /// The runs that wait for that slot.
+    run_queue: Vec<WaitingRun>,
+    /// Rises with each change to any draft.
+    changes: u64,
+    ended: u64,
+    /// The last [requests](crate::ToDraft::request) whose changes were discarded with their drafts.
+    discarded_requests: imbl::Vector<u64>,
+    purge: Option<Arc<DraftPurge>>,
+    /// That of the last blocking of a term. It is made like those in drafts.
+    last_block: Option<tessera_api::Link>,
+    /// The same for the last purge that has found any drafts.
+    last_purge: Option<tessera_api::Link>,
+    /// Their ids, and those of all drafts and of their changes, are below this. Release 0.4 did not record it.
+    ids_below: Option<u64>,
+    /// Of each draft that a restore by release 0.4 has brought back whole: the restore's last version seen, and the draft's name and date.
+    restored: OrdSet<(u64, String, u64)>,
 }
 
-/// One of the changes of a draft.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DraftChange {
-    /// A batch was saved.
-    Batch {
-        /// Its id.
-        id: String,
-        /// Its sequence counts the draft's batches, and its version is 0.
-        record: Arc<Batch>,
-        /// If it came of an update that reads.
-        update: Option<DraftUpdate>,
-    },
-    /// The batch with this id was withdrawn. It is a live one, or the draft's own.
-    Withdrawal(String),
-    /// The rules were changed.
-    Rules(Rules),
-}
+stored_fields!(Drafts {
+    optional open as "drafts" in OrdMap,
+    optional previews in OrdMap,
+    optional side,
+    optional run_queue,
+    optional changes as "draft_changes",
+    optional ended as "drafts_ended",
+    optional discarded_requests,
+    optional purge as "draft_purge",
+    optional last_block,
+    optional last_purge as "last_purge_of_drafts",
+    optional ids_below as "drafts_below",
+    optional restored as "restored_drafts",
+});
 
-/// What it takes to tell whether an update would do the same on another base.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DraftUpdate {
-    /// The base on which it was evaluated.
-    pub base: u64,
-    /// Its text and parameters, as JSON. A purge erases them.
-    pub request: Option<String>,
-}
-
-/// Names the draft that a change is for, and describes it if the change creates it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ToDraft {
-    /// The draft's name.
-    pub name: String,
-    /// Who sent the change.
-    pub sender: String,
-    /// When, in Unix time.
-    pub at_ms: u64,
-    /// The change is refused unless this is still the [closure of the draft](Catalog::closure_of_draft). A new draft
-    /// takes it as its base.
-    pub if_closure: Option<u64>,
-    /// What its client sends with each try. Once a draft that has had this is discarded, a late try is refused.
-    #[serde(default)]
-    pub request: Option<u64>,
-}
-
-/// What the first so many changes of a draft come to.
-#[derive(Default)]
-pub struct DraftContents<'a> {
-    /// Its own batches, in order, even if they are withdrawn.
-    pub batches: Vec<(&'a String, &'a Arc<Batch>)>,
-    /// The ids that it withdraws.
-    pub withdrawn: BTreeSet<&'a String>,
-    /// Its rules, unless it follows those of its base.
-    pub rules: Option<&'a Rules>,
-}
-
-impl Draft {
-    /// The record of one of its own batches.
-    pub fn batch(&self, id: &str) -> Option<&Arc<Batch>> {
-        match &*self.changes[self.positions.get(id)?] {
-            DraftChange::Batch { record, .. } => Some(record),
-            _ => None,
-        }
+impl Drafts {
+    /// The drafts, by their names.
+    pub fn open(&self) -> &OrdMap<String, Arc<Draft>> {
+        &self.open
     }
 
-    /// The version whose batches come before its own.
-    fn comes_after(&self) -> u64 {
-        self.base + u64::from(self.stranded.is_some())
+    /// The closures of drafts and datasets, by their numbers.
+    pub fn previews(&self) -> &OrdMap<u64, Arc<Preview>> {
+        &self.previews
     }
 
-    /// What all of its changes come to.
-    pub fn contents(&self) -> DraftContents<'_> {
-        self.contents_after(self.changes.len())
+    pub(crate) fn side(&self) -> &Option<DraftRun> {
+        &self.side
     }
 
-    /// The same for the first `count`.
-    pub fn contents_after(&self, count: usize) -> DraftContents<'_> {
-        let mut contents = DraftContents::default();
-        for change in self.changes.values().take(count) {
-            match &**change {
-                DraftChange::Batch { id, record, .. } => contents.batches.push((id, record)),
-                DraftChange::Withdrawal(id) => drop(contents.withdrawn.insert(id)),
-                DraftChange::Rules(rules) => contents.rules = Some(rules),
-            }
-        }
-        contents
+    /// How many drafts have been published or discarded.
+    pub fn ended(&self) -> u64 {
+        self.ended
     }
 
-    fn batch_mut(&mut self, id: &str) -> (&mut Batch, &mut Option<DraftUpdate>) {
-        match Arc::make_mut(&mut self.changes[&self.positions[id]]) {
-            DraftChange::Batch { record, update, .. } => (Arc::make_mut(record), update),
-            _ => unreachable!("the position is that of a batch"),
-        }
+    pub(crate) fn last_block(&self) -> &Option<tessera_api::Link> {
+        &self.last_block
     }
 
-    fn push(&mut self, change: DraftChange) {
-        self.push_shared(Arc::new(change));
+    pub(crate) fn last_purge(&self) -> &Option<tessera_api::Link> {
+        &self.last_purge
     }
-
-    fn push_shared(&mut self, change: Arc<DraftChange>) {
-        if let DraftChange::Batch { id, .. } = &*change {
-            self.positions.insert(id.clone(), self.changes.len());
-        }
-        self.changes.insert(self.changes.len(), change);
-    }
-
-    fn rename(&mut self, old: &str, new: &str) {
-        let Some(first) = self.positions.remove(old) else { return };
-        self.positions.insert(new.to_owned(), first);
-        for position in first..self.changes.len() {
-            let mut change = DraftChange::clone(&self.changes[&position]);
-            if let DraftChange::Batch { id, .. } | DraftChange::Withdrawal(id) = &mut change
-                && id == old
-            {
-                new.clone_into(id);
-                self.changes.insert(position, Arc::new(change));
-            }
-        }
-    }
-}
-
-/// Another id for a batch of a draft, whose own is that of a live batch too.
-fn renamed(id: &str, draft: u64, number: u64) -> String {
-    format!("{id}-again-{draft}-{number}")
-}
-
-/// As much of an id as release 0.4 kept in that of a twin.
-fn start_of(id: &str) -> &str {
-    &id[..id.floor_char_boundary(200)]
 }
 
 impl Catalog {
-    /// The draft of this name.
-    pub fn draft(&self, name: &str) -> Result<&Draft, Refusal> {
-        let missing =
-            || if self.awaits_drafts() { Refusal::Restoring } else { Refusal::UnknownDraft(name.to_owned()) };
-        self.drafts.get(name).map(Arc::as_ref).ok_or_else(missing)
+    /// See [`has_same_history`](Self::has_same_history).
+    #[rustfmt::skip]
+    pub(crate) fn has_same_drafts(&self, other: &Self) -> bool {
+        let Drafts {
+            // History, and what changes only together with it.
+            ended, open: _, ids_below: _,
+            // A restore goes without these, and they quote no data.
+            changes: _, discarded_requests: _, last_block: _, last_purge: _, restored: _,
+            // Work in progress, which a purge ends or waits for.
+            purge: _, previews: _, side: _, run_queue: _,
+        } = &self.drafts;
+        let id_of = |(_, draft): (&String, &Arc<Draft>)| draft.id;
+        *ended == other.drafts.ended
+            && other.draft_records_since(self).is_empty()
+            // A draft without changes has no records.
+            && self.listed_drafts().map(id_of).eq(other.listed_drafts().map(id_of))
     }
 
-    /// The record of a batch that is live, or else in the `draft`.
-    pub fn batch_seen_from(&self, draft: Option<&str>, id: &str) -> Option<&Arc<Batch>> {
-        self.batches.get(id).or_else(|| self.drafts.get(draft?)?.batch(id))
+    /// For a catalog of release 0.4.
+    pub(crate) fn note_older_drafts(&mut self) {
+        self.drafts.ids_below.get_or_insert(self.files.next_job());
     }
+}
 
-    /// The same, or why there is none.
-    pub fn batch_in(&self, draft: Option<&str>, id: &str) -> Result<&Batch, Refusal> {
-        self.batch_seen_from(draft, id).map_or_else(|| self.batch(id), |batch| Ok(batch))
-    }
-
-    /// The batches of all drafts.
-    pub fn draft_batches(&self) -> impl Iterator<Item = (&String, &Arc<Batch>)> {
-        self.drafts.values().flat_map(|draft| draft.own_changes()).filter_map(|change| match change {
-            DraftChange::Batch { id, record, .. } => Some((id, record)),
-            _ => None,
-        })
-    }
-
-    pub(crate) fn save_in_draft(
-        &mut self,
-        to: &ToDraft,
-        (job, id): (JobId, &str),
-        upload: &Upload,
-        request: Option<&String>,
-    ) -> Result<Outcome, Refusal> {
-        if let Some(before) = self.batch_seen_from(Some(&to.name), id).cloned() {
-            return self.repeat_batch(job, id, &before, upload);
-        }
-        self.check_id_is_new(upload)?;
-        self.check_unlike_drafts(id, upload)?;
-        if upload.hold.is_some() {
-            return self.hold(Some(&to.name), (job, id), upload);
-        }
-        self.save_held(Some(to), id, upload)?;
-        if request.is_some_and(|request| request.len() + self.requests_bytes() > REQUESTS_BYTES_MAX) {
-            return Err(Refusal::DraftsFull(format!(
-                "{} MiB of updates that read",
-                REQUESTS_BYTES_MAX >> 20
-            )));
-        }
-        let draft = self.open_draft(to)?;
-        let (sequence, base) = (draft.positions.len() as u64 + 1, draft.base);
-        self.finish(job)?;
-        let chunks =
-            upload.chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
-        let (content_hash, source) = (upload.content_hash, upload.source.clone());
-        let record = Arc::new(Batch {
-            content_hash,
-            chunks,
-            sequence,
-            source,
-            uploaded_by: Some(job),
-            ..Batch::default()
-        });
-        let (outcome, update) =
-            (record.saved(true), request.map(|it| DraftUpdate { base, request: Some(it.clone()) }));
-        self.draft_mut(&to.name).push(DraftChange::Batch { id: id.to_owned(), record, update });
-        self.make_room_if_large(&to.name);
-        Ok(outcome)
-    }
-
-    pub(crate) fn refill_in_draft(
-        &mut self,
-        name: &str,
-        (job, id): (JobId, &str),
-        new: &[NewChunk],
-        refilled: crate::Refilled,
-    ) -> Result<(), Refusal> {
-        if self.draft_purge.is_some() && self.drafts_to_rewrite().is_none() {
-            return Err(Refusal::Purging);
-        }
-        self.finish(job)?;
-        let mut chunks = new.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
-        let (batch, _) = self.draft_mut(name).batch_mut(id);
-        std::mem::swap(&mut batch.chunks, &mut chunks);
-        batch.refilled = Some(Box::new(refilled));
-        batch.replaces = chunks.first().map(|chunk| chunk.file);
-        chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
-        self.forget_closure_of(name, &format!("batch {id} was refilled"));
-        Ok(())
-    }
-
-    pub(crate) fn withdraw_in_draft(&mut self, to: &ToDraft, id: &String) -> Result<(), Refusal> {
-        let batch =
-            self.batch_seen_from(Some(&to.name), id).ok_or_else(|| Refusal::UnknownBatch(id.clone()))?;
-        if self.draft(&to.name).is_ok_and(|draft| draft.contents().withdrawn.contains(id)) {
-            self.give_up_in_draft(&to.name, id);
-            return Ok(());
-        }
-        let is_own_twin = batch.is_in_draft() && Batch::first_id(id).is_some();
-        if batch.purged.is_some() && batch.withdrawn.is_none() && !is_own_twin {
-            return Err(Refusal::Purged(id.clone()));
-        }
-        if self.purge.is_some() {
-            return Err(Refusal::Purging);
-        }
-        self.open_draft(to)?.push(DraftChange::Withdrawal(id.clone()));
-        self.give_up_in_draft(&to.name, id);
-        Ok(())
-    }
-
-    /// As for a [live batch](Self::give_up_if_lost).
-    fn give_up_in_draft(&mut self, name: &str, id: &str) {
-        let is_lost =
-            self.listed_draft(name).is_ok_and(|it| it.batch(id).is_some_and(|it| self.is_batch_lost(it)));
-        if is_lost && self.purge.is_none() {
-            let (batch, _) = self.draft_mut(name).batch_mut(id);
-            batch.replaces = std::mem::take(&mut batch.chunks).first().map(|chunk| chunk.file);
-            self.forget_closure_of(name, &format!("batch {id} was given up"));
-            self.drop_unused_chunks();
-        }
-    }
-
-    pub(crate) fn set_rules_in_draft(&mut self, to: &ToDraft, rules: &Rules) -> Result<(), Refusal> {
-        self.check_own_id(rules)?;
-        let live = RulesId::of(&self.main.rules);
-        let draft = self.open_draft(to)?;
-        draft.replaced_rules = Some(live);
-        if draft.contents().rules != Some(rules) {
-            draft.push(DraftChange::Rules(rules.clone()));
-        }
-        Ok(())
-    }
-
-    fn requests_bytes(&self) -> usize {
-        let bytes = |change: &DraftChange| match change {
-            DraftChange::Batch { update: Some(DraftUpdate { request: Some(request), .. }), .. } => {
-                request.len()
-            }
-            _ => 0,
-        };
-        self.drafts.values().flat_map(|draft| draft.own_changes()).map(bytes).sum()
-    }
-
-    fn check_restored(&self, name: &str) -> Result<(), Refusal> {
-        let is_partial = self.drafts.get(name).is_some_and(|draft| draft.is_partial);
-        if self.is_restoring() || is_partial { Err(Refusal::Restoring) } else { Ok(()) }
-    }
-
-    /// The draft that is about to get a change.
-    pub(crate) fn open_draft(&mut self, to: &ToDraft) -> Result<&mut Draft, Refusal> {
-        self.check_restored(&to.name)?;
-        if is_scratch_draft(&to.name) {
-            self.draft(&to.name)?;
-            return Ok(self.draft_mut(&to.name));
-        }
-        if to.request.is_some_and(|it| self.discarded_requests.contains(&it)) {
-            return Err(Refusal::Discarded(to.name.clone()));
-        }
-        let listed = || self.drafts.values().filter(|draft| draft.scratch.is_none());
-        let count = listed().count();
-        if listed().map(|draft| draft.changes.len()).sum::<usize>() >= CHANGES_MAX {
-            return Err(Refusal::DraftsFull(format!("{CHANGES_MAX} changes")));
-        }
-        let closure = match self.drafts.get(&to.name) {
-            Some(draft) => self.closure_of_draft(draft, None),
-            // Live updates must not keep a new draft from its first change.
-            None => to.if_closure.filter(|read| self.is_readable(*read) && *read >= self.last_purge.version),
-        };
-        if to.if_closure.is_some() && to.if_closure != closure {
-            return Err(Refusal::Changed(self.latest().version));
-        }
-        self.draft_changes += 1;
-        if !self.drafts.contains_key(&to.name) {
-            if count >= DRAFTS_MAX {
-                return Err(Refusal::TooManyDrafts(DRAFTS_MAX));
-            }
-            let (id, owner) = (self.new_job_id().0, to.sender.clone());
-            let draft = Draft { id, owner, created_ms: to.at_ms, ..Draft::default() };
-            self.drafts.insert(to.name.clone(), Arc::new(draft));
-            self.rebase(&to.name);
-            let draft = self.draft_mut(&to.name);
-            draft.base = closure.unwrap_or(draft.base);
-            draft.first_base = draft.base;
-        }
-        self.link_next_change(&to.name);
-        let draft = self.draft_mut(&to.name);
-        draft.requests.extend(to.request.filter(|_| draft.requests.len() < CHANGES_MAX));
-        Ok(draft)
-    }
-
-    pub(crate) fn discard_draft(&mut self, name: &str, id: u64) -> Result<(), Refusal> {
-        let draft = self.remove_draft(name, id)?;
-        self.discarded_requests.extend(draft.requests.iter().copied());
-        self.discarded_requests =
-            self.discarded_requests.skip(self.discarded_requests.len().saturating_sub(CHANGES_MAX));
-        for change in draft.own_changes() {
-            if let DraftChange::Batch { record, .. } = change {
-                record.chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
-            }
-        }
-        Ok(())
-    }
-
-    fn remove_draft(&mut self, name: &str, id: u64) -> Result<Arc<Draft>, Refusal> {
-        let draft = self.drafts.get(name).filter(|draft| draft.id == id).cloned();
-        let draft = draft.ok_or_else(|| Refusal::UnknownDraft(name.to_owned()))?;
-        self.end_runs_of(name);
-        self.drafts.remove(name);
-        self.drafts_ended += 1;
-        self.forget_rewritten(id);
-        self.drop_old_versions();
-        Ok(draft)
-    }
-
-    /// Refuses an id under which some draft has other content.
-    pub(crate) fn check_unlike_drafts(&self, id: &str, upload: &Upload) -> Result<(), Refusal> {
-        let mut namesakes = self.drafts.values().filter_map(|draft| draft.batch(id));
-        match namesakes.any(|other| other.content_hash != upload.content_hash) {
-            true => Err(Refusal::Conflict(id.to_owned())),
-            false => Ok(()),
-        }
-    }
-
-    /// A draft's batch has been saved as a live one too, with this `sequence`. It is still one of the draft's changes, and
-    /// may come after others there, so it takes another id.
-    pub(crate) fn free_id_in_drafts(&mut self, id: &str, sequence: u64) {
-        for (name, draft) in self.drafts.clone().iter().filter(|(_, draft)| draft.batch(id).is_some()) {
-            let mut others = (sequence..).map(|number| renamed(id, draft.id, number));
-            let is_free = |other: &String| {
-                !self.batches.contains_key(other) && self.drafts.values().all(|it| it.batch(other).is_none())
-            };
-            let other = others.find(is_free).expect("an endless range");
-            if self.is_running(name) {
-                self.end_attempt(crate::Slot::Side, "one of its batches was saved outside the draft too");
-            }
-            self.draft_mut(name).rename(id, &other);
-            for loading in
-                self.draft_runs_mut().filter(|it| it.draft == *name).flat_map(|it| &mut it.run.loading)
-            {
-                let crate::Changeset { batches, forgotten, .. } = &mut Arc::make_mut(loading).changeset;
-                batches
-                    .iter_mut()
-                    .chain(forgotten)
-                    .filter(|it| *it == id)
-                    .for_each(|it| it.clone_from(&other));
-            }
-        }
-    }
-
-    pub(crate) fn draft_mut(&mut self, name: &str) -> &mut Draft {
-        Arc::make_mut(&mut self.drafts[name])
+/// Only for tests, which set their scenes with these.
+#[doc(hidden)]
+impl Drafts {
+    pub fn stage_open(&mut self) -> &mut OrdMap<String, Arc<Draft>> {
+        &mut self.open
     }
 }

@@ -57,8 +57,8 @@ impl Draft {
 
 impl Catalog {
     fn with_parts<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Arc<Draft>> {
-        let parts = self.drafts.values().filter(move |it| it.whole().is_some_and(|whole| whole == name));
-        self.drafts.get(name).into_iter().chain(parts)
+        let parts = self.drafts.open.values().filter(move |it| it.whole().is_some_and(|whole| whole == name));
+        self.drafts.open.get(name).into_iter().chain(parts)
     }
 
     /// The runs of a draft and of its parts that have not ended.
@@ -70,7 +70,7 @@ impl Catalog {
         self.check_restored(name)?;
         let (whole, own_name) = (self.listed_draft(name)?.clone(), part.name_in(name));
         let (inherited, dataset) = match part {
-            _ if self.purge.is_some() => return Err(Refusal::Purging),
+            _ if self.inputs.purge().is_some() => return Err(Refusal::Purging),
             DraftPart::First(count) if *count > whole.changes.len() => return Err(Refusal::Superseded),
             DraftPart::First(count) => (*count, None),
             DraftPart::Dataset(dataset) => {
@@ -83,12 +83,12 @@ impl Catalog {
         // A dataset that has been rebuilt must not get its old partitions back.
         let origin =
             |it: &ScratchDataset| (it.rules.clone(), self.kept_closure(it.closure).map(|it| it.layout));
-        if let Some(old) = self.drafts.get(&own_name)
+        if let Some(old) = self.drafts.open.get(&own_name)
             && old.own_dataset().map(origin) != dataset.as_ref().map(origin)
         {
             self.discard_draft(&own_name, old.id)?;
         }
-        let mut own = match self.drafts.get(&own_name) {
+        let mut own = match self.drafts.open.get(&own_name) {
             Some(known) => Draft::clone(known),
             None => self.new_part(name, &own_name, dataset.is_none().then_some(inherited))?,
         };
@@ -101,7 +101,7 @@ impl Catalog {
         own.stranded = whole.stranded;
         own.scratch =
             Some(Scratch { job: None, base: own.base, parent: name.to_owned(), inherited, dataset });
-        self.drafts.insert(own_name.clone(), Arc::new(own));
+        self.drafts.open.insert(own_name.clone(), Arc::new(own));
         if has_moved {
             self.restart_runs_of(&own_name, "the draft was given another base");
         }
@@ -110,7 +110,7 @@ impl Catalog {
 
     /// One that is to have the `first` changes of the draft `name` begins with the closure that has the most of those.
     fn new_part(&mut self, name: &str, own_name: &str, first: Option<usize>) -> Result<Draft, Refusal> {
-        let parts = || self.drafts.iter().filter(|(_, it)| it.whole().is_some());
+        let parts = || self.drafts.open.iter().filter(|(_, it)| it.whole().is_some());
         if parts().count() >= PARTS_MAX {
             let is_spare = |whole: &String| whole != name && self.runs_of_draft(whole).is_empty();
             let spare = parts().filter(|(_, it)| it.whole().is_some_and(is_spare));
@@ -120,7 +120,7 @@ impl Catalog {
         let mut own = Draft { id: self.new_job_id().0, ..Draft::default() };
         let others = self.with_parts(name).filter(|it| it.dataset().is_none());
         let closures = others.flat_map(|it| it.preview.iter().chain(&it.earlier_preview));
-        let usable = closures.map(|it| &self.previews[it]).filter(|it| Some(it.changes) <= first);
+        let usable = closures.map(|it| &self.drafts.previews[it]).filter(|it| Some(it.changes) <= first);
         if let Some(start) = usable.max_by_key(|it| (it.changes, it.base)).cloned() {
             self.copy_preview(&start, own_name, &mut own);
         }
@@ -136,6 +136,6 @@ impl Catalog {
 
     /// Its closure, if a run has made that.
     pub(crate) fn dataset_after(&self, name: &str, dataset: &crate::Dataset) -> Option<&Arc<Preview>> {
-        self.previews.get(&self.closure_of_draft(self.current_part(name, dataset)?, None)?)
+        self.drafts.previews.get(&self.closure_of_draft(self.current_part(name, dataset)?, None)?)
     }
 }

@@ -74,7 +74,7 @@ impl Catalog {
     pub fn closure_of_draft(&self, draft: &Draft, changes: Option<usize>) -> Option<u64> {
         let changes = changes.unwrap_or(draft.changes.len());
         let has_them = |number: &u64| {
-            let preview = &self.previews[number];
+            let preview = &self.drafts.previews[number];
             (preview.base, preview.changes) == (draft.base, changes) && !self.is_lost(&preview.files)
         };
         let mut previews = draft.preview.into_iter().chain(draft.earlier_preview);
@@ -83,20 +83,22 @@ impl Catalog {
 
     /// The number of a closure that has at least so many `changes` of a draft.
     pub fn closure_with_at_least(&self, draft: &Draft, changes: usize) -> Option<u64> {
-        let counts = draft.preview.iter().chain(&draft.earlier_preview).map(|it| self.previews[it].changes);
+        let counts =
+            draft.preview.iter().chain(&draft.earlier_preview).map(|it| self.drafts.previews[it].changes);
         self.closure_of_draft(draft, Some(counts.fold(changes, usize::max)))
     }
 
     /// The version that a closure is, or builds on.
     pub fn base_of(&self, number: u64) -> u64 {
-        self.previews.get(&number).map_or(number, |preview| preview.base)
+        self.drafts.previews.get(&number).map_or(number, |preview| preview.base)
     }
 
     /// The number of the closure that a live run or a draft's has made, if that can still be read.
     pub fn closure_made_by(&self, run: u64) -> Option<u64> {
-        match self.reports.get(&run) {
+        match self.runs.reports().get(&run) {
             Some(live) => (live.has_made_version() && self.is_readable(live.version)).then_some(live.version),
             None => self
+                .drafts
                 .previews
                 .iter()
                 .find(|(_, it)| it.run == run && it.dataset.is_none() && !super::is_scratch_draft(&it.draft))
@@ -108,7 +110,7 @@ impl Catalog {
     pub fn has_heard_of(&self, number: u64) -> bool {
         match number.checked_sub(FIRST_NUMBER) {
             Some(attempt) => self.is_closed(JobId(attempt)),
-            None => self.version(number).is_some() || number <= self.ledger.end().version,
+            None => self.version(number).is_some() || number <= self.inputs.ledger().end().version,
         }
     }
 
@@ -122,8 +124,11 @@ impl Catalog {
             true if let Some(of) = self.dataset_of(number) => {
                 self.dataset(&of.name).ok().and_then(crate::Dataset::latest) != Some(number)
             }
-            true => !self.previews.get(&number).is_some_and(|it| is_last(it)) || self.publication().is_some(),
-            false => self.main.closures.last_key_value().is_some_and(|(latest, _)| *latest > number),
+            true => {
+                !self.drafts.previews.get(&number).is_some_and(|it| is_last(it))
+                    || self.publication().is_some()
+            }
+            false => self.runs.main().closures.last_key_value().is_some_and(|(latest, _)| *latest > number),
         }
     }
 
@@ -145,12 +150,12 @@ impl Catalog {
 
     /// Whether some draft needs the closure of a version.
     pub(crate) fn is_a_base(&self, version: u64) -> bool {
-        self.drafts.values().any(|draft| draft.base == version)
+        self.drafts.open.values().any(|draft| draft.base == version)
     }
 
     pub(crate) fn drop_old_previews(&mut self) {
         self.forget_old_closures_of_datasets();
-        for (number, preview) in self.previews.clone() {
+        for (number, preview) in self.drafts.previews.clone() {
             if self.is_needed_as_stand_in(&preview) {
                 continue;
             }
@@ -160,8 +165,13 @@ impl Catalog {
                 if !(self.is_superseded(number) && self.is_beyond_repair(&preview.files)) {
                     continue;
                 }
-                if self.tags.values().any(|it| self.datasets[&dataset.name].number_in(*it) == Some(number)) {
-                    self.broken_versions.insert(number);
+                if self
+                    .settings
+                    .tags()
+                    .values()
+                    .any(|it| self.runs.datasets()[&dataset.name].number_in(*it) == Some(number))
+                {
+                    self.runs.note_broken(number);
                     continue;
                 }
             }
@@ -171,10 +181,11 @@ impl Catalog {
                 let draft = self.draft_mut(&preview.draft);
                 draft.preview.take_if(|it| *it == number);
                 draft.earlier_preview.take_if(|it| *it == number);
-            } else if is_wanted || self.jobs.values().any(|job| job.purpose == Purpose::Read(number)) {
+            } else if is_wanted || self.files.jobs().values().any(|job| job.purpose == Purpose::Read(number))
+            {
                 continue;
             }
-            self.previews.remove(&number);
+            self.drafts.previews.remove(&number);
             self.drop_closure(Some(preview.files.clone()));
         }
     }

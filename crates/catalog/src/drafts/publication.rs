@@ -57,8 +57,10 @@ pub fn public_draft_id(cluster: u32, id: u64) -> u64 {
 impl Catalog {
     /// The job of the publication that live changes are waiting for, and its draft. One whose node is down holds up nobody.
     pub fn publication(&self) -> Option<(JobId, &String)> {
-        self.jobs.iter().find_map(|(id, job)| match &job.purpose {
-            Purpose::Publication(draft) if self.is_up(job.owner.node) && self.drafts.contains_key(draft) => {
+        self.files.jobs().iter().find_map(|(id, job)| match &job.purpose {
+            Purpose::Publication(draft)
+                if self.is_up(job.owner.node) && self.drafts.open.contains_key(draft) =>
+            {
                 Some((*id, draft))
             }
             _ => None,
@@ -73,16 +75,16 @@ impl Catalog {
     pub fn check_withdrawals(&self, name: &str) -> Result<(), Refusal> {
         let is_final = |batch: &Arc<Batch>| batch.purged.is_some() && batch.withdrawn.is_none();
         let mut withdrawn = self.draft(name)?.contents().withdrawn.into_iter();
-        let purged = withdrawn.find(|id| self.batches.get(*id).is_some_and(is_final));
+        let purged = withdrawn.find(|id| self.inputs.batches().get(*id).is_some_and(is_final));
         purged.map_or(Ok(()), |id| Err(Refusal::Purged(id.clone())))
     }
 
     /// This catalog as it would be if the batches and withdrawals of a `draft` had just been saved as live ones. It is for looking
     /// at records: no command is ever applied to it.
     pub fn with_draft(self: Arc<Self>, draft: Option<&str>) -> Arc<Self> {
-        let Some(draft) = draft.and_then(|name| self.drafts.get(name)) else { return self };
+        let Some(draft) = draft.and_then(|name| self.drafts.open.get(name)) else { return self };
         let mut view = Self::clone(&self);
-        view.append(draft, self.last_sequence);
+        view.append(draft, self.inputs.last_sequence());
         // No later catalog can take its place.
         view.revision = u64::MAX;
         Arc::new(view)
@@ -90,7 +92,7 @@ impl Catalog {
 
     /// The draft whose publication waits for datasets.
     pub(crate) fn waiting_draft(&self) -> Option<&Draft> {
-        self.draft(&self.main.next_draft.as_ref()?.name).ok()
+        self.draft(&self.runs.main().next_draft.as_ref()?.name).ok()
     }
 
     /// This catalog with the batches and withdrawals that the next version is to have. The runs of datasets go by it.
@@ -100,24 +102,6 @@ impl Catalog {
             view.to_mut().append(draft, draft.base_sequence);
         }
         view
-    }
-
-    /// Numbers the draft's batches on from `after`.
-    fn append(&mut self, draft: &Draft, after: u64) {
-        let (version, contents) = (self.next_version(), draft.contents());
-        for (sequence, (id, batch)) in (after + 1..).zip(&contents.batches) {
-            self.last_sequence = sequence;
-            let withdrawn = contents.withdrawn.contains(id).then_some(version);
-            let link = Some(self.next_link(id, batch.source.saved_ms));
-            self.record_batch(id, Batch { sequence, link, version, withdrawn, ..Batch::clone(batch) });
-        }
-        for id in &contents.withdrawn {
-            if let Some(batch) =
-                self.batch(id).ok().filter(|it| it.withdrawn.is_none() && it.purged.is_none())
-            {
-                self.record_batch(id, Batch { withdrawn: Some(version), ..batch.clone() });
-            }
-        }
     }
 
     pub(crate) fn publish_draft(
@@ -131,18 +115,18 @@ impl Catalog {
             return self.end_empty_draft(published, at_ms).map(Outcome::Version);
         }
         self.check_publishable(published, preview)?;
-        if self.main.run.is_some() {
+        if self.runs.main().run.is_some() {
             return Err(Refusal::Outdated);
         }
         self.check_copies_of_preview(preview)?;
-        if let Some(rules) = self.drafts[&published.name].contents().rules {
+        if let Some(rules) = self.drafts.open[&published.name].contents().rules {
             self.check_own_id(rules)?;
         }
-        (self.main.next_draft, self.main.next_preview) = (Some(published.clone()), preview);
+        self.runs.set_next_draft(published, preview);
         let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
         let run = self.add_report(report);
         self.renew_rules();
-        self.main.run = Some(Run { rebuilds_datasets: self.is_rebuild_due(), ..Run::new(run) });
+        self.runs.begin(Run { rebuilds_datasets: self.is_rebuild_due(), ..Run::new(run) });
         self.stage_parts_of(&published.name);
         self.stage_failures_of(&published.name);
         let Some(version) = self.advance_publication(at_ms) else { return Ok(Outcome::Run(run)) };
@@ -155,16 +139,13 @@ impl Catalog {
         self.discard_draft(&published.name, published.id)?;
         let version = self.latest().version;
         self.keep_published(version, at_ms);
-        if self.main.empty_drafts.len() >= super::DRAFTS_MAX {
-            self.main.empty_drafts.pop_first();
-        }
-        self.main.empty_drafts.insert(published.id, version);
+        self.runs.note_empty_draft(published.id, version, super::DRAFTS_MAX);
         Ok(version)
     }
 
     fn keep_published(&mut self, version: u64, at_ms: u64) {
-        if version > 0 && self.main.draft_kept_ms > 0 {
-            _ = self.keep_named(version, at_ms + self.main.draft_kept_ms);
+        if version > 0 && self.runs.main().draft_kept_ms > 0 {
+            _ = self.keep_named(version, at_ms + self.runs.main().draft_kept_ms);
         }
     }
 
@@ -177,8 +158,9 @@ impl Catalog {
             self.check_withdrawals(&published.name)?;
         }
         let may_go_first = || self.has_rebuild_failed() && draft.stranded == self.stranded_changes();
-        let is_quiet = self.purge.is_none() && (!self.has_news() || may_go_first());
-        let is_current = draft.base == self.latest().version && draft.base_through() == self.last_sequence;
+        let is_quiet = self.inputs.purge().is_none() && (!self.has_news() || may_go_first());
+        let is_current =
+            draft.base == self.latest().version && draft.base_through() == self.inputs.last_sequence();
         match is_quiet && is_current && self.closure_of_draft(draft, None) == Some(preview) {
             true => Ok(()),
             false => Err(Refusal::Outdated),
@@ -188,20 +170,21 @@ impl Catalog {
     /// Refuses a closure of a draft that has too few copies to be published.
     pub fn check_copies_of_preview(&self, preview: u64) -> Result<(), Refusal> {
         self.check_zones()?;
-        let short = self.previews.get(&preview).and_then(|it| self.partition_short_of_copies(&it.files));
+        let short =
+            self.drafts.previews.get(&preview).and_then(|it| self.partition_short_of_copies(&it.files));
         short.map_or(Ok(()), |partition| Err(Refusal::PartitionShortOfCopies(partition)))
     }
 
     /// Takes the next step for a draft that waits, and gives its version if that was the last. Afterwards a dataset has the slot, or the run is over.
     pub(crate) fn advance_publication(&mut self, at_ms: u64) -> Option<u64> {
-        let (published, preview) = (self.main.next_draft.clone()?, self.main.next_preview);
+        let (published, preview) = (self.runs.main().next_draft.clone()?, self.runs.main().next_preview);
         if self.check_publishable(&published, preview).is_ok() {
-            if self.main.dataset_run.is_none()
+            if self.runs.main().dataset_run.is_none()
                 && let Some(dataset) = self.with_waiting_draft().unready_dataset()
             {
                 self.begin_dataset_run(dataset, at_ms);
             }
-            if self.main.dataset_run.is_some() {
+            if self.runs.main().dataset_run.is_some() {
                 // To refill a batch takes an operator, and live changes must not wait for one.
                 if let Some(lost) = self.lost_input() {
                     let reason = format!("it needs {lost}");
@@ -224,7 +207,7 @@ impl Catalog {
     /// Ends the run for which a draft waits, if one does. The log has been sealed, so the latest version has every live change.
     /// To a client that has joined the run, it is therefore one that had nothing to do.
     pub(crate) fn give_up_publication(&mut self, at_ms: u64) {
-        if self.main.next_draft.is_some() {
+        if self.runs.main().next_draft.is_some() {
             self.abandon_dataset_run(DRAFT_OVERTAKEN);
             let version = self.latest().version;
             let report = self.report_mut(Live);
@@ -234,11 +217,11 @@ impl Catalog {
     }
 
     fn record_draft(&mut self, published: &PublishedDraft, preview: u64, at_ms: u64) -> u64 {
-        let (draft, version) = (self.drafts[&published.name].clone(), self.next_version());
+        let (draft, version) = (self.drafts.open[&published.name].clone(), self.next_version());
         let (preview, run) =
-            (self.previews[&preview].clone(), self.take_run(Live).expect("a publication has a run"));
+            (self.drafts.previews[&preview].clone(), self.take_run(Live).expect("a publication has a run"));
         // From here on the version keeps the closure's files.
-        self.main.closures.insert(version, preview.files.clone());
+        self.runs.adopt_closure(version, preview.files.clone());
         self.remove_draft(&published.name, published.id).expect("the draft has been checked");
         let contents = draft.contents();
         contents.batches.iter().for_each(|(id, _)| self.free_id_in_drafts(id, version));
@@ -249,10 +232,10 @@ impl Catalog {
             }
         });
         if !contents.withdrawn.is_empty() {
-            Arc::make_mut(&mut self.protection).since = self.last_sequence;
+            self.settings.doubt_protection_through(self.inputs.last_sequence());
         }
         if let Some(rules) = contents.rules {
-            self.change_rules(&crate::edition::renewed(rules), at_ms);
+            self.change_rules(&crate::runs::edition::renewed(rules), at_ms);
         }
         self.renew_rules();
         self.record_version(preview.files.clone(), preview.record.triples, at_ms);
@@ -262,9 +245,9 @@ impl Catalog {
             ended_ms: draft.reports.get(&preview.run).map_or(Some(at_ms), |it| it.ended_ms),
             changes: None,
             contradictions: None,
-            ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.reports[&run.id]))
+            ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.runs.reports()[&run.id]))
         };
-        self.reports.insert(run.id, Arc::new(report));
+        self.runs.put_report(run.id, report);
         self.withdraw_twins_in_drafts(None);
         self.keep_published(draft.base, at_ms);
         self.keep_published(version, at_ms);

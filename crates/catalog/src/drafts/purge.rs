@@ -41,12 +41,12 @@ impl Draft {
 }
 
 impl Catalog {
-    /// While drafts wait to be rewritten: a stamp for [`RewriteDrafts`](crate::Command::RewriteDrafts), and each draft's batches from before
+    /// While drafts wait to be rewritten: a stamp for [`RewriteDrafts`](crate::DraftCommand::RewriteDrafts), and each draft's batches from before
     /// the purge that are not withdrawn, in order.
     pub fn drafts_to_rewrite(&self) -> Option<(u64, Vec<(DraftBatchKey, &Batch)>)> {
-        let purge = self.draft_purge.as_ref().filter(|it| it.rewritten.is_none())?;
+        let purge = self.drafts.purge.as_ref().filter(|it| it.rewritten.is_none())?;
         let mut batches = Vec::new();
-        for draft in self.drafts.values() {
+        for draft in self.drafts.open.values() {
             let contents = draft.contents_after(purge.counts.get(&draft.id).copied().unwrap_or(0));
             let kept = contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id));
             batches.extend(kept.map(|&(_, batch)| ((draft.id, batch.sequence), &**batch)));
@@ -55,10 +55,11 @@ impl Catalog {
     }
 
     pub(crate) fn accept_purge_of_drafts(&mut self) {
-        let counts = BTreeMap::from_iter(self.drafts.values().map(|draft| (draft.id, draft.changes.len())));
+        let counts =
+            BTreeMap::from_iter(self.drafts.open.values().map(|draft| (draft.id, draft.changes.len())));
         let rewritten = counts.is_empty().then(Vec::new);
-        self.draft_purge = Some(Arc::new(DraftPurge { stamp: self.draft_changes, counts, rewritten }));
-        for (name, draft) in &self.drafts.clone() {
+        self.drafts.purge = Some(Arc::new(DraftPurge { stamp: self.drafts.changes, counts, rewritten }));
+        for (name, draft) in &self.drafts.open.clone() {
             if !draft.contents().withdrawn.is_empty() {
                 self.forget_closure_of(name, "a purge has made batches final");
             }
@@ -67,7 +68,7 @@ impl Catalog {
 
     /// Whether a draft has had a change since the purge was accepted.
     pub(crate) fn have_drafts_outgrown_purge(&self) -> bool {
-        self.draft_purge.as_ref().map_or(0, |purge| purge.stamp) != self.draft_changes
+        self.drafts.purge.as_ref().map_or(0, |purge| purge.stamp) != self.drafts.changes
     }
 
     pub(crate) fn rewrite_drafts(
@@ -91,33 +92,33 @@ impl Catalog {
             };
             rewritten.push((*key, remaining.iter().map(record).collect::<Result<_, _>>()?));
         }
-        Arc::make_mut(self.draft_purge.as_mut().expect("it is due")).rewritten = Some(rewritten);
+        Arc::make_mut(self.drafts.purge.as_mut().expect("it is due")).rewritten = Some(rewritten);
         Ok(())
     }
 
     /// The chunks that batches of drafts are to get from the purge.
     pub(crate) fn rewritten_in_drafts(&self) -> impl Iterator<Item = &Chunk> {
-        self.draft_purge.iter().flat_map(|it| &it.rewritten).flatten().flat_map(|(_, chunks)| chunks)
+        self.drafts.purge.iter().flat_map(|it| &it.rewritten).flatten().flat_map(|(_, chunks)| chunks)
     }
 
     /// For a draft that is being discarded.
     pub(super) fn forget_rewritten(&mut self, draft: u64) {
-        let Some(rewritten) = self.draft_purge.as_mut().and_then(|it| Arc::make_mut(it).rewritten.as_mut())
+        let Some(rewritten) = self.drafts.purge.as_mut().and_then(|it| Arc::make_mut(it).rewritten.as_mut())
         else {
             return;
         };
         for (_, chunks) in rewritten.extract_if(.., |(key, _)| key.0 == draft) {
-            chunks.iter().for_each(|chunk| drop(self.files.remove(&chunk.file)));
+            chunks.iter().for_each(|chunk| self.files.forget(chunk.file));
         }
     }
 
     pub(crate) fn publish_purge_of_drafts(&mut self) {
-        let Some(purge) = self.draft_purge.take() else { return };
+        let Some(purge) = self.drafts.purge.take() else { return };
         if !purge.counts.is_empty() {
-            self.last_purge_of_drafts = Some(self.new_link_of_job());
+            self.drafts.last_purge = Some(self.new_link_of_job());
         }
         let rewritten = BTreeMap::from_iter(purge.rewritten.iter().flatten().cloned());
-        for (name, draft) in &self.drafts.clone() {
+        for (name, draft) in &self.drafts.open.clone() {
             let count = purge.counts.get(&draft.id).copied().unwrap_or(0);
             let contents = draft.contents_after(count);
             for (id, old) in contents.batches {
@@ -134,6 +135,6 @@ impl Catalog {
     /// For a catalog from before a purge.
     pub(crate) fn erase_quotes_in_drafts(&mut self) {
         self.erase_quotes_in_restored_drafts();
-        self.drafts.clone().keys().for_each(|name| self.draft_mut(name).erase_quotes(usize::MAX));
+        self.drafts.open.clone().keys().for_each(|name| self.draft_mut(name).erase_quotes(usize::MAX));
     }
 }

@@ -98,11 +98,11 @@ impl RestoredDrafts {
 
 impl Catalog {
     pub(super) fn restored(&self) -> Option<&RestoredDrafts> {
-        self.restore.as_ref()?.drafts.as_ref()
+        self.inputs.restore().as_ref()?.drafts.as_ref()
     }
 
     pub(super) fn restored_mut(&mut self) -> &mut Option<RestoredDrafts> {
-        &mut self.restore.as_mut().expect("a restore has begun").drafts
+        self.inputs.restored_drafts_mut().expect("a restore has begun")
     }
 
     /// Whether a restore has yet to bring the drafts.
@@ -112,7 +112,7 @@ impl Catalog {
 
     /// Whether this catalog quotes nothing that the purge of `version` has erased. A restore that repeats a purge gets to the drafts last.
     pub fn is_rid_of(&self, version: u64) -> bool {
-        self.last_purge.version >= version + u64::from(self.awaits_drafts())
+        self.inputs.last_purge().version >= version + u64::from(self.awaits_drafts())
     }
 
     /// The batch that a backup has under this name, if it has yet to be sent.
@@ -124,7 +124,7 @@ impl Catalog {
     pub(crate) fn stays_a_draft(&self, id: u64) -> bool {
         match self.restored() {
             Some(restored) => restored.drafts.iter().any(|it| it.id == id),
-            None => self.drafts.values().any(|it| it.id == id),
+            None => self.drafts.open.values().any(|it| it.id == id),
         }
     }
 
@@ -181,20 +181,20 @@ impl Catalog {
         }
         restored.drafts.iter().for_each(|planned| self.make_draft(planned, &restored.received));
         for (id, _) in self.clone().draft_batches() {
-            if let Some(live) = self.batches.get(id) {
+            if let Some(live) = self.inputs.batches().get(id) {
                 self.free_id_in_drafts(id, live.sequence);
             }
         }
-        Arc::make_mut(&mut self.lost).drafts_taken_back.extend(restored.taken_back);
-        self.drafts_below = Some(self.next_job);
-        self.draft_changes += 1;
+        self.inputs.lost_mut().drafts_taken_back.extend(restored.taken_back);
+        self.drafts.ids_below = Some(self.files.next_job());
+        self.drafts.changes += 1;
         self.drop_unused_chunks();
     }
 
     fn make_draft(&mut self, planned: &Planned, received: &OrdMap<String, Vec<Chunk>>) {
         let ToDraft { name, sender: owner, at_ms: created_ms, .. } = planned.draft.clone();
         let (changes, positions, links, is_partial) = Default::default();
-        let before = self.drafts.get(&name).map(|it| Draft::clone(it)).unwrap_or_default();
+        let before = self.drafts.open.get(&name).map(|it| Draft::clone(it)).unwrap_or_default();
         let mut draft =
             Draft { id: planned.id, owner, created_ms, changes, positions, links, is_partial, ..before };
         draft.replaced_rules = planned.replaced_rules;
@@ -211,8 +211,9 @@ impl Catalog {
                     }
                 }
                 DraftChange::Withdrawal(id) => {
-                    let exists =
-                        draft.batch(id).is_some() || self.batches.contains_key(id) || self.awaits(id);
+                    let exists = draft.batch(id).is_some()
+                        || self.inputs.batches().contains_key(id)
+                        || self.awaits(id);
                     if !exists || !withdrawn.insert(id.clone()) {
                         continue;
                     }
@@ -222,13 +223,13 @@ impl Catalog {
             draft.links.extend(link.map(|link| (draft.changes.len(), link)));
             draft.push_shared(change);
         }
-        self.drafts.insert(name.clone(), Arc::new(draft));
+        self.drafts.open.insert(name.clone(), Arc::new(draft));
         self.rebase(&name);
     }
 
     /// For a catalog from before a purge.
     pub(super) fn erase_quotes_in_restored_drafts(&mut self) {
-        let Some(restored) = self.restore.as_mut().and_then(|it| it.drafts.as_mut()) else { return };
+        let Some(Some(restored)) = self.inputs.restored_drafts_mut() else { return };
         for planned in Arc::make_mut(&mut restored.drafts) {
             let mut draft = Draft::default();
             planned.changes.iter().for_each(|it| draft.push_shared(it.change.clone()));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::catching_up::ROOM;
 use super::{Draft, DraftContents, Preview};
 use crate::Slot::Side;
-use crate::changesets::to_forget;
+use crate::runs::changesets::to_forget;
 use crate::{Batch, Catalog, Changeset, ClosureFiles, FileId, Rules, Run, RunState};
 
 /// A draft with more is taken to be slow before it has been run.
@@ -58,12 +58,12 @@ impl Draft {
 impl Catalog {
     /// The draft that a recent run is of, with its name.
     pub fn draft_of_run(&self, run: u64) -> Option<(&String, &Arc<Draft>)> {
-        self.drafts.iter().find(|(_, draft)| draft.reports.contains_key(&run))
+        self.drafts.open.iter().find(|(_, draft)| draft.reports.contains_key(&run))
     }
 
     /// Makes the latest version the base of a draft, which loses its closure. A run of it starts again.
     pub(crate) fn rebase(&mut self, name: &str) {
-        self.rebase_with_room(name, if self.drafts[name].is_large() { ROOM } else { 0 });
+        self.rebase_with_room(name, if self.drafts.open[name].is_large() { ROOM } else { 0 });
     }
 
     /// So the closure that is made to validate a draft can catch up, and need not be made again to publish it.
@@ -85,7 +85,7 @@ impl Catalog {
 
     pub(super) fn last_published_sequence(&self) -> u64 {
         let unpublished = self.pending_batches().filter(|(_, batch)| batch.version > self.latest().version);
-        unpublished.map(|(_, batch)| batch.sequence - 1).min().unwrap_or(self.last_sequence)
+        unpublished.map(|(_, batch)| batch.sequence - 1).min().unwrap_or(self.inputs.last_sequence())
     }
 
     pub(crate) fn forget_closure_of(&mut self, name: &str, reason: &str) {
@@ -106,9 +106,9 @@ impl Catalog {
 
     /// Puts a run into the side slot, and ends it at once if the draft has that closure already.
     pub(super) fn begin_draft_run(&mut self, id: u64, draft: String, changes: Option<usize>) {
-        let changes = changes.unwrap_or(self.drafts[&draft].changes.len());
-        let is_done = self.closure_of_draft(&self.drafts[&draft], Some(changes)).is_some();
-        self.side = Some(DraftRun { run: Run::new(id), draft, changes, merges: Vec::new() });
+        let changes = changes.unwrap_or(self.drafts.open[&draft].changes.len());
+        let is_done = self.closure_of_draft(&self.drafts.open[&draft], Some(changes)).is_some();
+        self.drafts.side = Some(DraftRun { run: Run::new(id), draft, changes, merges: Vec::new() });
         self.go_to_start();
         if is_done {
             let at_ms = self.report_mut(Side).started_ms;
@@ -120,7 +120,7 @@ impl Catalog {
     fn go_to_start(&mut self) {
         let (draft, changes) = self.running_draft();
         let previews =
-            draft.preview.iter().chain(&draft.earlier_preview).map(|number| &self.previews[number]);
+            draft.preview.iter().chain(&draft.earlier_preview).map(|number| &self.drafts.previews[number]);
         let is_recut = |own: &ClosureFiles| {
             let base = self.kept_closure(draft.base).filter(|_| draft.scratch.is_none());
             base.is_some_and(|base| base.layout > own.layout && base.partitions.len() != own.partitions.len())
@@ -133,7 +133,7 @@ impl Catalog {
         });
         let (last, base) = (usable.max_by_key(|it| (it.changes, it.base)), draft.base);
         // A dataset's closure may be that of several versions.
-        let of_dataset = self.dataset_of_running_draft().and_then(|it| self.previews.get(&it.closure));
+        let of_dataset = self.dataset_of_running_draft().and_then(|it| self.drafts.previews.get(&it.closure));
         let changed_in = of_dataset.map_or(base, |it| it.base);
         let last = last.map(|it| match (changed_in..=base).contains(&it.base) {
             true => it.files.clone(),
@@ -144,19 +144,19 @@ impl Catalog {
     }
 
     pub(crate) fn is_running(&self, name: &str) -> bool {
-        self.side.as_ref().is_some_and(|side| side.draft == name)
+        self.drafts.side.as_ref().is_some_and(|side| side.draft == name)
     }
 
     /// The draft of the run in the side slot, and how many of its changes that takes in.
     pub(crate) fn running_draft(&self) -> (&Draft, usize) {
-        let side = self.side.as_ref().expect("a run is in progress");
-        (&self.drafts[&side.draft], side.changes)
+        let side = self.drafts.side.as_ref().expect("a run is in progress");
+        (&self.drafts.open[&side.draft], side.changes)
     }
 
     /// The closure of its base. That of a dataset stands for all of the base's batches.
     pub(crate) fn start_of_running_draft(&self) -> Option<Arc<ClosureFiles>> {
         let base = self.running_draft().0.base;
-        let base = self.main.closures.get(&base).filter(|_| !self.is_outdated(base))?;
+        let base = self.runs.main().closures.get(&base).filter(|_| !self.is_outdated(base))?;
         let Some(dataset) = self.dataset_of_running_draft() else { return Some(base.clone()) };
         let own = ClosureFiles::clone(self.kept_closure(dataset.closure)?);
         Some(Arc::new(ClosureFiles { batches: base.batches.clone(), ..own }))
@@ -165,18 +165,20 @@ impl Catalog {
     pub(crate) fn rules_of_running_draft(&self) -> Rules {
         let (draft, changes) = self.running_draft();
         let of_base = || match draft.stranded {
-            Some(_) => &self.main.rules,
+            Some(_) => &self.runs.main().rules,
             None => self.rules_of(self.version(draft.base).expect("a base has been published")),
         };
         let of_dataset = self.dataset_of_running_draft().map(|dataset| &dataset.rules);
-        crate::edition::renewed(of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base))
+        crate::runs::edition::renewed(
+            of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base),
+        )
     }
 
     /// A batch of a draft or of its base, with the sequence number that it has in the draft's closure.
     pub(crate) fn input_of_draft<'a>(&'a self, draft: &'a Draft, id: &str) -> (u64, &'a Batch) {
         match draft.batch(id) {
             Some(own) => (draft.base_sequence + own.sequence, own),
-            None => (self.batches[id].sequence, &self.batches[id]),
+            None => (self.inputs.batches()[id].sequence, &self.inputs.batches()[id]),
         }
     }
 
@@ -190,13 +192,14 @@ impl Catalog {
         let withdrawn = contents
             .withdrawn
             .iter()
-            .filter_map(|id| self.batches.get(*id).filter(|it| contents.withdraws(id, it)));
+            .filter_map(|id| self.inputs.batches().get(*id).filter(|it| contents.withdraws(id, it)));
         let held = withdrawn.filter(|batch| is_of_base(batch) && closure.batches.contains(batch.sequence));
         let may_lack_any = closure.batches.is_empty() || draft.room > 0;
         let first = if may_lack_any { Some(0) } else { held.map(|batch| batch.sequence).min() };
         let of_base = first.into_iter().flat_map(|first| {
             let range = first..=draft.base_through();
-            self.batches
+            self.inputs
+                .batches()
                 .iter()
                 .filter(move |(_, it)| range.contains(&it.sequence) && it.version <= draft.comes_after())
         });
@@ -215,7 +218,7 @@ impl Catalog {
             None if draft.base == 0 => 0,
             None => draft.base_through(),
         };
-        let sealed_live = self.ledger.live.without(&self.ledger.live.from(through + 1));
+        let sealed_live = self.inputs.ledger().live.without(&self.inputs.ledger().live.from(through + 1));
         let sealed = crate::SealedChanges::of(&sealed_live, closure, going);
         let all = live.iter().copied().chain(own.clone());
         let (mut forgotten, mut batches) = to_forget(all.clone().filter(|(id, ..)| is_held(id)));
@@ -239,10 +242,11 @@ impl Catalog {
 
     /// Makes the checkpoint of the run in the side slot the closure of its draft.
     pub(crate) fn record_preview(&mut self, triples: u64, details: &str, at_ms: u64) {
-        let DraftRun { run, draft: name, changes, merges } = self.side.clone().expect("a run is in progress");
+        let DraftRun { run, draft: name, changes, merges } =
+            self.drafts.side.clone().expect("a run is in progress");
         let mut files = run.closure.expect("an attempt has a closure");
         for (parts, merged) in &merges {
-            if let Some(file) = self.files.get(merged) {
+            if let Some(file) = self.files.recorded().get(merged) {
                 ClosureFiles::replace_parts(&mut files, file.content, parts, *merged);
             }
         }
@@ -264,9 +268,9 @@ impl Catalog {
             record,
             files,
         };
-        self.previews.insert(number, Arc::new(preview));
+        self.drafts.previews.insert(number, Arc::new(preview));
         self.report_mut(Side).details = details.to_owned();
-        self.end_run(Side, crate::runs::FIXPOINT, RunState::Published, at_ms);
+        self.end_run(Side, crate::runs::attempts::FIXPOINT, RunState::Published, at_ms);
         self.drop_old_previews();
     }
 }

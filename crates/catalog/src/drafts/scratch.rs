@@ -61,15 +61,15 @@ impl Catalog {
 
     /// It begins as the closure that the `job` reads.
     pub(crate) fn open_scratch_draft(&mut self, job: JobId) -> Result<(), Refusal> {
-        let Some(&Purpose::Read(read)) = self.jobs.get(&job).map(|it| &it.purpose) else {
+        let Some(&Purpose::Read(read)) = self.files.jobs().get(&job).map(|it| &it.purpose) else {
             return Err(Refusal::Closed(job));
         };
-        let (name, preview) = (scratch_draft(job), self.previews.get(&read).cloned());
-        if self.purge.is_some() {
+        let (name, preview) = (scratch_draft(job), self.drafts.previews.get(&read).cloned());
+        if self.inputs.purge().is_some() {
             return Err(Refusal::Purging);
-        } else if self.drafts.contains_key(&name) {
+        } else if self.drafts.open.contains_key(&name) {
             return Ok(());
-        } else if self.drafts.len() >= 2 * DRAFTS_MAX {
+        } else if self.drafts.open.len() >= 2 * DRAFTS_MAX {
             return Err(Refusal::Busy);
         }
         let dataset = preview.as_ref().and_then(|it| {
@@ -99,7 +99,7 @@ impl Catalog {
                 (preview.base_sequence, parent.room, parent.stranded);
             self.copy_preview(&preview, &name, &mut draft);
         }
-        self.drafts.insert(name, Arc::new(draft));
+        self.drafts.open.insert(name, Arc::new(draft));
         Ok(())
     }
 
@@ -111,26 +111,26 @@ impl Catalog {
             run: 0,
             ..preview.numbered(JobId(draft.id))
         };
-        self.previews.insert(*draft.preview.insert(copy.record.version), Arc::new(copy));
+        self.drafts.previews.insert(*draft.preview.insert(copy.record.version), Arc::new(copy));
     }
 
     /// The dataset of the run in the side slot, if it has one.
     pub(crate) fn dataset_of_running_draft(&self) -> Option<&ScratchDataset> {
-        self.drafts[&self.side.as_ref()?.draft].scratch.as_ref()?.dataset.as_ref()
+        self.drafts.open[&self.drafts.side.as_ref()?.draft].scratch.as_ref()?.dataset.as_ref()
     }
 
     pub(super) fn discard_scratch_drafts(&mut self) {
-        for (name, draft) in self.drafts.clone().range(MARK.to_string()..) {
+        for (name, draft) in self.drafts.open.clone().range(MARK.to_string()..) {
             let Some(Scratch { job, base, parent, inherited, dataset }) = &draft.scratch else { continue };
-            let theirs = self.drafts.get(parent).into_iter().flat_map(|it| it.changes.values());
+            let theirs = self.drafts.open.get(parent).into_iter().flat_map(|it| it.changes.values());
             let shared = draft.changes.values().zip(theirs).take_while(|(own, theirs)| own == theirs).count();
             let is_needed = match job {
-                Some(job) => self.jobs.contains_key(job),
+                Some(job) => self.files.jobs().contains_key(job),
                 None if self.is_restoring() || self.has_lost_history() => false,
-                None => self.drafts.get(parent).is_some_and(|whole| whole.can_lead(draft)),
+                None => self.drafts.open.get(parent).is_some_and(|whole| whole.can_lead(draft)),
             };
             if !is_needed
-                || self.purge.is_some()
+                || self.inputs.purge().is_some()
                 || draft.base != *base
                 || shared < *inherited
                 || dataset.as_ref().is_some_and(|it| !self.is_closure_wanted(&it.definition.name, it.closure))

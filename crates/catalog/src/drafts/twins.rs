@@ -36,10 +36,11 @@ impl Batch {
 impl Catalog {
     /// The twins of the batch `id` that drafts have published, and whose records are open.
     pub(crate) fn open_twins(&self, id: &str) -> Vec<String> {
-        let Some(first) = self.batches.get(id) else { return Vec::new() };
+        let Some(first) = self.inputs.batches().get(id) else { return Vec::new() };
         let any = renamed(id, 0, 0);
         let start = if start_of(id) == id { any.trim_end_matches("0-0") } else { start_of(id) };
-        let alike = self.batches.range(start.to_owned()..).take_while(|(other, _)| other.starts_with(start));
+        let alike =
+            self.inputs.batches().range(start.to_owned()..).take_while(|(other, _)| other.starts_with(start));
         let twins = alike.filter(|(other, it)| it.purged.is_none() && it.is_twin_of(other, (id, first)));
         twins.map(|(other, _)| other.clone()).collect()
     }
@@ -72,18 +73,18 @@ impl Catalog {
     /// The batch whose withdrawal has just been `asked` for counts even if a draft has left it out before.
     pub(crate) fn withdraw_twins_in_drafts(&mut self, asked: Option<&String>) {
         // No draft withdraws anything meanwhile. The next purge catches up, or the publication.
-        if self.purge.is_some() || self.is_restoring() {
+        if self.inputs.purge().is_some() || self.is_restoring() {
             return;
         }
-        for (name, draft) in self.drafts.clone().iter().filter(|(_, it)| it.scratch.is_none()) {
+        for (name, draft) in self.drafts.open.clone().iter().filter(|(_, it)| it.scratch.is_none()) {
             let contents = draft.contents();
             for (id, batch) in contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id)) {
                 if let Some((first_id, first)) =
-                    Batch::first_id(id).and_then(|it| self.batches.get_key_value(it))
+                    Batch::first_id(id).and_then(|it| self.inputs.batches().get_key_value(it))
                     && batch.is_twin_of(id, (first_id, first))
                     && (self.takes_twins_along(first) || asked == Some(first_id))
                 {
-                    self.draft_changes += 1;
+                    self.drafts.changes += 1;
                     self.link_next_change(name);
                     self.draft_mut(name).push(DraftChange::Withdrawal(String::clone(id)));
                     self.give_up_in_draft(name, id);

@@ -26,7 +26,7 @@ pub fn chunk_holders(
 
 /// A node that is merely down is staying, as it will probably be back.
 pub(super) fn is_staying(catalog: &Catalog, node: NodeId) -> bool {
-    catalog.nodes[&node].health != Health::Gone && !catalog.nodes[&node].draining
+    catalog.members.nodes()[&node].health != Health::Gone && !catalog.members.nodes()[&node].draining
 }
 
 pub(super) struct Copysets<'a> {
@@ -36,10 +36,11 @@ pub(super) struct Copysets<'a> {
 
 impl<'a> Copysets<'a> {
     pub fn new(catalog: &'a Catalog) -> Self {
-        let count = (2 * catalog.machines(catalog.nodes.keys().copied())).next_power_of_two().max(SETS_MIN);
-        let staying = catalog.nodes.iter().filter(|(node, _)| is_staying(catalog, **node));
+        let count =
+            (2 * catalog.machines(catalog.members.nodes().keys().copied())).next_power_of_two().max(SETS_MIN);
+        let staying = catalog.members.nodes().iter().filter(|(node, _)| is_staying(catalog, **node));
         let nodes = Vec::from_iter(staying.map(|(node, it)| (*node, &it.profile)));
-        let (copies, mut sets) = (catalog.copies.batch, vec![Vec::<usize>::new(); count]);
+        let (copies, mut sets) = (catalog.settings.copies().batch, vec![Vec::<usize>::new(); count]);
         // A zone gets a second place in a set only when no other zone can fill it.
         let (zones, mut free) =
             (BTreeSet::from_iter(nodes.iter().map(|(_, it)| &it.zone)).len(), count * copies);

@@ -36,7 +36,7 @@ impl Partners {
         }
         let mut partners = BTreeMap::new();
         for (machine, mut others) in neighbours {
-            if ring.len() <= SCATTER_WIDTH + 1 || others.len() + 1 < catalog.copies.segment {
+            if ring.len() <= SCATTER_WIDTH + 1 || others.len() + 1 < catalog.settings.copies().segment {
                 others.extend(&ring);
             }
             others.remove(machine);

@@ -26,15 +26,15 @@ pub fn is_given_up(catalog: &Catalog, node: NodeId, silence: Duration, at_ms: u6
 
 fn is_waited_for(catalog: &Catalog) -> bool {
     Slot::ALL.into_iter().any(|slot| catalog.run(slot).is_some())
-        || catalog.jobs.values().any(|job| job.purpose == Purpose::Upload)
+        || catalog.files.jobs().values().any(|job| job.purpose == Purpose::Upload)
 }
 
 /// A second node may have the other copy of a partition, so that one gets the full time.
 fn can_do_without(catalog: &Catalog, node: NodeId) -> bool {
     let others = catalog.usable_nodes().into_iter().filter(|other| *other != node);
-    catalog.copies.segment > 1
-        && catalog.machines(others) >= catalog.copies.batch.max(catalog.copies.segment)
-        && catalog.nodes.values().all(|it| it.health != Health::Down)
+    catalog.settings.copies().segment > 1
+        && catalog.machines(others) >= catalog.settings.copies().batch.max(catalog.settings.copies().segment)
+        && catalog.members.nodes().values().all(|it| it.health != Health::Down)
 }
 
 fn copying_time(catalog: &Catalog, node: NodeId) -> Duration {
@@ -51,10 +51,9 @@ fn age_of_runs(catalog: &Catalog, at_ms: u64) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
 
     use super::*;
-    use crate::{Command, File, FileId, JobId, Profile, Rules};
+    use crate::{Command, File, FileId, JobId, Profile, Rules, RunCommand};
 
     #[test]
     fn a_silent_node_is_waited_for_as_long_as_doing_without_it_would_cost() {
@@ -63,17 +62,17 @@ mod tests {
             let content = Content::Segment { layout: crate::LayoutId(0), partition: 0 };
             let file =
                 File { content, bytes: 600_000_000, checksums: Default::default(), holders: vec![NodeId(0)] };
-            catalog.files.insert(FileId { job: JobId(1), number: 0 }, file);
+            catalog.files.stage_recorded().insert(FileId { job: JobId(1), number: 0 }, file);
         };
         // (case, how it differs from a run that began with the silence, the tenths of a second until the node is down)
         let cases: [(_, Change, _); 7] = [
             ("a small update", |_| {}, 10),
             ("many segments", hold_600_megabytes, 20),
-            ("a long run", |it| Arc::make_mut(&mut it.reports[&1]).started_ms = 0, 30),
-            ("a rebuild", |it| Arc::make_mut(&mut it.reports[&1]).rebuild = true, 30),
-            ("nobody waits", |it| it.main.run = None, 30),
-            ("batches need it", |it| it.copies.batch = 5, 30),
-            ("another is down", |it| it.node_mut(NodeId(1)).unwrap().health = Health::Down, 30),
+            ("a long run", |it| it.runs.report_mut(1).started_ms = 0, 30),
+            ("a rebuild", |it| it.runs.report_mut(1).rebuild = true, 30),
+            ("nobody waits", |it| drop(it.take_run(crate::Slot::Live)), 30),
+            ("batches need it", |it| it.settings.set_copies_now(crate::Copies { batch: 5, segment: 2 }), 30),
+            ("another is down", |it| it.silent(it.holder(NodeId(1)).unwrap(), Health::Down).unwrap(), 30),
         ];
         for (case, change, expected) in cases {
             let profile = |disk: u64| {
@@ -84,8 +83,8 @@ mod tests {
             catalog
                 .apply(&Command::Create { nodes: (0..5).map(profile).collect(), rules: Rules::default() })
                 .unwrap();
-            catalog.apply(&Command::StartRun { rebuild: true, at_ms: 60_000 }).unwrap();
-            Arc::make_mut(&mut catalog.reports[&1]).rebuild = false;
+            catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 60_000 }.into()).unwrap();
+            catalog.runs.report_mut(1).rebuild = false;
             change(&mut catalog);
             let is_down = |ms| is_given_up(&catalog, NodeId(0), Duration::from_millis(ms), 60_000 + ms);
             assert_eq!((0..99).find(|tenths| is_down(100 * tenths)), Some(expected), "{case}");

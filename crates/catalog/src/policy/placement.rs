@@ -10,7 +10,7 @@ use super::backups::Backups;
 use super::partners::Partners;
 use super::shares::PartitionShares;
 use super::{copysets::is_staying, primaries};
-use crate::{Catalog, ClosureFiles, Command, NodeId, Placement, Slot};
+use crate::{Catalog, ClosureFiles, Command, NodeId, Placement, RunCommand, Slot};
 
 /// The command that starts the next attempt of the run in progress on `nodes`, building from nothing if
 /// the checkpoint is out of reach. `None` if there is no run, or there are too few machines.
@@ -23,7 +23,7 @@ pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_
     };
     // Any other placement would end the attempt beside this one, and only the live run may do that.
     if let Some(shared) = closure.map(|it| it.layout).filter(|layout| catalog.is_in_use(*layout)) {
-        let current = &catalog.layouts[&shared];
+        let current = &catalog.runs.layouts()[&shared];
         let has_copies = |homes: &Vec<NodeId>| catalog.keeps_partition(homes.iter().copied());
         if current.nodes().is_subset(nodes) && current.homes.iter().all(has_copies) {
             placement = Placement::clone(current);
@@ -32,7 +32,7 @@ pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_
         }
     }
     let afresh = closure.is_none();
-    Some(Command::StartAttempt { term: catalog.term, run: run.id, placement, afresh, at_ms })
+    Some(RunCommand::StartAttempt { term: catalog.runs.term(), run: run.id, placement, afresh, at_ms }.into())
 }
 
 /// Moving a partition takes longer than an incremental run's work on it. So an attempt uses the nodes that hold a
@@ -66,15 +66,19 @@ pub(crate) fn place_with_the_files(
 /// A node that is merely down keeps its partitions, as it will probably be back. Like one of the
 /// `troubled`, which the next attempt would leave out, it is given none if it has none.
 pub fn rebalance(catalog: &Catalog, troubled: &BTreeSet<NodeId>) -> Option<Command> {
-    let nodes = BTreeSet::from_iter(catalog.nodes.keys().copied().filter(|node| is_staying(catalog, *node)));
-    catalog.layouts.iter().filter(|(layout, _)| !catalog.is_in_use(**layout)).find_map(|(layout, current)| {
-        let homes = current.nodes();
-        let wanted =
-            |node: &NodeId| (catalog.is_up(*node) && !troubled.contains(node)) || homes.contains(node);
-        let closure = catalog.closures_in_use().rfind(|closure| closure.layout == *layout)?;
-        let placement = place(catalog, Some(closure), &nodes.iter().copied().filter(wanted).collect())?;
-        (placement != **current).then_some(Command::Place { layout: *layout, placement })
-    })
+    let nodes = BTreeSet::from_iter(
+        catalog.members.nodes().keys().copied().filter(|node| is_staying(catalog, *node)),
+    );
+    catalog.runs.layouts().iter().filter(|(layout, _)| !catalog.is_in_use(**layout)).find_map(
+        |(layout, current)| {
+            let homes = current.nodes();
+            let wanted =
+                |node: &NodeId| (catalog.is_up(*node) && !troubled.contains(node)) || homes.contains(node);
+            let closure = catalog.closures_in_use().rfind(|closure| closure.layout == *layout)?;
+            let placement = place(catalog, Some(closure), &nodes.iter().copied().filter(wanted).collect())?;
+            (placement != **current).then_some(RunCommand::Place { layout: *layout, placement }.into())
+        },
+    )
 }
 
 /// Homes on `nodes` for the partitions of a closure, or of a new one. `None` if there are too few machines.
@@ -83,7 +87,7 @@ pub fn place(
     closure: Option<&ClosureFiles>,
     nodes: &BTreeSet<NodeId>,
 ) -> Option<Placement> {
-    if catalog.machines(nodes.iter().copied()) < catalog.copies.segment {
+    if catalog.machines(nodes.iter().copied()) < catalog.settings.copies().segment {
         return None;
     }
     let preferred = match closure {
@@ -104,5 +108,10 @@ fn preferred_homes(catalog: &Catalog, closure: &ClosureFiles, nodes: &BTreeSet<N
         let others = servers.into_iter().filter(|it| !homes.contains(it));
         homes.iter().copied().chain(others).filter(|node| nodes.contains(node)).collect()
     };
-    catalog.layouts[&closure.layout].homes.iter().zip(catalog.all_servers(closure)).map(preferred).collect()
+    catalog.runs.layouts()[&closure.layout]
+        .homes
+        .iter()
+        .zip(catalog.all_servers(closure))
+        .map(preferred)
+        .collect()
 }

@@ -54,19 +54,21 @@ impl Watch {
     pub fn look(&mut self, catalog: &Catalog) -> Repair {
         let seen = std::mem::replace(&mut self.seen, catalog.clone());
         let mut ids = std::mem::take(&mut self.restless);
-        ids.extend(seen.files.diff(&catalog.files).map(|change| match change {
+        ids.extend(seen.files.recorded().diff(catalog.files.recorded()).map(|change| match change {
             DiffItem::Add(id, _) | DiffItem::Update { new: (id, _), .. } | DiffItem::Remove(id, _) => *id,
         }));
-        if (&seen.nodes, &seen.layouts, seen.copies) != (&catalog.nodes, &catalog.layouts, catalog.copies) {
-            ids.extend(catalog.files.keys());
+        if (seen.members.nodes(), seen.runs.layouts(), seen.settings.copies())
+            != (catalog.members.nodes(), catalog.runs.layouts(), catalog.settings.copies())
+        {
+            ids.extend(catalog.files.recorded().keys());
         }
         for id in &ids {
-            match catalog.files.get(id).is_some_and(|file| file.holders.contains(&self.node)) {
+            match catalog.files.recorded().get(id).is_some_and(|file| file.holders.contains(&self.node)) {
                 true => self.held.insert(*id),
                 false => self.held.remove(id),
             };
         }
-        let files = ids.iter().filter_map(|id| catalog.files.get_key_value(id));
+        let files = ids.iter().filter_map(|id| catalog.files.recorded().get_key_value(id));
         repair(catalog, self.node, files, &mut self.restless)
     }
 }
@@ -81,7 +83,13 @@ pub fn spare_on_leaving(catalog: &Catalog, asking: NodeId) -> BTreeMap<NodeId, B
         };
         catalog.files_on(leaving).filter(|(_, file)| is_due(file)).map(|(id, _)| id).collect()
     };
-    catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| (*id, spare_on(*id))).collect()
+    catalog
+        .members
+        .nodes()
+        .iter()
+        .filter(|(_, node)| node.draining)
+        .map(|(id, _)| (*id, spare_on(*id)))
+        .collect()
 }
 
 fn repair<'a>(
@@ -122,9 +130,9 @@ fn repair<'a>(
     }
     restless
         .extend(repair.fetch.iter().chain(&repair.release).chain(repair.stand_in.iter().map(|(id, _)| id)));
-    repair.release.retain(|id| !unsettled.contains(&catalog.files[id].content));
+    repair.release.retain(|id| !unsettled.contains(&catalog.files.recorded()[id].content));
     repair.fetch.sort_by_cached_key(|id| {
-        let file = &catalog.files[id];
+        let file = &catalog.files.recorded()[id];
         (catalog.machines_up(file.holders.iter().copied()), file.content)
     });
     repair
@@ -140,7 +148,7 @@ fn chunk_homes(
     usable: &BTreeSet<NodeId>,
     asking: NodeId,
 ) -> (Vec<NodeId>, Vec<NodeId>) {
-    let copies = catalog.copies.batch;
+    let copies = catalog.settings.copies().batch;
     let mut homes = copysets.best(id, &[], staying_holders(catalog, file));
     if homes.len() < copies {
         homes.extend(copysets.best(id, &homes, usable.iter().copied()));
@@ -155,7 +163,7 @@ fn chunk_homes(
 /// If a segment's holders that are staying are too few or in one zone, the nodes that could make up for it, best first.
 fn spare_holders(catalog: &Catalog, partition: u32, file: &File, usable: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let staying = Vec::from_iter(staying_holders(catalog, file));
-    if catalog.are_enough(&staying, catalog.copies.segment) {
+    if catalog.are_enough(&staying, catalog.settings.copies().segment) {
         return Vec::new();
     }
     let mut ranked = Vec::from_iter(usable.iter().copied());

@@ -43,7 +43,8 @@ impl Shortage {
         let has_room = |room: &Room| room.left_bytes >= room.old_bytes.max(own.old_bytes);
         let roomy = Vec::from_iter(others.iter().filter(|(_, room)| has_room(room)).map(|(node, _)| *node));
         let are_most = 2 * roomy.len() < others.len() + 1;
-        let are_too_many = catalog.machines_up(roomy) < catalog.copies.batch.max(catalog.copies.segment);
+        let are_too_many = catalog.machines_up(roomy)
+            < catalog.settings.copies().batch.max(catalog.settings.copies().segment);
         let has_lasted = |since: &mut Option<Instant>, holds: bool, patience| {
             *since = holds.then(|| since.unwrap_or(now));
             since.is_some_and(|since| now - since >= patience)

@@ -6,7 +6,7 @@ use super::capacities;
 use crate::{Catalog, NodeId};
 
 pub(super) fn workers(catalog: &Catalog, node: NodeId) -> usize {
-    catalog.nodes[&node].profile.workers as usize
+    catalog.members.nodes()[&node].profile.workers as usize
 }
 
 /// How many partitions each node has been given, against its exact share of `total`.

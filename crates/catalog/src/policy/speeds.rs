@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::nodes::PARTITIONS_PER_WORKER;
-use crate::{Catalog, Command, NodeId};
+use crate::members::nodes::PARTITIONS_PER_WORKER;
+use crate::{Catalog, Command, MemberCommand, NodeId};
 
 /// With less of an even share, a node's time would be mostly the fixed cost of rounds, which says little about its speed.
 const SHARE_MIN: f64 = 0.5;
@@ -64,11 +64,11 @@ fn weighted_speeds(
     let (speeds, seconds) = measured_speeds(efforts)?;
     let weight = weight(seconds);
     let speed = |(node, measured): (NodeId, f64)| {
-        let known = f64::from(catalog.nodes.get(&node)?.speed_percent);
+        let known = f64::from(catalog.members.nodes().get(&node)?.speed_percent);
         let weight = if (measured - known).abs() > noise * known { weight } else { 0.0 };
         Some((node, (known + weight * (measured - known)).round() as u16))
     };
-    Some(Command::NoteSpeeds { percent: speeds.into_iter().filter_map(speed).collect() })
+    Some(MemberCommand::NoteSpeeds { percent: speeds.into_iter().filter_map(speed).collect() }.into())
 }
 
 /// In what proportions `nodes` should share work that comes in so many equal `parts`, each of which is for one worker.
@@ -77,12 +77,14 @@ pub(crate) fn capacities(
     nodes: &BTreeSet<NodeId>,
     parts: usize,
 ) -> BTreeMap<NodeId, usize> {
-    let workers: usize = nodes.iter().map(|node| catalog.nodes[node].profile.workers as usize).sum();
+    let workers: usize =
+        nodes.iter().map(|node| catalog.members.nodes()[node].profile.workers as usize).sum();
     let even = (parts / workers.max(1)).max(PARTITIONS_PER_WORKER);
     let [least, most] = [SHARE_MIN, SHARE_MAX].map(|share| (share * even as f64) as usize);
     let mut per_worker = BTreeMap::from_iter(nodes.iter().map(|node| (*node, even)));
-    let time =
-        |node: &NodeId, partitions| partitions as f64 / f64::from(catalog.nodes[node].speed_percent.max(1));
+    let time = |node: &NodeId, partitions| {
+        partitions as f64 / f64::from(catalog.members.nodes()[node].speed_percent.max(1))
+    };
     let time_max = TIME_AFTER_MOVING_MAX * nodes.iter().map(|node| time(node, even)).fold(0.0, f64::max);
     loop {
         let givers = per_worker.iter().filter(|(_, partitions)| **partitions > least);
@@ -98,7 +100,9 @@ pub(crate) fn capacities(
             _ => break,
         }
     }
-    per_worker.iter_mut().for_each(|(node, its)| *its *= catalog.nodes[node].profile.workers as usize);
+    per_worker
+        .iter_mut()
+        .for_each(|(node, its)| *its *= catalog.members.nodes()[node].profile.workers as usize);
     per_worker
 }
 

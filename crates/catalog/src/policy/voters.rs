@@ -14,15 +14,14 @@ pub fn keeps_quorum_without(
     current: &BTreeSet<NodeId>,
     running: &[Holder],
 ) -> bool {
-    let mut after = catalog.clone();
-    after.nodes.remove(&node);
+    let after = catalog.without_member(node);
     let voters = voters(&after, current, &BTreeSet::new());
     let runs = |voter: &&NodeId| {
         after.is_up(**voter) && after.holder(**voter).is_some_and(|it| running.contains(&it))
     };
     // The catalog itself refuses to remove the last node.
     !current.contains(&node)
-        || after.nodes.is_empty()
+        || after.members.nodes().is_empty()
         || 2 * voters.iter().filter(runs).count() > voters.len()
 }
 
@@ -33,10 +32,10 @@ pub fn keeps_quorum_without(
 /// zones none gets a quorum by itself, since it may be the one that is being cut off. So while only two of them are up, each gets
 /// three votes of seven if it can, and two more voters may still fail.
 pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let up = catalog.nodes.keys().filter(|node| catalog.is_up(**node));
+    let up = catalog.members.nodes().keys().filter(|node| catalog.is_up(**node));
     let zones_up = BTreeSet::from_iter(up.map(|node| catalog.zone(*node)));
     let [mut staying, mut healthy, mut leaving] = [const { Vec::new() }; 3];
-    for (id, node) in &catalog.nodes {
+    for (id, node) in catalog.members.nodes() {
         let is_unfit = node.draining || unfit.contains(id) || !zones_up.contains(catalog.zone(*id));
         match (current.contains(id), node.health, is_unfit) {
             (true, Health::Up | Health::Down, false) => staying.push(*id),
@@ -49,8 +48,9 @@ pub fn voters(catalog: &Catalog, current: &BTreeSet<NodeId>, unfit: &BTreeSet<No
     staying.sort_by_key(|node| !catalog.is_up(*node));
     let candidates = staying.iter().chain(&healthy).chain(&leaving);
     let can_share = BTreeSet::from_iter(candidates.map(|id| catalog.zone(*id))).len() > 1;
-    let zones =
-        BTreeSet::from_iter(catalog.nodes.values().filter(|it| !it.draining).map(|it| &*it.profile.zone));
+    let zones = BTreeSet::from_iter(
+        catalog.members.nodes().values().filter(|it| !it.draining).map(|it| &*it.profile.zone),
+    );
     let mut chosen = spread(catalog, &[], [staying, healthy].concat());
     let (per_zone, voters_max) = match by_zone(catalog, &chosen)[..] {
         _ if !can_share || zones.len() < 3 || zones.contains("") => (VOTERS_MAX, VOTERS_MAX),

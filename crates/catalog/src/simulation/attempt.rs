@@ -91,8 +91,8 @@ impl Members {
             (self.next.changeset == 0, self.next_portion().await)
         {
             let Some(catalog) = self.with_draft(world.whole()) else { return Ok(()) };
-            let is_forgotten = |id: &&String| forgotten.contains(&catalog.batches[*id].sequence);
-            self.forgotten = catalog.batches.keys().filter(is_forgotten).cloned().collect();
+            let is_forgotten = |id: &&String| forgotten.contains(&catalog.inputs.batches()[*id].sequence);
+            self.forgotten = catalog.inputs.batches().keys().filter(is_forgotten).cloned().collect();
             delta.retain(|fact| !self.forgotten.contains(&fact.batch));
             let is_first = is_first_changeset && (is_new || facts.is_empty());
             for chunk in chunks {
@@ -102,11 +102,11 @@ impl Members {
                 let Some(catalog) = self.with_draft(catalog) else { return Ok(()) };
                 let has_it = |id: &&String| catalog.chunks_to_load(id).contains(&chunk);
                 // A purge has taken the chunk from an attempt that is long over.
-                let Some(batch) = catalog.batches.keys().find(has_it) else { return Ok(()) };
+                let Some(batch) = catalog.inputs.batches().keys().find(has_it) else { return Ok(()) };
                 if self.start.dataset_in(self.slot).is_some_and(|it| !it.graphs.covers(&graph_of(batch))) {
                     continue;
                 }
-                let record = &catalog.batches[batch];
+                let record = &catalog.inputs.batches()[batch];
                 // As if every patch deleted something, if anything was there.
                 if record.may_remove_in(&chunk) && !is_first {
                     return Err(Fault::NeedsRebuild);
@@ -144,13 +144,16 @@ impl Members {
     /// Adds the batches of the run's draft, under the numbers that they have in its closure. `None` if that run is over.
     fn with_draft(&self, catalog: Catalog) -> Option<Catalog> {
         let mut with_draft = catalog.clone();
-        if self.slot == Slot::Side || self.start.main.next_draft.is_some() {
+        if self.slot == Slot::Side || self.start.runs.main().next_draft.is_some() {
             catalog.open_attempt(self.id).ok()?;
             let draft =
                 if self.slot == Slot::Side { catalog.running_draft().0 } else { catalog.waiting_draft()? };
             for (id, batch) in draft.contents().batches {
                 let sequence = catalog.input(self.slot, id).0;
-                with_draft.batches.insert(id.clone(), crate::Batch { sequence, ..(**batch).clone() }.into());
+                with_draft
+                    .inputs
+                    .stage_batches()
+                    .insert(id.clone(), crate::Batch { sequence, ..(**batch).clone() }.into());
             }
         }
         Some(with_draft)
@@ -273,7 +276,7 @@ impl Members {
     }
 
     fn homes(&self, partition: usize) -> &[NodeId] {
-        &self.start.layouts[&self.start.checkpointed(self.slot).layout].homes[partition]
+        &self.start.runs.layouts()[&self.start.checkpointed(self.slot).layout].homes[partition]
     }
 }
 

@@ -9,7 +9,9 @@ use tessera_rules::RuleFile;
 use super::node::Process;
 use super::promises::{check_facts, ensure, held_by};
 use super::world::{Broken, State, World};
-use crate::{Catalog, Command, Draft, DraftChange, DraftPart, PublishedDraft, Purpose, ToDraft};
+use crate::{
+    Catalog, Command, Draft, DraftChange, DraftCommand, DraftPart, PublishedDraft, Purpose, ToDraft,
+};
 
 thread_local! {
     pub static PUBLISHED: Cell<usize> = const { Cell::new(0) };
@@ -28,7 +30,7 @@ pub fn choose(world: &World) -> Option<ToDraft> {
 }
 
 fn listed(catalog: &Catalog) -> impl Iterator<Item = (&String, &Arc<Draft>)> {
-    catalog.drafts.iter().filter(|(_, draft)| draft.whole().is_none())
+    catalog.drafts.open().iter().filter(|(_, draft)| draft.whole().is_none())
 }
 
 impl Process {
@@ -37,23 +39,27 @@ impl Process {
         let is_slow = world.state().has_slow_curators && world.has_clients();
         let (name, draft) = world.pick(listed(&view)).filter(|_| !is_slow || world.one_in(10))?;
         let to = ToDraft { name: name.clone(), ..ToDraft::default() };
-        let run = |rebase, changes| Command::StartDraftRun { draft: name.clone(), rebase, changes, at_ms: 0 };
+        let run = |rebase, changes| {
+            DraftCommand::StartDraftRun { draft: name.clone(), rebase, changes, at_ms: 0 }.into()
+        };
         let command = match world.below(16) {
             choice if choice == 0 || !world.has_clients() => {
-                Command::DiscardDraft { draft: name.clone(), id: draft.id, changes: None }
+                DraftCommand::DiscardDraft { draft: name.clone(), id: draft.id, changes: None }.into()
             }
             1 | 2 => {
                 let own = draft.contents().batches.into_iter().map(|(id, _)| id);
-                Command::WithdrawInDraft {
+                DraftCommand::WithdrawInDraft {
                     draft: to,
                     along: Vec::new(),
                     if_id: None,
-                    batch: world.pick(view.batches.keys().chain(own))?.clone(),
+                    batch: world.pick(view.inputs.batches().keys().chain(own))?.clone(),
                 }
+                .into()
             }
             3 if world.has_faults() => {
                 let file = RuleFile { name: String::new(), text: String::new() };
-                Command::SetRulesInDraft { draft: to, rules: Arc::new(vec![file; world.below(2)]) }
+                DraftCommand::SetRulesInDraft { draft: to, rules: Arc::new(vec![file; world.below(2)]) }
+                    .into()
             }
             4..8 => return self.publish(name, run(true, None)).await,
             8 => run(false, Some(world.below(draft.changes.len()))),
@@ -72,14 +78,17 @@ impl Process {
                 if let Some(preview) = view.closure_of_draft(draft, None) {
                     let draft =
                         PublishedDraft { name: name.to_owned(), id: draft.id, ..PublishedDraft::default() };
-                    self.propose(Command::PublishDraft {
-                        job: Some(job),
-                        checker: None,
-                        draft,
-                        preview,
-                        kept_ms: 0,
-                        at_ms: 0,
-                    })
+                    self.propose(
+                        DraftCommand::PublishDraft {
+                            job: Some(job),
+                            checker: None,
+                            draft,
+                            preview,
+                            kept_ms: 0,
+                            at_ms: 0,
+                        }
+                        .into(),
+                    )
                     .await;
                 }
             }
@@ -99,21 +108,27 @@ pub async fn catch_up(world: World) {
         if let Some(preview) = preview.filter(|_| catalog.has_caught_up(draft)) {
             let draft = PublishedDraft { name: name.clone(), id: draft.id, ..PublishedDraft::default() };
             world
-                .propose(Command::PublishDraft {
-                    job: None,
-                    checker: None,
-                    draft,
-                    preview,
-                    kept_ms: 0,
-                    at_ms: 0,
-                })
+                .propose(
+                    DraftCommand::PublishDraft {
+                        job: None,
+                        checker: None,
+                        draft,
+                        preview,
+                        kept_ms: 0,
+                        at_ms: 0,
+                    }
+                    .into(),
+                )
                 .await;
         }
         if draft.preview.is_some() || draft.room == 0 {
-            world.propose(Command::CatchUpDraft { draft: name.clone() }).await;
+            world.propose(DraftCommand::CatchUpDraft { draft: name.clone() }.into()).await;
         }
         world
-            .propose(Command::StartDraftRun { draft: name.clone(), rebase: false, changes: None, at_ms: 0 })
+            .propose(
+                DraftCommand::StartDraftRun { draft: name.clone(), rebase: false, changes: None, at_ms: 0 }
+                    .into(),
+            )
             .await;
     }
 }
@@ -128,8 +143,10 @@ pub async fn run_parts(world: World) {
         let first = world.one_in(4).then(|| DraftPart::First(1 + world.below(draft.changes.len())));
         for part in datasets.chain(first) {
             let draft = part.name_in(name);
-            world.propose(Command::OpenDraftPart { draft: name.clone(), part }).await;
-            world.propose(Command::StartDraftRun { draft, rebase: false, changes: None, at_ms: 0 }).await;
+            world.propose(DraftCommand::OpenDraftPart { draft: name.clone(), part }.into()).await;
+            world
+                .propose(DraftCommand::StartDraftRun { draft, rebase: false, changes: None, at_ms: 0 }.into())
+                .await;
         }
     }
 }
@@ -137,12 +154,12 @@ pub async fn run_parts(world: World) {
 /// A preview holds exactly what follows from its base and its changes. A version lists all of a draft's batches, or none.
 pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Result<(), Broken> {
     check_waiting(&state.catalog, before)?;
-    if before.drafts.is_empty() {
+    if before.drafts.open().is_empty() {
         return Ok(());
     }
     let now = &state.whole(&state.catalog);
     for (number, preview) in
-        now.previews.iter().filter(|(number, it)| before.previews.get(*number) != Some(it))
+        now.drafts.previews().iter().filter(|(number, it)| before.drafts.previews().get(*number) != Some(it))
     {
         let Some(draft) = now.draft(&preview.draft).ok().filter(|it| it.id == preview.draft_id) else {
             continue;
@@ -150,7 +167,7 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
         let (mut batches, mut rules) =
             (held_by(state, preview.base), now.rules_of(now.version(preview.base).unwrap()));
         // A part may end before the withdrawal of one of its batches.
-        let whole = draft.whole().map_or(draft, |name| &now.drafts[name]);
+        let whole = draft.whole().map_or(draft, |name| &now.drafts.open()[name]);
         for change in draft.changes.values().take(preview.changes) {
             match &**change {
                 // A purge has erased it, so not even a closure from before its withdrawal may have it.
@@ -158,12 +175,13 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
                     if record.purged.is_some_and(|it| it.triples_left == 0)
                         && whole.contents().withdrawn.contains(id) => {}
                 DraftChange::Batch { id, .. } => drop(batches.insert(id.clone())),
-                DraftChange::Withdrawal(id) if now.batches.get(id).is_some_and(|it| it.purged.is_some()) => {}
+                DraftChange::Withdrawal(id)
+                    if now.inputs.batches().get(id).is_some_and(|it| it.purged.is_some()) => {}
                 DraftChange::Withdrawal(id) => drop(batches.remove(id)),
                 DraftChange::Rules(own) => rules = own,
             }
         }
-        if let Some(definition) = draft.dataset().map(|name| &now.datasets[name].definition) {
+        if let Some(definition) = draft.dataset().map(|name| &now.runs.datasets()[name].definition) {
             batches.retain(|batch| definition.graphs.covers(&super::datasets::graph_of(batch)));
             // A part takes the live rules that wait for a run. Those are checked when it is published.
             rules = &preview.files.rules;
@@ -171,18 +189,20 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
         check_facts(state, *number, &batches, rules.len())?;
         CAUGHT_UP.set(CAUGHT_UP.get() + usize::from(now.has_caught_up(draft)));
     }
-    for (name, draft) in listed(before).filter(|(name, _)| !now.drafts.contains_key(*name)) {
-        let made = before.datasets.values().filter_map(|it| before.dataset_after(name, it));
+    for (name, draft) in listed(before).filter(|(name, _)| !now.drafts.open().contains_key(*name)) {
+        let made = before.runs.datasets().values().filter_map(|it| before.dataset_after(name, it));
         let taken = made.filter(|part| now.latest_closures().any(|it| *it == part.files));
         TAKEN_OVER.set(TAKEN_OVER.get() + taken.count());
         let own = BTreeSet::from_iter(draft.contents().batches.into_iter().map(|(id, _)| id));
         let is_published = now.latest().version > before.latest().version;
         let is_accounted_for = match command {
-            Command::DiscardDraft { .. } => now.batches == before.batches && !is_published,
+            Command::Drafts(DraftCommand::DiscardDraft { .. }) => {
+                now.inputs.batches() == before.inputs.batches() && !is_published
+            }
             _ => {
                 let asked = match command {
-                    Command::PublishDraft { draft, .. } => Some(draft),
-                    _ => before.main.next_draft.as_ref(),
+                    Command::Drafts(DraftCommand::PublishDraft { draft, .. }) => Some(draft),
+                    _ => before.runs.main().next_draft.as_ref(),
                 };
                 is_published
                     && asked.is_some_and(|it| it.id == draft.id)
@@ -198,22 +218,30 @@ pub fn check_command(state: &State, before: &Catalog, command: &Command) -> Resu
 
 /// While a draft waits for datasets nothing becomes live, not even if its run fails. The only version that can come is the draft's.
 fn check_waiting(now: &Catalog, before: &Catalog) -> Result<(), Broken> {
-    let Some(draft) = before.main.next_draft.as_ref().or(now.main.next_draft.as_ref()) else { return Ok(()) };
-    let (latest, waits) = (now.latest(), now.main.next_draft.as_ref() == Some(draft));
+    let Some(draft) = before.runs.main().next_draft.as_ref().or(now.runs.main().next_draft.as_ref()) else {
+        return Ok(());
+    };
+    let (latest, waits) = (now.latest(), now.runs.main().next_draft.as_ref() == Some(draft));
     let is_published = latest.version > before.latest().version;
     let holds = if is_published {
         let listed = BTreeSet::from_iter(latest.batches.iter().chain(&latest.withdrawn));
         let due = Arc::new(before.clone()).with_draft(Some(&draft.name));
         latest.draft.as_deref() == Some(draft)
-            && listed == due.main.pending.iter().collect()
-            && !now.drafts.contains_key(&draft.name)
+            && listed == due.runs.main().pending.iter().collect()
+            && !now.drafts.open().contains_key(&draft.name)
     } else {
-        let run =
-            before.main.run.as_ref().or(now.main.run.as_ref()).expect("a draft waits only for a run").id;
-        now.main.pending.is_empty()
+        let run = before
+            .runs
+            .main()
+            .run
+            .as_ref()
+            .or(now.runs.main().run.as_ref())
+            .expect("a draft waits only for a run")
+            .id;
+        now.runs.main().pending.is_empty()
             && now.position() == before.position()
-            && waits == (now.reports[&run].state == crate::RunState::Running)
-            && (!waits || now.is_sealed() && now.drafts.contains_key(&draft.name))
+            && waits == (now.runs.reports()[&run].state == crate::RunState::Running)
+            && (!waits || now.is_sealed() && now.drafts.open().contains_key(&draft.name))
     };
     let mut counts = WAITED.get();
     counts[usize::from(is_published)] += usize::from(!waits);

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use super::world::{World, give_way};
 use crate::coordinator::{AttemptTracker, Coordinator, Observation, Portion, Share, Step};
-use crate::{Catalog, Command, JobId, NodeId, Slot};
+use crate::{Catalog, JobId, NodeId, RunCommand, Slot};
 
 /// The coordinator of the latest term, with its copy of the catalog.
 pub type CoordinatorHandle = Rc<RefCell<(Coordinator, Catalog)>>;
 
 pub async fn lead(world: World, term: u64) {
-    world.apply(Command::Elected { term }).unwrap();
+    world.apply(RunCommand::Elected { term }.into()).unwrap();
     world.slots()[1..].iter().for_each(|slot| world.spawn(None, coordinate(world.clone(), *slot, term)));
     coordinate(world, Slot::Live, term).await;
 }
@@ -22,14 +22,17 @@ async fn coordinate(world: World, slot: Slot, term: u64) {
     let coordinator = Coordinator::new(slot, term, Some(Duration::ZERO), world.now());
     let coordinator = coordinator.with_portions_of(if term.is_multiple_of(2) { 0 } else { u64::MAX });
     let handle = Rc::new(RefCell::new((coordinator, world.catalog())));
-    if world.catalog().term == term {
+    if world.catalog().runs.term() == term {
         world.state().coordinators[slot as usize] = Some(handle.clone());
     }
-    while handle.borrow().1.term == term {
+    while handle.borrow().1.runs.term() == term {
         let step = {
             let (coordinator, view) = &mut *handle.borrow_mut();
-            let anyone =
-                || world.pick(view.nodes.keys().copied()).filter(|_| world.has_faults() && world.one_in(200));
+            let anyone = || {
+                world
+                    .pick(view.members.nodes().keys().copied())
+                    .filter(|_| world.has_faults() && world.one_in(200))
+            };
             let observed = Observation {
                 now: world.now(),
                 at_ms: 0,
@@ -48,7 +51,7 @@ async fn coordinate(world: World, slot: Slot, term: u64) {
                 }
             }
             Step::PingNodes => {
-                let nodes = world.catalog().nodes;
+                let nodes = world.catalog().members.nodes().clone();
                 let running = nodes.keys().copied().filter(|node| world.computer(*node).is_running).collect();
                 handle.borrow_mut().0.answering(running);
                 give_way().await;
@@ -98,7 +101,7 @@ pub async fn tell(
             world.idle(20).await;
             continue;
         }
-        while world.state().catalog.term == term {
+        while world.state().catalog.runs.term() == term {
             give_way().await;
             let catalog = &world.state().catalog;
             if catalog.is_closed(attempt) || !is_needed(catalog) {
@@ -115,7 +118,9 @@ pub async fn share(world: &World, attempt: JobId, member: NodeId, portion: Porti
             .await?
         {
             (_, Some(share)) => return Some(share),
-            (term, None) => world.propose(Command::NextChangeset { term, attempt, changeset }).await,
+            (term, None) => {
+                world.propose(RunCommand::NextChangeset { term, attempt, changeset }.into()).await
+            }
         };
     }
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use super::node::Process;
 use super::promises::{ensure, machines_with};
 use super::world::{Broken, State, World, label};
-use crate::{Catalog, Chunk, Command, FileId, JobId, NewFile, Part, Purpose, Records, Seal, Upload, Volume};
+use crate::{
+    Catalog, Chunk, Command, FileId, InputCommand, JobId, NewFile, Part, Purpose, Records, Seal, Upload,
+    Volume,
+};
 
 const VOLUME_RECORDS: usize = 3;
 
@@ -16,7 +19,7 @@ impl State {
 
     /// `catalog`, with all its records in view.
     pub fn whole(&self, catalog: &Catalog) -> Catalog {
-        self.with(catalog, &catalog.ledger.volumes)
+        self.with(catalog, &catalog.inputs.ledger().volumes)
     }
 
     pub fn with(&self, catalog: &Catalog, volumes: &[Arc<Volume>]) -> Catalog {
@@ -36,13 +39,18 @@ impl World {
     /// The command that reopens the record of a batch, if that is sealed.
     pub fn reopening(&self, id: &str) -> Option<Command> {
         let state = self.state();
-        state.catalog.ledger.volumes.iter().filter(|_| !state.catalog.batches.contains_key(id)).find_map(
-            |volume| {
+        state
+            .catalog
+            .inputs
+            .ledger()
+            .volumes
+            .iter()
+            .filter(|_| !state.catalog.inputs.batches().contains_key(id))
+            .find_map(|volume| {
                 let batches = vec![state.records_in(volume).batches.iter().find(|it| it.0 == id)?.clone()];
                 let records = Arc::new(Records { batches, ..Records::default() });
-                Some(Command::Reopen { volume: volume.labels[0].id, records, all: false })
-            },
-        )
+                Some(InputCommand::Reopen { volume: volume.labels[0].id, records, all: false }.into())
+            })
     }
 }
 
@@ -59,10 +67,13 @@ impl Process {
         let work = async |job| {
             let (open, mut records) =
                 (view.sealable(&old), Records::clone(&self.world.state().records_in(&old)));
-            records.batches.retain(|(id, _)| !view.batches.contains_key(id));
+            records.batches.retain(|(id, _)| !view.inputs.batches().contains_key(id));
             records.overlay(&open);
             let (new, files) = self.write_volume(&old, records, job, 0).await;
-            self.propose(Command::Seal { job, seal: Seal { old, new, digest: open.digest(), files } }).await
+            self.propose(
+                InputCommand::Seal { job, seal: Seal { old, new, digest: open.digest(), files } }.into(),
+            )
+            .await
         };
         self.with_job(Purpose::Merge, work).await
     }
@@ -90,9 +101,10 @@ impl Process {
     /// Reopens a whole volume, as if it had lost a file.
     pub async fn reopen(self) -> Option<()> {
         let view = self.world.view(self.me.node);
-        let volume = self.world.pick(view.ledger.volumes.iter().filter(|_| self.world.has_faults()))?;
+        let volume =
+            self.world.pick(view.inputs.ledger().volumes.iter().filter(|_| self.world.has_faults()))?;
         let records = self.world.state().records_in(volume);
-        self.propose(Command::Reopen { volume: volume.labels.first()?.id, records, all: true })
+        self.propose(InputCommand::Reopen { volume: volume.labels.first()?.id, records, all: true }.into())
             .await
             .map(drop)
     }
@@ -103,16 +115,16 @@ impl Process {
             let (view, id) = (self.world.view(self.me.node), FileId { job, number: 0 });
             let (known, mut batches) = (self.world.state().whole(&view), Vec::new());
             for offset in 0..3 {
-                let batch = format!("9{:05}", view.last_sequence + self.world.below(8) as u64);
+                let batch = format!("9{:05}", view.inputs.last_sequence() + self.world.below(8) as u64);
                 let upload = Upload {
                     packed: vec![packed(id, offset)],
-                    new_through: view.last_sequence,
+                    new_through: view.inputs.last_sequence(),
                     ..Upload::default()
                 };
-                batches.extend((!known.batches.contains_key(&batch)).then_some((batch, upload)));
+                batches.extend((!known.inputs.batches().contains_key(&batch)).then_some((batch, upload)));
             }
             let pack = self.new_chunk(id).await.file;
-            self.propose(Command::SaveBatches { job, pack, batches }).await
+            self.propose(InputCommand::SaveBatches { job, pack, batches }.into()).await
         };
         self.world.has_clients().then_some(())?;
         self.with_job(Purpose::Upload, work).await
@@ -124,8 +136,8 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
     if !state.has_volumes {
         return Ok(());
     }
-    for (id, old) in &before.batches {
-        let is_kept = now.batches.get(id).is_some_and(|new| {
+    for (id, old) in before.inputs.batches() {
+        let is_kept = now.inputs.batches().get(id).is_some_and(|new| {
             let is_given_up = is_given_up(before, old, new);
             let old =
                 if is_given_up { &crate::Batch { chunks: Vec::new(), ..(**old).clone() } } else { &**old };
@@ -133,18 +145,25 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
                 && old.withdrawn.is_none_or(|version| new.withdrawn == Some(version))
                 && (new.purged.is_some(), new.purged_in()) >= (old.purged.is_some(), old.purged_in())
         });
-        ensure(is_kept, "kept", || format!("{id} was {old:?}, and is {:?}", now.batches.get(id)))?;
+        ensure(is_kept, "kept", || format!("{id} was {old:?}, and is {:?}", now.inputs.batches().get(id)))?;
     }
-    let has_versions =
-        before.main.versions.iter().all(|(number, old)| now.main.versions.get(number) == Some(old));
+    let has_versions = before
+        .runs
+        .main()
+        .versions
+        .iter()
+        .all(|(number, old)| now.runs.main().versions.get(number) == Some(old));
     ensure(has_versions, "kept", || "the record of a version is gone".into())?;
-    ensure(state.catalog.batch_count() == now.batches.len() as u64, "kept", || "the count is wrong".into())?;
+    ensure(state.catalog.batch_count() == now.inputs.batches().len() as u64, "kept", || {
+        "the count is wrong".into()
+    })?;
     let new = now
-        .ledger
+        .inputs
+        .ledger()
         .volumes
         .iter()
         .flat_map(|volume| volume.files())
-        .filter(|id| !before.files.contains_key(id));
+        .filter(|id| !before.files.recorded().contains_key(id));
     Vec::from_iter(new).into_iter().try_for_each(|id| {
         ensure(machines_with(state, &[id]) >= 3, "copies", || format!("{id} was recorded early"))
     })
@@ -152,7 +171,8 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
 
 /// Whether a batch that was lost has just been withdrawn, which gives up its chunks.
 pub fn is_given_up(before: &Catalog, old: &crate::Batch, new: &crate::Batch) -> bool {
-    let is_away = |it: &crate::Chunk| !before.files[&it.file].holders.iter().any(|node| before.is_up(*node));
+    let is_away =
+        |it: &crate::Chunk| !before.files.recorded()[&it.file].holders.iter().any(|node| before.is_up(*node));
     old.withdrawn.is_none()
         && new.withdrawn.is_some()
         && new.chunks.is_empty()

@@ -7,7 +7,10 @@ use tessera_api::{BatchKind, Source};
 
 use super::world::{World, give_way, label};
 use super::{planted, promises};
-use crate::{Command, FileId, Holder, JobId, NewChunk, NewFile, NodeId, Outcome, Purpose, Upload, policy};
+use crate::{
+    Command, DraftCommand, FileCommand, FileId, Holder, InputCommand, JobId, MemberCommand, NewChunk,
+    NewFile, NodeId, Outcome, Purpose, Upload, policy,
+};
 
 #[derive(Clone)]
 pub struct Process {
@@ -65,13 +68,15 @@ impl Process {
         work: impl AsyncFnOnce(JobId) -> Option<Outcome>,
     ) -> Option<()> {
         // The real node sweeps up the jobs that it never heard of; here opening cannot time out.
-        let Outcome::Job(job) = self.world.apply(Command::Open { owner: self.me, purpose }).ok()? else {
+        let Outcome::Job(job) =
+            self.world.apply(FileCommand::Open { owner: self.me, purpose }.into()).ok()?
+        else {
             unreachable!()
         };
         self.world.catch_up(self.me.node);
         give_way().await;
         if work(job).await.is_none() && !planted("unclosed-job") {
-            self.propose(Command::Close { job }).await;
+            self.propose(FileCommand::Close { job }.into()).await;
         }
         Some(())
     }
@@ -81,17 +86,18 @@ impl Process {
         let has = |id: &FileId| world.computer(me.node).files.contains(id);
         if view.holder(me.node) != Some(*me) {
             let profile = world.computer(me.node).profile.clone();
-            self.propose(Command::Join { profile }).await;
+            self.propose(MemberCommand::Join { profile }.into()).await;
         } else if !view.is_up(me.node) {
             let recorded = view.files_on(me.node).map(|(id, _)| id);
             let missing = recorded.filter(|id| !has(id) && !planted("unchecked-disk")).collect();
-            self.propose(Command::Ready { holder: *me, missing }).await;
+            self.propose(MemberCommand::Ready { holder: *me, missing }.into()).await;
         }
     }
 
     async fn collect(self) {
         let (view, node) = (self.world.view(self.me.node), self.me.node);
-        let is_unknown = |id: &FileId| planted("collect-while-open") && !view.files.contains_key(id);
+        let is_unknown =
+            |id: &FileId| planted("collect-while-open") && !view.files.recorded().contains_key(id);
         self.world.computer(node).files.retain(|id| !view.is_garbage(*id, node) && !is_unknown(id));
         promises::check_disks(&mut self.world.state());
     }
@@ -109,8 +115,9 @@ impl Process {
         // As if the first in line were always late.
         fetch.extend(stand_in.iter().filter(|(_, place)| *place == 1).map(|(id, _)| *id));
         if !release.is_empty() {
-            let files = release.into_iter().map(|id| (id, view.nodes.keys().copied().collect())).collect();
-            self.propose(Command::Release { node: me.node, files }).await;
+            let files =
+                release.into_iter().map(|id| (id, view.members.nodes().keys().copied().collect())).collect();
+            self.propose(FileCommand::Release { node: me.node, files }.into()).await;
         }
         if planted("fetch-without-job") {
             fetch.retain(|id| world.can_read(*id) && world.put(me.node, *id));
@@ -122,7 +129,7 @@ impl Process {
                 files.retain(|id| {
                     planted("fetch-without-job") || (world.can_read(*id) && world.put(me.node, *id))
                 });
-                self.propose(Command::Fetched { job, files }).await
+                self.propose(FileCommand::Fetched { job, files }.into()).await
             };
             self.with_job(Purpose::Fetch(fetch.clone()), work).await;
         }
@@ -143,7 +150,7 @@ impl Process {
     pub async fn new_chunk(&self, id: FileId) -> NewChunk {
         let view = self.world.view(self.me.node);
         let mut nodes = policy::chunk_holders(&view, id, &[], &view.usable_nodes());
-        nodes.truncate(view.copies.batch);
+        nodes.truncate(view.settings.copies().batch);
         NewChunk { file: self.spread(id, &nodes).await, triples: 1 }
     }
 
@@ -158,13 +165,13 @@ impl Process {
             let content_hash = [self.world.one_in(4).into(); 32];
             let kind = if job.0.is_multiple_of(7) { BatchKind::Patch } else { BatchKind::Add };
             let view = self.world.computer(self.me.node).view.clone();
-            if !view.batches.contains_key(&batch)
-                && self.world.state().whole(&view).batches.contains_key(&batch)
+            if !view.inputs.batches().contains_key(&batch)
+                && self.world.state().whole(&view).inputs.batches().contains_key(&batch)
             {
                 return None;
             }
             let upload = Upload {
-                new_through: view.last_sequence,
+                new_through: view.inputs.last_sequence(),
                 content_hash,
                 chunks,
                 source: Source { kind, traces: super::datasets::traces(&batch), ..Source::default() },
@@ -173,9 +180,12 @@ impl Process {
             .into();
             match draft {
                 Some(draft) => {
-                    self.propose(Command::SaveInDraft { job, draft, batch, upload, request: None }).await
+                    self.propose(
+                        DraftCommand::SaveInDraft { job, draft, batch, upload, request: None }.into(),
+                    )
+                    .await
                 }
-                None => self.propose(Command::SaveBatch { job, batch, upload }).await,
+                None => self.propose(InputCommand::SaveBatch { job, batch, upload }.into()).await,
             }
         };
         if self.world.has_clients() {
@@ -196,8 +206,8 @@ impl Process {
             }
             let facts = replaced.iter().flat_map(|id| world.state().contents[id].clone()).collect();
             world.state().contents.insert(id, facts);
-            let merged = self.spread(id, view.homes(&view.files[&replaced[0]])).await;
-            self.propose(Command::Merge { job, merges: vec![(replaced.clone(), merged)] }).await
+            let merged = self.spread(id, view.homes(&view.files.recorded()[&replaced[0]])).await;
+            self.propose(FileCommand::Merge { job, merges: vec![(replaced.clone(), merged)] }.into()).await
         };
         self.with_job(Purpose::Merge, work).await
     }
@@ -205,7 +215,7 @@ impl Process {
     async fn read(self) -> Option<()> {
         let world = &self.world;
         let version =
-            *world.view(self.me.node).main.closures.keys().next().filter(|_| world.has_clients())?;
+            *world.view(self.me.node).runs.main().closures.keys().next().filter(|_| world.has_clients())?;
         let work = async |job| {
             world.state().being_read.push((job, version));
             world.idle(100).await;

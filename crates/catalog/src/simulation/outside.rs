@@ -6,7 +6,10 @@ use tessera_rules::RuleFile;
 
 use super::world::World;
 use super::{attempt, leader, node, purge};
-use crate::{Catalog, ChangeStep, Command, Content, Health, NodeId, PackedRows, Profile, RunState, StepRows};
+use crate::{
+    Catalog, ChangeStep, Command, Content, Health, InputCommand, MemberCommand, NodeId, PackedRows, Profile,
+    RunCommand, RunState, SettingCommand, StepRows,
+};
 
 pub fn add_computer(world: &World, machine: usize) -> Profile {
     let node = world.state().computers.len();
@@ -47,7 +50,7 @@ pub fn start(world: &World) {
 async fn cause_faults(world: World) {
     let (mut term, calm) = (1, 10 + world.below(60));
     while world.has_faults() {
-        let node = world.pick(world.catalog().nodes.keys().copied()).unwrap();
+        let node = world.pick(world.catalog().members.nodes().keys().copied()).unwrap();
         match world.below(4) {
             0 => {
                 term += 1;
@@ -65,7 +68,7 @@ async fn cause_faults(world: World) {
             _ => {
                 let health = if world.one_in(3) { Health::Gone } else { Health::Down };
                 let holder = world.catalog().holder(node).unwrap();
-                world.apply(Command::Silent { holder, health }).unwrap();
+                world.apply(MemberCommand::Silent { holder, health }.into()).unwrap();
             }
         }
         world.idle(calm).await;
@@ -91,7 +94,7 @@ async fn restart(world: World, node: NodeId) {
             _ => {}
         }
     }
-    if catalog.nodes.contains_key(&node) {
+    if catalog.members.nodes().contains_key(&node) {
         node::start(&world, node);
     }
 }
@@ -101,11 +104,15 @@ async fn judge(world: World) {
     loop {
         world.idle(10).await;
         let catalog = world.catalog();
-        let dead =
-            catalog.nodes.keys().filter_map(|node| catalog.holder(*node)).filter(|it| !world.lives(*it));
+        let dead = catalog
+            .members
+            .nodes()
+            .keys()
+            .filter_map(|node| catalog.holder(*node))
+            .filter(|it| !world.lives(*it));
         if let Some(holder) = world.pick(dead) {
             let health = if catalog.is_up(holder.node) { Health::Down } else { Health::Gone };
-            world.propose(Command::Silent { holder, health }).await;
+            world.propose(MemberCommand::Silent { holder, health }.into()).await;
         }
     }
 }
@@ -115,13 +122,22 @@ async fn curate(world: World) {
     loop {
         world.idle(30).await;
         let catalog = world.whole();
-        if let Some((run, _)) = catalog.reports.get_max().filter(|_| world.has_faults() && world.one_in(12)) {
-            world.propose(Command::CancelRun { run: *run, at_ms: 0 }).await;
+        if let Some((run, _)) =
+            catalog.runs.reports().get_max().filter(|_| world.has_faults() && world.one_in(12))
+        {
+            world.propose(RunCommand::CancelRun { run: *run, at_ms: 0 }.into()).await;
         }
-        if catalog.reports.values().rev().take(2).any(|report| matches!(report.state, RunState::Runaway(_))) {
+        if catalog
+            .runs
+            .reports()
+            .values()
+            .rev()
+            .take(2)
+            .any(|report| matches!(report.state, RunState::Runaway(_)))
+        {
             let exploding = world.state().exploding.clone();
-            for batch in exploding.into_iter().filter(|id| catalog.batches[id].withdrawn.is_none()) {
-                if catalog.batches[&batch].purged.is_some() {
+            for batch in exploding.into_iter().filter(|id| catalog.inputs.batches()[id].withdrawn.is_none()) {
+                if catalog.inputs.batches()[&batch].purged.is_some() {
                     // As if the curator had mended it with a patch.
                     world.state().exploding.remove(&batch);
                 }
@@ -129,7 +145,10 @@ async fn curate(world: World) {
                     world.propose(reopening).await;
                 }
                 world
-                    .propose(Command::Withdraw { batch, along: Vec::new(), if_match: None, if_after: None })
+                    .propose(
+                        InputCommand::Withdraw { batch, along: Vec::new(), if_match: None, if_after: None }
+                            .into(),
+                    )
                     .await;
             }
         }
@@ -138,7 +157,7 @@ async fn curate(world: World) {
 
 /// Records steps, small and large, from a copy of the catalog that may be old. Now and then a disk needs their room.
 pub async fn keep_changes(world: World) {
-    world.apply(Command::KeepChanges { kept_ms: u64::MAX, at_ms: 0 }).unwrap();
+    world.apply(SettingCommand::KeepChanges { kept_ms: u64::MAX, at_ms: 0 }.into()).unwrap();
     loop {
         let next = world.catalog().next_step();
         world.idle(60).await;
@@ -146,14 +165,14 @@ pub async fn keep_changes(world: World) {
             let rows = world.one_in(2).then(PackedRows::default);
             let rows = rows.map_or(StepRows::Large, StepRows::Small);
             let step = Arc::new(ChangeStep { since, version, at_ms: 0, rows, datasets: Vec::new() });
-            world.propose(Command::RecordStep { step }).await;
+            world.propose(RunCommand::RecordStep { step }.into()).await;
             // Mostly few closures are kept, so that versions go while they are read.
             if version % 4 != 0 {
-                world.propose(Command::FreeLargeSteps { before: since }).await;
+                world.propose(RunCommand::FreeLargeSteps { before: since }.into()).await;
             }
         }
         if world.has_faults() && world.one_in(10) {
-            world.propose(Command::FreeOldVersions).await;
+            world.propose(RunCommand::FreeOldVersions.into()).await;
         }
     }
 }
@@ -161,12 +180,16 @@ pub async fn keep_changes(world: World) {
 async fn operate(world: World) {
     while world.has_faults() {
         if let Some(command) = operation(&world, &world.whole()) {
-            if let Command::Withdraw { batch, .. } = &command
+            if let Command::Inputs(InputCommand::Withdraw { batch, .. }) = &command
                 && let Some(reopening) = world.reopening(batch)
             {
                 world.apply(reopening).unwrap();
             }
-            let removed = if let Command::Remove { node } = command { Some(node) } else { None };
+            let removed = if let Command::Members(MemberCommand::Remove { node }) = command {
+                Some(node)
+            } else {
+                None
+            };
             if let (Ok(_), Some(node)) = (world.apply(command), removed) {
                 world.computer(node).is_running = false;
                 world.computer(node).is_removed = true;
@@ -177,25 +200,28 @@ async fn operate(world: World) {
 }
 
 fn operation(world: &World, catalog: &Catalog) -> Option<Command> {
-    let draining = catalog.nodes.iter().filter(|(_, node)| node.draining).map(|(id, _)| *id);
+    let draining = catalog.members.nodes().iter().filter(|(_, node)| node.draining).map(|(id, _)| *id);
     Some(match world.below(7) {
-        0 | 1 => Command::Withdraw {
-            batch: world.pick(catalog.batches.keys())?.clone(),
+        0 | 1 => InputCommand::Withdraw {
+            batch: world.pick(catalog.inputs.batches().keys())?.clone(),
             along: Vec::new(),
             if_match: None,
             if_after: None,
-        },
+        }
+        .into(),
         2 => {
             let file = RuleFile { name: String::new(), text: String::new() };
-            Command::SetRules { rules: Arc::new(vec![file; world.below(2)]), at_ms: 0 }
+            RunCommand::SetRules { rules: Arc::new(vec![file; world.below(2)]), at_ms: 0 }.into()
         }
-        3 => Command::Drain { node: *world.pick(catalog.nodes.keys())?, draining: true },
-        4 => Command::Remove { node: world.pick(draining)? },
-        5 => Command::StartRun { rebuild: true, at_ms: 0 },
+        3 => {
+            MemberCommand::Drain { node: *world.pick(catalog.members.nodes().keys())?, draining: true }.into()
+        }
+        4 => MemberCommand::Remove { node: world.pick(draining)? }.into(),
+        5 => RunCommand::StartRun { rebuild: true, at_ms: 0 }.into(),
         _ => {
             let node = NodeId(world.state().computers.len() as u32);
             let profile = add_computer(world, world.below(7));
-            world.apply(Command::Join { profile }).unwrap();
+            world.apply(MemberCommand::Join { profile }.into()).unwrap();
             node::start(world, node);
             return None;
         }

@@ -10,7 +10,7 @@ use tessera_api::BatchKind;
 use super::node::Process;
 use super::promises::{check_facts, ensure, held_by, machines_with};
 use super::world::{Broken, State, World};
-use crate::{Catalog, Command, FileId, JobId, Purpose, Remaining, RunState};
+use crate::{Catalog, Command, DraftCommand, FileId, InputCommand, JobId, Purpose, Remaining, RunState};
 
 /// What the checks remember.
 #[derive(Default)]
@@ -28,8 +28,8 @@ pub async fn request(world: World) {
         world.idle(200).await;
         // The followers are long gone at the later time.
         let at_ms = if world.state().catalog.revision.is_multiple_of(2) { 0 } else { u64::from(u32::MAX) };
-        world.propose(Command::NoteFollowers { until_ms: 1 }).await;
-        world.propose(Command::Purge { at_ms, drop_tags: false }).await;
+        world.propose(InputCommand::NoteFollowers { until_ms: 1 }.into()).await;
+        world.propose(InputCommand::Purge { at_ms, drop_tags: false }.into()).await;
     }
 }
 
@@ -46,11 +46,13 @@ impl Process {
                 {
                     batches.push((*key, vec![Remaining::New(self.new_chunk(FileId { job, number }).await)]));
                 }
-                return self.propose(Command::RewriteDrafts { job, run: purge.run, stamp, batches }).await;
+                return self
+                    .propose(DraftCommand::RewriteDrafts { job, run: purge.run, stamp, batches }.into())
+                    .await;
             }
             let mut batches = BTreeMap::new();
             for (number, id) in (0..).zip(view.live_batches()) {
-                let batch = &view.batches[id];
+                let batch = &view.inputs.batches()[id];
                 if batch.sequence <= purge.through
                     && (batch.may_remove_in(&batch.chunks[0]) || batch.chunks[0].part.is_some())
                 {
@@ -59,11 +61,11 @@ impl Process {
                 }
             }
             let mut volumes =
-                crate::RewrittenVolumes { revision: view.ledger.revision, ..Default::default() };
-            for (number, old) in (1 << 20..).zip(view.ledger.volumes.iter()) {
+                crate::RewrittenVolumes { revision: view.inputs.ledger().revision, ..Default::default() };
+            for (number, old) in (1 << 20..).zip(view.inputs.ledger().volumes.iter()) {
                 let mut records = crate::Records::clone(&self.world.state().records_in(old));
                 for (_, batch) in &mut records.batches {
-                    *batch = view.ledger.current(batch);
+                    *batch = view.inputs.ledger().current(batch);
                     let batch = std::sync::Arc::make_mut(batch);
                     batch.chunks.retain(|_| batch.withdrawn.is_none());
                 }
@@ -74,13 +76,16 @@ impl Process {
                 std::sync::Arc::make_mut(&mut volumes.volumes).push(new);
                 volumes.files.extend(files);
             }
-            self.propose(Command::RewriteBatches {
-                job,
-                run: purge.run,
-                through: purge.through,
-                batches,
-                volumes,
-            })
+            self.propose(
+                InputCommand::RewriteBatches {
+                    job,
+                    run: purge.run,
+                    through: purge.through,
+                    batches,
+                    volumes,
+                }
+                .into(),
+            )
             .await
         };
         self.with_job(Purpose::Write, work).await
@@ -90,7 +95,10 @@ impl Process {
         let (view, node) = (self.world.view(self.me.node), self.me.node);
         if view.holder(node) == Some(self.me) && view.must_erase(node) {
             self.world.computer(node).files.retain(|id| !view.is_purged(*id));
-            self.propose(Command::Erased { holder: self.me, version: view.last_purge.version }).await;
+            self.propose(
+                InputCommand::Erased { holder: self.me, version: view.inputs.last_purge().version }.into(),
+            )
+            .await;
         }
     }
 }
@@ -103,34 +111,41 @@ pub fn check_command(
 ) -> Result<(), Broken> {
     let now = state.whole(&state.catalog);
     match command {
-        Command::Purge { .. } if was_accepted => {
-            let batches = now.batches.iter().map(|(id, batch)| (id.clone(), batch.withdrawn.is_some()));
+        Command::Inputs(InputCommand::Purge { .. }) if was_accepted => {
+            let batches =
+                now.inputs.batches().iter().map(|(id, batch)| (id.clone(), batch.withdrawn.is_some()));
             state.purges.is_withdrawn = batches.collect();
         }
-        Command::Withdraw { batch, .. } if let Some(was_withdrawn) = state.purges.is_withdrawn.get(batch) => {
+        Command::Inputs(InputCommand::Withdraw { batch, .. })
+            if let Some(was_withdrawn) = state.purges.is_withdrawn.get(batch) =>
+        {
             ensure(was_accepted == *was_withdrawn, "final", || format!("{batch} after a purge"))?;
         }
-        Command::RewriteBatches { job, .. } if was_accepted => state.purges.rewritten_by = *job,
+        Command::Inputs(InputCommand::RewriteBatches { job, .. }) if was_accepted => {
+            state.purges.rewritten_by = *job
+        }
         _ => {}
     }
-    if now.last_purge != before.last_purge {
+    if now.inputs.last_purge() != before.inputs.last_purge() {
         check_publication(state, before)?;
-    } else if !matches!(command, Command::Seal { .. }) {
+    } else if !matches!(command, Command::Inputs(InputCommand::Seal { .. })) {
         let is_kept = |(id, batch): (&String, &std::sync::Arc<crate::Batch>)| {
-            now.batches[id].chunks == batch.chunks
-                || super::ledger::is_given_up(before, batch, &now.batches[id])
+            now.inputs.batches()[id].chunks == batch.chunks
+                || super::ledger::is_given_up(before, batch, &now.inputs.batches()[id])
         };
-        ensure(before.batches.iter().all(is_kept), "remains", || format!("{command:?} changed a batch"))?;
+        ensure(before.inputs.batches().iter().all(is_kept), "remains", || {
+            format!("{command:?} changed a batch")
+        })?;
     }
     check_erased(state)
 }
 
 fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> {
     let (now, version) = (&state.whole(&state.catalog), state.catalog.latest().version);
-    ensure(now.main.closures.keys().eq([&version]), "erased", || {
+    ensure(now.runs.main().closures.keys().eq([&version]), "erased", || {
         format!("a version before {version} is kept")
     })?;
-    for (number, stand_in) in now.previews.iter().filter(|(_, it)| it.is_stand_in) {
+    for (number, stand_in) in now.drafts.previews().iter().filter(|(_, it)| it.is_stand_in) {
         let mut batches = held_by(state, version - 1);
         batches.retain(|batch| {
             stand_in.dataset.iter().all(|it| it.graphs.covers(&super::datasets::graph_of(batch)))
@@ -139,9 +154,9 @@ fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> 
     }
     let mut to_erase = BTreeSet::from_iter(state.contents.keys().copied());
     to_erase.retain(|id| id.job < state.purges.rewritten_by);
-    to_erase.extend(before.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
+    to_erase.extend(before.inputs.ledger().volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
     for (id, is_withdrawn) in &state.purges.is_withdrawn {
-        let (old, new) = (&before.batches[id], &now.batches[id]);
+        let (old, new) = (&before.inputs.batches()[id], &now.inputs.batches()[id]);
         ensure(old.acknowledgement(id) == new.acknowledgement(id), "saved", || format!("{id} has changed"))?;
         let is_packed = old.chunks.iter().any(|chunk| chunk.part.is_some());
         if *is_withdrawn || is_packed || (old.source.kind == BatchKind::Patch && old.purged_in().is_none()) {
@@ -160,10 +175,10 @@ fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> 
 fn check_erased(state: &State) -> Result<(), Broken> {
     let catalog = &state.catalog;
     let is_done = |version: u64| {
-        !catalog.reports.values().any(|it| it.state == RunState::Erasing && it.version == version)
+        !catalog.runs.reports().values().any(|it| it.state == RunState::Erasing && it.version == version)
     };
     for (version, to_erase) in state.purges.to_erase.iter().filter(|(version, _)| is_done(**version)) {
-        for (node, member) in catalog.nodes.iter().filter(|(node, _)| catalog.is_up(**node)) {
+        for (node, member) in catalog.members.nodes().iter().filter(|(node, _)| catalog.is_up(**node)) {
             let computer = &state.computers[node.0 as usize];
             let is_clean = computer.profile != member.profile || computer.files.is_disjoint(to_erase);
             ensure(is_clean, "erased", || format!("node {node} has a file from before version {version}"))?;

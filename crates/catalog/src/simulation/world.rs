@@ -12,7 +12,10 @@ use std::time::{Duration, Instant};
 use super::leader::CoordinatorHandle;
 use super::purge::Purges;
 use super::{node, outside, planted, promises};
-use crate::{Catalog, Command, FileId, Holder, JobId, NodeId, Outcome, Profile, Refusal, Rules, Slot};
+use crate::{
+    Catalog, Command, FileId, Holder, JobId, MemberCommand, NodeId, Outcome, Profile, Refusal, Rules,
+    RunCommand, SettingCommand, Slot,
+};
 
 /// Stands for the triples that one partition derives from one batch in one step of reasoning.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -212,24 +215,25 @@ impl World {
             command = commands.swap_remove(0);
         }
         if planted("superseded-checkpoint")
-            && let (Command::Checkpoint { attempt, checkpoint, .. }, Some(open)) =
+            && let (Command::Runs(RunCommand::Checkpoint { attempt, checkpoint, .. }), Some(open)) =
                 (&mut command, state.catalog.attempt(Slot::Live))
             && checkpoint.changes.is_empty()
         {
             (*attempt, checkpoint.number, checkpoint.changesets_taken) =
                 (open.id, open.checkpoints, open.changesets.len() as u32);
-            let (term, attempt, checkpoint) = (state.catalog.term, *attempt, checkpoint.clone());
-            state.catalog.apply(&Command::Checkpoint { term, attempt, checkpoint })?;
-            command = Command::Publish { term, attempt, triples: 0, details: String::new(), at_ms: 0 };
+            let (term, attempt, checkpoint) = (state.catalog.runs.term(), *attempt, checkpoint.clone());
+            state.catalog.apply(&RunCommand::Checkpoint { term, attempt, checkpoint }.into())?;
+            command =
+                RunCommand::Publish { term, attempt, triples: 0, details: String::new(), at_ms: 0 }.into();
         }
         // It would be admitted as a new node that never answers, for which there is no computer here.
-        if let Command::Join { profile } = &command
+        if let Command::Members(MemberCommand::Join { profile }) = &command
             && state.computers.iter().any(|it| it.profile.address == profile.address && it.is_removed)
         {
             return Err(Refusal::Removed);
         }
         // As if a batch that is later than a purge had taken a conclusion away.
-        if state.catalog.revision.is_multiple_of(16) && !state.catalog.main.pending.is_empty() {
+        if state.catalog.revision.is_multiple_of(16) && !state.catalog.runs.main().pending.is_empty() {
             state.catalog.note_retired();
         }
         let before = state.whole(&state.catalog);
@@ -290,7 +294,7 @@ impl Sim {
         let nodes: Vec<_> = (0..nodes).map(|node| outside::add_computer(&world, node % machines)).collect();
         world.apply(Command::Create { nodes: nodes.clone(), rules: Rules::default() }).unwrap();
         // Until a test asks for them, with `outside::keep_changes`.
-        world.apply(Command::KeepChanges { kept_ms: 0, at_ms: 0 }).unwrap();
+        world.apply(SettingCommand::KeepChanges { kept_ms: 0, at_ms: 0 }.into()).unwrap();
         (0..nodes.len()).for_each(|node| node::start(&world, NodeId(node as u32)));
         outside::start(&world);
         let tick = Duration::from_millis([5, 50, 500][world.below(3)]);
@@ -330,10 +334,13 @@ impl Sim {
             self.step()?;
         }
         let catalog = self.world.catalog();
-        let report = catalog.reports.get_max().map(|(_, report)| report.attempts.last());
+        let report = catalog.runs.reports().get_max().map(|(_, report)| report.attempts.last());
         Err(Broken {
             promise,
-            detail: format!("{:?}", (report, &catalog.nodes, &catalog.jobs, &catalog.layouts)),
+            detail: format!(
+                "{:?}",
+                (report, catalog.members.nodes(), catalog.files.jobs(), catalog.runs.layouts())
+            ),
         })
     }
 }

@@ -61,13 +61,14 @@ impl Consensus {
     pub async fn confirm_history(&self, batch: Option<&str>) -> Result<(), Error> {
         let catalog = self.local();
         let is_open = |id| {
-            catalog.batches.contains_key(id) || catalog.drafts.values().any(|draft| draft.batch(id).is_some())
+            catalog.inputs.batches().contains_key(id)
+                || catalog.drafts.open().values().any(|draft| draft.batch(id).is_some())
         };
         // The volume of a sealed batch has as many copies as its chunks.
-        if batch.is_some_and(|id| catalog.ledger.batches > 0 && !is_open(id)) {
+        if batch.is_some_and(|id| catalog.inputs.ledger().batches > 0 && !is_open(id)) {
             return Ok(());
         }
-        self.confirm_on(catalog.copies.batch, batch).await
+        self.confirm_on(catalog.settings.copies().batch, batch).await
     }
 
     /// The same for a group of batches, some of which have just been saved in `pack`.
@@ -79,15 +80,19 @@ impl Consensus {
         let catalog = self.local();
         let is_saved =
             |id: &&str| catalog.batch(id).is_ok_and(|it| it.chunks.iter().any(|it| it.file == pack));
-        self.confirm_on(catalog.copies.batch, batches.iter().map(|(id, _)| id.as_str()).rfind(is_saved)).await
+        self.confirm_on(
+            catalog.settings.copies().batch,
+            batches.iter().map(|(id, _)| id.as_str()).rfind(is_saved),
+        )
+        .await
     }
 
     /// The same, but most of those that are up will do. That a purge is accepted promises nothing yet, and its client must learn
     /// of a run that waits for machines, to be able to cancel it. And an operator must be able to change a setting while a machine is down.
     pub(crate) async fn confirm_on_most(&self) -> Result<(), Error> {
         let catalog = self.local();
-        let up = catalog.machines_up(catalog.nodes.keys().copied());
-        let needed = catalog.copies.batch.min(up) / 2 + 1;
+        let up = catalog.machines_up(catalog.members.nodes().keys().copied());
+        let needed = catalog.settings.copies().batch.min(up) / 2 + 1;
         match self.confirm_on(needed, None).await {
             // Just after a recovery no node may count as up, not even this one.
             Err(_) if needed == 1 && Confirm(self.position()).answer(self.clone()).await.is_ok() => Ok(()),
@@ -98,17 +103,20 @@ impl Consensus {
     /// Asks as many machines as a batch has copies, and fails if fewer than `needed` answer.
     async fn confirm_on(&self, needed: usize, batch: Option<&str>) -> Result<(), Error> {
         let (position, catalog, slow) = (self.position(), self.local(), self.slow_nodes());
-        let chunks = batch.and_then(|id| catalog.batches.get(id)).into_iter().flat_map(|it| &it.chunks);
-        let holders: BTreeSet<_> = chunks.flat_map(|chunk| &catalog.files[&chunk.file].holders).collect();
-        let mut nodes = Vec::from_iter(catalog.nodes.keys().copied().filter(|node| catalog.is_up(*node)));
+        let chunks =
+            batch.and_then(|id| catalog.inputs.batches().get(id)).into_iter().flat_map(|it| &it.chunks);
+        let holders: BTreeSet<_> =
+            chunks.flat_map(|chunk| &catalog.files.recorded()[&chunk.file].holders).collect();
+        let mut nodes =
+            Vec::from_iter(catalog.members.nodes().keys().copied().filter(|node| catalog.is_up(*node)));
         nodes.sort_by_key(|node| (slow.contains(node), !holders.contains(node)));
-        if catalog.zone_without(nodes.iter().copied().take(catalog.copies.batch)).is_some()
+        if catalog.zone_without(nodes.iter().copied().take(catalog.settings.copies().batch)).is_some()
             && let Some(place) = nodes.iter().position(|node| catalog.zone(*node) != catalog.zone(nodes[0]))
         {
             nodes[..=place].rotate_right(1);
         }
 
-        let (catalog, wanted) = (&catalog, catalog.copies.batch);
+        let (catalog, wanted) = (&catalog, catalog.settings.copies().batch);
         let confirm = async |(place, node): (usize, NodeId)| {
             if place >= wanted {
                 sleep(STAND_IN_EVERY * (1 + place - wanted) as u32).await;
@@ -149,7 +157,8 @@ impl Consensus {
     /// This node may be the one that goes down, so it waits until one on another machine knows too.
     async fn share(&self, confirmed: Confirmed, catalog: &Catalog, nodes: impl Iterator<Item = NodeId>) {
         confirmed.note(self);
-        let others = nodes.filter(|node| catalog.nodes[node].profile.machine != self.0.profile.machine);
+        let others =
+            nodes.filter(|node| catalog.members.nodes()[node].profile.machine != self.0.profile.machine);
         let mut calls: FuturesUnordered<_> =
             others.map(|node| self.call_while_up(catalog, node, confirmed)).collect();
         while let Some(None) = calls.next().await {}

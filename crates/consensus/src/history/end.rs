@@ -115,7 +115,10 @@ mod tests {
             let (mut file, mut replica, mut old) = (load(), Replica::default(), Default::default());
             for id in ["first", "second"] {
                 old = paths.each_ref().map(|path| fs::read(path).unwrap_or_default());
-                Arc::make_mut(&mut replica.catalog).batches.insert(id.into(), Arc::<Batch>::default());
+                Arc::make_mut(&mut replica.catalog)
+                    .inputs
+                    .stage_batches()
+                    .insert(id.into(), Arc::<Batch>::default());
                 file.record(&replica).unwrap();
             }
             for ((path, old), fate) in paths.iter().zip(old).zip(fates) {

@@ -175,7 +175,7 @@ impl HistoryFile {
 
     /// The purges that it tells of. Release 0.2 recorded none, so if the last of `now` is one of those, its version stands for it.
     pub fn purges(&self, now: &Catalog) -> Vec<Event> {
-        let LastPurge { version, next_job } = now.last_purge;
+        let LastPurge { version, next_job } = now.inputs.last_purge();
         let published = now.version(version).map(Event::of_version);
         let has_version = || {
             let is_it = |it: &Version| it.version == version && Some(Event::of_version(it)) == published;
@@ -247,7 +247,7 @@ impl HistoryFile {
 
     /// The chunks that a node holds `now`, and whose records have changed since the file's catalog.
     pub fn new_chunks_on(&self, node: NodeId, now: &Catalog) -> Vec<FileId> {
-        let own = changed(&self.catalog.files, &now.files)
+        let own = changed(self.catalog.files.recorded(), now.files.recorded())
             .filter(|(_, file)| file.content == Content::Chunk && file.holders.contains(&node));
         own.map(|(id, _)| *id).collect()
     }
@@ -259,15 +259,19 @@ impl HistoryFile {
         // The records that a purge supersedes hold prefixes, which it must erase.
         // And a file that was written in doubt has to say that it no longer is.
         // Those that have been sealed would make the file grow for ever.
-        let is_sealed = self.catalog.ledger.volumes != replica.catalog.ledger.volumes
-            || self.catalog.ledger.final_through != replica.catalog.ledger.final_through;
+        let is_sealed = self.catalog.inputs.ledger().volumes != replica.catalog.inputs.ledger().volumes
+            || self.catalog.inputs.ledger().final_through != replica.catalog.inputs.ledger().final_through;
         if is_sealed {
             self.at = Some(replica.rank());
         }
         // A part of a restore adds to the records of versions, and a salvage would take two of one version for a fork.
         // And a restore may take changes out of a draft.
         let [before, now] = [&self.catalog, &replica.catalog].map(|it| {
-            (it.last_purge, it.restore.as_ref().map(|it| (it.last_seen, it.part)), it.awaits_drafts())
+            (
+                it.inputs.last_purge(),
+                it.inputs.restore().as_ref().map(|it| (it.last_seen, it.part)),
+                it.awaits_drafts(),
+            )
         });
         if before != now || self.is_in_doubt || is_sealed {
             self.file = None;
@@ -322,8 +326,8 @@ impl HistoryFile {
     }
 
     pub fn records(&self) -> Vec<Record> {
-        let ledger = self.at.filter(|_| !self.catalog.ledger.volumes.is_empty());
-        let ledger = ledger.map(|at| Record { at, item: Item::Ledger(self.catalog.ledger.clone()) });
+        let ledger = self.at.filter(|_| !self.catalog.inputs.ledger().volumes.is_empty());
+        let ledger = ledger.map(|at| Record { at, item: Item::Ledger(self.catalog.inputs.ledger().clone()) });
         let current = self.at.into_iter().flat_map(|at| records(at, &Catalog::default(), &self.catalog));
         self.earlier.iter().cloned().chain(ledger).chain(current).collect()
     }
@@ -336,17 +340,17 @@ impl Item {
 
     fn is_in(&self, catalog: &Catalog) -> bool {
         match self {
-            Self::Batch(id, batch, _) => catalog.batches.get(id) == Some(batch),
-            Self::Version(record) => catalog.main.versions.get(&record.version) == Some(record),
-            Self::Rules(rules) => catalog.main.rules == *rules,
-            Self::RuleSet(rules) => catalog.rule_sets.contains_key(&RulesId::of(rules)),
+            Self::Batch(id, batch, _) => catalog.inputs.batches().get(id) == Some(batch),
+            Self::Version(record) => catalog.runs.main().versions.get(&record.version) == Some(record),
+            Self::Rules(rules) => catalog.runs.main().rules == *rules,
+            Self::RuleSet(rules) => catalog.runs.rule_sets().contains_key(&RulesId::of(rules)),
             Self::Change(event) => !catalog.lacks(event),
             Self::Draft(record) => catalog.has_drafted(record),
             Self::Drafts(ids) => *ids == catalog.draft_ids(),
             Self::EmptyDraft(_, id) => catalog.draft_ids().knows(*id),
-            Self::Shapes(shapes) => shapes.number <= catalog.shapes.number,
+            Self::Shapes(shapes) => shapes.number <= catalog.settings.shapes().number,
             Self::Ended(_) => false,
-            Self::Ledger(ledger) => catalog.ledger.volumes.starts_with(&ledger.volumes),
+            Self::Ledger(ledger) => catalog.inputs.ledger().volumes.starts_with(&ledger.volumes),
         }
     }
 
@@ -354,7 +358,7 @@ impl Item {
     fn rewriting(&self, forked_at: u64, catalog: &Catalog) -> Option<Event> {
         let Self::Batch(id, batch, _) = self else { return None };
         let version = batch.purged_in().filter(|version| *version >= forked_at)?;
-        let differs = catalog.batches.get(id)?.chunks != batch.chunks;
+        let differs = catalog.inputs.batches().get(id)?.chunks != batch.chunks;
         (differs && batch.has_lost_triples()).then(|| Event::Rewritten { batch: id.clone(), version })
     }
 
@@ -383,26 +387,31 @@ impl Item {
 
 /// The items of `now` that differ from those `before`.
 fn records(at: Rank, before: &Catalog, now: &Catalog) -> Vec<Record> {
-    let batches = changed(&before.batches, &now.batches).map(|(id, batch)| {
-        let labels = batch.chunks.iter().map(|chunk| now.files[&chunk.file].label(chunk.file));
+    let batches = changed(before.inputs.batches(), now.inputs.batches()).map(|(id, batch)| {
+        let labels = batch.chunks.iter().map(|chunk| now.files.recorded()[&chunk.file].label(chunk.file));
         Item::Batch(id.clone(), batch.clone(), labels.collect())
     });
-    let rule_sets = changed(&before.rule_sets, &now.rule_sets).map(|(_, it)| Item::RuleSet(it.clone()));
-    let versions =
-        changed(&before.main.versions, &now.main.versions).map(|(_, it)| Item::Version(it.clone()));
-    let rules = (before.main.rules != now.main.rules || before.is_created() != now.is_created())
-        .then(|| Item::Rules(now.main.rules.clone()));
-    let changes = (!Arc::ptr_eq(&before.lost, &now.lost)).then(|| now.changes()).into_iter().flatten();
+    let rule_sets =
+        changed(before.runs.rule_sets(), now.runs.rule_sets()).map(|(_, it)| Item::RuleSet(it.clone()));
+    let versions = changed(&before.runs.main().versions, &now.runs.main().versions)
+        .map(|(_, it)| Item::Version(it.clone()));
+    let rules = (before.runs.main().rules != now.runs.main().rules
+        || before.is_created() != now.is_created())
+    .then(|| Item::Rules(now.runs.main().rules.clone()));
+    let changes =
+        (!Arc::ptr_eq(before.inputs.lost(), now.inputs.lost())).then(|| now.changes()).into_iter().flatten();
     let changes = changes.filter(|event| before.lacks(event)).cloned().map(Item::Change);
-    let settings = changed(&before.settings, &now.settings).map(|(_, it)| Event::Set(it.clone()));
+    let settings =
+        changed(before.settings.standing(), now.settings.standing()).map(|(_, it)| Event::Set(it.clone()));
     let changes = changes.chain(settings.map(Item::Change));
-    let shapes = (before.shapes.number != now.shapes.number).then(|| Item::Shapes(now.shapes.clone()));
+    let shapes = (before.settings.shapes().number != now.settings.shapes().number)
+        .then(|| Item::Shapes(now.settings.shapes().clone()));
     let items = batches.chain(rule_sets).chain(versions).chain(changes).chain(rules).chain(shapes);
     let drafts = now.draft_records_since(before).into_iter().map(|record| Item::Draft(record.into()));
     let drafts = drafts.chain(now.empty_drafts_since(before).map(|(draft, id)| Item::EmptyDraft(draft, id)));
     let items = items.chain(drafts).chain(now.draft_ids_since(before).map(Item::Drafts));
     // It comes last, so a file that has it has all that came before.
-    let is_due = before.drafts_ended != now.drafts_ended || before.is_created() != now.is_created();
+    let is_due = before.drafts.ended() != now.drafts.ended() || before.is_created() != now.is_created();
     let items = items.chain(is_due.then(|| Item::Ended(now.ended_jobs())));
     items.map(|item| Record { at, item }).collect()
 }

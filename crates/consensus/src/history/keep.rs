@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tessera_catalog::{Catalog, Command, EndedJobs, Event, JobId};
+use tessera_catalog::{Catalog, Command, EndedJobs, Event, InputCommand, JobId};
 use tokio::time::{sleep, timeout};
 
 use super::confirm::{CONFIRM_TIME_MAX, Confirm};
@@ -126,7 +126,7 @@ impl Consensus {
         let jobs = Vec::from_iter(BTreeSet::from_iter(chunks.iter().map(|(chunk, _)| chunk.job)));
         if !jobs.is_empty() {
             let known = self.with_history(move |file| file.purges(&catalog)).await?;
-            self.propose_after(self.position(), Command::PassOver { jobs, known }).await?;
+            self.propose_after(self.position(), InputCommand::PassOver { jobs, known }.into()).await?;
         }
         Ok(())
     }
@@ -164,7 +164,7 @@ impl Consensus {
 
     pub(super) fn report_of(&self, events: Vec<Event>) -> Command {
         let at_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64);
-        Command::ReportLost { address: self.0.profile.address.clone(), events, at_ms }
+        InputCommand::ReportLost { address: self.0.profile.address.clone(), events, at_ms }.into()
     }
 
     async fn record_history(&self, replica: Replica) -> Result<(), Error> {

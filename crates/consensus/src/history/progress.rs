@@ -44,8 +44,8 @@ pub(crate) struct Confirmed {
 impl Confirmed {
     /// `None` during a restore, whose batches come in any order.
     pub(super) fn through(batch: &str, epoch: Epoch, catalog: &Catalog) -> Option<Self> {
-        let sequence = catalog.batches.get(batch).filter(|_| !catalog.is_restoring())?.sequence;
-        Some(Self { numbering: (epoch, catalog.restore.as_ref().map(|it| it.last_seen)), sequence })
+        let sequence = catalog.inputs.batches().get(batch).filter(|_| !catalog.is_restoring())?.sequence;
+        Some(Self { numbering: (epoch, catalog.inputs.restore().as_ref().map(|it| it.last_seen)), sequence })
     }
 
     pub(super) fn covers(self, other: Self) -> bool {
@@ -65,9 +65,16 @@ mod tests {
     fn a_confirmation_says_nothing_of_batches_that_a_restore_has_numbered() {
         let through = |sequence, last_seen: Option<u64>, version| {
             let mut catalog = Catalog::default();
-            catalog.batches.insert("batch".into(), Arc::new(Batch { sequence, ..Batch::default() }));
-            catalog.main.versions.insert(version, Arc::new(Version { version, ..Version::default() }));
-            catalog.restore = last_seen.map(|last_seen| Restore::new("backup", last_seen));
+            catalog
+                .inputs
+                .stage_batches()
+                .insert("batch".into(), Arc::new(Batch { sequence, ..Batch::default() }));
+            catalog
+                .runs
+                .stage_main()
+                .versions
+                .insert(version, Arc::new(Version { version, ..Version::default() }));
+            *catalog.inputs.stage_restore() = last_seen.map(|last_seen| Restore::new("backup", last_seen));
             Confirmed::through("batch", Epoch::default(), &catalog)
         };
         let known = through(7, None, 1).unwrap();

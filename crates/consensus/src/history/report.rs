@@ -123,7 +123,7 @@ impl Consensus {
         if leader.address == self.0.profile.address {
             return;
         }
-        let members = self.local().members();
+        let members = self.local().roster();
         let is_stranger = !members.disks.is_empty() && !members.disks.contains_key(&leader.address);
         if !is_stranger && (self.was_pushed_within(LEADER_LOST) || self.own_leader_answers().await) {
             return;

@@ -56,7 +56,7 @@ impl Consensus {
         for (at, ledger, volume) in volumes_of(own) {
             // The job of a purge ends before the purge publishes.
             let job = volume.labels[0].id.job;
-            if catalog.is_of_other_history(job) || ledger.purged_in > catalog.last_purge.version {
+            if catalog.is_of_other_history(job) || ledger.purged_in > catalog.inputs.last_purge().version {
                 match self.read_volume(catalog, volume).await {
                     Ok(sealed) => records.extend(records_in((at, ledger, volume), sealed, &open)),
                     Err(_) => unreadable.push(Event::Uploaded { job }),
@@ -69,7 +69,7 @@ impl Consensus {
         let mut batches = BTreeMap::from_iter(withdrawn.into_iter().map(|id| (id, 0)));
         for record in own.iter().chain(&records) {
             match &record.item {
-                Item::Batch(id, batch, _) if !catalog.batches.contains_key(id) => {
+                Item::Batch(id, batch, _) if !catalog.inputs.batches().contains_key(id) => {
                     batches.insert(id, batch.sequence);
                 }
                 Item::Version(it) if catalog.version(it.version).is_none() => _ = versions.insert(it.version),
@@ -78,7 +78,7 @@ impl Consensus {
         }
         // A batch is elsewhere only if it was sent again or restored after a fork.
         let sequences = BTreeSet::from_iter(batches.values().copied());
-        let mut volumes = Vec::from_iter(catalog.ledger.volumes.iter());
+        let mut volumes = Vec::from_iter(catalog.inputs.ledger().volumes.iter());
         volumes.sort_by_cached_key(|volume| {
             sequences.range(volume.after.sequence + 1..).next().is_none_or(|it| *it > volume.through.sequence)
         });
@@ -112,9 +112,9 @@ impl Consensus {
         }
         let last_sealed = volumes_of(own).into_iter().map(|(.., volume)| volume.through.version).max();
         let last_known = last_known.max(last_sealed.unwrap_or(0));
-        changes.retain(|it| catalog.drafts.values().all(|draft| draft.id != it.id));
+        changes.retain(|it| catalog.drafts.open().values().all(|draft| draft.id != it.id));
         let is_from = |version: &Version, id| version.draft.as_ref().is_some_and(|draft| draft.id == id);
-        for volume in catalog.ledger.volumes.iter() {
+        for volume in catalog.inputs.ledger().volumes.iter() {
             if !changes.is_empty() && volume.through.version >= last_known {
                 let Records { versions, rule_sets, .. } = self.read_unless_lost(own, catalog, volume).await?;
                 let of_drafts =
@@ -127,8 +127,8 @@ impl Consensus {
         }
         let unlisted = changes.into_iter().filter_map(|record| {
             let DraftChange::Withdrawal(id) = &*record.change else { return None };
-            let version = view.main.versions.values().rfind(|it| is_from(it, record.id))?;
-            (!version.withdrawn.contains(id) && !view.batches.contains_key(id)).then_some(id)
+            let version = view.runs.main().versions.values().rfind(|it| is_from(it, record.id))?;
+            (!version.withdrawn.contains(id) && !view.inputs.batches().contains_key(id)).then_some(id)
         });
         Ok(unlisted.collect())
     }

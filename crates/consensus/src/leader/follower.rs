@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command, Health, Holder, NodeId, policy};
+use tessera_catalog::{Catalog, Command, Health, Holder, MemberCommand, NodeId, SettingCommand, policy};
 use tessera_peer::PeerError;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -49,7 +49,9 @@ impl LeaderState {
 
     async fn push(&self, node: NodeId, silence: &AtomicU32) {
         let mut applied = self.instance.applied.clone();
-        let Some(mut member) = applied.borrow().replica.catalog.nodes.get(&node).cloned() else { return };
+        let Some(mut member) = applied.borrow().replica.catalog.members.nodes().get(&node).cloned() else {
+            return;
+        };
         if self.predecessor.as_ref() == Some(&member.profile.address) {
             silence.store(TICKS_OF_ELECTION, Relaxed);
         }
@@ -57,7 +59,7 @@ impl LeaderState {
         let (mut position, mut due) = (None, Position::default());
         loop {
             let state = applied.borrow_and_update().clone();
-            let current = state.replica.catalog.nodes.get(&node);
+            let current = state.replica.catalog.members.nodes().get(&node);
             member = current.cloned().unwrap_or(member);
             let address = &member.profile.address;
             let answer = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
@@ -137,7 +139,7 @@ impl LeaderState {
                 silence.store(0, Relaxed);
             }
             let ticks = silence.fetch_add(1, Relaxed);
-            let health = match catalog.nodes[&node].health {
+            let health = match catalog.members.nodes()[&node].health {
                 Health::Up if policy::is_given_up(&catalog, node, TICK * ticks, now_ms()) => Health::Down,
                 Health::Down
                     if TICK * ticks.saturating_sub(TICKS_UNTIL_DOWN) > self.node.0.config.gone_after =>
@@ -148,7 +150,7 @@ impl LeaderState {
             };
             tracing::warn!(%node, ?health, "a node does not answer");
             // Through this instance alone: the verdict must not outlive the term.
-            self.write(Command::Silent { holder, health }).await;
+            self.write(MemberCommand::Silent { holder, health }.into()).await;
         }
     }
 
@@ -186,8 +188,8 @@ impl LeaderState {
             if renamed_since.is_some_and(|since| since.elapsed() < RENAMING_TIME_MAX) {
                 answering.retain(|holder| !renamed.contains(&holder.node));
             }
-            if catalog.copies_with(&answering) != catalog.copies {
-                self.write(Command::RaiseCopies { answering }).await;
+            if catalog.copies_with(&answering) != catalog.settings.copies() {
+                self.write(SettingCommand::RaiseCopies { answering }.into()).await;
             }
         }
     }
@@ -197,7 +199,7 @@ impl LeaderState {
     fn perhaps_being_renamed(&self, catalog: &Catalog) -> Vec<NodeId> {
         let mut hosts = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for (id, reply) in self.node.0.heartbeat_replies.borrow().iter() {
-            if let Some((host, node)) = reply.host.zip(catalog.nodes.get(id)) {
+            if let Some((host, node)) = reply.host.zip(catalog.members.nodes().get(id)) {
                 hosts.entry(host).or_default().entry(&node.profile.machine).or_default().push(*id);
             }
         }

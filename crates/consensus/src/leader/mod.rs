@@ -75,17 +75,17 @@ impl Consensus {
             loop {
                 let catalog = applied.borrow_and_update().replica.catalog.clone();
                 // Nodes are numbered in the order in which they joined.
-                for node in catalog.nodes.keys().filter(|node| Some(**node) > served) {
+                for node in catalog.members.nodes().keys().filter(|node| Some(**node) > served) {
                     followers.spawn(state.clone().serve_follower(*node));
                 }
-                served = served.max(catalog.nodes.get_max().map(|(node, _)| *node));
+                served = served.max(catalog.members.nodes().get_max().map(|(node, _)| *node));
                 if applied.changed().await.is_err() {
                     std::future::pending::<()>().await;
                 }
             }
         };
         let announce = async {
-            self.watch().wait_for(|catalog| catalog.term == term).await.ok();
+            self.watch().wait_for(|catalog| catalog.runs.term() == term).await.ok();
             self.0.leadership.send_replace(Some(term));
         };
         tokio::join!(push, announce, state.keep_voters(), state.judge_speeds(), state.raise_copies());

@@ -43,7 +43,7 @@ impl LeaderState {
     async fn update_voters(&self, unfit: &mut BTreeMap<NodeId, Instant>) -> Result<(), Error> {
         let replica = self.instance.applied.borrow().replica.clone();
         let (current, replies) = (replica.voters(), self.node.0.heartbeat_replies.borrow().clone());
-        let profile = |node: &NodeId| &replica.catalog.nodes[node].profile;
+        let profile = |node: &NodeId| &replica.catalog.members.nodes()[node].profile;
         unfit.retain(|_, since| since.elapsed() < UNFIT_FOR);
         let (voting, passed_over) = (current.keys().copied().collect(), unfit.keys().copied().collect());
         let wanted = policy::voters(&replica.catalog, &voting, &passed_over);
@@ -76,7 +76,7 @@ impl LeaderState {
         let next = if wanted.iter().all(|node| ready.contains_key(node)) {
             wanted.clone()
         } else {
-            let others = replica.catalog.nodes.keys().filter(|node| !ready.contains_key(node));
+            let others = replica.catalog.members.nodes().keys().filter(|node| !ready.contains_key(node));
             policy::voters(&replica.catalog, &voting, &others.chain(unfit.keys()).copied().collect())
         };
         let instances = BTreeSet::from_iter(next.iter().map(|node| ready[node]));
@@ -92,7 +92,8 @@ impl LeaderState {
         } else if !idle.is_empty() {
             self.change(ChangeMembers::RemoveNodes(idle)).await?;
         } else {
-            for (node, reply) in replies.iter().filter(|(node, _)| replica.catalog.nodes.contains_key(*node))
+            for (node, reply) in
+                replies.iter().filter(|(node, _)| replica.catalog.members.nodes().contains_key(*node))
             {
                 if let Some(instance) =
                     reply.instance.filter(|instance| !wanted.contains(node) && !instances.contains(instance))
@@ -124,19 +125,21 @@ impl LeaderState {
             || self.node.is_leaving();
 
         let machines_that_reach = |reach: Reach| {
-            let nodes =
-                replies.iter().filter(|(node, it)| it.reach == reach && catalog.nodes.contains_key(*node));
+            let nodes = replies
+                .iter()
+                .filter(|(node, it)| it.reach == reach && catalog.members.nodes().contains_key(*node));
             catalog.machines(nodes.map(|(node, _)| *node))
         };
         // At worst the cluster then has to do without this machine instead.
         let gained = machines_that_reach(Reach::OtherVoters);
         let stays = self.handed_over_before.is_some_and(|(at, stay)| at.elapsed() < stay);
-        let needed = catalog.copies.batch.max(catalog.copies.segment);
-        let is_asked = *self.node.0.unfit_in_term.lock() == Some(catalog.term);
+        let needed = catalog.settings.copies().batch.max(catalog.settings.copies().segment);
+        let is_asked = *self.node.0.unfit_in_term.lock() == Some(catalog.runs.term());
         let is_in_the_way = ((gained > 1 || is_asked) && !stays)
             || (gained > 0 && machines_that_reach(Reach::Leader) < needed);
         // The last leader may have handed over for the same reason.
-        let is_new = |node: &NodeId| self.predecessor.as_ref() != Some(&catalog.nodes[node].profile.address);
+        let is_new =
+            |node: &NodeId| self.predecessor.as_ref() != Some(&catalog.members.nodes()[node].profile.address);
 
         let slow = self.node.slow_nodes();
         let fit = others.filter(|(node, reply)| {

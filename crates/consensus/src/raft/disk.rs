@@ -220,5 +220,5 @@ fn the_entries_of_another_release_are_never_replayed_and_a_folded_log_has_none()
     RecordFile::create(&path, &[[Write::replace(Some(Replica::default()), vec![blank])]]).unwrap();
     assert!(as_another_release().unwrap_err().to_string().contains("release 0.0 was killed"));
     fold(&path).unwrap();
-    assert_eq!(as_another_release().unwrap().unwrap().catalog.term, 7);
+    assert_eq!(as_another_release().unwrap().unwrap().catalog.runs.term(), 7);
 }

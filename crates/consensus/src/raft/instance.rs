@@ -122,7 +122,7 @@ mod tests {
             StoredMembership::new(replica.applied, Membership::new(vec![[1].into()], nodes).unwrap());
         let log = Instance::store(dir.path().join("seat"), 1, Some(replica)).await.unwrap();
         let instance = Instance::start(log, (Epoch::default(), 1), Network::new(None)).await.unwrap();
-        instance.applied.clone().wait_for(|it| it.replica.catalog.term > 0).await.unwrap();
+        instance.applied.clone().wait_for(|it| it.replica.catalog.runs.term() > 0).await.unwrap();
         let sizes = || Vec::from_iter(instance.log.log_end().unwrap().voters.iter().map(BTreeMap::len));
         while sizes() == [1] {
             _ = tokio::time::timeout(Duration::from_millis(50), instance.change_voters([1, 2].into())).await;

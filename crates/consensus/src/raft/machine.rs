@@ -69,10 +69,11 @@ impl RaftStateMachine<Types> for Machine {
             // Earlier entries may quote what a purge erases, and so may a report that comes too late. A snapshot takes
             // their place before anyone hears of the purge, so that no new instance is sent them either.
             let now = &applied.replica.catalog;
-            let is_late = quotes_terms && now.revision == before.revision && now.last_purge.version > 0;
+            let is_late =
+                quotes_terms && now.revision == before.revision && now.inputs.last_purge().version > 0;
             let has_drafts_back =
-                now.last_purge.version > 0 && before.awaits_drafts() && !now.awaits_drafts();
-            if now.last_purge != before.last_purge || has_drafts_back || is_late {
+                now.inputs.last_purge().version > 0 && before.awaits_drafts() && !now.awaits_drafts();
+            if now.inputs.last_purge() != before.inputs.last_purge() || has_drafts_back || is_late {
                 // Waiting for the write would let the leader's disk hold up every read and change in the cluster.
                 // A node waits for it before it says that it has erased, and the next write tells of a failure.
                 drop(self.log.save_snapshot(applied.replica.clone()));
@@ -108,7 +109,7 @@ mod tests {
     use openraft::storage::RaftLogStorageExt;
     use openraft::testing::log::{StoreBuilder, Suite};
     use tempfile::TempDir;
-    use tessera_catalog::Command;
+    use tessera_catalog::RunCommand;
     use tessera_catalog::{Batch, JobId};
 
     use super::*;
@@ -134,7 +135,10 @@ mod tests {
         for (batches, snapshots) in [(0, 3), (10_000, 0)] {
             let ((_dir, mut log, _), mut replica) = (Builder.build().await.unwrap(), Replica::default());
             let catalog = Arc::make_mut(&mut replica.catalog);
-            catalog.batches.extend((0..batches).map(|id: u32| (id.to_string(), Arc::<Batch>::default())));
+            catalog
+                .inputs
+                .stage_batches()
+                .extend((0..batches).map(|id: u32| (id.to_string(), Arc::<Batch>::default())));
             log.save_snapshot(replica).await.unwrap();
             let blank =
                 |index| Entry { log_id: LogId::new_term_index(1, index), payload: EntryPayload::Blank };
@@ -150,15 +154,16 @@ mod tests {
     #[tokio::test]
     async fn a_report_that_comes_after_a_purge_does_not_stay_in_the_file() {
         let commands = [
-            Command::NoteChanges { run: 1, changes: "a donor".into(), contradictions: [].into() },
-            Command::EndAttempt { term: 0, attempt: JobId(7), reason: "a donor".into() },
+            RunCommand::NoteChanges { run: 1, changes: "a donor".into(), contradictions: [].into() }.into(),
+            RunCommand::EndAttempt { term: 0, attempt: JobId(7), reason: "a donor".into() }.into(),
         ];
         for command in commands {
             let (_dir, mut log, _) = Builder.build().await.unwrap();
             let mut replica = Replica::default();
             let catalog = Arc::make_mut(&mut replica.catalog);
-            catalog.main.versions.insert(0, Arc::default());
-            (catalog.last_purge.version, catalog.last_purge.next_job) = (2, JobId(8));
+            catalog.runs.stage_main().versions.insert(0, Arc::default());
+            *catalog.inputs.stage_last_purge() =
+                tessera_catalog::LastPurge { version: 2, next_job: JobId(8) };
             log.save_snapshot(replica).await.unwrap();
             let payload = EntryPayload::Normal(Proposal::new(0, command));
             let entry = Entry { log_id: LogId::new_term_index(1, 0), payload };

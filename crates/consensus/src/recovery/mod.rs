@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use openraft::Membership;
-use tessera_catalog::{Command, Members, Refusal, Rules, policy};
+use tessera_catalog::{Command, MemberCommand, Refusal, Roster, Rules, policy};
 use tokio::time::{Instant, sleep};
 
 use decide::FORCED_EPOCHS;
@@ -134,7 +134,7 @@ impl Consensus {
             return Err(Error::unavailable("the node with the best log has failed meanwhile"));
         }
         replica.command(&recovered())?;
-        replica.command(&Command::Overridden)?;
+        replica.command(&MemberCommand::Overridden.into())?;
         tracing::warn!(voters = founders.len(), "recovering by force");
         self.found(replica, epoch, &vec![instances_of(&founders)], &founders).await?;
         self.synchronise().await
@@ -144,7 +144,7 @@ impl Consensus {
     async fn survey_members(
         &self,
         mut observations: Vec<Observation>,
-    ) -> Result<(Vec<Observation>, Members), Error> {
+    ) -> Result<(Vec<Observation>, Roster), Error> {
         let mut asked = BTreeSet::new();
         loop {
             let members = self.members_of_best_log(&observations).await?;
@@ -160,7 +160,7 @@ impl Consensus {
         }
     }
 
-    async fn members_of_best_log(&self, observations: &[Observation]) -> Result<Members, Error> {
+    async fn members_of_best_log(&self, observations: &[Observation]) -> Result<Roster, Error> {
         if BTreeSet::from_iter(observations.iter().filter_map(|it| it.cluster)).len() > 1 {
             return Err(Error::unavailable("the seeds lead to several clusters"));
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessera_catalog::Members;
+use tessera_catalog::Roster;
 use tokio::time::{Instant, sleep};
 
 use super::survey::Observation;
@@ -145,7 +145,7 @@ impl Consensus {
         &self,
         epoch: Epoch,
         observations: &[Observation],
-        members: &Members,
+        members: &Roster,
     ) -> Result<(), Wait> {
         for (address, disk) in self.possible_members(observations, members).await? {
             if observations.iter().any(|it| it.profile.disk == disk) {
@@ -168,7 +168,7 @@ impl Consensus {
     async fn possible_members(
         &self,
         observations: &[Observation],
-        members: &Members,
+        members: &Roster,
     ) -> Result<BTreeMap<String, u64>, Wait> {
         let mut disks = members.disks.clone();
         for observation in observations {
@@ -182,7 +182,7 @@ impl Consensus {
         Ok(disks)
     }
 
-    async fn check_seeds(&self, bootstrap: &Bootstrap, members: &Members) -> Result<(), Wait> {
+    async fn check_seeds(&self, bootstrap: &Bootstrap, members: &Roster) -> Result<(), Wait> {
         let doubt =
             self.seed_in_doubt(bootstrap.best.epoch.cluster, members, bootstrap.voter_count() == 1).await;
         doubt.map_or(Ok(()), |seed| Err(Wait(format!("{seed}; or {OVERRIDE}"))))

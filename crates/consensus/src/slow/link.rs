@@ -71,7 +71,8 @@ impl Consensus {
     fn peers(&self) -> Vec<Addressee> {
         let catalog = self.local();
         let others = catalog
-            .nodes
+            .members
+            .nodes()
             .iter()
             .filter(|(id, node)| catalog.is_up(**id) && node.profile.machine != self.0.profile.machine);
         let mut drawn = fastrand::choose_multiple(others, ECHOES_KEPT);

@@ -20,7 +20,7 @@ impl Consensus {
         let (mut looks, mut shares) = (0, [None; 2]);
         while let Some(now) = tcp_segments() {
             let [sent, resent] = [0, 1].map(|which| now[which].saturating_sub(start[which]));
-            if self.local().nodes.values().any(|node| node.health != Health::Up) {
+            if self.local().members.nodes().values().any(|node| node.health != Health::Up) {
                 (start, looks, shares) = (now, 0, [None; 2]);
             } else if looks >= LOOKS_MIN && sent >= SEGMENTS_MIN {
                 (start, looks, shares) = (now, 0, [shares[1], Some(resent as f32 / sent as f32)]);

@@ -17,7 +17,7 @@ async fn copies_grow_when_members_move_apart_but_not_when_their_host_is_renamed(
     cluster.start(0..3).await;
     cluster.ready().await;
     cluster.save(0).await;
-    assert_eq!(cluster.node(0).local().copies, Copies { batch: 1, segment: 1 });
+    assert_eq!(cluster.node(0).local().settings.copies(), Copies { batch: 1, segment: 1 });
 
     cluster.machine = None;
     for node in [1, 2] {
@@ -25,7 +25,10 @@ async fn copies_grow_when_members_move_apart_but_not_when_their_host_is_renamed(
         cluster.start([node]).await;
         cluster.ready().await;
     }
-    eventually("three copies", || cluster.node(0).local().copies == Copies { batch: 3, segment: 2 }).await;
+    eventually("three copies", || {
+        cluster.node(0).local().settings.copies() == Copies { batch: 3, segment: 2 }
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -39,5 +42,5 @@ async fn copies_stay_while_the_nodes_of_a_renamed_host_are_restarted_in_turn() {
         cluster.start([node]).await;
         cluster.ready().await;
     }
-    assert_eq!(cluster.node(0).read().await.unwrap().copies, Copies { batch: 1, segment: 1 });
+    assert_eq!(cluster.node(0).read().await.unwrap().settings.copies(), Copies { batch: 1, segment: 1 });
 }

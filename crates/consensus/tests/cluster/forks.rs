@@ -1,6 +1,6 @@
 //! Groups that have gone on from old disks, because nothing told them better, and the nodes that then meet them.
 
-use tessera_catalog::Command;
+use tessera_catalog::MemberCommand;
 
 use crate::harness::{Cluster, eventually};
 
@@ -115,7 +115,7 @@ async fn a_node_that_was_removed_raises_the_alarm() {
     cluster.seeds = voters.clone();
     cluster.start(voters.clone()).await;
     cluster.ready().await;
-    cluster.node(voters[0]).propose(Command::Remove { node }).await.unwrap();
+    cluster.node(voters[0]).propose(MemberCommand::Remove { node }.into()).await.unwrap();
     // A leader tries for a moment to tell a node that it has been removed.
     cluster.kill(voters.clone()).await;
     cluster.start(voters.clone()).await;

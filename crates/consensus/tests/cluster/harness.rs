@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tempfile::TempDir;
-use tessera_catalog::{Checkpoint, Command, Outcome, Placement, Purpose, Refusal, Rules};
+use tessera_catalog::{Checkpoint, InputCommand, Outcome, Placement, Purpose, Refusal, Rules, RunCommand};
 use tessera_consensus::{Config, Consensus, Error};
 use tessera_peer::{Call, Network};
 use tokio::net::{TcpListener, TcpSocket};
@@ -256,7 +256,7 @@ impl Cluster {
         let node = self.node(index);
         eventually(reason, || node.status().waiting_for.is_some_and(|it| it.contains(reason))).await;
         let (read, write) =
-            tokio::join!(node.read(), node.propose(Command::StartRun { rebuild: true, at_ms: 0 }));
+            tokio::join!(node.read(), node.propose(RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()));
         assert!(matches!((read, write), (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
     }
 
@@ -275,10 +275,10 @@ impl Cluster {
             let job = node.open(Purpose::Write).await?;
             let (batch, content_hash) = (batch.clone(), [0; 32]);
             let upload = tessera_catalog::Upload { content_hash, ..Default::default() }.into();
-            let saved = node.propose(Command::SaveBatch { job: job.id(), batch, upload }).await;
+            let saved = node.propose(InputCommand::SaveBatch { job: job.id(), batch, upload }.into()).await;
             // With too few machines up, no client is told that it is saved. Once they all have it, it must not be lost even so.
             let catalog = node.local();
-            let up = catalog.machines_up(catalog.nodes.keys().copied());
+            let up = catalog.machines_up(catalog.members.nodes().keys().copied());
             match saved {
                 Err(Error::Unavailable(why)) if why.contains(&format!("files of only {up} of")) => Ok(()),
                 saved => saved.map(drop),
@@ -291,16 +291,16 @@ impl Cluster {
     /// Publishes a version of one empty partition, which lies with the voters.
     pub async fn publish(&self, through: usize) {
         let node = self.node(through);
-        node.propose(Command::StartRun { rebuild: true, at_ms: 0 }).await.unwrap();
-        let (term, run) = (node.local().term, node.local().main.run.as_ref().unwrap().id);
+        node.propose(RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).await.unwrap();
+        let (term, run) = (node.local().runs.term(), node.local().runs.main().run.as_ref().unwrap().id);
         let placement = Placement { homes: vec![node.status().voters] };
-        let start = Command::StartAttempt { term, run, placement, afresh: true, at_ms: 0 };
+        let start = RunCommand::StartAttempt { term, run, placement, afresh: true, at_ms: 0 }.into();
         let Ok(Outcome::Job(attempt)) = node.propose(start).await else { panic!("no attempt") };
         let checkpoint = Checkpoint { changesets_taken: 1, fixpoint: true, ..Checkpoint::default() };
         for command in [
-            Command::NextChangeset { term, attempt, changeset: 0 },
-            Command::Checkpoint { term, attempt, checkpoint },
-            Command::Publish { term, attempt, triples: 0, details: String::new(), at_ms: 0 },
+            RunCommand::NextChangeset { term, attempt, changeset: 0 }.into(),
+            RunCommand::Checkpoint { term, attempt, checkpoint }.into(),
+            RunCommand::Publish { term, attempt, triples: 0, details: String::new(), at_ms: 0 }.into(),
         ] {
             node.propose(command).await.unwrap();
         }
@@ -310,7 +310,7 @@ impl Cluster {
     pub async fn check_nothing_lost(&self) {
         for node in self.nodes() {
             let catalog = retry(async || node.read().await).await;
-            assert_eq!(Vec::from_iter(catalog.batches.keys().cloned()), self.saved);
+            assert_eq!(Vec::from_iter(catalog.inputs.batches().keys().cloned()), self.saved);
         }
     }
 

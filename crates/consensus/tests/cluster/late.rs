@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Command, NodeId, Rules};
+use tessera_catalog::{
+    Catalog, Command, InputCommand, MemberCommand, NodeId, Rules, RunCommand, SettingCommand,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -87,15 +89,24 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
     let (leader, far) = (cluster.node(cluster.voters()[0]), cluster.node(1 - cluster.voters()[0]));
     let rules = |name: &str| {
         let file = tessera_rules::RuleFile { name: name.into(), text: String::new() };
-        Command::SetRules { rules: Arc::new(vec![file]), at_ms: 0 }
+        RunCommand::SetRules { rules: Arc::new(vec![file]), at_ms: 0 }.into()
     };
-    let drain = |draining| Command::Drain { node: NodeId(1), draining };
-    let cases = [
+    let drain = |draining| MemberCommand::Drain { node: NodeId(1), draining }.into();
+    let cases: [(Command, Command); 5] = [
         (rules("old"), rules("new")),
-        (Command::KeepVersions { count: 2, at_ms: 0 }, Command::KeepVersions { count: 9, at_ms: 0 }),
-        (Command::KeepChanges { kept_ms: 1, at_ms: 0 }, Command::KeepChanges { kept_ms: 9, at_ms: 0 }),
+        (
+            SettingCommand::KeepVersions { count: 2, at_ms: 0 }.into(),
+            SettingCommand::KeepVersions { count: 9, at_ms: 0 }.into(),
+        ),
+        (
+            SettingCommand::KeepChanges { kept_ms: 1, at_ms: 0 }.into(),
+            SettingCommand::KeepChanges { kept_ms: 9, at_ms: 0 }.into(),
+        ),
         (drain(true), drain(false)),
-        (Command::Purge { at_ms: 0, drop_tags: false }, Command::KeepVersions { count: 8, at_ms: 0 }),
+        (
+            InputCommand::Purge { at_ms: 0, drop_tags: false }.into(),
+            SettingCommand::KeepVersions { count: 8, at_ms: 0 }.into(),
+        ),
     ];
     for (old, new) in cases {
         let held = tokio::select! {
@@ -105,11 +116,11 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
         retry(async || leader.propose(new.clone()).await).await;
         let settings = |it: Arc<Catalog>| {
             (
-                it.main.rules.clone(),
-                it.versions_kept,
-                it.changes_kept_ms,
-                it.nodes[&NodeId(1)].draining,
-                it.purge.clone(),
+                it.runs.main().rules.clone(),
+                it.settings.versions_kept(),
+                it.settings.changes_kept_ms(),
+                it.members.nodes()[&NodeId(1)].draining,
+                it.inputs.purge().clone(),
             )
         };
         let before = settings(leader.local());
@@ -125,9 +136,13 @@ async fn a_proposal_that_is_overtaken_while_its_sender_waits_is_applied() {
     let held = set_trap();
     let overtake = async {
         let held = held.await.unwrap();
-        retry(async || leader.propose(Command::KeepChanges { kept_ms: 9, at_ms: 0 }).await).await;
+        retry(async || leader.propose(SettingCommand::KeepChanges { kept_ms: 9, at_ms: 0 }.into()).await)
+            .await;
         held.deliver().await;
     };
-    tokio::join!(overtake, retry(async || far.propose(Command::KeepVersions { count: 9, at_ms: 0 }).await));
-    assert_eq!(far.local().versions_kept, 9);
+    tokio::join!(
+        overtake,
+        retry(async || far.propose(SettingCommand::KeepVersions { count: 9, at_ms: 0 }.into()).await)
+    );
+    assert_eq!(far.local().settings.versions_kept(), 9);
 }

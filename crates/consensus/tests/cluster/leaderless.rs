@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command};
+use tessera_catalog::{Catalog, RunCommand};
 use tessera_consensus::Error;
 
 use crate::harness::{Cluster, retry};
@@ -19,7 +19,7 @@ async fn a_majority_answers_reads_without_a_leader_and_a_minority_does_not() {
     cluster.save(leader).await;
     cluster.kill([leader]).await;
     for node in (0..6).filter(|node| *node != leader) {
-        assert_eq!(cluster.node(node).read().await.unwrap().batches.len(), 1);
+        assert_eq!(cluster.node(node).read().await.unwrap().inputs.batches().len(), 1);
     }
 
     let followers = Vec::from_iter(voters.into_iter().filter(|node| *node != leader));
@@ -44,10 +44,10 @@ async fn what_followers_have_committed_for_the_leader_shows_in_every_later_read(
     }
     let rules = Arc::new(vec![tessera_rules::RuleFile { name: NAME.into(), text: String::new() }]);
     let (proposer, command) =
-        (cluster.node(leader).clone(), Command::SetRules { rules: rules.clone(), at_ms: 0 });
+        (cluster.node(leader).clone(), RunCommand::SetRules { rules: rules.clone(), at_ms: 0 }.into());
     tokio::spawn(async move { proposer.propose(command).await });
 
-    let shows_it = |catalog: Arc<Catalog>| match catalog.main.rules == rules {
+    let shows_it = |catalog: Arc<Catalog>| match catalog.runs.main().rules == rules {
         true => Ok(()),
         false => Err(Error::Unavailable("the old rules".into())),
     };
@@ -69,6 +69,6 @@ async fn a_node_without_a_vote_reads_each_save_though_nothing_is_pushed_to_it() 
     cluster.close_port(reader);
     for saved in 1..=2 {
         cluster.save(leader).await;
-        assert_eq!(cluster.node(reader).read().await.unwrap().batches.len(), saved);
+        assert_eq!(cluster.node(reader).read().await.unwrap().inputs.batches().len(), saved);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::pending;
-use tessera_catalog::{Command, Rules};
+use tessera_catalog::{Command, Rules, RunCommand};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -96,7 +96,8 @@ async fn a_leader_that_takes_no_new_connections_hands_over_although_the_voters_h
     let firewall = link(cluster.intercept(leader).await, |_| Some(Duration::ZERO));
     for voter in &voters {
         // Leaves it with connections to spare.
-        let (node, command) = (cluster.node(*voter), Command::SetRules { rules: Rules::default(), at_ms: 0 });
+        let (node, command) =
+            (cluster.node(*voter), Command::from(RunCommand::SetRules { rules: Rules::default(), at_ms: 0 }));
         futures::future::join_all((0..10).map(|_| retry(async || node.propose(command.clone()).await))).await;
     }
     firewall.abort();
@@ -113,7 +114,7 @@ async fn a_leader_that_receives_only_small_packets_hands_over() {
     let leads = |node: usize| cluster.node(node).leadership().borrow().is_some();
     eventually("another leader", || (0..4).any(|node| node != leader && leads(node))).await;
     let node = cluster.node((leader + 1) % 4);
-    retry(async || node.propose(Command::SetRules { rules: rules_of(5000), at_ms: 0 }).await).await;
+    retry(async || node.propose(RunCommand::SetRules { rules: rules_of(5000), at_ms: 0 }.into()).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -148,7 +149,7 @@ async fn a_restarted_voter_gets_its_vote_back_although_the_catalog_takes_long_to
 async fn a_founder_that_never_receives_the_best_log_lets_the_next_have_its_turn() {
     let mut cluster = Cluster::created(3).await;
     // Founders take turns in the order of their disks.
-    let disks = cluster.node(0).local().members().disks;
+    let disks = cluster.node(0).local().roster().disks;
     let first = (0..3).min_by_key(|node| disks[&cluster.address(*node)]).unwrap();
     let others = [(first + 1) % 3, (first + 2) % 3];
     cluster.kill([first]).await;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{pending, ready};
 use harness::{Cluster, eventually, retry};
-use tessera_catalog::{Command, Health, NodeId, Purpose, Refusal, Rules};
+use tessera_catalog::{Health, MemberCommand, NodeId, Purpose, Refusal, Rules, SettingCommand};
 use tessera_consensus::Error;
 use tessera_peer::Call;
 use tokio::time::sleep;
@@ -129,7 +129,7 @@ async fn lost_voters_are_replaced() {
     }
     let voters = cluster.voters();
     let catalog = cluster.node(voters[0]).local();
-    assert_eq!(catalog.nodes.values().filter(|node| node.health == Health::Gone).count(), 2);
+    assert_eq!(catalog.members.nodes().values().filter(|node| node.health == Health::Gone).count(), 2);
     cluster.kill([voters[0], voters[1]]).await;
     cluster.save(voters[2]).await;
     cluster.check_nothing_lost().await;
@@ -157,7 +157,7 @@ async fn a_leader_hands_over_although_another_node_answers_at_its_address() {
 /// Has `asked` remove `node`, and tries again as a client would.
 async fn remove(cluster: &Cluster, asked: usize, node: NodeId) {
     let asked = cluster.node(asked);
-    retry(async || match asked.propose(Command::Remove { node }).await {
+    retry(async || match asked.propose(MemberCommand::Remove { node }.into()).await {
         // An earlier try has gone through.
         Err(Error::Refused(Refusal::UnknownNode(_))) => Ok(()),
         Err(Error::Refused(it @ Refusal::NeededForQuorum(_))) => Err(Error::Unavailable(it.to_string())),
@@ -172,7 +172,9 @@ async fn a_voter_can_be_stopped_as_soon_as_it_has_been_removed() {
         let mut cluster = Cluster::created(2).await;
         let (asked, node) = (cluster.node(staying), cluster.node(leaving).holder().unwrap().node);
         retry(async || {
-            asked.propose(Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }).await
+            asked
+                .propose(SettingCommand::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }.into())
+                .await
         })
         .await;
         remove(&cluster, staying, node).await;
@@ -188,7 +190,9 @@ async fn a_repeated_removal_finds_no_such_node_only_once_it_has_lost_its_vote() 
         let staying = cluster.leader().await;
         let (asked, node) = (cluster.node(staying), cluster.node(1 - staying).holder().unwrap().node);
         retry(async || {
-            asked.propose(Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }).await
+            asked
+                .propose(SettingCommand::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }.into())
+                .await
         })
         .await;
         tokio::select! {
@@ -216,7 +220,7 @@ async fn a_copy_that_lags_serves_the_latest_version_until_there_is_a_later_one()
     // Nor can it fetch what it lacks from the voters.
     cluster.replace_handler::<ShowLogEnd>(|| pending().boxed(), 0).await;
     let catalog = cluster.node(lagging).read_latest_version().await.unwrap();
-    assert_eq!((catalog.latest().version, catalog.batches.len()), (0, 0));
+    assert_eq!((catalog.latest().version, catalog.inputs.batches().len()), (0, 0));
 
     cluster.publish(voters[0]).await;
     assert!(matches!(cluster.node(lagging).read_latest_version().await, Err(Error::Unavailable(_))));
@@ -282,7 +286,7 @@ async fn a_cluster_grows_from_one_node_and_then_lets_that_node_go() {
     eventually("four voters", || cluster.voters().len() == 4).await;
 
     let node = cluster.node(0).holder().unwrap().node;
-    cluster.node(0).propose(Command::Remove { node }).await.unwrap();
+    cluster.node(0).propose(MemberCommand::Remove { node }.into()).await.unwrap();
     let says_so = || cluster.node(0).status().waiting_for.is_some_and(|it| it.contains("removed"));
     eventually("the node turned away", says_so).await;
     cluster.kill([0]).await;
@@ -315,7 +319,7 @@ async fn jobs_stay_open_until_dropped_and_the_log_survives_its_snapshots() {
     for _ in 0..30 {
         futures::future::join_all((0..40).map(|_| node.open(Purpose::Write))).await;
     }
-    eventually("one job left", || node.local().jobs.keys().eq([&kept.id()])).await;
+    eventually("one job left", || node.local().files.jobs().keys().eq([&kept.id()])).await;
     cluster.save(0).await;
     cluster.kill(0..3).await;
     cluster.start(0..3).await;

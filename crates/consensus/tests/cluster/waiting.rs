@@ -1,6 +1,6 @@
 //! Whom a cluster without a quorum waits for, and what an operator's override may do.
 
-use tessera_catalog::{Command, Refusal};
+use tessera_catalog::{MemberCommand, Refusal, SettingCommand};
 use tessera_consensus::Error;
 
 use crate::harness::{Cluster, eventually, retry};
@@ -81,7 +81,7 @@ async fn a_seed_that_was_removed_is_not_waited_for_and_overrides_nobody() {
     cluster.seeds = vec![0, 3];
     cluster.create(0..4).await;
     let node = cluster.node(3).holder().unwrap().node;
-    cluster.node(0).propose(Command::Remove { node }).await.unwrap();
+    cluster.node(0).propose(MemberCommand::Remove { node }.into()).await.unwrap();
     eventually("three voters", || cluster.node(0).status().voters.len() == 3).await;
     // It is ready only once it has a vote in place of its old one, and that change follows the other.
     cluster.kill([1]).await;
@@ -165,7 +165,8 @@ async fn the_voters_go_on_from_the_log_of_a_leader_that_had_given_up_its_vote() 
     let (node, others) = (cluster.node(leader).holder().unwrap().node, (0..6).filter(|it| *it != leader));
     let voters = Vec::from_iter(cluster.voters().into_iter().filter(|it| *it != leader));
     voters.iter().for_each(|node| cluster.back_up(*node));
-    retry(async || cluster.node(leader).propose(Command::Drain { node, draining: true }).await).await;
+    retry(async || cluster.node(leader).propose(MemberCommand::Drain { node, draining: true }.into()).await)
+        .await;
     eventually("its vote gone", || !cluster.node(leader).status().voters.contains(&node)).await;
     let spare = others.into_iter().find(|it| !voters.contains(it)).unwrap();
     cluster.kill(0..6).await;
@@ -186,9 +187,10 @@ async fn an_only_voter_goes_on_although_it_has_heard_of_the_leader_that_it_repla
     cluster.ready().await;
     eventually("two voters", || cluster.voters().len() == 2).await;
     let node = cluster.node(0).holder().unwrap().node;
-    for command in
-        [Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }, Command::Remove { node }]
-    {
+    for command in [
+        SettingCommand::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }.into(),
+        MemberCommand::Remove { node }.into(),
+    ] {
         cluster.node(1).propose(command).await.unwrap();
     }
     // The old node soon has no vote, but names itself as the leader for a second.
@@ -238,10 +240,12 @@ async fn the_only_voter_of_an_override_takes_no_empty_disks_word_for_who_may_hav
 async fn a_node_that_only_removed_voters_know_of_must_be_a_seed_to_join_an_only_voter_again() {
     let mut cluster = overridden_without_its_last_node().await;
     let catalog = cluster.node(2).local();
-    let (&node, _) = catalog.nodes.iter().find(|(_, it)| it.profile.address == cluster.address(0)).unwrap();
-    for command in
-        [Command::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }, Command::Remove { node }]
-    {
+    let (&node, _) =
+        catalog.members.nodes().iter().find(|(_, it)| it.profile.address == cluster.address(0)).unwrap();
+    for command in [
+        SettingCommand::SetCopies { batch: Some(1), segment: Some(1), at_ms: 0 }.into(),
+        MemberCommand::Remove { node }.into(),
+    ] {
         cluster.node(2).propose(command).await.unwrap();
     }
     cluster.start([3]).await;
@@ -292,7 +296,7 @@ async fn start_old_disk_beside_copy(its_seeds: Vec<usize>) {
     cluster.start([1, 2]).await;
     for node in [0, 1, 2, 3, 5] {
         let catalog = retry(async || cluster.node(node).read().await).await;
-        assert_eq!(catalog.batches.len(), usize::from(node >= 3), "node {node}");
+        assert_eq!(catalog.inputs.batches().len(), usize::from(node >= 3), "node {node}");
     }
 }
 
@@ -328,6 +332,6 @@ async fn a_copy_at_the_address_of_a_removed_voter_is_not_asked() {
     cluster.start([1, 2]).await;
     for node in 0..5 {
         let catalog = retry(async || cluster.node(node).read().await).await;
-        assert_eq!(catalog.batches.len(), usize::from(node >= 3), "node {node}");
+        assert_eq!(catalog.inputs.batches().len(), usize::from(node >= 3), "node {node}");
     }
 }

@@ -109,7 +109,7 @@ async fn a_new_node_is_not_misled_by_a_seed_with_a_foreign_disk() {
     cluster.replace_disk(first, &other.disk(2));
     cluster.start([first, new]).await;
     cluster.node(new).ready().await;
-    assert_eq!(cluster.node(new).read().await.unwrap().batches.len(), 1);
+    assert_eq!(cluster.node(new).read().await.unwrap().inputs.batches().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -128,5 +128,5 @@ async fn an_emptied_node_joins_the_cluster_of_its_seeds_and_not_the_one_that_cal
     cluster.check_refuses(2, "").await;
     cluster.start([3]).await;
     cluster.node(2).ready().await;
-    assert!(cluster.node(2).read().await.unwrap().batches.is_empty());
+    assert!(cluster.node(2).read().await.unwrap().inputs.batches().is_empty());
 }

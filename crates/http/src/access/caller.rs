@@ -100,9 +100,9 @@ impl Caller {
             if let Err(refusal) = self.check_no_right_lost(&catalog) {
                 return refusal;
             }
-            let checked = catalog.access_changes;
+            let checked = catalog.settings.access_changes();
             drop(catalog);
-            let changed = catalogs.wait_for(|now| now.access_changes != checked);
+            let changed = catalogs.wait_for(|now| now.settings.access_changes() != checked);
             _ = timeout(self.identity.time_left(), changed).await;
         }
     }

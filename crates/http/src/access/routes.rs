@@ -9,7 +9,7 @@ use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
 use tessera_api::SettingKind;
-use tessera_catalog::Command;
+use tessera_catalog::SettingCommand;
 use tessera_node::{Node, now_ms};
 
 use super::{Gate, Rights, provider_url};
@@ -95,6 +95,6 @@ async fn set(node: &Node, kind: SettingKind, name: String, value: Option<String>
             "a name has up to {NAME_BYTES_MAX} bytes, and no control characters"
         )));
     }
-    node.propose(Command::Set { kind, changes: vec![(name, value)], at_ms: now_ms() }).await?;
+    node.propose(SettingCommand::Set { kind, changes: vec![(name, value)], at_ms: now_ms() }.into()).await?;
     Ok(())
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tessera_api::{self as api, DraftIds, PastChange, PastDraft};
 use tessera_catalog::{
-    BackedUpChange, Batch, Catalog, Command, DraftChange, DraftRecord, DraftUpdate, Event, NewChunk, Purpose,
-    ToDraft, texts_bytes,
+    BackedUpChange, Batch, Catalog, DraftChange, DraftCommand, DraftRecord, DraftUpdate, Event, NewChunk,
+    Purpose, ToDraft, texts_bytes,
 };
 use tessera_node::Error;
 use tokio::task::spawn_blocking;
@@ -69,7 +69,10 @@ pub fn id_in(key: &str) -> &str {
 /// The same, and the name of its draft. There is no draft if it is live, or has since been published.
 pub fn split_key<'a>(catalog: &Catalog, key: &'a str) -> (Option<String>, &'a str) {
     let Some((draft, id)) = key.split_once(SEPARATOR) else { return (None, key) };
-    (catalog.drafts.iter().find(|(_, it)| it.id.to_string() == draft).map(|(name, _)| name.clone()), id)
+    (
+        catalog.drafts.open().iter().find(|(_, it)| it.id.to_string() == draft).map(|(name, _)| name.clone()),
+        id,
+    )
 }
 
 /// What the clients of these drafts may have been told.
@@ -162,7 +165,7 @@ impl Uploads {
             api::Batch { batch: id_in(&key).to_owned(), triples: 0, version: 0, sequence: 0, left_out: None };
         let Some(awaited) = catalog.awaited_in_draft(&key) else {
             // An earlier try has brought it, and its answer was lost.
-            let repeated = catalog.restore.as_ref().map(|_| answer);
+            let repeated = catalog.inputs.restore().as_ref().map(|_| answer);
             return repeated
                 .ok_or_else(|| Error::NotFound(format!("no restore awaits the batch {}", id_in(&key))));
         };
@@ -186,7 +189,7 @@ impl Uploads {
             body = rest;
         }
         self.read_back(chunks.iter_mut().map(|chunk| &mut chunk.file).collect()).await?;
-        self.node.propose(Command::RestoreInDraft { job: job.id(), key, chunks }).await?;
+        self.node.propose(DraftCommand::RestoreInDraft { job: job.id(), key, chunks }.into()).await?;
         self.node.consensus.confirm_history(None).await?;
         Ok(answer)
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Command, DraftBatchKey, NewChunk, Purpose, Remaining};
+use tessera_catalog::{Catalog, DraftBatchKey, DraftCommand, NewChunk, Purpose, Remaining};
 use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
 use tessera_rdf::{Chunk, Deletions, Removals};
@@ -63,7 +63,11 @@ pub(crate) async fn rewrite(uploads: &Uploads, catalog: &Catalog, run: u64) -> R
         .filter_map(|it| if let Remaining::New(new) = it { Some(&mut new.file) } else { None });
     uploads.read_back(new.collect()).await?;
     let batches = batches.into_iter().collect();
-    uploads.node.propose(Command::RewriteDrafts { job: job.id(), run, stamp, batches }).await.map(drop)
+    uploads
+        .node
+        .propose(DraftCommand::RewriteDrafts { job: job.id(), run, stamp, batches }.into())
+        .await
+        .map(drop)
 }
 
 impl Rewriter<'_> {

@@ -68,6 +68,6 @@ impl Uploads {
 
     /// Whether this node's copy of the catalog has ever had a batch with this id.
     async fn is_saved(&self, id: &str) -> Result<bool, Error> {
-        Ok(self.node.with_batch(self.node.consensus.local(), id).await?.batches.contains_key(id))
+        Ok(self.node.with_batch(self.node.consensus.local(), id).await?.inputs.batches().contains_key(id))
     }
 }

@@ -101,7 +101,7 @@ impl Uploads {
         self.node.counters.parsed_triples.add(triples);
         let Some(content) = encoded else { return Ok((hash, None)) };
         // The chunk, and a message to each holder.
-        room.shrink_to(content.len() * (1 + self.node.consensus.local().copies.batch));
+        room.shrink_to(content.len() * (1 + self.node.consensus.local().settings.copies().batch));
         let file = match state.keep_unwritten(&content) {
             Some(unwritten) => unwritten,
             None => self.write_chunk(state, content).boxed().await?,

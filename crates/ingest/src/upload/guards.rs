@@ -28,8 +28,12 @@ impl Uploads {
         let batch = tessera_catalog::Batch { source: source.clone(), ..Default::default() };
         Arc::new(move |now| {
             let is_protected = protection.as_ref().is_some_and(|before| {
-                let mut new =
-                    now.protection.patterns.iter().filter(|it| before.patterns.binary_search(it).is_err());
+                let mut new = now
+                    .settings
+                    .protection()
+                    .patterns
+                    .iter()
+                    .filter(|it| before.patterns.binary_search(it).is_err());
                 new.any(|pattern| batch.may_reach(&GraphPatterns(vec![pattern.clone()])))
             });
             let is_blocked = blocked.as_ref().is_some_and(|before| *before != uploads.blocked.of(now));

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind, Source, Traces};
-use tessera_catalog::{Command, JobId, NewFile, Purpose, Refusal, ToDraft, Upload};
+use tessera_catalog::{FileCommand, JobId, NewFile, Purpose, Refusal, ToDraft, Upload};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Chunk, Opening, Piece, Survivors};
@@ -117,7 +117,7 @@ impl Uploads {
         }
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = state.job.get().filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
-            _ = self.node.propose(Command::Close { job: job.id() }).await;
+            _ = self.node.propose(FileCommand::Close { job: job.id() }.into()).await;
         }
         outcome
     }
@@ -185,7 +185,8 @@ impl Uploads {
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
-        let find = Some(&self.find_graphs).filter(|_| !self.node.consensus.local().datasets.is_empty());
+        let find =
+            Some(&self.find_graphs).filter(|_| !self.node.consensus.local().runs.datasets().is_empty());
         let reach = Some(state.reached.take(source.graph.as_deref(), &opening, find).await);
         let source = Source {
             saved_ms: now_ms(),
@@ -274,7 +275,7 @@ impl Uploads {
         } else if purpose == Purpose::Upload && catalog.awaits(id) {
             // The catalog would refuse it too, but only once its chunks were on the disks.
             return Err(Refusal::Restoring.into());
-        } else if catalog.machines(catalog.usable_nodes()) < catalog.copies.batch {
+        } else if catalog.machines(catalog.usable_nodes()) < catalog.settings.copies().batch {
             return Err(too_few_machines(&catalog, None));
         } else if saved.is_some() || new.is_none() {
             Some(self.node.consensus.open(purpose).await?)
@@ -285,7 +286,7 @@ impl Uploads {
             None
         };
         let is_live = |new: &NewBatch| saved.is_none() && new.draft.is_none() && !new.is_erasure;
-        let protection = new.is_some_and(is_live).then(|| catalog.protection.clone());
+        let protection = new.is_some_and(is_live).then(|| catalog.settings.protection().clone());
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let state = UploadState {
             content,
@@ -295,7 +296,7 @@ impl Uploads {
             job: OnceCell::new_with(job),
             unwritten: Mutex::default(),
             unreadable,
-            new_through: if saved.is_none() { catalog.last_sequence } else { 0 },
+            new_through: if saved.is_none() { catalog.inputs.last_sequence() } else { 0 },
             files_made: AtomicU64::new(0),
             protection,
             is_erasure: new.is_some_and(|new| new.is_erasure),

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tessera_api::Batch;
-use tessera_catalog::{Catalog, Command, JobId, NewChunk, Outcome, Refusal, Upload};
+use tessera_catalog::{
+    Catalog, Command, DraftCommand, FileCommand, InputCommand, JobId, NewChunk, Outcome, Refusal, Upload,
+};
 use tessera_consensus::{Error as ConsensusError, guarded};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
@@ -30,14 +32,15 @@ impl Unsaved {
     fn command(&self, job: JobId, after: Option<u64>) -> Command {
         let (batch, upload) = (self.id.clone(), Box::new(Upload { if_after: after, ..self.upload.clone() }));
         match self.draft.clone() {
-            Some(draft) => Command::SaveInDraft {
+            Some(draft) => DraftCommand::SaveInDraft {
                 draft,
                 job,
                 batch,
                 upload,
                 request: self.update.as_ref().map(|kept| kept()),
-            },
-            None => Command::SaveBatch { job, batch, upload },
+            }
+            .into(),
+            None => InputCommand::SaveBatch { job, batch, upload }.into(),
         }
     }
 }
@@ -144,7 +147,7 @@ impl Uploads {
             // An earlier try may have been saved, and even sealed. Each upload hashes with a key of its own.
             if let Some(saved) = self.look_for(id, upload).await? {
                 let (_, batch) = self.repeat(None, id, upload.content_hash).await?;
-                _ = self.node.propose(Command::Close { job }).await;
+                _ = self.node.propose(FileCommand::Close { job }.into()).await;
                 return Ok((may_be_saved && saved.source == upload.source, batch));
             }
             match self.node.consensus.propose(batch.command(job, after)).await {
@@ -185,12 +188,12 @@ impl Uploads {
         upload: &mut Upload,
     ) -> Result<Option<Arc<tessera_catalog::Batch>>, Error> {
         let mut catalog = self.node.consensus.local();
-        if catalog.ledger.end().sequence > upload.new_through {
+        if catalog.inputs.ledger().end().sequence > upload.new_through {
             catalog = self.node.with_batch(catalog, id).await?;
         }
-        let saved = catalog.batches.get(id).cloned();
+        let saved = catalog.inputs.batches().get(id).cloned();
         if saved.is_none() {
-            upload.new_through = catalog.last_sequence;
+            upload.new_through = catalog.inputs.last_sequence();
         }
         Ok(saved)
     }

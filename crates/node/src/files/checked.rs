@@ -54,7 +54,7 @@ impl FileStore {
     pub(super) fn checked_at(&self, catalog: &Catalog) -> Option<Time> {
         let path = self.root.join(CHECKED);
         let noted = disk::open(&path).and_then(|file| disk::watched(|| io::read_to_string(file))).ok()?;
-        modified(&path).ok().filter(|_| noted == note((catalog.cluster, catalog.last_purge)))
+        modified(&path).ok().filter(|_| noted == note((catalog.cluster, catalog.inputs.last_purge())))
     }
 
     /// The files from before the last purge that have been put into `folder`, or written to, since `time`.
@@ -70,7 +70,11 @@ impl FileStore {
             found.map_or(true, |it| (it.ctime(), it.ctime_nsec()) >= time)
         };
         let ids = if self.folder(folder).exists() { self.list_folder(folder)? } else { Default::default() };
-        Ok(ids.into_iter().filter(|id| id.job < catalog.last_purge.next_job).filter(has_changed).collect())
+        Ok(ids
+            .into_iter()
+            .filter(|id| id.job < catalog.inputs.last_purge().next_job)
+            .filter(has_changed)
+            .collect())
     }
 }
 
@@ -87,8 +91,8 @@ fn a_check_does_not_count_for_what_has_been_put_back() {
     let (directory, mut catalog) = (tempfile::tempdir().unwrap(), Catalog::default());
     let store = FileStore::open(directory.path(), Some(0)).unwrap();
     let [old, new] = [1, 2].map(|job| FileId { job: tessera_catalog::JobId(job), number: 0 });
-    catalog.last_purge = LastPurge { version: 1, next_job: new.job };
-    store.note_checked((catalog.cluster, catalog.last_purge)).unwrap();
+    *catalog.inputs.stage_last_purge() = LastPurge { version: 1, next_job: new.job };
+    store.note_checked((catalog.cluster, catalog.inputs.last_purge())).unwrap();
     let time_after_restart = || {
         store.backdate_check_of_newer_folder().unwrap();
         store.checked_at(&catalog)

@@ -62,7 +62,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
         let checked = HashSet::from_iter(checked.into_iter().map(|(id, _)| id));
         let _collecting = node.files.collecting.lock().await;
         let Some(catalog) = node.consensus.compared() else { continue };
-        if tessera_failpoints::planted("unerased-old-disk") && catalog.last_purge.version > 0 {
+        if tessera_failpoints::planted("unerased-old-disk") && catalog.inputs.last_purge().version > 0 {
             continue;
         }
         let compared = node.consensus.compared_jobs();
@@ -77,7 +77,7 @@ pub(super) async fn keep_collecting(node: Arc<Node>) {
 }
 
 fn is_chunk(catalog: &Catalog, id: FileId) -> bool {
-    catalog.files.get(&id).is_some_and(|file| file.content == Content::Chunk)
+    catalog.files.recorded().get(&id).is_some_and(|file| file.content == Content::Chunk)
 }
 
 pub(super) fn may_another_report(catalog: &Catalog, me: NodeId) -> bool {
@@ -96,7 +96,7 @@ pub(super) fn collect(
 ) -> Result<(), FileError> {
     // A damaged copy may still be the best there is.
     let is_short = |id: FileId| {
-        let file = catalog.files.get(&id);
+        let file = catalog.files.recorded().get(&id);
         file.is_some_and(|file| {
             catalog.machines_up(file.holders.iter().copied()) < catalog.copies_needed(file)
         })
@@ -159,8 +159,9 @@ pub(super) fn collect(
     }
     store.restore_folders()?;
     store.clear_staging(|id| catalog.is_closed(id.job))?;
-    let is_unreported =
-        |id| catalog.files.get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id);
+    let is_unreported = |id| {
+        catalog.files.recorded().get(&id).is_some_and(|file| file.holders.contains(&me)) && !store.has(id)
+    };
     let is_needed = |id| {
         catalog.is_incomplete()
             || is_short(id)

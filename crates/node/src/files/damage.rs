@@ -63,7 +63,7 @@ impl FileStore {
                 cluster == catalog.cluster
                     && has.whole != should.whole
                     && has.tail != should.tail
-                    && catalog.files.values().all(|other| other.checksums.whole != has.whole)
+                    && catalog.files.recorded().values().all(|other| other.checksums.whole != has.whole)
                     && !has_content(file, found)?,
             )
         };

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Command, FileId, Holder, JobId};
+use tessera_catalog::{Catalog, FileCommand, FileId, Holder, InputCommand, JobId};
 use tessera_failpoints::{failpoint, planted};
 use tessera_peer::Call;
 
@@ -55,7 +55,7 @@ pub(super) async fn keep_erasing(node: Arc<Node>, readers: Arc<dyn Readers>) {
     let mut catalogs = node.consensus.watch();
     loop {
         let catalog = catalogs.borrow_and_update().clone();
-        if catalog.last_purge.version == 0
+        if catalog.inputs.last_purge().version == 0
             || node.consensus.holder().is_none_or(|me| !catalog.must_erase(me.node))
         {
             _ = catalogs.changed().await;
@@ -64,7 +64,7 @@ pub(super) async fn keep_erasing(node: Arc<Node>, readers: Arc<dyn Readers>) {
             let (error, catalog) = (error.to_string(), node.consensus.local());
             let is_news = |me: &Holder| catalog.erasing_error(me.node).is_none_or(|it| !it.ends_with(&error));
             if let Some(holder) = node.consensus.holder().filter(is_news) {
-                _ = node.propose(Command::CannotErase { holder, error }).await;
+                _ = node.propose(InputCommand::CannotErase { holder, error }.into()).await;
             }
             tokio::time::sleep(RETRY_AFTER).await;
         }
@@ -77,16 +77,18 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     close_broken_uploads(node, &before).await?;
     let reading = stray::read_through(node, &before).await?;
     if reading != Reading::None {
-        readers.stop_before(before.last_purge.version);
+        readers.stop_before(before.inputs.last_purge().version);
         wait_until_damaged_are_closed(node, readers).await?;
     }
     let collecting = node.files.collecting.lock().await;
     let catalog = node.consensus.until_recorded().await?;
-    let is_due = |me: &Holder| catalog.must_erase(me.node) && catalog.last_purge == before.last_purge;
+    let is_due = |me: &Holder| {
+        catalog.must_erase(me.node) && catalog.inputs.last_purge() == before.inputs.last_purge()
+    };
     let Some(holder) = node.consensus.holder().filter(is_due) else {
         return Ok(());
     };
-    let version = catalog.last_purge.version;
+    let version = catalog.inputs.last_purge().version;
     readers.stop_before(version);
     let mut spared = Vec::new();
     // As if a disk that was away had nothing to erase.
@@ -117,7 +119,7 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
     }
     let damaged = stray::erase_damaged(node, &catalog, reading).await?;
     if spared.is_empty() && damaged.is_empty() {
-        return node.propose(Command::Erased { holder, version }).await.map(drop);
+        return node.propose(InputCommand::Erased { holder, version }.into()).await.map(drop);
     }
     for (ids, which) in [(&damaged, "are damaged, with no good copy"), (&spared, "may be of a lost batch")] {
         if !ids.is_empty() {
@@ -130,8 +132,8 @@ async fn erase(node: &Node, readers: &dyn Readers) -> Result<(), Error> {
             );
         }
     }
-    node.propose(Command::Spared { holder, version }).await?;
-    let state = |catalog: &Catalog| (catalog.last_purge, may_another_report(catalog, holder.node));
+    node.propose(InputCommand::Spared { holder, version }.into()).await?;
+    let state = |catalog: &Catalog| (catalog.inputs.last_purge(), may_another_report(catalog, holder.node));
     loop {
         tokio::time::sleep(between_listings(LOOK_EVERY, &catalog)).await;
         let now = node.consensus.local();
@@ -172,7 +174,7 @@ async fn close_broken_uploads(node: &Node, catalog: &Catalog) -> Result<(), Erro
         let answer = node.while_up(owner.node, node.network.call(&to, &question, ANSWER_TIME_MAX)).await;
         match answer {
             Ok(Ok(true)) => Ok(()),
-            _ => node.propose(Command::Close { job }).await.map(drop),
+            _ => node.propose(FileCommand::Close { job }.into()).await.map(drop),
         }
     };
     let jobs = Vec::from_iter(catalog.spared_jobs());

@@ -56,7 +56,7 @@ impl FileStore {
     /// Whether a file that this node has made is part of a client's batch.
     pub(super) fn is_of_upload(&self, id: FileId) -> bool {
         self.catalog()
-            .is_some_and(|it| it.jobs.get(&id.job).is_some_and(|job| job.purpose == Purpose::Upload))
+            .is_some_and(|it| it.files.jobs().get(&id.job).is_some_and(|job| job.purpose == Purpose::Upload))
     }
 
     /// Refuses such a file if it would leave too little room.
@@ -85,8 +85,8 @@ impl FileStore {
     /// Whether a purge would free much. After one that has failed or was cancelled, the nights go on. Another is due only once much has
     /// come since, and if its room is still there.
     fn is_purge_due(&self, catalog: &Catalog, headroom: &mut Headroom) -> bool {
-        let much = headroom.disk_bytes / DISK_PER_FREED * catalog.nodes.len() as u64;
-        let is_much = |bytes: u64| bytes * catalog.copies.batch as u64 >= much;
+        let much = headroom.disk_bytes / DISK_PER_FREED * catalog.members.nodes().len() as u64;
+        let is_much = |bytes: u64| bytes * catalog.settings.copies().batch as u64 >= much;
         let has_room = headroom.first_room_bytes >= headroom.bytes_for_a_purge();
         (!catalog.is_purge_unfinished() || (has_room && is_much(bytes_since_purge(catalog))))
             && is_much(*headroom.superseded_bytes.get_or_insert_with(|| self.superseded_bytes(catalog)))
@@ -96,9 +96,10 @@ impl FileStore {
 /// A rebuild deals out the partitions anew, so what this node has now does not matter.
 fn closure_bytes_per_node(catalog: &Catalog) -> u64 {
     let segments = catalog.latest_closures().flat_map(|it| it.partitions.iter().flatten());
-    let bytes =
-        segments.filter_map(|id| catalog.files.get(id)).map(|file| file.bytes * file.holders.len() as u64);
-    bytes.sum::<u64>() / catalog.nodes.len().max(1) as u64
+    let bytes = segments
+        .filter_map(|id| catalog.files.recorded().get(id))
+        .map(|file| file.bytes * file.holders.len() as u64);
+    bytes.sum::<u64>() / catalog.members.nodes().len().max(1) as u64
 }
 
 #[test]

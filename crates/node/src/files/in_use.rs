@@ -85,13 +85,16 @@ fn a_damaged_segment_keeps_its_name_while_it_is_open_and_its_node_has_yet_to_era
         .apply(&Command::Create { nodes: Vec::from_iter((1..5).map(profile)), rules: Arc::default() })
         .unwrap();
     let (bytes, checksums, holders) = (label.bytes, label.checksums, Vec::from_iter((1..4).map(NodeId)));
-    catalog.files.insert(id, tessera_catalog::File { content: Content::Chunk, bytes, checksums, holders });
+    catalog
+        .files
+        .stage_recorded()
+        .insert(id, tessera_catalog::File { content: Content::Chunk, bytes, checksums, holders });
 
     let _segment = other.open_segment(label).unwrap();
     assert!(!store.is_any_damaged_open().unwrap());
     store.discard_corrupt(id);
     for (version, stays) in [(1, true), (0, false)] {
-        catalog.last_purge.version = version;
+        catalog.inputs.stage_last_purge().version = version;
         let delay = std::time::Duration::ZERO;
         super::collect::collect(&store, &catalog, me, &[].into(), &mut [].into(), &[].into(), delay).unwrap();
         assert_eq!([store.path(DAMAGED, id).exists(), store.is_any_damaged_open().unwrap()], [stays; 2]);

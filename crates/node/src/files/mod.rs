@@ -68,7 +68,7 @@ pub fn open_segments_max() -> usize {
 
 /// The pause between two listings of the disk is longer if there are very many files.
 fn between_listings(pause: Duration, catalog: &Catalog) -> Duration {
-    pause * (1 + catalog.files.len() / 30_000) as u32
+    pause * (1 + catalog.files.recorded().len() / 30_000) as u32
 }
 
 impl Files {
@@ -93,7 +93,7 @@ impl Files {
     /// Checks a whole local file, and returns its size. A corrupt or foreign one is discarded. Only this node's own
     /// catalog can call a file foreign; one that is not on record is held against its trailer. That is mostly a new chunk, which keeps its place in the page cache.
     fn verify_local(&self, id: FileId) -> impl Future<Output = Result<u64, FileError>> + use<> {
-        let is_on_record = self.catalog.borrow().files.contains_key(&id);
+        let is_on_record = self.catalog.borrow().files.recorded().contains_key(&id);
         self.check_local(id, if is_on_record { FileStore::verify } else { FileStore::scrub })
     }
 

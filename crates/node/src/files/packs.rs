@@ -110,7 +110,8 @@ impl Node {
     /// A file from this disk, or from any member that answers. After a restart of the whole cluster none is up yet.
     pub(crate) async fn read_from_anyone(&self, catalog: &Catalog, label: Label) -> Option<Bytes> {
         let mut content = self.files.on_disk(move |store| store.read(label)).await.ok();
-        let mut holders = catalog.files.get(&label.id).map(|file| file.holders.clone()).unwrap_or_default();
+        let mut holders =
+            catalog.files.recorded().get(&label.id).map(|file| file.holders.clone()).unwrap_or_default();
         holders.sort_by_key(|holder| !catalog.is_up(*holder));
         for holder in holders {
             if content.is_none() {

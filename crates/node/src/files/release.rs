@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use tessera_catalog::{Catalog, Command, FileId, NodeId};
+use tessera_catalog::{Catalog, FileCommand, FileId, NodeId};
 use tokio::sync::watch;
 
 use crate::Node;
@@ -30,11 +30,14 @@ pub(super) async fn keep_releasing(node: Arc<Node>, mut spare: watch::Receiver<S
         let due = spare.borrow_and_update().clone();
         for (holder, mut files) in due.into_iter().filter(|(_, files)| !files.is_empty()) {
             let catalog = node.consensus.local();
-            files.retain(|id| catalog.files.get(id).is_some_and(|file| file.holders.contains(&holder)));
+            files.retain(|id| {
+                catalog.files.recorded().get(id).is_some_and(|file| file.holders.contains(&holder))
+            });
             let files = node.sound_elsewhere(holder, files).await;
             if files.is_empty() {
                 tokio::time::sleep(RETRY_AFTER).await;
-            } else if let Err(error) = node.propose(Command::Release { node: holder, files }).await {
+            } else if let Err(error) = node.propose(FileCommand::Release { node: holder, files }.into()).await
+            {
                 tracing::warn!(%error, "cannot give up spare copies");
             }
         }
@@ -53,7 +56,7 @@ impl Node {
     }
 
     async fn check_others(&self, catalog: &Catalog, holder: NodeId, id: FileId) -> Option<Checked> {
-        let file = catalog.files.get(&id).filter(|file| catalog.can_spare(file, holder))?;
+        let file = catalog.files.recorded().get(&id).filter(|file| catalog.can_spare(file, holder))?;
         let others =
             Vec::from_iter(file.holders.iter().copied().filter(|it| *it != holder && catalog.is_up(*it)));
         let verify = |other: NodeId| async move {

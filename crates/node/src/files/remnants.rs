@@ -64,13 +64,13 @@ impl FileStore {
                 .push(part.offset as usize..(part.offset + part.bytes) as usize);
         }
         // Of the batches that were saved in one file, only some may have been sealed.
-        let open = catalog.batches.values().flat_map(|batch| &batch.chunks);
+        let open = catalog.inputs.batches().values().flat_map(|batch| &batch.chunks);
         let shared = HashSet::<_>::from_iter(open.filter(|it| it.part.is_some()).map(|it| it.file));
         let (mut found, mut found_bytes) = (Found::new(), 0);
         for folder in [DAMAGED, FILES] {
             for id in self.list_folder(folder)? {
                 let is_left_over = || {
-                    (!catalog.files.contains_key(&id) || shared.contains(&id))
+                    (!catalog.files.recorded().contains_key(&id) || shared.contains(&id))
                         && may_be_chunk(&self.path(folder, id))
                 };
                 if found_bytes >= FOUND_BYTES || !(places.contains_key(&id) || is_left_over()) {

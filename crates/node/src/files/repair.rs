@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, Command, FileId, Holder, Label, NodeId, Purpose, policy};
+use tessera_catalog::{Catalog, FileCommand, FileId, Holder, Label, NodeId, Purpose, policy};
 use tokio::sync::Semaphore;
 use tokio::sync::watch::Sender;
 
@@ -81,21 +81,25 @@ async fn repair(
     });
     let (mut lost, mut repair, found_spare, room_bytes) = look.await?;
     let catalog = node.consensus.local();
-    let short_bytes =
-        repair.stand_in.iter().filter_map(|(id, _)| catalog.files.get(id)).map(|file| file.bytes).sum();
+    let short_bytes = repair
+        .stand_in
+        .iter()
+        .filter_map(|(id, _)| catalog.files.recorded().get(id))
+        .map(|file| file.bytes)
+        .sum();
     *in_line = waits(in_line, &repair.stand_in, short_bytes);
     let overdue =
         repair.stand_in.iter().filter(|(id, place)| in_line[id].since.elapsed() > *place * in_line[id].each);
     repair.fetch.extend(overdue.map(|(id, _)| *id));
     // Or a full node would download the same files for ever.
-    let fits = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.bytes < room_bytes);
+    let fits = |id: &FileId| catalog.files.recorded().get(id).is_some_and(|file| file.bytes < room_bytes);
     repair.fetch.retain(|id| fits(id) || node.files.store.has(*id));
     // A file that has been replaced during the look may be collected already.
-    lost.retain(|id| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me.node)));
+    lost.retain(|id| catalog.files.recorded().get(id).is_some_and(|file| file.holders.contains(&me.node)));
     if !lost.is_empty() {
         tracing::warn!(files = lost.len(), "copies are missing from this disk");
         node.counters.copies_lost.add(lost.len() as u64);
-        node.propose(Command::Lost { holder: me, files: lost }).await?;
+        node.propose(FileCommand::Lost { holder: me, files: lost }.into()).await?;
     }
     spare.send_replace(found_spare);
     let mut outcome = Ok(());
@@ -109,7 +113,7 @@ async fn repair(
 /// has come back, or put back by an operator.
 fn rediscovered(catalog: &Catalog, me: Holder, present: &HashSet<FileId>) -> Vec<FileId> {
     let is_wanted = |id: &FileId| {
-        let holders = catalog.files.get(id).map(|file| &file.holders);
+        let holders = catalog.files.recorded().get(id).map(|file| &file.holders);
         holders.is_some_and(|all| all.iter().all(|node| *node != me.node && !catalog.is_up(*node)))
     };
     present.iter().copied().filter(is_wanted).collect()
@@ -121,7 +125,8 @@ impl Node {
     pub async fn fetch_copies(&self, mut ids: Vec<FileId>) -> Result<(), Error> {
         let me = self.consensus.holder().ok_or_else(|| Error::unavailable("this node is starting"))?;
         let catalog = self.consensus.local();
-        let is_held = |id: &FileId| catalog.files.get(id).is_none_or(|file| file.holders.contains(&me.node));
+        let is_held =
+            |id: &FileId| catalog.files.recorded().get(id).is_none_or(|file| file.holders.contains(&me.node));
         ids.retain(|id| !(is_held(id) && self.files.store.has(*id)));
         if ids.is_empty() {
             return Ok(());
@@ -132,7 +137,8 @@ impl Node {
         let bytes_max = self.config.memory().copies().clamp(PART_BYTES_MAX, u32::MAX.into());
         let (room, catalog) = (&Semaphore::new(bytes_max as usize), &catalog);
         let fetches = futures::stream::iter(ids).map(|id| async move {
-            let part_bytes = catalog.files.get(&id).map_or(0, |file| file.bytes.min(PART_BYTES_MAX));
+            let part_bytes =
+                catalog.files.recorded().get(&id).map_or(0, |file| file.bytes.min(PART_BYTES_MAX));
             let _room = room.acquire_many(part_bytes as u32).await;
             (id, self.fetch_copy(id).await)
         });
@@ -140,13 +146,15 @@ impl Node {
         for (id, fetched) in fetches.buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
             match fetched {
                 Ok(()) => files.push(id),
-                Err(error) if self.consensus.local().files.contains_key(&id) => outcome = Err(error),
+                Err(error) if self.consensus.local().files.recorded().contains_key(&id) => {
+                    outcome = Err(error)
+                }
                 Err(_) => {}
             }
         }
         self.files.on_disk(|store| Ok(store.sync_names()?)).await?;
         self.counters.copies_fetched.add(files.len() as u64);
-        self.propose(Command::Fetched { job: job.id(), files }).await?;
+        self.propose(FileCommand::Fetched { job: job.id(), files }.into()).await?;
         Ok(outcome?)
     }
 
@@ -176,7 +184,7 @@ impl Node {
 
     pub(super) async fn label_on_record(&self, id: FileId) -> Result<(Arc<Catalog>, Label), FileError> {
         let mut catalog = self.consensus.local();
-        if !catalog.files.contains_key(&id) {
+        if !catalog.files.recorded().contains_key(&id) {
             // Whoever named the file may be ahead of this node.
             catalog = self.consensus.read().await.map_err(|error| FileError::Peer(error.to_string()))?;
         }
@@ -203,7 +211,8 @@ impl Node {
 
     /// The file's holders that are up, in random order.
     pub(crate) fn sources(&self, catalog: &Catalog, id: FileId) -> Vec<NodeId> {
-        let mut holders = catalog.files.get(&id).map(|file| file.holders.clone()).unwrap_or_default();
+        let mut holders =
+            catalog.files.recorded().get(&id).map(|file| file.holders.clone()).unwrap_or_default();
         holders.retain(|node| catalog.is_up(*node));
         fastrand::shuffle(&mut holders);
         // A node that an attempt has left out is slow, or cut off from some, or about to be called down.

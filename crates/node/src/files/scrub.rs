@@ -54,7 +54,7 @@ pub(super) async fn keep_rereading_damaged(node: Arc<Node>) {
         node.consensus.ready().await;
         let catalog = node.consensus.local();
         let without_copies = move |id| {
-            let holders = &catalog.files.get(&id)?.holders;
+            let holders = &catalog.files.recorded().get(&id)?.holders;
             catalog.label(id).filter(|_| !holders.iter().any(|node| catalog.is_up(*node)))
         };
         if let Err(error) = node.files.on_disk(move |store| store.recover_damaged(without_copies)).await {

@@ -65,7 +65,7 @@ pub(super) async fn keep_reading_changed(node: Arc<Node>) {
     loop {
         tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
         let (catalog, began) = (node.consensus.local(), now());
-        if catalog.last_purge.version == 0 {
+        if catalog.inputs.last_purge().version == 0 {
             continue;
         }
         let changed = node.files.on_disk(move |store| match store.checked_at(&catalog) {
@@ -92,7 +92,7 @@ pub(super) async fn erase_damaged(
     let (catalog, mut left) = (node.consensus.local(), Vec::new());
     let known = catalog.clone();
     for label in node.files.on_disk(move |store| Ok(store.damaged_copies(&known)?)).await? {
-        let is_chunk = catalog.files[&label.id].content == Content::Chunk;
+        let is_chunk = catalog.files.recorded()[&label.id].content == Content::Chunk;
         let mut outcome = if is_chunk { replace(node, &catalog, label).await } else { Ok(()) };
         if outcome.is_ok() {
             outcome = node.files.on_disk(move |store| Ok(store.remove_damaged(label.id, is_chunk)?)).await;
@@ -100,7 +100,7 @@ pub(super) async fn erase_damaged(
         left.extend(outcome.is_err().then_some(label.id));
     }
     if left.is_empty() {
-        let purge = (checked.cluster, checked.last_purge);
+        let purge = (checked.cluster, checked.inputs.last_purge());
         node.files.on_disk(move |store| Ok(store.note_checked(purge)?)).await?;
     }
     Ok(if reading == Reading::All { left } else { Vec::new() })
@@ -109,7 +109,7 @@ pub(super) async fn erase_damaged(
 /// Makes a good copy durable here. It asks even holders that are not up, since they may be waiting for this node in turn.
 async fn replace(node: &Node, catalog: &Catalog, label: Label) -> Result<(), FileError> {
     let mut outcome = node.files.on_disk(move |store| store.verify(label)).await;
-    let mut holders = catalog.files[&label.id].holders.clone();
+    let mut holders = catalog.files.recorded()[&label.id].holders.clone();
     holders.sort_by_key(|holder| !catalog.is_up(*holder));
     for holder in holders {
         let source = node.consensus.latest_addressee(catalog, holder);
@@ -128,7 +128,8 @@ impl FileStore {
         let stuck = Vec::from_iter(self.stuck.lock().iter().map(|id| (FILES, *id)));
         let set_aside = self.list_folder(DAMAGED)?.into_iter().map(|id| (DAMAGED, id));
         let mut damaged = BTreeSet::new();
-        for (folder, id) in set_aside.chain(stuck).filter(|(_, id)| catalog.files.contains_key(id)) {
+        for (folder, id) in set_aside.chain(stuck).filter(|(_, id)| catalog.files.recorded().contains_key(id))
+        {
             let is_whole = |file| read_label(id, &file)?.map_or(Ok(false), |own| has_content(&file, own));
             match disk::open(&self.path(folder, id)).and_then(is_whole) {
                 Ok(true) => {}

@@ -94,7 +94,7 @@ impl Emptied {
 impl FileStore {
     /// A volume that is not read counts whole if it has a replacement.
     pub(super) fn superseded_bytes(&self, catalog: &Catalog) -> u64 {
-        let (ledger, mut emptied) = (&catalog.ledger, Emptied::default());
+        let (ledger, mut emptied) = (catalog.inputs.ledger(), Emptied::default());
         let mut freed_by = |batch: &Batch| match batch.version <= catalog.latest().version {
             true => emptied.pass(batch, bytes_of(catalog, batch)),
             false => 0,
@@ -103,7 +103,7 @@ impl FileStore {
         largest.sort_by_cached_key(|volume| Reverse(bytes_in(volume)));
         largest.truncate(VOLUMES_READ_MAX);
 
-        let mut open = Vec::from_iter(catalog.batches.values());
+        let mut open = Vec::from_iter(catalog.inputs.batches().values());
         open.sort_by_key(|batch| batch.sequence);
         let mut bytes = 0;
         for volume in ledger.volumes.iter().rev() {
@@ -125,15 +125,23 @@ impl FileStore {
 
 /// The size of the batches that have come since a purge was last asked for.
 pub(super) fn bytes_since_purge(catalog: &Catalog) -> u64 {
-    let open = catalog.batches.values().filter(|it| it.purged.is_none()).map(|it| bytes_of(catalog, it));
-    let volumes =
-        catalog.ledger.volumes.iter().filter(|it| it.after.sequence >= catalog.ledger.final_through);
+    let open =
+        catalog.inputs.batches().values().filter(|it| it.purged.is_none()).map(|it| bytes_of(catalog, it));
+    let volumes = catalog
+        .inputs
+        .ledger()
+        .volumes
+        .iter()
+        .filter(|it| it.after.sequence >= catalog.inputs.ledger().final_through);
     open.chain(volumes.map(|volume| bytes_in(volume))).sum()
 }
 
 fn bytes_of(catalog: &Catalog, batch: &Batch) -> u64 {
     let sizes = batch.chunks.iter().filter_map(|chunk| {
-        chunk.part.map(|part| part.bytes.into()).or_else(|| Some(catalog.files.get(&chunk.file)?.bytes))
+        chunk
+            .part
+            .map(|part| part.bytes.into())
+            .or_else(|| Some(catalog.files.recorded().get(&chunk.file)?.bytes))
     });
     sizes.sum::<u64>()
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use tessera_catalog::{Catalog, Command, Content, File, FileId, Health, JobId, Label, NodeId, Profile};
+use tessera_catalog::{
+    Catalog, Command, Content, File, FileId, Health, InputCommand, JobId, Label, NodeId, Profile,
+};
 use tessera_peer::{Addressee, Call, Network, ProcessName};
 use tessera_store::{Entry, Id, Segment};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -38,9 +40,12 @@ async fn node(reserve_bytes: u64) -> (Served, TempDir) {
 /// A node whose catalog has these `labels` on record.
 async fn node_knowing(labels: &[Label], reserve_bytes: u64) -> (Served, TempDir) {
     let mut catalog = Catalog::default();
-    catalog.main.versions.insert(0, Arc::default());
+    catalog.runs.stage_main().versions.insert(0, Arc::default());
     for &Label { id, bytes, checksums } in labels {
-        catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
+        catalog
+            .files
+            .stage_recorded()
+            .insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
     }
     node_with(catalog, reserve_bytes).await
 }
@@ -197,16 +202,16 @@ fn a_purge_spares_lost_chunks_only_for_another_member_that_is_away() {
     };
     let mut catalog = Catalog::default();
     catalog.apply(&Command::Create { nodes: vec![profile(1), profile(2)], rules: Arc::default() }).unwrap();
-    catalog.last_purge.version = 1;
+    catalog.inputs.stage_last_purge().version = 1;
     assert!(!may_another_report(&catalog, NodeId(0)));
-    Arc::make_mut(catalog.nodes.get_mut(&NodeId(0)).unwrap()).health = Health::Down;
+    Arc::make_mut(catalog.members.stage_nodes().get_mut(&NodeId(0)).unwrap()).health = Health::Down;
     assert_eq!([0, 1].map(|me| may_another_report(&catalog, NodeId(me))), [false, true]);
 }
 
 #[tokio::test]
 async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it() {
     let mut catalog = Catalog::default();
-    catalog.main.versions.insert(0, Arc::default());
+    catalog.runs.stage_main().versions.insert(0, Arc::default());
     catalog.apply(&Command::Recovered { jobs_skipped: 1 }).unwrap();
     let (node, _directory) = node_with(catalog.clone(), 0).await;
     let collect =
@@ -221,8 +226,8 @@ async fn a_chunk_that_may_be_the_last_of_a_batch_outlasts_a_failure_to_read_it()
 
     // It holds up a purge even without its trailer.
     let mut purged = catalog.clone();
-    purged.apply(&Command::PassOver { jobs: vec![id.job], known: Vec::new() }).unwrap();
-    purged.last_purge.next_job = JobId(8);
+    purged.apply(&InputCommand::PassOver { jobs: vec![id.job], known: Vec::new() }.into()).unwrap();
+    purged.inputs.stage_last_purge().next_job = JobId(8);
     edit(&node.store.path("damaged", id), |stored| stored.truncate(content.len()));
     assert_eq!(node.store.spared_chunks(&purged).unwrap(), [id]);
 
@@ -270,7 +275,10 @@ async fn only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed() {
     let [live, other, old] = [1000, 1001, 1002].map(file);
     let mut catalog = Catalog::default();
     for Label { id, bytes, checksums } in [live.0, other.0] {
-        catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
+        catalog
+            .files
+            .stage_recorded()
+            .insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
     }
     let (node, _directory) = node(0).await;
     let stored = |file: &(Label, Bytes)| {
@@ -301,7 +309,10 @@ async fn only_an_old_file_under_the_name_of_a_live_one_is_erased_as_misnamed() {
 async fn a_good_copy_that_replaces_a_misnamed_file_is_not_erased_in_its_stead() {
     let (live, mut catalog) = (file(1000), Catalog::default());
     let Label { id, bytes, checksums } = live.0;
-    catalog.files.insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
+    catalog
+        .files
+        .stage_recorded()
+        .insert(id, File { content: Content::Chunk, bytes, checksums, holders: Vec::new() });
     let (node, _directory) = node(0).await;
     let (store, path) = (&node.store, node.store.path("files", id));
     // It takes a while to read, but no room.

@@ -82,7 +82,7 @@ impl Node {
     /// The least that any member has for them. One that is down counts until it is removed.
     pub fn catalog_room_bytes(&self) -> u64 {
         let (catalog, own) = (self.consensus.local(), self.config.memory().open_records());
-        catalog.nodes.values().filter_map(|node| node.profile.room_bytes).fold(own, u64::min)
+        catalog.members.nodes().values().filter_map(|node| node.profile.room_bytes).fold(own, u64::min)
     }
 
     /// Fails if there is no memory for another open record.

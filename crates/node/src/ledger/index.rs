@@ -128,7 +128,8 @@ impl Node {
         catalog: &Catalog,
         hash: u64,
     ) -> Result<BTreeSet<usize>, Error> {
-        let (mut index, volumes) = (self.volumes.index.clone().lock_owned().await, &catalog.ledger.volumes);
+        let (mut index, volumes) =
+            (self.volumes.index.clone().lock_owned().await, &catalog.inputs.ledger().volumes);
         if !Arc::ptr_eq(&index.complete_for, volumes) {
             let is_new = |place: &usize| {
                 volumes[*place].labels.first().is_some_and(|it| !index.files.contains(&it.id))

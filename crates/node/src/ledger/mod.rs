@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, Label, Outcome, Records, Refusal, Volume};
+use tessera_catalog::{Catalog, Command, InputCommand, Label, Outcome, Records, Refusal, Volume};
 use tessera_consensus::history::volume::{decode, hash_of_id};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
@@ -73,7 +73,7 @@ impl Node {
 
     /// `catalog`, with the records of `version` and of the one before it.
     pub async fn with_version(&self, mut catalog: Arc<Catalog>, version: u64) -> Result<Arc<Catalog>, Error> {
-        let ledger = catalog.ledger.clone();
+        let ledger = catalog.inputs.ledger().clone();
         // A restore leaves a gap in the numbers, so the one before may be the last of an earlier volume.
         let last_before = ledger.volume_with_version(version).map_or(ledger.end(), |volume| volume.after);
         for number in [version, last_before.version] {
@@ -103,7 +103,7 @@ impl Node {
             let unknown = Refusal::UnknownBatch(id.clone());
             let mut catalog = self.consensus.local();
             let Some((volume, records)) = self.find_sealed(&mut catalog, id).await? else {
-                catalog.batches.get(id).ok_or(unknown)?;
+                catalog.inputs.batches().get(id).ok_or(unknown)?;
                 continue;
             };
             // To reopen a record makes a purge start over, so it is not done for nothing.
@@ -111,14 +111,19 @@ impl Node {
             trial.put_in_view(&records);
             let (before, outcome) = (trial.clone(), trial.apply(&command));
             match outcome {
-                Ok(outcome) if (&trial.batches, &trial.drafts) == (&before.batches, &before.drafts) => {
+                Ok(outcome)
+                    if (trial.inputs.batches(), trial.drafts.open())
+                        == (before.inputs.batches(), before.drafts.open()) =>
+                {
                     return Ok(outcome);
                 }
                 Err(Refusal::UnknownBatch(other)) if other != *id => {}
                 Err(refusal) if !refusal.retry_may_help() => return Err(refusal.into()),
                 _ => {}
             }
-            let reopen = Command::Reopen { volume: volume.labels[0].id, records: records.into(), all: false };
+            let reopen =
+                InputCommand::Reopen { volume: volume.labels[0].id, records: records.into(), all: false }
+                    .into();
             match self.propose(reopen).await {
                 Ok(_) | Err(Error::Refused(Refusal::Superseded)) => {}
                 Err(error) => return Err(error),
@@ -130,7 +135,7 @@ impl Node {
     pub async fn reopen(&self, catalog: &Catalog, volume: &Volume) -> Result<(), Error> {
         let Some(label) = volume.labels.first() else { return Ok(()) };
         let records = self.read_volume(catalog, volume).await?;
-        self.propose(Command::Reopen { volume: label.id, records, all: true }).await.map(drop)
+        self.propose(InputCommand::Reopen { volume: label.id, records, all: true }.into()).await.map(drop)
     }
 
     /// The record of a batch that is not open, and its volume. If a volume has been replaced meanwhile, so is `catalog`.
@@ -141,7 +146,7 @@ impl Node {
     ) -> Result<Option<(Arc<Volume>, Records)>, Error> {
         loop {
             let (found, now) = (self.search(catalog, id).boxed().await, self.consensus.local());
-            if found.is_ok() || now.ledger.revision == catalog.ledger.revision {
+            if found.is_ok() || now.inputs.ledger().revision == catalog.inputs.ledger().revision {
                 return found;
             }
             *catalog = now;
@@ -149,11 +154,11 @@ impl Node {
     }
 
     async fn search(&self, catalog: &Catalog, id: &str) -> Result<Option<(Arc<Volume>, Records)>, Error> {
-        if catalog.batches.contains_key(id) || catalog.ledger.batches == 0 {
+        if catalog.inputs.batches().contains_key(id) || catalog.inputs.ledger().batches == 0 {
             return Ok(None);
         }
         for place in self.volumes_with_hash(catalog, hash_of_id(id)).await? {
-            let Some(volume) = catalog.ledger.volumes.get(place) else { continue };
+            let Some(volume) = catalog.inputs.ledger().volumes.get(place) else { continue };
             if let Some(found) = self.read_volume(catalog, volume).await?.batches.iter().find(|it| it.0 == id)
             {
                 return Ok(Some((

@@ -41,7 +41,7 @@ impl<'a> Pages<'a> {
     /// The next page, which may be empty.
     pub async fn next(&mut self) -> Result<Option<Vec<(String, Arc<Batch>)>>, Error> {
         let Some(first) = self.next.checked_add(1) else { return Ok(None) };
-        let volumes = &self.catalog.ledger.volumes;
+        let volumes = &self.catalog.inputs.ledger().volumes;
         let volume = volumes.iter().find(|volume| {
             volume.through.sequence > self.next.max(volume.after.sequence) && (self.is_wanted)(volume)
         });
@@ -51,7 +51,7 @@ impl<'a> Pages<'a> {
         };
         (self.last, self.next) = (self.next, last);
         let mut page = self.catalog.page(first..=last, &sealed);
-        let preview = self.version.and_then(|number| self.catalog.previews.get(&number));
+        let preview = self.version.and_then(|number| self.catalog.drafts.previews().get(&number));
         if let Some(version) = preview.map(|it| it.base + u64::from(it.has_stranded)).or(self.version) {
             page.retain(|(_, batch)| batch.is_held_by(version));
         }
@@ -69,7 +69,9 @@ impl<'a> Pages<'a> {
     /// again, from a later catalog. Otherwise this gives the `error` back.
     pub fn again_after<E>(&mut self, error: E) -> Result<(), E> {
         let now = self.node.consensus.local();
-        if now.ledger.revision == self.catalog.ledger.revision || now.revision < self.catalog.revision {
+        if now.inputs.ledger().revision == self.catalog.inputs.ledger().revision
+            || now.revision < self.catalog.revision
+        {
             return Err(error);
         }
         (self.catalog, self.next) = (now, self.last);

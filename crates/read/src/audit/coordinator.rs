@@ -77,7 +77,7 @@ impl AuditCoordinator {
 
     /// Has every node that is up read its files of the catalog.
     async fn check_catalog(&self) {
-        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
+        let up = self.catalog.members.nodes().keys().copied().filter(|&node| self.catalog.is_up(node));
         let checks = up.map(async |node| {
             let address = self.address(node);
             // As with the other files, a node that does not answer has no copy that counts.
@@ -97,7 +97,9 @@ impl AuditCoordinator {
             files.extend(
                 chunks(&self.node, (self.catalog.clone(), self.version), |_, _, it| Some(it.file)).await?,
             );
-            files.extend(self.catalog.ledger.volumes.iter().flat_map(|it| &it.labels).map(|label| label.id));
+            files.extend(
+                self.catalog.inputs.ledger().volumes.iter().flat_map(|it| &it.labels).map(|label| label.id),
+            );
         }
         files.sort_unstable();
         files.dedup();
@@ -119,7 +121,10 @@ impl AuditCoordinator {
             match outcome {
                 Ok(_) => {
                     good += 1;
-                    machines.entry(file).or_default().insert(&self.catalog.nodes[&holder].profile.machine);
+                    machines
+                        .entry(file)
+                        .or_default()
+                        .insert(&self.catalog.members.nodes()[&holder].profile.machine);
                 }
                 Err(FileError::Missing(_) | FileError::Peer(_)) => {}
                 Err(error) => self.report(format!("on {}, {error}", self.address(holder))),
@@ -128,10 +133,13 @@ impl AuditCoordinator {
         let now = self.node.catalog().await?;
         for id in files {
             // A file that was merged away meanwhile has not been lost, and a copy that was made meanwhile counts.
-            let (file, Some(later)) = (&self.catalog.files[&id], now.files.get(&id)) else { continue };
+            let (file, Some(later)) = (&self.catalog.files.recorded()[&id], now.files.recorded().get(&id))
+            else {
+                continue;
+            };
             let mut found = machines.remove(&id).unwrap_or_default();
             let new = later.holders.iter().filter(|holder| !file.holders.contains(holder));
-            found.extend(new.map(|holder| &now.nodes[holder].profile.machine));
+            found.extend(new.map(|holder| &now.members.nodes()[holder].profile.machine));
             let (found, needed) = (found.len(), self.catalog.copies_needed(file));
             if found < needed {
                 self.report(format!("file {id} has {found} of its {needed} copies"));
@@ -213,7 +221,7 @@ impl AuditCoordinator {
     /// Small partitions are checked together, since each check takes thousands of round trips however little it covers.
     fn checks_of_triples(&self, owners: &[NodeId]) -> Vec<(NodeId, Check)> {
         let files = self.closure.partitions.iter().flatten();
-        let bytes: u64 = files.map(|id| self.catalog.files[id].bytes).sum();
+        let bytes: u64 = files.map(|id| self.catalog.files.recorded()[id].bytes).sum();
         let together = (CHECKED_TOGETHER_BYTES * owners.len() as u64 / bytes.max(1)).max(1) as usize;
         let mut partitions = Vec::from_iter(0..owners.len());
         partitions.sort_by_key(|&partition| owners[partition]);
@@ -224,7 +232,7 @@ impl AuditCoordinator {
 
     /// A channel to each node that is up and answers.
     async fn gather_auditors(&self) -> Result<Auditors, Error> {
-        let up = self.catalog.nodes.keys().copied().filter(|&node| self.catalog.is_up(node));
+        let up = self.catalog.members.nodes().keys().copied().filter(|&node| self.catalog.is_up(node));
         let channels = up.map(async |node| {
             Some((node, self.node.network.open(&self.addressee(node), auditor::SERVICE).await.ok()?))
         });
@@ -284,12 +292,12 @@ impl AuditCoordinator {
     }
 
     fn address(&self, node: NodeId) -> &str {
-        &self.catalog.nodes[&node].profile.address
+        &self.catalog.members.nodes()[&node].profile.address
     }
 
     /// How many checks to have under way.
     fn workers(&self) -> usize {
-        self.catalog.nodes.values().map(|node| node.profile.workers as usize).sum::<usize>().max(1)
+        self.catalog.members.nodes().values().map(|node| node.profile.workers as usize).sum::<usize>().max(1)
     }
 }
 

@@ -36,7 +36,7 @@ impl Versions {
         let keeps_version = [reader.hold_now().await?, self.open(Some(version)).await?.hold_now().await?];
         let catalog = self.node.catalog().await?;
         // A cluster that has just restarted has yet to note who is up. That is no loss of copies.
-        if !catalog.nodes.keys().any(|&node| catalog.is_up(node)) {
+        if !catalog.members.nodes().keys().any(|&node| catalog.is_up(node)) {
             return Err(Error::unavailable("the nodes are starting"));
         }
         let (node, closure) =

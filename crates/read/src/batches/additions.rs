@@ -83,7 +83,7 @@ impl Batches {
                 return Err(Error::Unmet(format!("{batch} has come meanwhile, and may need <{graph}>")));
             }
         }
-        Ok(pages.catalog.last_sequence)
+        Ok(pages.catalog.inputs.last_sequence())
     }
 
     async fn those_adding_to(

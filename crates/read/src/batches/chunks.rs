@@ -12,7 +12,7 @@ use tessera_rdf::Chunk;
 
 /// After a purge the batches no longer have what an earlier version asserted.
 pub(crate) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
-    if (1..catalog.last_purge.version).contains(&version) {
+    if (1..catalog.inputs.last_purge().version).contains(&version) {
         return Err(Error::Unavailable(Refusal::VersionDropped(version).to_string()));
     }
     Ok(())
@@ -67,12 +67,16 @@ pub(crate) async fn find_chunk(
     number: ChunkNumber,
 ) -> Result<Stored, tessera_node::Error> {
     let (catalog, ChunkNumber { sequence, within }) = (node.consensus.local(), number);
-    let sealed = match catalog.ledger.volume_with_sequence(sequence) {
+    let sealed = match catalog.inputs.ledger().volume_with_sequence(sequence) {
         Some(volume) => node.read_volume(&catalog, volume).await?,
         None => Arc::default(),
     };
-    let of_draft =
-        catalog.previews.get(&version).into_iter().flat_map(|it| catalog.batches_of_preview(it, Vec::new()));
+    let of_draft = catalog
+        .drafts
+        .previews()
+        .get(&version)
+        .into_iter()
+        .flat_map(|it| catalog.batches_of_preview(it, Vec::new()));
     let own = of_draft.map(|(_, batch)| batch).find(|batch| batch.sequence == sequence);
     let batch = own.or_else(|| Some(catalog.page(sequence..=sequence, &sealed).pop()?.1));
     let found = batch.and_then(|batch| batch.chunks.get(within).copied());
@@ -80,7 +84,7 @@ pub(crate) async fn find_chunk(
 }
 
 pub(crate) fn holders_up(catalog: &Catalog, file: FileId) -> impl Iterator<Item = NodeId> {
-    let holders = catalog.files.get(&file).into_iter().flat_map(|file| &file.holders);
+    let holders = catalog.files.recorded().get(&file).into_iter().flat_map(|file| &file.holders);
     holders.copied().filter(|&holder| catalog.is_up(holder))
 }
 

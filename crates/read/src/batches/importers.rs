@@ -93,11 +93,11 @@ impl Headers {
 
 /// The batches of each draft that a `view` does not have among its own, less those that are withdrawn there.
 pub(super) fn outside(view: &Catalog) -> impl Iterator<Item = Vec<(&String, &Arc<Batch>)>> {
-    view.drafts.iter().filter(|(name, _)| !is_scratch_draft(name)).map(|(_, draft)| {
+    view.drafts.open().iter().filter(|(name, _)| !is_scratch_draft(name)).map(|(_, draft)| {
         let mut contents = draft.contents();
         contents
             .batches
-            .retain(|(id, _)| !contents.withdrawn.contains(id) && !view.batches.contains_key(*id));
+            .retain(|(id, _)| !contents.withdrawn.contains(id) && !view.inputs.batches().contains_key(*id));
         contents.batches
     })
 }

@@ -40,8 +40,14 @@ impl Batches {
     ) -> Result<Output, Error> {
         let wanted = move |id: &str, batch: &Batch| batch.sequence > since && wanted(id, batch);
         let is_long = limit > SHORT_LIST_MAX
-            && (catalog.ledger.end().sequence > since
-                || catalog.batches.iter().filter(|(id, it)| wanted(id, it)).nth(SHORT_LIST_MAX).is_some());
+            && (catalog.inputs.ledger().end().sequence > since
+                || catalog
+                    .inputs
+                    .batches()
+                    .iter()
+                    .filter(|(id, it)| wanted(id, it))
+                    .nth(SHORT_LIST_MAX)
+                    .is_some());
         let permit = if is_long { Some(self.versions.admission.export().await?) } else { None };
         let node = self.versions.node.clone();
         output(node.stopped.child_token(), move |out| {
@@ -50,7 +56,7 @@ impl Batches {
                 batches.sort_by_key(|(_, batch)| rank(batch));
                 batches.truncate(limit);
             };
-            for batch in catalog.batches.iter().filter(|(id, it)| wanted(id, it)) {
+            for batch in catalog.inputs.batches().iter().filter(|(id, it)| wanted(id, it)) {
                 open.push(batch);
                 if open.len() > limit.max(SHORT_LIST_MAX).saturating_mul(2) {
                     cut(&mut open);
@@ -65,8 +71,12 @@ impl Batches {
                 *left = fewer;
                 list.serialize_element(&view(catalog.listed(id, batch))).map_err(Error::unavailable)
             };
-            let volumes =
-                catalog.ledger.volumes.iter().filter(|it| it.through.sequence > since.max(it.after.sequence));
+            let volumes = catalog
+                .inputs
+                .ledger()
+                .volumes
+                .iter()
+                .filter(|it| it.through.sequence > since.max(it.after.sequence));
             // Each by the lowest rank that it may have left.
             let mut volumes = BTreeMap::from_iter(volumes.map(|it| ((of_volume(it), it.after.sequence), it)));
             let mut open = open.into_iter().peekable();
@@ -79,7 +89,8 @@ impl Batches {
                 }
                 let records = Handle::current().block_on(node.read_volume(&catalog, volume))?;
                 let sealed = records.batches.iter().filter(|(id, it)| wanted(id, it) && rank(it) >= from);
-                let mut sealed = Vec::from_iter(sealed.filter(|(id, _)| !catalog.batches.contains_key(id)));
+                let mut sealed =
+                    Vec::from_iter(sealed.filter(|(id, _)| !catalog.inputs.batches().contains_key(id)));
                 sealed.sort_by_key(|(_, batch)| rank(batch));
                 for (id, batch) in sealed {
                     let own = rank(batch);
@@ -90,7 +101,7 @@ impl Batches {
                     while let Some((id, batch)) = open.next_if(|(_, batch)| rank(batch) < own) {
                         write(id, batch, &mut left)?;
                     }
-                    write(id, &catalog.ledger.current(batch), &mut left)?;
+                    write(id, &catalog.inputs.ledger().current(batch), &mut left)?;
                 }
             }
             open.try_for_each(|(id, batch)| write(id, batch, &mut left))?;

@@ -119,7 +119,8 @@ impl Batches {
                 Ok(catalog.listed(id, catalog.batch(id)?))
             });
             let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
-            let drafted = senders.iter().filter_map(|id| catalog.drafts.get(draft.as_ref()?)?.batch(id));
+            let drafted =
+                senders.iter().filter_map(|id| catalog.drafts.open().get(draft.as_ref()?)?.batch(id));
             let reached = |it: &Arc<Batch>| {
                 it.source.traces.reach.as_ref().map_or(vec!["*".into()], |it| it.graphs.0.clone())
             };
@@ -171,7 +172,7 @@ impl Batches {
         terms: &BTreeSet<String>,
         draft: &Option<String>,
     ) -> Result<BTreeSet<String>, Error> {
-        let datasets = self.versions.node.catalog().await?.datasets.clone();
+        let datasets = self.versions.node.catalog().await?.runs.datasets().clone();
         let (failed, sound): (Vec<_>, Vec<_>) = datasets
             .into_iter()
             .filter(|(_, it)| draft.is_none() && it.since.is_some() && it.rules.is_some())

@@ -25,13 +25,14 @@ pub(super) async fn records_with(
         records.extend(page.iter().map(|(id, _)| format!("the record of batch {id}")));
     }
     records.sort();
-    let shapes = crate::unpack_shapes(&catalog.shapes);
+    let shapes = crate::unpack_shapes(catalog.settings.shapes());
     records.extend(
         terms.iter().any(|term| shapes.contains(&format!("{term} "))).then(|| "the shapes".to_owned()),
     );
-    let naming = catalog.datasets.iter().filter(|(_, it)| it.definition.graphs.0.iter().any(is_wanted));
+    let naming =
+        catalog.runs.datasets().iter().filter(|(_, it)| it.definition.graphs.0.iter().any(is_wanted));
     records.extend(naming.map(|(name, _)| format!("the graphs of dataset {name}")));
-    let naming = catalog.settings.values().filter(|it| is_wanted(&it.name)).map(|it| it.kind);
+    let naming = catalog.settings.standing().values().filter(|it| is_wanted(&it.name)).map(|it| it.kind);
     records.extend(BTreeSet::from_iter(naming).into_iter().map(name_of));
     let note = |record, files: &Rules| {
         // A file that cannot be read may have any term.
@@ -58,15 +59,17 @@ pub(super) async fn records_spelling(
     while let Some(page) = pages.next().await? {
         page.iter().for_each(|(id, batch)| note(id, batch));
     }
-    places.note(spellings.in_text(&crate::unpack_shapes(&catalog.shapes)), || "the shapes".to_owned());
-    for (name, dataset) in &catalog.datasets {
+    places.note(spellings.in_text(&crate::unpack_shapes(catalog.settings.shapes())), || {
+        "the shapes".to_owned()
+    });
+    for (name, dataset) in catalog.runs.datasets() {
         places
             .note(spellings.in_any(&dataset.definition.graphs.0), || format!("the graphs of dataset {name}"));
     }
-    for setting in catalog.settings.values() {
+    for setting in catalog.settings.standing().values() {
         places.note(spellings.in_text(&setting.name), || name_of(setting.kind));
     }
-    for name in catalog.drafts.keys() {
+    for name in catalog.drafts.open().keys() {
         places.note(spellings.in_text(name), || format!("the name of draft {name}"));
     }
     let note = |record, files: &Rules| {
@@ -93,21 +96,22 @@ async fn for_each_rule_set(
         take(format!("the rules {}", Vec::from_iter(files.iter().map(|it| &*it.name)).join(" + ")), files);
     };
     let mut noted = Vec::new();
-    for volume in catalog.ledger.volumes.iter() {
+    for volume in catalog.inputs.ledger().volumes.iter() {
         let sealed = node.read_volume(catalog, volume).await?;
         if !sealed.rule_sets.is_empty() && sealed.rule_sets != noted {
             noted.clone_from(&sealed.rule_sets);
             noted.iter().for_each(&mut note);
         }
     }
-    let changes = catalog.drafts.values().flat_map(|draft| draft.changes.values());
+    let changes = catalog.drafts.open().values().flat_map(|draft| draft.changes.values());
     let of_drafts =
         changes.filter_map(|it| if let DraftChange::Rules(rules) = &**it { Some(rules) } else { None });
-    let of_datasets = catalog.datasets.values().flat_map(|dataset| &dataset.rules);
+    let of_datasets = catalog.runs.datasets().values().flat_map(|dataset| &dataset.rules);
     catalog
-        .rule_sets
+        .runs
+        .rule_sets()
         .values()
-        .chain([&catalog.main.rules])
+        .chain([&catalog.runs.main().rules])
         .chain(of_drafts)
         .chain(of_datasets)
         .for_each(note);

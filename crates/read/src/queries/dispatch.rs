@@ -161,7 +161,9 @@ impl<'a> Dispatch<'a> {
         let workers = BTreeSet::from_iter((0..routes.partitions()).flat_map(holders).chain([me]));
         let mut slots = Vec::new();
         for worker in workers {
-            let Some(profile) = routes.catalog.nodes.get(&worker).map(|it| &it.profile) else { continue };
+            let Some(profile) = routes.catalog.members.nodes().get(&worker).map(|it| &it.profile) else {
+                continue;
+            };
             let to = addressee(&routes.catalog, worker);
             let slot = TaskSlot { worker, lost: self.lease(&to), to, is_own: false };
             let has_only_its_own = worker == me && self.queries.versions.admission.fits_one_task;
@@ -209,7 +211,7 @@ impl Cluster for Dispatch<'_> {
         let others = BTreeSet::from_iter(servers.filter(|&server| server != me));
         let mut others = Vec::from_iter(others.into_iter().filter_map(with_address));
         fastrand::shuffle(&mut others);
-        let down = routes.catalog.nodes.iter().filter(|(_, other)| other.health == Health::Down);
+        let down = routes.catalog.members.nodes().iter().filter(|(_, other)| other.health == Health::Down);
         let mut absent = Vec::from_iter(down.map(|(&other, _)| other));
         // The query of a task has leases on them already.
         if self.workers.is_some() {

@@ -157,14 +157,14 @@ impl Queries {
 
 /// The batches that `version` lacks, in order. `None` if they are too large or sealed, or if anything else has changed.
 fn batches_after(catalog: &Catalog, version: u64) -> Option<Vec<&Batch>> {
-    let (read, records) = (catalog.version(version)?, catalog.main.versions.range(version + 1..));
-    (version >= catalog.ledger.end().version).then_some(())?;
+    let (read, records) = (catalog.version(version)?, catalog.runs.main().versions.range(version + 1..));
+    (version >= catalog.inputs.ledger().end().version).then_some(())?;
     let mut later =
         Vec::from_iter(catalog.pending_batches().map(|(_, batch)| batch).take(LATER_BATCHES_MAX + 1));
     for (_, record) in records {
         (record.withdrawn.is_empty() && record.rules == read.rules).then_some(())?;
         for id in record.batches.iter().take(LATER_BATCHES_MAX + 1) {
-            later.push(catalog.batches.get(id)?);
+            later.push(catalog.inputs.batches().get(id)?);
         }
         (later.len() <= LATER_BATCHES_MAX).then_some(())?;
     }
@@ -172,9 +172,9 @@ fn batches_after(catalog: &Catalog, version: u64) -> Option<Vec<&Batch>> {
     let is_small = later.len() <= LATER_BATCHES_MAX
         && later.iter().map(|it| it.triples()).sum::<u64>() <= LATER_TRIPLES_MAX;
     let are_as_sent = later.iter().all(|batch| batch.withdrawn.is_none() && batch.purged.is_none());
-    let has_its_rules = catalog.main.rules == *catalog.rules_of(read)
+    let has_its_rules = catalog.runs.main().rules == *catalog.rules_of(read)
         && !catalog.is_restoring()
         && !catalog.is_outdated(version);
-    let has_its_labels = !catalog.main.has_old_labels && version >= catalog.main.labels_from;
+    let has_its_labels = !catalog.runs.main().has_old_labels && version >= catalog.runs.main().labels_from;
     (is_small && are_as_sent && has_its_rules && has_its_labels).then_some(later)
 }

@@ -177,7 +177,7 @@ impl FindQueries {
 
     async fn on_all_nodes(&self, node: &Node) -> Result<RunningQueries, Error> {
         let catalog = node.catalog().await?;
-        let members = catalog.nodes.iter().filter(|(id, _)| catalog.is_up(**id));
+        let members = catalog.members.nodes().iter().filter(|(id, _)| catalog.is_up(**id));
         let replies = members.map(async |(id, _)| {
             let to = tessera_consensus::addressee(&catalog, *id);
             node.network.call(&to, self, CALL_TIME_MAX).await.map_err(|_| to.address)
@@ -190,7 +190,7 @@ impl FindQueries {
             }
         }
         // A node may not have heard of the purge yet.
-        all.queries.retain(|query| query.version >= catalog.last_purge.version);
+        all.queries.retain(|query| query.version >= catalog.inputs.last_purge().version);
         all.queries.sort_by(|one, other| other.seconds.total_cmp(&one.seconds));
         Ok(all)
     }

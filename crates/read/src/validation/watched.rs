@@ -133,7 +133,7 @@ impl Queries {
         let Some(leader) = node
             .consensus
             .leader_addressee()
-            .filter(|_| !shapes.may_vary && node.consensus.local().shapes == *shapes)
+            .filter(|_| !shapes.may_vary && node.consensus.local().settings.shapes() == shapes)
         else {
             return Ok(None);
         };

@@ -90,7 +90,9 @@ impl Versions {
 /// A test for `retain`: whether the catalog has `node` as a holder of a file.
 pub(crate) fn held_by<T>(node: &Node) -> impl Fn(&FileId, &mut T) -> bool {
     let (catalog, me) = (node.consensus.local(), node.consensus.holder());
-    move |id, _| catalog.files.get(id).zip(me).is_some_and(|(file, me)| file.holders.contains(&me.node))
+    move |id, _| {
+        catalog.files.recorded().get(id).zip(me).is_some_and(|(file, me)| file.holders.contains(&me.node))
+    }
 }
 
 /// What a node has learnt of one version.

@@ -48,5 +48,5 @@ pub(super) fn hold_in_time(node: Arc<Node>, version: Arc<CachedVersion>) -> Abor
 }
 
 pub(super) fn latest(catalog: &Catalog) -> u64 {
-    catalog.main.closures.keys().next_back().copied().unwrap_or(0)
+    catalog.runs.main().closures.keys().next_back().copied().unwrap_or(0)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_catalog::{Catalog, Command};
+use tessera_catalog::{Catalog, RunCommand};
 use tessera_node::{Error, Node};
 use tokio::time::timeout;
 
@@ -37,7 +37,7 @@ async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
     let catalog = node.catalog().await?;
     let date = |catalog: &Catalog, version| catalog.version(version).and_then(|record| record.published_ms);
     let is_earlier = |version: &&u64| date(&catalog, **version).is_some_and(|published| published <= time_ms);
-    let version = catalog.main.closures.keys().rfind(is_earlier).copied().unwrap_or(0);
+    let version = catalog.runs.main().closures.keys().rfind(is_earlier).copied().unwrap_or(0);
     if version == catalog.latest().version && !catalog.is_restoring() {
         return Ok(version);
     }
@@ -57,7 +57,7 @@ async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
 pub(super) async fn keep(node: &Node, catalog: &Catalog, version: u64) {
     let (kept_ms, now_ms) = (node.config.keep_named.as_millis() as u64, node.last_checked_ms());
     if version > 0 && kept_ms > 0 && catalog.named_until(version) < now_ms + kept_ms {
-        let command = Command::KeepNamed { version, until_ms: now_ms + kept_ms + kept_ms / 10 };
+        let command = RunCommand::KeepNamed { version, until_ms: now_ms + kept_ms + kept_ms / 10 }.into();
         let consensus = node.consensus.clone();
         // The read itself does not depend on it, and so does not wait for an election.
         drop(timeout(KEEPING_TIME_MAX, tokio::spawn(async move { consensus.propose(command).await })).await);

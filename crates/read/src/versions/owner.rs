@@ -119,12 +119,14 @@ pub(super) async fn open_published(versions: Arc<Versions>) {
     loop {
         let me = node.consensus.ready().await.node;
         let catalog = changes.borrow_and_update().clone();
-        let latest = catalog.main.closures.values().next_back().cloned();
+        let latest = catalog.runs.main().closures.values().next_back().cloned();
         if latest.as_ref().map(Arc::as_ptr) != opened.as_ref().map(Arc::as_ptr) {
-            let is_held = |id: &FileId| catalog.files.get(id).is_some_and(|file| file.holders.contains(&me));
+            let is_held =
+                |id: &FileId| catalog.files.recorded().get(id).is_some_and(|file| file.holders.contains(&me));
             // Every merge anywhere comes by here, so other nodes' partitions must cost nothing.
-            let partitions =
-                latest.iter().flat_map(|it| it.partitions.iter().zip(&catalog.layouts[&it.layout].homes));
+            let partitions = latest
+                .iter()
+                .flat_map(|it| it.partitions.iter().zip(&catalog.runs.layouts()[&it.layout].homes));
             let files = partitions.filter(|(_, homes)| homes.contains(&me)).flat_map(|(files, _)| files);
             let held = Vec::from_iter(files.copied().filter(is_held).take(open_segments_max()));
             let versions = versions.clone();

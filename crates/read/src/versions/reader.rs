@@ -47,8 +47,12 @@ pub struct ClosureName {
 impl ClosureName {
     /// For a version or preview that `catalog` has on record.
     pub(crate) fn of(catalog: &Catalog, number: u64) -> Self {
-        let draft =
-            catalog.previews.get(&number).filter(|it| it.dataset.is_none()).map(|it| it.draft.clone());
+        let draft = catalog
+            .drafts
+            .previews()
+            .get(&number)
+            .filter(|it| it.dataset.is_none())
+            .map(|it| it.draft.clone());
         Self {
             version: catalog.base_of(number),
             draft,
@@ -130,11 +134,11 @@ pub fn find_version(catalog: &Catalog, number: Option<u64>) -> Result<&tessera_c
     let Some(number) = number else {
         return if catalog.is_restoring() { Err(Refusal::Restoring.into()) } else { Ok(catalog.latest()) };
     };
-    catalog.version(number).filter(|_| !is_preview(number)).ok_or_else(|| match &catalog.restore {
+    catalog.version(number).filter(|_| !is_preview(number)).ok_or_else(|| match catalog.inputs.restore() {
         Some(restore) if number <= restore.last_seen => {
             Error::Gone(format!("version {number} is not in the history that this cluster has restored"))
         }
-        _ if number <= catalog.ledger.end().version => dropped(number),
+        _ if number <= catalog.inputs.ledger().end().version => dropped(number),
         _ => Error::NotFound(format!("version {number} has not been published")),
     })
 }

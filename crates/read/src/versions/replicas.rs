@@ -259,7 +259,7 @@ impl Replicas {
     /// An edit leaves most partitions with the same segments. Nobody need compare those, or ask what the version's batches did there.
     fn known_reply(&self, catalog: &Catalog, (partition, request): &(usize, Request)) -> Option<Reply> {
         if let Request::Effect(_) = request {
-            let segments = |version| catalog.main.closures.get(&version)?.partitions.get(*partition);
+            let segments = |version| catalog.runs.main().closures.get(&version)?.partitions.get(*partition);
             let is_unchanged = segments(self.version.number)? == segments(self.version.number - 1)?;
             return is_unchanged.then(|| Reply::Effect(Default::default()));
         }
@@ -300,7 +300,8 @@ impl Replicas {
                     request.awaited += 1;
                     let dealt = dealt.entry(server).or_default();
                     *dealt += usize::from(is_long);
-                    let threads = heavy_permits(routes.catalog.nodes[&server].profile.workers as usize);
+                    let threads =
+                        heavy_permits(routes.catalog.members.nodes()[&server].profile.workers as usize);
                     assigned.entry((server, *dealt % threads)).or_default().push(position);
                 }
             }

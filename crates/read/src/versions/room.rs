@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::policy::{Room, Shortage};
-use tessera_catalog::{Catalog, Command, NodeId};
+use tessera_catalog::{Catalog, Command, NodeId, RunCommand};
 use tessera_node::Node;
 use tessera_peer::Call;
 use tokio::time::sleep;
@@ -50,7 +50,7 @@ async fn keep_room(node: Arc<Node>) {
             continue;
         };
         if catalog.are_readers_in_the_way(me, own.left_bytes) {
-            give_up(&node, Command::FreeReadVersions, held_bytes).await;
+            give_up(&node, RunCommand::FreeReadVersions.into(), held_bytes).await;
             continue;
         }
         if shortage.as_ref().is_some_and(|(_, asked_at)| asked_at.elapsed() < ASK_EVERY) {
@@ -87,8 +87,8 @@ async fn ask_others(node: &Node, catalog: &Catalog, me: NodeId) -> BTreeMap<Node
 
 async fn give_up(node: &Node, command: Command, held_bytes: u64) {
     let what = match command {
-        Command::FreeReadVersions => "old versions and their readers",
-        Command::FreeOldVersions => "old versions, their readers and their changes",
+        Command::Runs(RunCommand::FreeReadVersions) => "old versions and their readers",
+        Command::Runs(RunCommand::FreeOldVersions) => "old versions, their readers and their changes",
         _ => "the oldest large changes",
     };
     tracing::warn!(held_bytes, "giving up {what}, as the disk is nearly full");

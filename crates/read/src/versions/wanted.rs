@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tessera_catalog::{Catalog, Command, Draft, Health, Outcome, RunState};
+use tessera_catalog::{Catalog, Draft, DraftCommand, Health, Outcome, RunState};
 use tessera_node::{Error, Node, now_ms};
 use tokio::time::timeout;
 
@@ -102,7 +102,7 @@ pub(crate) async fn closure_of_draft(
     Err(Error::unavailable(format!("draft {name} keeps getting another base before it can be read")))
 }
 
-/// See [`Command::StartDraftRun`].
+/// See [`DraftCommand::StartDraftRun`](tessera_catalog::DraftCommand::StartDraftRun).
 pub async fn start_draft_run(
     node: &Node,
     name: &str,
@@ -110,7 +110,9 @@ pub async fn start_draft_run(
     changes: Option<usize>,
 ) -> Result<u64, Error> {
     match node
-        .propose(Command::StartDraftRun { draft: name.to_owned(), rebase, changes, at_ms: now_ms() })
+        .propose(
+            DraftCommand::StartDraftRun { draft: name.to_owned(), rebase, changes, at_ms: now_ms() }.into(),
+        )
         .await?
     {
         Outcome::Run(run) => Ok(run),
@@ -147,7 +149,7 @@ fn check_succeeded(catalog: &Catalog, name: &str, run: u64) -> Result<(), Error>
     let place = draft.dataset().map(|it| format!(" in dataset {it}")).unwrap_or_default();
     let problem = format!("run {run}, of draft {}{place}, {why}", draft.whole().map_or(name, |it| it));
     // A client that retried would start the same run again, which is of use only if nodes come back.
-    let is_any_away = catalog.nodes.values().any(|node| node.health == Health::Down);
+    let is_any_away = catalog.members.nodes().values().any(|node| node.health == Health::Down);
     let is_cancelled = catalog.report(run).is_some_and(|it| it.state == RunState::Cancelled);
     Err(if !is_cancelled && (is_any_away || catalog.under_replicated() > 0) {
         Error::unavailable(problem)

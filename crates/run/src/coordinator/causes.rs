@@ -25,8 +25,8 @@ pub fn answer_calls(node: &Arc<Node>) {
 /// A sentence for the run's report.
 pub async fn describe(node: &Node, attempt: JobId, derived: Derived, names: &Names) -> String {
     let catalog = node.consensus.local();
-    let remedy = match catalog.ledger.final_through > 0
-        || catalog.batches.values().any(|batch| batch.purged.is_some())
+    let remedy = match catalog.inputs.ledger().final_through > 0
+        || catalog.inputs.batches().values().any(|batch| batch.purged.is_some())
     {
         true => {
             "Delete the triples that are the cause with a patch (batches from before a purge cannot be withdrawn)"

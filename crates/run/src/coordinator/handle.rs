@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::select;
 use parking_lot::Mutex;
 use tessera_catalog::coordinator::{AttemptTracker, Coordinator, Observation, Share, Step};
-use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, Slot, policy};
+use tessera_catalog::{Catalog, Command, JobId, NodeId, Refusal, RunCommand, Slot, policy};
 use tessera_node::Node;
 use tessera_peer::Call;
 use tokio::sync::{Notify, watch};
@@ -194,7 +194,10 @@ impl CoordinatorHandle {
         let _turn = self.asking.lock().await;
         if is_open() {
             let (term, changeset) = (self.term()?, portion.changeset);
-            node.consensus.propose(Command::NextChangeset { term, attempt, changeset }).await.ok()?;
+            node.consensus
+                .propose(RunCommand::NextChangeset { term, attempt, changeset }.into())
+                .await
+                .ok()?;
         }
         share()?
     }

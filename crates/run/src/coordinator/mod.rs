@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tessera_catalog::coordinator::{Coordinator, Step, WaitForHolders};
-use tessera_catalog::{Command, NodeId, Outcome, Slot};
+use tessera_catalog::{Command, NodeId, Outcome, RunCommand, Slot};
 use tessera_consensus::Error;
 use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::Node;
@@ -58,7 +58,7 @@ async fn coordinate_in_each_term(node: Arc<Node>, handle: Arc<CoordinatorHandle>
 
 /// Never returns.
 async fn retire_when_superseded(node: &Node, handle: &CoordinatorHandle) {
-    _ = node.consensus.watch().wait_for(|catalog| Some(catalog.term) != handle.term()).await;
+    _ = node.consensus.watch().wait_for(|catalog| Some(catalog.runs.term()) != handle.term()).await;
     handle.set(None);
     std::future::pending().await
 }
@@ -111,18 +111,22 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
             failpoint("checkpoint-before-commit");
         }
     }
-    let is_checkpoint = matches!(command, Command::Checkpoint { .. });
+    let is_checkpoint = matches!(command, Command::Runs(RunCommand::Checkpoint { .. }));
     match &mut command {
-        Command::Checkpoint { .. } => failpoint("checkpoint-before-commit"),
-        Command::Publish { .. } if handle.slot == Slot::Live => {
+        Command::Runs(RunCommand::Checkpoint { .. }) => failpoint("checkpoint-before-commit"),
+        Command::Runs(RunCommand::Publish { .. }) if handle.slot == Slot::Live => {
             failpoint("before-publication");
             if node.consensus.local().running_purge().is_some() {
                 failpoint("purge-before-publication");
             }
         }
-        Command::EndAttempt { attempt, reason, .. } => tracing::warn!(%attempt, reason, "ending an attempt"),
-        Command::FailRun { run, reason, .. } => tracing::error!(run, reason, "the run has failed"),
-        Command::StopRunaway { attempt, reason, .. } => {
+        Command::Runs(RunCommand::EndAttempt { attempt, reason, .. }) => {
+            tracing::warn!(%attempt, reason, "ending an attempt")
+        }
+        Command::Runs(RunCommand::FailRun { run, reason, .. }) => {
+            tracing::error!(run, reason, "the run has failed")
+        }
+        Command::Runs(RunCommand::StopRunaway { attempt, reason, .. }) => {
             *reason = format!(
                 "{reason}. {}",
                 causes::describe(node, *attempt, handle.most_derived(), &handle.names()).await

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tessera_api::{Load, Loading, Phase};
 use tessera_catalog::policy::{Effort, median};
-use tessera_catalog::{Catalog, Checkpoint, Command, Loaded, NodeId, Round, RuleCounts, Slot};
+use tessera_catalog::{Catalog, Checkpoint, Command, Loaded, NodeId, Round, RuleCounts, RunCommand, Slot};
 use tessera_engine::{RuleStatistics, Statistics};
 use tessera_rules::RuleSet;
 
@@ -87,8 +87,8 @@ impl AttemptStatistics {
     /// Gives a command what it carries for the run's report.
     pub fn complete(&mut self, command: &mut Command, catalog: &Catalog) {
         match command {
-            Command::Checkpoint { checkpoint, .. } => self.fill_in(checkpoint),
-            Command::Publish { details, .. } => *details = self.details(catalog, None),
+            Command::Runs(RunCommand::Checkpoint { checkpoint, .. }) => self.fill_in(checkpoint),
+            Command::Runs(RunCommand::Publish { details, .. }) => *details = self.details(catalog, None),
             Command::InTurn(commands) => {
                 let (mut ahead, Some((first, rest))) = (catalog.clone(), commands.split_first_mut()) else {
                     return;
@@ -159,7 +159,7 @@ impl AttemptStatistics {
             phases: phases.map(|(phase, seconds)| Phase { phase: phase.to_owned(), seconds }).collect(),
             peak_memory_bytes: self.peak_memory_bytes,
             written_bytes: self.written_bytes,
-            closure_bytes: files.map(|id| catalog.files[id].bytes).sum(),
+            closure_bytes: files.map(|id| catalog.files.recorded()[id].bytes).sum(),
             ..tessera_api::Run::default()
         };
         serde_json::to_string(&details).expect("a report is JSON")

@@ -21,7 +21,7 @@ impl Member {
     pub(super) async fn report_growth(&self) {
         let Some(measured) = self.measurement.borrow().clone() else { return };
         // A member holds about as much of the others' segments as they do of its own.
-        let segment_bytes = measured.segment_bytes * self.catalog.copies.segment as u64;
+        let segment_bytes = measured.segment_bytes * self.catalog.settings.copies().segment as u64;
         let run_bytes = self.bytes_of_earlier_attempts() + segment_bytes + measured.scratch_bytes;
         let disk = DiskUse { run_bytes, room_bytes: measured.room_bytes };
         let (derived, names) = (measured.derived, measured.names);
@@ -32,7 +32,7 @@ impl Member {
         let report = self.catalog.run(self.slot).and_then(|run| self.catalog.report(run.id));
         let first = report.and_then(|report| report.attempts.front()).map_or(self.attempt, |it| it.id);
         let made = self.start().partitions.iter().flatten().filter(|id| id.job >= first);
-        let files = made.map(|id| &self.catalog.files[id]);
+        let files = made.map(|id| &self.catalog.files.recorded()[id]);
         files.filter(|file| file.holders.contains(&self.id)).map(|file| file.bytes).sum()
     }
 }

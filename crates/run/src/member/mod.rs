@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tessera_catalog::{Catalog, ClosureFiles, Command, JobId, NodeId, Placement, Slot};
+use tessera_catalog::{Catalog, ClosureFiles, JobId, NodeId, Placement, RunCommand, Slot};
 use tessera_failpoints::failpoint;
 use tessera_node::Node;
 use tessera_peer::Addressee;
@@ -143,7 +143,7 @@ impl Member {
             slot,
             attempt: catalog.attempt(slot).expect("an attempt is open").id,
             catalog: catalog.clone(),
-            placement: catalog.layouts[&catalog.checkpointed(slot).layout].clone(),
+            placement: catalog.runs.layouts()[&catalog.checkpointed(slot).layout].clone(),
             orders,
             pace: Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 }),
             sharings: Mutex::default(),
@@ -215,7 +215,7 @@ impl Member {
         let mut reports = catalog.all_reports().flat_map(|(_, report)| &report.attempts);
         if reports.any(|report| report.id == attempt && report.last_round < last_round) {
             let consensus = self.node.consensus.clone();
-            let command = Command::NoteRound { attempt, round: last_round };
+            let command = RunCommand::NoteRound { attempt, round: last_round }.into();
             tokio::spawn(async move { consensus.propose(command).await });
         }
     }

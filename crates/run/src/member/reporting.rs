@@ -29,7 +29,7 @@ impl Member {
         let mut reports = Reports::new();
         loop {
             let catalog = self.node.consensus.local();
-            let (attempt, term) = (self.attempt, catalog.term);
+            let (attempt, term) = (self.attempt, catalog.runs.term());
             fold_checkpointed(&mut reports, catalog.next_round(self.slot));
             drop(catalog);
             let send = async |(saved, costs)| self.ask(&SavedRound { attempt, term, saved, costs }).await;
@@ -55,7 +55,7 @@ impl Member {
     pub(super) async fn give_up(&self, fault: Fault) -> Infallible {
         tracing::debug!(attempt = %self.attempt, "{}", fault.describe(self.id, &self.catalog));
         loop {
-            let term = self.node.consensus.local().term;
+            let term = self.node.consensus.local().runs.term();
             let report = async {
                 if matches!(fault, Fault::Full(_)) {
                     self.report_growth().await;
@@ -74,7 +74,7 @@ impl Member {
     /// Calls the coordinator until it answers, and turns to a new one as soon as there is one.
     pub(super) async fn ask<T>(&self, call: &impl Call<Reply = Option<T>>) -> T {
         loop {
-            let term = self.node.consensus.local().term;
+            let term = self.node.consensus.local().runs.term();
             tokio::select! {
                 reply = call_coordinator(&self.node, call, CALL_TIME_MAX) => match reply {
                     Some(reply) => return reply,
@@ -86,7 +86,7 @@ impl Member {
     }
 
     async fn term_after(&self, term: u64) {
-        _ = self.node.consensus.watch().wait_for(|catalog| catalog.term != term).await;
+        _ = self.node.consensus.watch().wait_for(|catalog| catalog.runs.term() != term).await;
     }
 }
 

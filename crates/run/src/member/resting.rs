@@ -43,7 +43,7 @@ impl Resting {
     pub async fn until_useless(resting: &mut Option<Self>, node: &Node) {
         let Some(Self { process, spec, .. }) = resting else { return std::future::pending().await };
         let mut catalogs = node.consensus.watch();
-        let is_purged = |it: &Arc<Catalog>| it.purge.is_some() || it.is_purged(unmade_file(spec));
+        let is_purged = |it: &Arc<Catalog>| it.inputs.purge().is_some() || it.is_purged(unmade_file(spec));
         tokio::select! {
             () = process.failure() => {}
             () = async { _ = catalogs.wait_for(is_purged).await } => {}

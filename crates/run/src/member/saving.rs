@@ -198,7 +198,7 @@ impl Member {
                 round = checkpointed;
                 self.order(Order::Checkpointed(round.expect("it is above none")));
                 let replaced: Vec<_> =
-                    held.into_iter().filter(|id| !catalog.files.contains_key(id)).collect();
+                    held.into_iter().filter(|id| !catalog.files.recorded().contains_key(id)).collect();
                 held = self.held_of_attempt(&catalog);
                 // Nobody waits for this: what is left is collected later.
                 drop(
@@ -215,7 +215,7 @@ impl Member {
 
     fn held_of_attempt(&self, catalog: &Catalog) -> BTreeSet<FileId> {
         let file = |number| FileId { job: self.attempt, number };
-        let made = catalog.files.range(file(0)..=file(u64::MAX));
+        let made = catalog.files.recorded().range(file(0)..=file(u64::MAX));
         made.filter(|(_, file)| file.holders.contains(&self.id)).map(|(id, _)| *id).collect()
     }
 }

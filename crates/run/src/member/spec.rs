@@ -21,9 +21,9 @@ pub fn prepare(
     memory_bytes: u64,
 ) -> Result<AttemptSpec, Fault> {
     let (attempt, closure) = (catalog.attempt(slot).expect("an attempt is open"), catalog.checkpointed(slot));
-    let homes = &catalog.layouts[&closure.layout].homes;
+    let homes = &catalog.runs.layouts()[&closure.layout].homes;
     let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
-    let workers_of = |node| catalog.nodes[&node].profile.workers as usize;
+    let workers_of = |node| catalog.members.nodes()[&node].profile.workers as usize;
     // The dataflow needs equal processes. A smaller node leaves its extra workers without partitions.
     let workers = attempt.participants.iter().map(|node| workers_of(*node)).max().expect("there are members");
     let mut dealt = BTreeMap::new();
@@ -32,7 +32,11 @@ pub fn prepare(
         process_of(homes[0]) * workers + *dealt % workers_of(homes[0])
     };
     let own = |(segments, homes): (&Vec<_>, &Vec<_>)| {
-        segments.iter().filter(|_| homes[0] == member).map(|id| catalog.files[id].label(*id)).collect()
+        segments
+            .iter()
+            .filter(|_| homes[0] == member)
+            .map(|id| catalog.files.recorded()[id].label(*id))
+            .collect()
     };
 
     let mut start = match &*closure.header {
@@ -53,7 +57,7 @@ pub fn prepare(
         members: attempt
             .participants
             .iter()
-            .map(|it| (*it, catalog.nodes[it].profile.address.clone()))
+            .map(|it| (*it, catalog.members.nodes()[it].profile.address.clone()))
             .collect(),
         endpoints: Endpoints::default(),
         process: process_of(member),

@@ -60,7 +60,7 @@ impl Member {
 
         let store = &self.node.files.store;
         let lacking_bytes =
-            ids.iter().filter(|id| !store.has(**id)).map(|id| self.catalog.files[id].bytes).sum();
+            ids.iter().filter(|id| !store.has(**id)).map(|id| self.catalog.files.recorded()[id].bytes).sum();
         match store.room_bytes() {
             Ok(room) if room > lacking_bytes => Err(Fault::Lacks(problem.to_string())),
             _ => Err(Fault::Disk(self.id, problem.to_string())),

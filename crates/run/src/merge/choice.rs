@@ -53,16 +53,17 @@ fn merges_in(
     uncollected_bytes: u64,
     room_bytes: u64,
 ) -> Vec<Merge> {
-    let bytes_max = if catalog.main.run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
+    let bytes_max = if catalog.runs.main().run.is_some() { URGENT_BYTES_MAX } else { MERGE_BYTES_MAX };
     let bytes_max = bytes_max.min(room_bytes / ROOM_OVER_MERGE);
-    let closures = catalog.main.closures.values().rev().skip(1);
-    let older = closures.chain(catalog.previews.keys().filter_map(|number| catalog.kept_closure(*number)));
+    let closures = catalog.runs.main().closures.values().rev().skip(1);
+    let older =
+        closures.chain(catalog.drafts.previews().keys().filter_map(|number| catalog.kept_closure(*number)));
     let older = Vec::from_iter(older.filter(|closure| closure.layout == latest.layout));
     // Kept changes go early once old versions take more than is free, and no merge should bring that about.
     let is_short = LazyCell::new(|| catalog.old_version_bytes(me) > room_bytes / ROOM_OVER_OLD_VERSIONS);
-    let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files[id].bytes));
+    let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files.recorded()[id].bytes));
     let bytes = |ids: &[FileId]| sizes(ids).iter().sum::<u64>();
-    let partitions = latest.partitions.iter().zip(&catalog.layouts[&latest.layout].homes).enumerate();
+    let partitions = latest.partitions.iter().zip(&catalog.runs.layouts()[&latest.layout].homes).enumerate();
     let own = partitions.filter(|(_, (_, homes))| homes[0] == me);
 
     let mut merges = Vec::from_iter(own.clone().filter_map(|(partition, (segments, homes))| {
@@ -70,18 +71,18 @@ fn merges_in(
         let ends = Vec::from_iter(older.iter().map(|closure| shared(&closure.partitions[partition])));
         let range = next_merge(&sizes(segments), ends, bytes_max, || *is_short)?;
         let (replaced, is_urgent) = (segments[range].to_vec(), segments.len() >= URGENT_SEGMENTS);
-        let is_here = replaced.iter().all(|id| catalog.files[id].holders.contains(&me));
+        let is_here = replaced.iter().all(|id| catalog.files.recorded()[id].holders.contains(&me));
         let has_homes = catalog.machines_up(homes.iter().copied()) == homes.len()
             && catalog.keeps_partition(homes.iter().copied())
             && catalog.check_zones().is_ok();
-        let is_due = (catalog.main.run.is_none() || is_urgent) && is_here && has_homes;
+        let is_due = (catalog.runs.main().run.is_none() || is_urgent) && is_here && has_homes;
         is_due.then(|| Merge { replaced, backups: homes[1..].to_vec(), is_urgent })
     }));
     merges.sort_by_key(|merge| Reverse(merge.replaced.len()));
     let spare =
         spare_bytes(own.map(|(_, (segments, _))| bytes(segments)).sum()).min(room_bytes / ROOM_OVER_MERGE);
     // A rebuild may leave every stack tall, but between runs a large merge has the time to wait for room.
-    let may_wait = |merge: &Merge| catalog.main.run.is_none() && bytes(&merge.replaced) > spare;
+    let may_wait = |merge: &Merge| catalog.runs.main().run.is_none() && bytes(&merge.replaced) > spare;
     let is_urgent = merges.first().is_some_and(|merge| merge.is_urgent && !may_wait(merge));
     let sizes = merges.iter().map(|merge| bytes(&merge.replaced));
     merges.truncate(affordable(sizes, spare, uncollected_bytes, is_urgent));
@@ -92,7 +93,9 @@ fn merges_in(
 ///
 /// But a node that has yet to erase waits for the merge to close its parts, and the run may be waiting for that node.
 pub fn may_go_on(catalog: &Catalog, me: NodeId) -> bool {
-    catalog.main.run.is_none() || catalog.must_erase(me) || !next_merges(catalog, me, 0, u64::MAX).is_empty()
+    catalog.runs.main().run.is_none()
+        || catalog.must_erase(me)
+        || !next_merges(catalog, me, 0, u64::MAX).is_empty()
 }
 
 /// How many merges of these sizes to make now. The first may take more than is `spare`, but unless it is urgent, only
@@ -247,7 +250,7 @@ fn a_large_merge_waits_until_the_last_one_has_been_collected() {
 
 #[test]
 fn a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase() {
-    use tessera_catalog::{Command, Profile};
+    use tessera_catalog::{Command, Profile, RunCommand};
 
     let (mut catalog, me) = (Catalog::default(), NodeId(0));
     let node = Profile {
@@ -260,9 +263,9 @@ fn a_merge_does_not_pause_for_a_run_while_its_node_has_yet_to_erase() {
         incarnation: 1,
     };
     catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
-    catalog.apply(&Command::StartRun { rebuild: true, at_ms: 0 }).unwrap();
+    catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
     assert!(!may_go_on(&catalog, me));
-    catalog.last_purge.version = 1;
+    catalog.inputs.stage_last_purge().version = 1;
     assert!(may_go_on(&catalog, me));
 }
 
@@ -278,14 +281,15 @@ fn a_merge_leaves_most_of_the_free_disk() {
         ..Default::default()
     };
     catalog.apply(&Command::Create { nodes: vec![node], rules: Default::default() }).unwrap();
-    assert_eq!(catalog.nodes[&me].health, Health::Up);
+    assert_eq!(catalog.members.nodes()[&me].health, Health::Up);
     let ids = Vec::from_iter((0..40).map(|number| FileId { job: JobId(1), number }));
     let closure = ClosureFiles { partitions: vec![ids.clone()], ..Default::default() };
-    catalog.layouts.insert(closure.layout, Placement { homes: vec![vec![me]] }.into());
+    catalog.runs.stage_layouts().insert(closure.layout, Placement { homes: vec![vec![me]] }.into());
     for id in ids {
         let content = Content::Segment { layout: closure.layout, partition: 0 };
         catalog
             .files
+            .stage_recorded()
             .insert(id, File { content, bytes: 1 << 20, checksums: Default::default(), holders: vec![me] });
     }
     // (MiB that earlier merges have replaced, MiB that are free, the parts of the next merge)

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use futures::{executor::block_on, future::try_join_all};
-use tessera_catalog::{Command, FileId, Label, NewFile, NodeId, Purpose};
+use tessera_catalog::{FileCommand, FileId, Label, NewFile, NodeId, Purpose};
 use tessera_failpoints::failpoint;
 use tessera_node::files::{FileError, FileStore};
 use tessera_node::{Config, Error, Node};
@@ -37,7 +37,7 @@ pub async fn keep_merging(node: Arc<Node>) {
     loop {
         let me = node.consensus.ready().await.node;
         let catalog = node.consensus.local();
-        let is_uncollected = |id| !catalog.files.contains_key(&id) && node.files.store.has(id);
+        let is_uncollected = |id| !catalog.files.recorded().contains_key(&id) && node.files.store.has(id);
         parts.retain(|(part, since)| since.elapsed() < COLLECTION_TIME_MAX && is_uncollected(part.id));
         let room_bytes = node.files.store.room_bytes().unwrap_or(0);
         let merges = next_merges(&catalog, me, parts.iter().map(|(part, _)| part.bytes).sum(), room_bytes);
@@ -52,7 +52,7 @@ pub async fn keep_merging(node: Arc<Node>) {
             sleep(TRY_AGAIN_AFTER).await;
         }
         parts.extend(replaced.into_iter().map(|part| (part, Instant::now())));
-        sleep(REST_PER_NODE * node.consensus.local().nodes.len() as u32).await;
+        sleep(REST_PER_NODE * node.consensus.local().members.nodes().len() as u32).await;
     }
 }
 
@@ -61,7 +61,7 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
     let (catalog, mut done) = (node.consensus.local(), Vec::new());
     let mut by_backup = BTreeMap::<NodeId, Vec<Label>>::new();
     for (number, Merge { replaced, backups, is_urgent }) in (0..).zip(merges) {
-        if number > 0 && !is_urgent && node.consensus.local().main.run.is_some() {
+        if number > 0 && !is_urgent && node.consensus.local().runs.main().run.is_some() {
             break;
         }
         // Named before the copies are made, so that a node which restarts meanwhile does not count.
@@ -83,16 +83,16 @@ async fn carry_out(node: &Node, me: NodeId, merges: Vec<Merge>) -> Result<(), Er
     _ = node.consensus.watch().wait_for(|catalog| may_go_on(catalog, me)).await;
     failpoint("merge-before-copies");
     let copy = async |(backup, labels): (NodeId, Vec<Label>)| {
-        catalog.nodes.get(&backup).ok_or(FileError::Missing(labels[0].id))?;
+        catalog.members.nodes().get(&backup).ok_or(FileError::Missing(labels[0].id))?;
         node.while_up(backup, node.files.copy(&tessera_consensus::addressee(&catalog, backup), labels))
             .await?
     };
     try_join_all(by_backup.into_iter().map(copy)).await?;
 
     // A run has its own list of these segments. Once it has published, the merges apply to that too.
-    _ = node.consensus.watch().wait_for(|catalog| catalog.main.run.is_none()).await;
+    _ = node.consensus.watch().wait_for(|catalog| catalog.runs.main().run.is_none()).await;
     failpoint("merge-before-commit");
-    node.propose(Command::Merge { job: job.id(), merges: done }).await?;
+    node.propose(FileCommand::Merge { job: job.id(), merges: done }.into()).await?;
     failpoint("merge-after-commit");
     Ok(())
 }

@@ -294,7 +294,7 @@ impl History<'_> {
 
     fn of_whole(&self, it: &Follower, whole: Whole) -> Bearing {
         use {BatchKind::*, Sender::*, Whole::*};
-        let is_drafted = || self.catalog.drafts.values().any(|draft| draft.batch(&it.id).is_some());
+        let is_drafted = || self.catalog.drafts.open().values().any(|draft| draft.batch(&it.id).is_some());
         match (whole, it.sender, self.file.source.kind) {
             // An import belongs to all who need it, and a patch follows anybody's release.
             (Replaced, Other, Add | Replace) if it.batch.source.part(&it.id) == Part::Own => Bearing::Unclear,
