@@ -1,18 +1,12 @@
-//! What a member and its reasoning process say to each other, over that process's stdin and stdout.
-//!
-//! A message is its length, then its encoding. Both ends are the same executable.
+//! What a member and its reasoning process say to each other, over the [socket](tessera_sandbox::wire) that is that process's stdin.
 
-use std::io;
-use std::io::{Read, Write};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Change, FileId, JobId, Label, NodeId, Rules, Slot};
 use tessera_engine::{Header, Statistics};
 use tessera_node::Config;
-use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::calls::{Derived, Fault, Names, RoundState};
 
@@ -179,33 +173,4 @@ pub struct Bundled {
     pub partition: u32,
     /// What its file would hold.
     pub content: Bytes,
-}
-
-/// A message as it goes down the pipe.
-pub fn frame(message: &impl Serialize) -> Vec<u8> {
-    let mut frame = postcard::to_io(message, vec![0; 8]).expect("a vector takes any message");
-    let length = frame.len() as u64 - 8;
-    frame[..8].copy_from_slice(&length.to_be_bytes());
-    frame
-}
-
-/// Sends a message from the process.
-pub fn write(pipe: &mut impl Write, event: &Event) -> io::Result<()> {
-    pipe.write_all(&frame(event))
-}
-
-/// Waits for a message in the process.
-pub fn read<T: DeserializeOwned>(pipe: &mut impl Read) -> io::Result<T> {
-    let mut length = [0; 8];
-    pipe.read_exact(&mut length)?;
-    let mut message = vec![0; u64::from_be_bytes(length) as usize];
-    pipe.read_exact(&mut message)?;
-    postcard::from_bytes(&message).map_err(io::Error::other)
-}
-
-/// Waits for a message in the node.
-pub async fn receive(pipe: &mut (impl AsyncRead + Unpin)) -> io::Result<Event> {
-    let mut message = vec![0; pipe.read_u64().await? as usize];
-    pipe.read_exact(&mut message).await?;
-    postcard::from_bytes(&message).map_err(io::Error::other)
 }

@@ -9,7 +9,7 @@
 mod child;
 mod pool;
 mod process;
-mod wire;
+pub mod wire;
 
 use std::time::Duration;
 

@@ -107,7 +107,7 @@ impl Sandbox {
         &mut self,
         watch: &mut dyn FnMut(Usage) -> Result<(), E>,
     ) -> Result<Message<T::Call, T::Outcome>, E> {
-        let message = wire::receive(|message_bytes, mut unfilled| {
+        let mut fill = |message_bytes, mut unfilled: &mut [u8]| {
             while !unfilled.is_empty() {
                 if self.looked_at.elapsed() >= LOOK_EVERY {
                     self.look(message_bytes, watch)?;
@@ -119,7 +119,11 @@ impl Sandbox {
                 }
             }
             Ok::<_, E>(())
-        })?;
+        };
+        let mut length = [0; 8];
+        fill(0, &mut length)?;
+        let mut message = wire::buffer_for(length).map_err(|_| Ended::OverLimit("is too large".into()))?;
+        fill(message.len(), &mut message)?;
         let message: Result<_, String> = postcard::from_bytes(&message).expect("the child's own message");
         Ok(message.map_err(Ended::Panicked)?)
     }

@@ -1,6 +1,7 @@
 //! The reasoning processes outlive a run.
 
 use std::fs;
+use std::io::Read;
 
 use tessera_testkit::cluster::wait_until;
 
@@ -69,6 +70,20 @@ fn a_resting_process_that_dies_costs_no_attempt() {
         let version = site.change(&format!("after-{turn}"), &format!("<x:{turn}> {SAME_AS} <x:a> .\n"));
         site.assert_exact(version, 3 + turn);
     }
+}
+
+/// Such a program lists a node's descriptors and opens them a moment later, when one may lead to a new reasoning process.
+#[test]
+fn a_search_of_open_files_takes_no_bytes_from_a_node_and_its_process() {
+    let site = Site::at_rest();
+    let processes = site.reasoning_processes();
+    let streams = processes.iter().flat_map(|id| [1, 0].map(|number| format!("/proc/{id}/fd/{number}")));
+    for mut stream in streams.flat_map(fs::File::open) {
+        // Without these bytes, a sign of life would read as the length 2^56.
+        assert_eq!(stream.read(&mut [0; 7]).unwrap(), 0);
+    }
+    site.assert_exact(site.change("searched", &format!("<x:b> {SAME_AS} <x:a> .\n")), 3);
+    assert_eq!(site.reasoning_processes(), processes);
 }
 
 #[test]

@@ -36,7 +36,7 @@ const RESTING_BYTES_PER_WORKER: u64 = 64 << 20;
 /// After a small run it is the rules' tables, which may take one in so many parts of the memory for reasoning. The cache keeps as much of that part.
 const RESTING_PART: u64 = 4;
 
-/// The whole life of `tessera attempt`, which a node starts and talks to over stdin and stdout.
+/// The whole life of `tessera attempt`, which a node starts and talks to over its stdin.
 pub fn reason_for_parent() -> io::Result<()> {
     tessera_sandbox::tie_to_parent()?;
     let (spec, parent) = Parent::connect()?;

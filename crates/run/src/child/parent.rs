@@ -1,8 +1,9 @@
-//! The reasoning process's end of the pipes to its node. When they break, the process exits.
+//! The reasoning process's end of the socket to its node. When that breaks, the process exits.
 
 use std::collections::VecDeque;
-use std::fs::File;
+use std::io::BufReader;
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, process, thread};
@@ -11,9 +12,9 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tessera_disk as disk;
 use tessera_engine::Changeset;
+use tessera_sandbox::wire;
 
 use crate::calls::Fault;
-use crate::pipe;
 use crate::pipe::{AttemptSpec, Bundled, Event, Order};
 
 /// The node, as any thread may talk to it.
@@ -21,7 +22,7 @@ use crate::pipe::{AttemptSpec, Bundled, Event, Order};
 pub struct Parent(Arc<Shared>);
 
 struct Shared {
-    events: Mutex<File>,
+    events: Mutex<UnixStream>,
     heard: Mutex<ReceivedOrders>,
     news: Condvar,
     /// What is left of the dataflow's turn to send.
@@ -43,15 +44,15 @@ struct ReceivedOrders {
 impl Parent {
     /// Waits for the spec, and then shows signs of life for as long as the disk does.
     pub fn connect() -> io::Result<(AttemptSpec, Self)> {
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         let parent = Self(Arc::new(Shared {
-            // The standard library's stdout would cut messages at every newline byte.
-            events: Mutex::new(io::stdout().as_fd().try_clone_to_owned()?.into()),
+            events: Mutex::new(socket.try_clone()?),
             heard: Mutex::default(),
             news: Condvar::new(),
             turn_bytes: Mutex::new(0),
         }));
         let (listener, beater) = (parent.clone(), parent.clone());
-        thread::spawn(move || listener.listen());
+        thread::spawn(move || listener.listen(BufReader::new(socket)));
         let spec = *parent.wait(|heard| heard.spec.take());
         let member = spec.member();
         thread::spawn(move || {
@@ -84,7 +85,9 @@ impl Parent {
     }
 
     pub fn tell(&self, event: &Event) {
-        if pipe::write(&mut *self.0.events.lock(), event).is_err() {
+        // The lock is held until the exit, so that no message follows one that was cut short.
+        let socket = self.0.events.lock();
+        if wire::send(&*socket, event).is_err() {
             process::exit(1);
         }
     }
@@ -134,8 +137,8 @@ impl Parent {
         }
     }
 
-    fn listen(&self) {
-        while let Ok(order) = pipe::read(&mut io::stdin()) {
+    fn listen(&self, mut socket: BufReader<UnixStream>) {
+        while let Ok(Ok(order)) = wire::wait_for(&mut socket).map(|it| postcard::from_bytes(&it)) {
             let mut heard = self.0.heard.lock();
             match order {
                 Order::Attempt(spec) => {

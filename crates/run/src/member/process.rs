@@ -1,20 +1,22 @@
-//! The node's end of the pipes to its reasoning process.
+//! The node's end of the socket to its reasoning process.
 //!
-//! The pipes outlast attempts. A task of their own serves them, so that the end of an attempt cuts no message short.
+//! The socket outlasts attempts. A task of its own serves it, so that the end of an attempt cuts no message short.
 
 use std::convert::Infallible;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::process::Stdio;
 use std::time::Duration;
 
-use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tessera_sandbox::wire;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::Fault;
-use crate::pipe;
 use crate::pipe::{AttemptSpec, Event, Order};
 
 /// A process shows signs of life twice a second, from a thread that does nothing else.
@@ -32,22 +34,24 @@ pub struct Process {
     child: Child,
     orders: UnboundedSender<Order>,
     events: UnboundedReceiver<Event>,
-    _pipes: AbortOnDropHandle<((), ())>,
+    _serving: AbortOnDropHandle<()>,
 }
 
 impl Process {
     pub fn start() -> io::Result<Self> {
         let mut command = Command::new(tessera_sandbox::own_executable()?);
-        command.arg0("tessera").arg("attempt").stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (socket, theirs) = std::os::unix::net::UnixStream::pair()?;
+        socket.set_nonblocking(true)?;
+        let socket = UnixStream::from_std(socket)?;
+        command.arg0("tessera").arg("attempt").stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
         // A small node does without huge pages. The process decides on them for itself.
         command.env_remove("MIMALLOC_ALLOW_THP");
         let kept_ms = std::env::var(FREED_KEPT_MS).ok().and_then(|it| it.parse().ok());
         command.env(FREED_KEPT_MS, FREED_KEPT_MS_MIN.max(kept_ms.unwrap_or(0)).to_string());
-        let mut child = command.kill_on_drop(true).spawn()?;
-        let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
+        let child = command.kill_on_drop(true).spawn()?;
         let ((orders, unsent), (heard, events)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let pipes = tokio::spawn(async { tokio::join!(speak(stdin, unsent), listen(stdout, heard)) });
-        Ok(Self { child, orders, events, _pipes: AbortOnDropHandle::new(pipes) })
+        let serving = tokio::spawn(serve(socket, unsent, heard));
+        Ok(Self { child, orders, events, _serving: AbortOnDropHandle::new(serving) })
     }
 
     /// Passes on the spec and the orders, and hands each event to `on_event`, until something fails.
@@ -107,13 +111,30 @@ impl Process {
     }
 }
 
-async fn speak(mut pipe: ChildStdin, mut orders: UnboundedReceiver<Order>) {
-    while let Some(frame) = orders.recv().await.map(|order| pipe::frame(&order))
-        && pipe.write_all(&frame).await.is_ok()
-    {}
+/// Ends once nothing more can be heard. That closes the socket, which ends a process that still runs.
+async fn serve(mut socket: UnixStream, mut orders: UnboundedReceiver<Order>, events: UnboundedSender<Event>) {
+    let (incoming, mut outgoing) = socket.split();
+    let speak = async {
+        while let Some(frame) = orders.recv().await.map(|order| wire::frame(&order))
+            && outgoing.write_all(&frame).await.is_ok()
+        {}
+        // The last words of a process that has ended are still to be heard.
+        std::future::pending().await
+    };
+    let listen = async {
+        let mut incoming = BufReader::new(incoming);
+        while receive(&mut incoming).await.is_ok_and(|event| events.send(event).is_ok()) {}
+    };
+    tokio::select! {
+        () = speak => {}
+        () = listen => {}
+    }
 }
 
-async fn listen(pipe: ChildStdout, events: UnboundedSender<Event>) {
-    let mut pipe = BufReader::new(pipe);
-    while pipe::receive(&mut pipe).await.is_ok_and(|event| events.send(event).is_ok()) {}
+async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Event> {
+    let mut length = [0; 8];
+    socket.read_exact(&mut length).await?;
+    let mut message = wire::buffer_for(length)?;
+    socket.read_exact(&mut message).await?;
+    postcard::from_bytes(&message).map_err(io::Error::other)
 }
