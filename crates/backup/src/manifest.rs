@@ -9,16 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_api::History;
 use tessera_catalog::{Bounds, LastPurge};
+use tessera_release::{BACKUP_FORMAT, PAGED_BACKUP_FORMAT, PAGED_BACKUP_FORMATS};
 
 use crate::Archive;
 use crate::store::{Damaged, checksum, checksum_in, if_sound, is_checksum};
-
-/// That of a whole [`Manifest`]. Formats 1 and 2 lack only what has defaults. A release ignores fields that it does not know, so a new one needs new numbers.
-const FORMAT: u32 = 4;
-/// That of an [`Index`]. Only its pages name packs.
-const PAGED_FORMAT: u32 = 5;
-/// The same in release 0.4.
-const OLD_PAGED_FORMAT: u32 = 3;
 
 /// The chunks of each batch, in order.
 pub type Chunks = BTreeMap<String, Vec<StoredChunk>>;
@@ -136,7 +130,7 @@ impl Archive {
     /// A backup, with all its pages if it has any.
     pub fn manifest(&self, name: &str) -> anyhow::Result<Manifest> {
         let (format, bytes) = self.manifest_text(name)?;
-        if ![OLD_PAGED_FORMAT, PAGED_FORMAT].contains(&format) {
+        if !PAGED_BACKUP_FORMATS.contains(&format) {
             return Ok(serde_json::from_slice(&bytes)?);
         }
         let Index { pages, .. } = serde_json::from_slice(&bytes)?;
@@ -184,7 +178,7 @@ impl Archive {
         self.complete(
             place,
             manifest.version(),
-            serde_json::to_vec_pretty(&WithFormat { format: FORMAT, content: manifest })?,
+            serde_json::to_vec_pretty(&WithFormat { format: BACKUP_FORMAT, content: manifest })?,
         )
     }
 
@@ -193,7 +187,7 @@ impl Archive {
         self.complete(
             place,
             version,
-            serde_json::to_vec(&WithFormat { format: PAGED_FORMAT, content: index })?,
+            serde_json::to_vec(&WithFormat { format: PAGED_BACKUP_FORMAT, content: index })?,
         )
     }
 
@@ -226,8 +220,8 @@ impl Archive {
         let bytes = self.get_insisting(&format!("manifests/{name}.json"), checksum_in(name))?;
         let FormatNumber { format } = serde_json::from_slice(&bytes)?;
         ensure!(
-            (1..=PAGED_FORMAT).contains(&format),
-            "backup {name} has format {format}, but this build reads 1 to {PAGED_FORMAT}"
+            (1..=PAGED_BACKUP_FORMAT).contains(&format),
+            "backup {name} has format {format}, but this build reads 1 to {PAGED_BACKUP_FORMAT}"
         );
         Ok((format, bytes))
     }

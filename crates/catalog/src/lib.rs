@@ -66,7 +66,6 @@ pub use runs::changes::ChangeOfRules;
 pub use runs::changesets::{Changeset, SealedChanges};
 pub use runs::checkpoints::{Bundle, Change, Checkpoint, Patch};
 pub use runs::datasets::{Dataset, DatasetDefinition};
-pub use runs::edition::EDITION;
 pub use runs::loading::{Loaded, Loading};
 pub use runs::partition_count::PARTITIONS_MAX;
 pub use runs::report::{AttemptReport, Report, Round, RuleCounts, RunState};

@@ -141,7 +141,7 @@ impl Setting {
         batches: &[Vec<Chunk>],
     ) -> Result<Vec<Checkpoint>, String> {
         let changesets =
-            (start.header.generation + 1..).map(Changeset::of_one_batch).zip(batches.iter().cloned());
+            (start.header.generation + 1..).map(Changeset::with_one_stamp).zip(batches.iter().cloned());
         self.run_changesets(rules, start, &Vec::from_iter(changesets))
     }
 

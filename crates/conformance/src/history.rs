@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use tessera_engine::Changeset;
+use tessera_engine::{Changeset, StampedChunks};
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
 use crate::Triple;
@@ -196,7 +196,7 @@ impl History {
             if batch.is_withdrawn || !self.loaded.insert(number) {
                 continue;
             }
-            changeset.batches.push((builders.len() as u32, number as u64));
+            changeset.stamps.push(StampedChunks { first_chunk: builders.len() as u32, stamp: number as u64 });
             let first = builders.push_mut(ChunkBuilder::default());
             batch.replaces.iter().for_each(|graph| first.clear(Some(graph.as_bytes())));
             for (action, graph, triple) in &batch.rows {

@@ -5,6 +5,8 @@ mod budgets;
 mod common;
 #[path = "graphs/dense.rs"]
 mod dense;
+#[path = "graphs/layers.rs"]
+mod layers;
 #[path = "graphs/limits.rs"]
 mod limits;
 #[path = "owl_el/ontology.rs"]

@@ -64,6 +64,7 @@ pub use error::Error;
 pub use guards::{GuardCheck, after_cancellation, guarded, last_cancellation, these_guards};
 pub use handle::Status;
 pub use jobs::OpenJob;
+pub use raft::earlier::check_logs;
 pub use state::Consensus;
 pub use system::now_ms;
 pub use turns::{HasLeft, Turn, for_client, in_turn, this_client};

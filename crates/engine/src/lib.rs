@@ -32,7 +32,7 @@ mod worker;
 pub use dataflow::{Grid, Hop, Neighbour};
 pub use execution::{
     Changeset, EarlierRules, Error, Execution, Header, Host, HostError, Phases, RoundEnd, RuleStatistics,
-    Statistics, Tuning, UpperProgress,
+    StampedChunks, Statistics, Tuning, UpperProgress,
 };
 #[cfg(feature = "fuzzing")]
 pub use fuzzing::Envelopes;

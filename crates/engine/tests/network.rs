@@ -33,7 +33,7 @@ impl Host for Process<'_> {
     }
 
     fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
-        Ok((changeset == 0).then(|| Changeset::of_one_batch(1)))
+        Ok((changeset == 0).then(|| Changeset::with_one_stamp(1)))
     }
 
     fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {

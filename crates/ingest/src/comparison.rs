@@ -24,7 +24,7 @@ use crate::Uploads;
 use crate::content_hash::ContentHash;
 use crate::distinct::Distinct;
 use crate::siphash::SipHash;
-use crate::sums::{PARTS, Sums};
+use crate::sums::Sums;
 use crate::upload::UploadState;
 
 const PRIME: u64 = (1 << 61) - 1;
@@ -95,12 +95,9 @@ impl RowHasher {
         entries
     }
 
-    fn agree(self, sent: &Sums, saved: &Sums) -> io::Result<bool> {
+    fn agree(self, sent: &mut Sums, saved: &mut Sums) -> io::Result<bool> {
         let add = |total: u64, sum: u64| total.wrapping_add(self.hash(&sum.to_le_bytes()));
-        let total = |sums: &Sums| {
-            (0..PARTS).try_fold(0, |total, part| sums.part(part).map(|it| it.into_values().fold(total, add)))
-        };
-        Ok(total(sent)? == total(saved)?)
+        Ok(sent.fold(add)? == saved.fold(add)?)
     }
 
     fn sum(self, rows: &[u64]) -> KeyedSum {
@@ -251,7 +248,7 @@ impl Uploads {
         let core = self.cores.clone().acquire_owned().await.map_err(Error::internal)?;
         let agree = move || {
             let _core = core;
-            hasher.agree(&sent.lock(), &saved.lock()).map_err(cannot_compare)
+            hasher.agree(&mut sent.lock(), &mut saved.lock()).map_err(cannot_compare)
         };
         spawn_blocking(agree).await.map_err(Error::internal)?
     }

@@ -7,20 +7,15 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use tessera_disk as disk;
+use tessera_release::{DATA_FORMAT, DATA_FORMATS_OPENED, FIRST_DATA_FORMAT};
 
 use crate::files::{FOLDERS, FOLDERS_WITH_COPIES, is_damage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// Raised whenever anything under the data directory changes its encoding.
-const FORMAT: &str = "tessera data format 15";
-/// That of release 0.4, which lacks only fields that have defaults.
-const FORMAT_EXTENDED: u32 = 14;
-/// That of releases 0.2 and 0.3. Each of its files says so itself, and is converted when it is loaded.
-const FORMAT_CONVERTED: u32 = 13;
-const FORMAT_OF_FIRST_RELEASE: u32 = 7;
+const FORMAT_PREFIX: &str = "tessera data format ";
 
 /// The file in which a node keeps the records of batches and versions, apart from the catalog.
 pub const HISTORY: &str = "history";
@@ -42,11 +37,18 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
     file.read_to_end(&mut found)?;
     let found = String::from_utf8_lossy(&found);
     match number_of(&found) {
-        _ if found.trim_end() == FORMAT => {}
-        // New, torn by a power loss, or about to be converted. Everything else here is checked when it is read.
-        None | Some(FORMAT_CONVERTED | FORMAT_EXTENDED) => shut_out_earlier_releases(&file)?,
+        Some(DATA_FORMAT) => {}
+        // New, or torn by a power loss. Everything else here is checked when it is read.
+        None => shut_out_earlier_releases(&file)?,
+        Some(earlier) if DATA_FORMATS_OPENED.contains(&earlier) => {
+            // Once that release is shut out, it can no longer fold its log.
+            tessera_consensus::check_logs(&directory.join(CATALOG))
+                .context("nothing in it has been changed")?;
+            shut_out_earlier_releases(&file)?
+        }
         Some(other) => {
-            bail!("it holds {:?}, but this build reads {FORMAT:?}. {}", found.trim_end(), way_on(other))
+            let (found, way_on) = (found.trim_end(), way_on(other));
+            bail!("it holds {found:?}, but this build reads \"{FORMAT_PREFIX}{DATA_FORMAT}\". {way_on}")
         }
     }
     set_aside_misplaced(directory)?;
@@ -59,7 +61,7 @@ pub fn claim(directory: &Path) -> anyhow::Result<File> {
 
 fn shut_out_earlier_releases(mut claim: &File) -> io::Result<()> {
     claim.set_len(0)?;
-    claim.write_all(format!("{FORMAT}\n").as_bytes())?;
+    claim.write_all(format!("{FORMAT_PREFIX}{DATA_FORMAT}\n").as_bytes())?;
     claim.sync_all()
 }
 
@@ -114,14 +116,14 @@ fn set_aside_if(path: &Path, is_misplaced: fn(&Path) -> bool) -> io::Result<()> 
 }
 
 fn number_of(format: &str) -> Option<u32> {
-    format.strip_prefix("tessera data format ")?.trim().parse().ok()
+    format.strip_prefix(FORMAT_PREFIX)?.trim().parse().ok()
 }
 
 /// What to do with a directory of another `format`.
 fn way_on(format: u32) -> String {
     let release = match format {
-        FORMAT_OF_FIRST_RELEASE => "release 0.1",
-        _ if Some(format) < number_of(FORMAT) => "the earlier build that wrote it",
+        FIRST_DATA_FORMAT => "release 0.1",
+        _ if format < DATA_FORMAT => "the earlier build that wrote it",
         _ => "the later build that wrote it",
     };
     format!(

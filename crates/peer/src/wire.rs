@@ -6,6 +6,7 @@ use std::time::Duration;
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use socket2::{SockRef, TcpKeepalive};
+use tessera_release::WIRE_FORMAT;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -13,9 +14,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::PeerError;
 use crate::lanes::Lane;
 use crate::secret::Tls;
-
-/// Raised whenever a message between nodes changes its encoding.
-const WIRE_FORMAT: u8 = 13;
 
 /// The largest request or reply. Only a catalog with millions of batches comes near it; files travel in pieces.
 pub const FRAME_BYTES_MAX: usize = u32::MAX as usize;

@@ -3,8 +3,8 @@
 //! It ends with the edition of the reasoning and the later fields. No run is given the closure of another edition, and none would extend it.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use tessera_catalog::EDITION;
 use tessera_engine::Header;
+use tessera_release::EDITION;
 
 use crate::calls::Fault;
 

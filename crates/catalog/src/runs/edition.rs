@@ -8,12 +8,10 @@
 
 use std::sync::Arc;
 
+use tessera_release::EDITION;
 use tessera_rules::RuleFile;
 
 use crate::{Catalog, Position, Report, Rules, RunState};
-
-/// Goes up with each release under which the same batches and rules may give another closure, or that mends a built-in set.
-pub const EDITION: u8 = 3;
 
 const UPGRADED: &str = "the cluster was upgraded";
 

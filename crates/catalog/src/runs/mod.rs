@@ -97,7 +97,7 @@ impl Runs {
         &self.datasets
     }
 
-    /// The [edition](crate::EDITION) under which the voters last started. Releases up to 0.4 did not say.
+    /// The [edition](tessera_release::EDITION) under which the voters last started. Releases up to 0.4 did not say.
     pub fn edition(&self) -> u8 {
         self.edition
     }

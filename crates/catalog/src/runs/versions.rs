@@ -109,7 +109,7 @@ impl Placement {
 impl Catalog {
     /// Gives a new cluster its empty version 0.
     pub(crate) fn create_first_version(&mut self, rules: &crate::Rules) {
-        self.runs.edition = crate::EDITION;
+        self.runs.edition = tessera_release::EDITION;
         self.runs.main.rules = rules.clone();
         let rules = self.add_rule_set(rules.clone());
         self.runs.main.versions.insert(0, Arc::new(Version { rules, ..Version::default() }));

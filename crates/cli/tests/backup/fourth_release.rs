@@ -66,7 +66,7 @@ fn a_directory_on_which_it_was_killed_long_ago_catches_up() {
         put(&cluster, "killed", 2);
         start(&mut cluster);
         assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
-        assert_eq!(fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap(), "tessera data format 15\n");
+        assert_eq!(fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap(), "tessera data format 16\n");
     }
 }
 

@@ -17,6 +17,7 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use tessera_release::STATE_MACHINE;
 
 use crate::checked::{self, Sound};
 use crate::entry::Entry;
@@ -25,8 +26,6 @@ use crate::replica::Replica;
 
 /// A disk with less room than this is not given a log.
 const ROOM_BYTES_MIN: u64 = 1 << 20;
-/// Names the state machine. Raise it with the first change since a release to what any command does.
-const RELEASE: &str = "0.5";
 const WAY_ON: &str = "Start the release that last ran on this directory once more, and stop it with SIGTERM";
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +43,7 @@ pub enum Write {
 
 impl Write {
     pub fn replace(snapshot: Option<Replica>, entries: Vec<Entry>) -> Self {
-        Self::Replace { release: RELEASE.to_owned(), snapshot: snapshot.map(Box::new), entries }
+        Self::Replace { release: STATE_MACHINE.to_owned(), snapshot: snapshot.map(Box::new), entries }
     }
 }
 
@@ -134,7 +133,7 @@ fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
 }
 
 fn parse(body: &[u8]) -> io::Result<Vec<Write>> {
-    checked::parse(body).map_err(|error| io::Error::new(error.kind(), format!("{error}. {WAY_ON}")))
+    checked::parse(body).map_err(|_| checked::unsupported(format!("it was killed here. {WAY_ON}")))
 }
 
 /// Whether the file is sound, and starts with a snapshot from the purge of `version` or later.
@@ -142,6 +141,19 @@ pub fn starts_after_purge(path: &Path, version: u64) -> bool {
     let records = read(path).ok().and_then(Option::<Vec<_>>::from_iter).unwrap_or_default();
     let writes = records.first().and_then(|it| parse(&it.body).ok()).unwrap_or_default();
     matches!(writes.first(), Some(Write::Replace { snapshot: Some(it), .. }) if it.catalog.is_rid_of(version))
+}
+
+/// Fails if the file has entries that only another release can replay. It writes nothing, and leaves any damage for [`load`] to find.
+pub fn check_replayable(path: &Path) -> io::Result<()> {
+    let first = read(path).unwrap_or_default().into_iter().next().flatten().filter(|it| !it.is_of_format_13);
+    let outlines = first.and_then(|it| checked::parse::<Vec<Outline>>(&it.body).ok()).unwrap_or_default();
+    match outlines.first() {
+        Some(Outline::Replace { release }) if release != "0.4" => match load(path) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error),
+            _ => Ok(()),
+        },
+        _ => Ok(()),
+    }
 }
 
 /// The state after every entry in the file, committed or not. `None` if the instance never had any.
@@ -189,7 +201,7 @@ fn replay(writes: impl IntoIterator<Item = Write>) -> io::Result<Option<Replica>
         }
     }
     let Some(mut replica) = first else { return Ok(None) };
-    if written_by != RELEASE && !later.is_empty() {
+    if written_by != STATE_MACHINE && !later.is_empty() {
         return Err(checked::unsupported(format!("release {written_by} was killed here. {WAY_ON}")));
     }
     for (index, entry) in later {

@@ -66,6 +66,11 @@ pub fn best_log(dir: &Path) -> io::Result<Option<Replica>> {
     Ok(best)
 }
 
+/// Fails if an earlier release was killed on the catalog in this folder, so that only it can read its log. Changes nothing.
+pub fn check_logs(dir: &Path) -> io::Result<()> {
+    instance_files(dir).unwrap_or_default().iter().try_for_each(|path| disk::check_replayable(path))
+}
+
 /// For a node that has stopped for good.
 pub fn fold_logs(dir: &Path) -> io::Result<()> {
     instance_files(dir)?.iter().map(|path| disk::fold(path)).fold(Ok(()), Result::and)

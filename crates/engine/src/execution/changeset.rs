@@ -1,30 +1,51 @@
-//! Which batch each chunk of a changeset belongs to.
+//! All that the engine knows of writes: a changeset is a list of chunks of additions and deletions, each with a stamp.
+//!
+//! Invariant: a graph holds a triple if, of all the changes to it there that are loaded and not forgotten, the last is an addition. Changes are in the
+//! order of their stamps, and under one stamp in that of their chunks and rows. It makes no difference which changeset brought them, so a chunk may
+//! be loaded beneath others that came earlier. What a stamp stands for is the caller's matter.
 
 use serde::{Deserialize, Serialize};
 
 /// A chunk has fewer operations than fit in so many bits.
 const OPERATION_BITS: u32 = 30;
+/// A stamp is stored with the two bits of its change.
+const STAMP_BITS: u32 = 62;
 
-/// The batches that a closure takes in, or gives up, at one time. They go by their sequence numbers.
+/// What a closure takes in, or gives up, at one time.
 ///
-/// To withdraw a batch, forget it. Of a batch that clears a graph, a closure keeps only how it differs from what came before.
-/// So if it is the next after the withdrawn one to clear that graph, it must be forgotten too, and loaded again.
-/// So must every later batch that deletes from every graph, since the withdrawal may bring a triple back to one.
+/// Two kinds of row are stored only as the difference that they made: the clearing of a graph, and a deletion from every graph. So if anything is
+/// forgotten or loaded beneath such a deletion, its stamp must be forgotten too, and its chunks loaded again. The same holds for the next clearing of each graph.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changeset {
-    /// The batches to load, in order: the position of the first chunk of each, and its number.
-    pub batches: Vec<(u32, u64)>,
-    /// The batches whose changes the closure is to forget first, in order.
+    /// The stamps of the chunks to load, which rise. The closure must lack each of them, or forget it.
+    pub stamps: Vec<StampedChunks>,
+    /// The stamps whose changes the closure is to forget first, in order.
     pub forgotten: Vec<u64>,
     /// Whether only a *portion* of its chunks comes now. Those take a round that adds no triple, and whose header is that of a fixpoint.
     /// The next changeset must then be this one again with further chunks, also for an execution that starts from that round.
     pub is_partial: bool,
 }
 
+/// The chunks from one position in a changeset up to the next such entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampedChunks {
+    /// The position of the first.
+    pub first_chunk: u32,
+    /// Their stamp, of at most 62 bits.
+    pub stamp: u64,
+}
+
 impl Changeset {
-    /// All chunks are of the batch with this number.
-    pub fn of_one_batch(sequence: u64) -> Self {
-        Self { batches: vec![(0, sequence)], ..Self::default() }
+    /// All chunks have this stamp.
+    pub fn with_one_stamp(stamp: u64) -> Self {
+        Self { stamps: vec![StampedChunks { first_chunk: 0, stamp }], ..Self::default() }
+    }
+
+    /// Stamps out of order would give a wrong closure, and no other sign.
+    pub(crate) fn assert_in_order(&self) {
+        let rise = self.stamps.is_sorted_by(|a, b| a.first_chunk <= b.first_chunk && a.stamp < b.stamp);
+        let fit = self.stamps.last().is_none_or(|last| last.stamp >> STAMP_BITS == 0);
+        assert!(rise && fit && self.forgotten.is_sorted(), "the stamps of a changeset are out of order");
     }
 
     /// The place in the changeset of the first operation of the chunk at `position`.
@@ -32,14 +53,14 @@ impl Changeset {
         u64::from(position) << OPERATION_BITS
     }
 
-    /// The batch that has the operation at `place`.
+    /// The stamp of the operation at `place`.
     #[inline]
-    pub(crate) fn sequence_at(&self, place: u64) -> u64 {
-        self.batches[self.batches.partition_point(|&(first, _)| Self::start_of_chunk(first) <= place) - 1].1
+    pub(crate) fn stamp_at(&self, place: u64) -> u64 {
+        self.stamps[self.stamps.partition_point(|it| Self::start_of_chunk(it.first_chunk) <= place) - 1].stamp
     }
 
     #[inline]
-    pub(crate) fn forgets(&self, sequence: u64) -> bool {
-        self.forgotten.binary_search(&sequence).is_ok()
+    pub(crate) fn forgets(&self, stamp: u64) -> bool {
+        self.forgotten.binary_search(&stamp).is_ok()
     }
 }

@@ -12,7 +12,7 @@ pub use tessera_store::{Header, UpperProgress};
 pub(crate) use tessera_store::{UpperPhase, UpperPosition};
 
 pub use self::{
-    changeset::Changeset,
+    changeset::{Changeset, StampedChunks},
     host::{Error, Host, HostError, RoundEnd},
     statistics::{Phases, RuleStatistics, Statistics},
     tuning::Tuning,

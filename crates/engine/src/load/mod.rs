@@ -56,6 +56,7 @@ pub(crate) fn load(
     exchange: &mut Exchange,
     statistics: &mut Statistics,
 ) -> Result<Loaded, Error> {
+    changeset.assert_in_order();
     let chunks = number(constants, input, store, exchange, &mut statistics.work)?;
     let has_deletions = store.execution.tuning.filtered_input;
     let known = has_deletions.then(|| known::known_rows(deletions, store, exchange)).transpose()?;

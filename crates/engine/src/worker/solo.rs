@@ -94,7 +94,7 @@ where
 
     fn open_changeset(&self, changeset: u32) -> Result<Option<Changeset>, HostError> {
         let generation = self.state.lock().expect("no worker panicked").closure.header.generation;
-        Ok((changeset == 0).then(|| Changeset::of_one_batch(generation + 1)))
+        Ok((changeset == 0).then(|| Changeset::with_one_stamp(generation + 1)))
     }
 
     fn next_chunk(&self) -> Result<Option<PackedChunk>, HostError> {

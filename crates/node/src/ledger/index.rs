@@ -4,23 +4,21 @@
 //! as long as the next. Only the newest entries are in memory. The rest are in scratch files, whose pages are checked as they are read.
 
 use std::collections::{BTreeSet, HashSet};
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use tessera_catalog::{Catalog, FileId, Volume};
-use tessera_disk as disk;
+use tessera_spill::{ListWriter, Merge, SortedList};
 use tokio::task::spawn_blocking;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::unreadable;
 use crate::{Error, Node};
 
 /// An entry is the start of a hash, and in these bits the place of a volume.
 const PLACE: u64 = (1 << 24) - 1;
-const PAGE_ENTRIES: usize = 512;
+const PAGE_BYTES: usize = 4 << 10;
 const IN_MEMORY_MAX: usize = 1 << 16;
 const READS_AT_ONCE: usize = 8;
 
@@ -31,15 +29,7 @@ pub(super) struct Index {
     /// The last list of which it had all.
     complete_for: Arc<Vec<Arc<Volume>>>,
     newest: Vec<u64>,
-    lists: Vec<Arc<List>>,
-}
-
-/// Sorted entries in a scratch file.
-struct List {
-    file: File,
-    entries: usize,
-    /// The last entry of each page, and its checksum.
-    pages: Vec<(u64, u64)>,
+    lists: Vec<Arc<SortedList<u64>>>,
 }
 
 fn words(bytes: &[u8]) -> impl Iterator<Item = u64> {
@@ -51,56 +41,16 @@ fn places_in(entries: &[u64], hash: u64) -> impl Iterator<Item = usize> {
     from.iter().take_while(move |entry| **entry <= hash | PLACE).map(|entry| (entry & PLACE) as usize)
 }
 
-impl List {
-    /// All of some sorted `entries` and of the `lists`, of which it holds a page at a time.
-    fn merged(entries: &[u64], lists: &[Arc<Self>], scratch: &Path) -> io::Result<Self> {
-        let file = disk::watched(|| tempfile::tempfile_in(scratch))?;
-        let (mut merged, mut waiting) = (Self { file, entries: 0, pages: Vec::new() }, Vec::new());
-        // Each page with the end of the one before it, which is below all its entries.
-        let mut pages = Vec::from_iter(entries.chunks(PAGE_ENTRIES).map(|page| (page[0], Ok(page))));
-        for list in lists {
-            let starts = [0].into_iter().chain(list.pages.iter().map(|(last, _)| *last));
-            pages.extend(starts.zip(0..list.pages.len()).map(|(start, page)| (start, Err((list, page)))));
-        }
-        pages.sort_by_key(|(start, _)| *start);
-        for (start, page) in pages {
-            let complete = waiting.partition_point(|entry| *entry < start);
-            merged.append(waiting.drain(..complete / PAGE_ENTRIES * PAGE_ENTRIES).as_slice())?;
-            waiting.extend(page.map(<[u64]>::to_vec).or_else(|(list, page)| list.page(page))?);
-            waiting.sort();
-            waiting.dedup();
-        }
-        merged.append(&waiting)?;
-        Ok(merged)
+/// Adds the places that the `lists` have for a hash.
+fn find(
+    lists: &[Arc<SortedList<u64>>],
+    hash: u64,
+    mut places: BTreeSet<usize>,
+) -> io::Result<BTreeSet<usize>> {
+    for list in lists {
+        places.extend(places_in(&list.within(hash & !PLACE..=hash | PLACE)?, hash));
     }
-
-    fn append(&mut self, entries: &[u64]) -> io::Result<()> {
-        for page in entries.chunks(PAGE_ENTRIES) {
-            let bytes = Vec::from_iter(page.iter().flat_map(|entry| entry.to_le_bytes()));
-            disk::write(&self.file, 8 * self.entries as u64, &bytes)?;
-            self.pages.push((page[page.len() - 1], xxh3_64(&bytes)));
-            self.entries += page.len();
-        }
-        Ok(())
-    }
-
-    fn page(&self, page: usize) -> io::Result<Vec<u64>> {
-        let first = page * PAGE_ENTRIES;
-        let bytes = disk::read(&self.file, 8 * first as u64, 8 * PAGE_ENTRIES.min(self.entries - first))?;
-        if xxh3_64(&bytes) != self.pages[page].1 {
-            return Err(io::Error::other("a scratch file fails its checksum"));
-        }
-        Ok(words(&bytes).collect())
-    }
-
-    fn find(&self, hash: u64, places: &mut BTreeSet<usize>) -> io::Result<()> {
-        let first = self.pages.partition_point(|(last, _)| *last < hash & !PLACE);
-        let last = self.pages.partition_point(|(last, _)| *last < hash | PLACE);
-        for page in first..self.pages.len().min(last + 1) {
-            places.extend(places_in(&self.page(page)?, hash));
-        }
-        Ok(())
-    }
+    Ok(places)
 }
 
 impl Index {
@@ -108,14 +58,13 @@ impl Index {
         self.newest.extend(words(hashes).map(|hash| hash & !PLACE | place as u64));
         self.newest.sort();
         if self.newest.len() >= IN_MEMORY_MAX {
-            let (mut kept, mut entries) = (self.lists.len(), self.newest.len());
-            while kept > 0 && self.lists[kept - 1].entries < 2 * entries {
+            let (mut kept, mut entries) = (self.lists.len(), self.newest.len() as u64);
+            while kept > 0 && self.lists[kept - 1].records() < 2 * entries {
                 kept -= 1;
-                entries += self.lists[kept].entries;
+                entries += self.lists[kept].records();
             }
-            let merged = List::merged(&self.newest, &self.lists[kept..], scratch)?;
-            self.lists.splice(kept.., [Arc::new(merged)]);
-            self.newest = Vec::new();
+            let all = Merge::new(std::mem::take(&mut self.newest), self.lists.drain(kept..));
+            self.lists.push(Arc::new(all.into_list(ListWriter::new(scratch, PAGE_BYTES))?));
         }
         Ok(())
     }
@@ -154,13 +103,12 @@ impl Node {
             }
             index.complete_for = volumes.clone();
         }
-        let (mut places, lists) = (BTreeSet::from_iter(places_in(&index.newest, hash)), index.lists.clone());
+        let (places, lists) = (BTreeSet::from_iter(places_in(&index.newest, hash)), index.lists.clone());
         drop(index);
         if lists.is_empty() {
             return Ok(places);
         }
-        let find = move || lists.iter().try_for_each(|list| list.find(hash, &mut places)).map(|()| places);
-        let found = spawn_blocking(find).await.map_err(Error::internal)?;
+        let found = spawn_blocking(move || find(&lists, hash, places)).await.map_err(Error::internal)?;
         if found.is_err() {
             *self.volumes.index.lock().await = Index::default();
         }
@@ -180,23 +128,18 @@ impl Node {
 }
 
 #[test]
-fn every_hash_is_found_in_its_volumes_and_a_damaged_page_is_noticed() {
+fn every_hash_is_found_in_its_volumes() {
     let (scratch, mut index) = (tempfile::tempdir().unwrap(), Index::default());
-    let hash = |number: u64| xxh3_64(&number.to_le_bytes());
+    let hash = |number: u64| xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
     // The last hundred of each volume are in the next one too, and the first volumes are added twice.
     for place in (0..100).chain(0..20) {
         let hashes = (4000 * place..4000 * place + 4100).flat_map(|number| hash(number).to_le_bytes());
         index.add(&Vec::from_iter(hashes), place as usize, scratch.path()).unwrap();
     }
     assert!(index.newest.len() < IN_MEMORY_MAX && index.lists.len() <= 3);
-    let find = |number| {
-        let mut places = BTreeSet::from_iter(places_in(&index.newest, hash(number)));
-        index.lists.iter().try_for_each(|list| list.find(hash(number), &mut places)).map(|()| places)
-    };
+    let find = |number| find(&index.lists, hash(number), places_in(&index.newest, hash(number)).collect());
     for number in (0..410_000).step_by(7) {
         let expected = (0..100).filter(|place| (4000 * place..4000 * place + 4100).contains(&number));
         assert_eq!(find(number as u64).unwrap(), expected.collect());
     }
-    disk::write(&index.lists[0].file, 0, &vec![1; 8 * index.lists[0].entries]).unwrap();
-    assert!(find(5).is_err());
 }

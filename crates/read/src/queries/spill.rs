@@ -141,7 +141,7 @@ pub(super) async fn write_elsewhere(
 }
 
 fn create(leases: &Leases, version: u64) -> std::io::Result<Arc<SpillFile>> {
-    let file = tempfile::tempfile_in(&leases.node.config.data)?;
+    let file = tessera_spill::nameless_file(&leases.node.config.data)?;
     let spill = Arc::new(SpillFile { number: fastrand::u64(..), version, file, bytes: 0.into() });
     let mut files = leases.files.lock();
     files.retain(|_, file| file.strong_count() > 0);

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tessera_catalog::FileId;
 use tessera_catalog::coordinator::Portion;
-use tessera_engine::Changeset;
+use tessera_engine::{Changeset, StampedChunks};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -83,8 +83,12 @@ impl Member {
             };
             portion = portion.next(loaded);
             self.sharings.lock().push((sharing, portion));
+            // A batch's stamp is its sequence number.
+            let stamps = Vec::from_iter(
+                batches.into_iter().map(|(first_chunk, stamp)| StampedChunks { first_chunk, stamp }),
+            );
             self.order(Order::Changeset(Some((
-                Changeset { batches, forgotten, is_partial: loaded.is_some() },
+                Changeset { stamps, forgotten, is_partial: loaded.is_some() },
                 ids.len(),
             ))));
             // Each read is a task, so that it goes on while this one waits for the workers.

@@ -48,8 +48,7 @@ pub(super) fn net(
             let label = (change.graph, change.stamp);
             if adding.is_none_or(|(known, _)| known != label) {
                 let adds = change.stamp.change() == Change::Added && is_after_clearings(*change, clearings);
-                adding =
-                    adds.then(|| (label, Stamp::new(changeset.sequence_at(label.1.time()), Change::Added)));
+                adding = adds.then(|| (label, Stamp::new(changeset.stamp_at(label.1.time()), Change::Added)));
             }
             let Some((_, stamp)) = adding else { break };
             change.stamp = stamp;
@@ -129,8 +128,8 @@ impl History {
         let Self { old, new, changes } = self;
         let mut kept = old.iter().copied().filter(|stamp| !changeset.forgets(stamp.time())).peekable();
         let changes = changes.iter().filter(|stamp| stamp.change() != Change::Forgotten);
-        let mut changes = changes.map(|stamp| (changeset.sequence_at(stamp.time()), stamp)).peekable();
-        let sequence_of = |clearing: &u64| changeset.sequence_at(*clearing);
+        let mut changes = changes.map(|stamp| (changeset.stamp_at(stamp.time()), stamp)).peekable();
+        let sequence_of = |clearing: &u64| changeset.stamp_at(*clearing);
         loop {
             // A clearing matters only to a triple that is there.
             let next_clearing = clearings.first().filter(|_| is_held(new)).map(sequence_of);
