@@ -314,9 +314,10 @@ paths:
       x-confined: [graphs]
       summary: Discard a draft
       security: [token: [write]]
-      parameters: [$ref: "#/components/parameters/DraftId"]
+      parameters: [$ref: "#/components/parameters/DraftId", $ref: "#/components/parameters/IfChanges"]
       responses:
         "200": { $ref: "#/components/responses/Draft", description: The draft as it was. }
+        "409": { $ref: "#/components/responses/Problem", description: The draft has other changes than were seen. }
         "404": { $ref: "#/components/responses/NoDraft" }
         default: { $ref: "#/components/responses/Problem" }
   /drafts/{name}/publish:
@@ -328,6 +329,7 @@ paths:
       security: [token: [write]]
       parameters:
         - $ref: "#/components/parameters/DraftId"
+        - $ref: "#/components/parameters/IfChanges"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/LastCancellation"
         - $ref: "#/components/parameters/UnlessUndone"
@@ -432,10 +434,10 @@ paths:
         - $ref: "#/components/parameters/At"
         - { name: since, in: query, schema: { type: [integer, string] }, description: A number or a tag. By default the version before. }
         - { name: wait, in: query, schema: { type: number, maximum: 1800 }, description: "Holds the request for up to so many seconds, until there is a version after `since`. If none comes, the patch to `latest` is empty." }
-        - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
+        - { name: form, in: query, schema: { enum: [expanded, canonical, asserted, inferred], default: expanded }, description: "`asserted` has the quads that were added and deleted, as they were written, with a comment where the triple holds in both versions. `inferred` has the rest of `expanded`. These two get 410 unless both versions are kept." }
       responses:
         "200":
-          description: The rows of an RDF Patch. Each changes something, and no two have the same triple.
+          description: The rows of an RDF Patch. Each changes something, and no two are about the same triple and graph.
           headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
           content: { application/rdf-patch: {} }
         "404": { $ref: "#/components/responses/Unpublished" }
@@ -1187,6 +1189,7 @@ components:
     At: { name: at, in: query, schema: { type: string, format: date-time }, description: "Reads the last version that was published by then, and is a 410 if that is gone." }
     Draft: { name: draft, in: query, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,99}$" }, description: "A change goes to this draft, and creates it if need be. A read sees the draft with every change that it has had, and any `version` must be its base. A run first makes the latest version its base. It needs the role write. A change may have a random number in the header Tessera-Request. It then gets 409 once a draft that has had that number is discarded." }
     DraftId: { name: id, in: query, schema: { type: string }, description: "The id of the draft that is meant. With it, a repeated publication gets the first answer, and a late request cannot reach a later draft of that name." }
+    IfChanges: { name: if-changes, in: query, schema: { type: integer }, description: "How many changes the sender has seen in the draft. The request gets 409 if the draft has another number." }
     UnlessUndone: { name: unless-undone, in: query, schema: { type: boolean }, description: "Gives 412 if a patch or a replacement is to be withdrawn that a later live batch has undone in part, or may have. For a withdrawal in a draft, give it to the publication." }
     Name: { name: name, in: path, required: true, schema: { type: string } }
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }

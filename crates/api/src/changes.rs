@@ -2,6 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Which rows the patch between two versions has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PatchForm {
+    /// Every fact that comes or goes, under every name.
+    #[default]
+    Expanded,
+    /// The difference between the canonical forms.
+    Canonical,
+    /// The quads that are asserted or deleted, as they were written.
+    Asserted,
+    /// The rest of the expanded form.
+    Inferred,
+}
+
 /// How a version differs from an earlier one. Triples are counted in the canonical form.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

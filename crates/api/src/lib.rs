@@ -24,7 +24,7 @@ pub use batches::{
     UploadLoad, Withdrawal, Written,
 };
 pub use changes::{
-    Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PredicateChange, Unconcluded,
+    Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PatchForm, PredicateChange, Unconcluded,
 };
 pub use datasets::{Dataset, NewDataset};
 pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft};

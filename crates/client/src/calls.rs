@@ -9,8 +9,8 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::{
-    BATCH_HEADER, Batch, CANCELLATION_HEADER, Graphs, History, Init, ListedBatch, Restore, Run, RunStarted,
-    RunState, Status, TURN_HEADER, Version, Withdrawal, Written,
+    BATCH_HEADER, Batch, CANCELLATION_HEADER, Graphs, History, Init, ListedBatch, PatchForm, Restore, Run,
+    RunStarted, RunState, Status, TURN_HEADER, Version, Withdrawal, Written,
 };
 
 use crate::retry::{Failure, Leaving};
@@ -248,7 +248,7 @@ impl Client {
     }
 
     /// The RDF Patch that turns the export of `since`, by default the version before, into that of `version`.
-    pub fn changes(&self, since: Option<u64>, version: u64, form: Form) -> Result<Stream<'_>, Error> {
+    pub fn changes(&self, since: Option<u64>, version: u64, form: PatchForm) -> Result<Stream<'_>, Error> {
         let path = ["versions", &version.to_string(), "changes"];
         self.open(Method::GET, &path, |request| request.query(&[("form", form)]).query(&[("since", since)]))?
             .of_a_version()

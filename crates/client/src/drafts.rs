@@ -48,11 +48,12 @@ impl Client {
         self.call(Method::PUT, &["drafts", name], |request| request)
     }
 
-    /// Publishes a draft, unless anything has changed since the version `if_match`. It names the draft's id, and the [last cancellation](Self::last_cancellation) that was `seen`, so a retry is safe.
+    /// Publishes a draft, unless anything has changed since the version `if_match`, or it has another number of changes than `if_changes`.
+    /// It names the draft's id, and the [last cancellation](Self::last_cancellation) that was `seen`, so a retry is safe.
     pub fn publish_draft(
         &self,
         draft: &Draft,
-        if_match: Option<u64>,
+        (if_match, if_changes): (Option<u64>, Option<usize>),
         force: bool,
         seen: u64,
     ) -> Result<Version, Error> {
@@ -61,6 +62,7 @@ impl Client {
         self.call(Method::POST, &["drafts", &draft.draft, "publish"], |request| {
             let request = request.headers(number.clone()).header(CANCELLATION_HEADER, seen);
             let request = request.query(&[("id", &draft.id)]).query(&[("force", force.then_some(true))]);
+            let request = request.query(&[("if-changes", if_changes)]);
             if_match
                 .into_iter()
                 .fold(request, |request, version| request.header(IF_MATCH, format!("\"{version}\"")))
@@ -72,8 +74,10 @@ impl Client {
         self.call(Method::DELETE, &["drafts", &draft.draft, "publish"], |it| it.query(&[("id", &draft.id)]))
     }
 
-    /// Discards a draft. It is a 404 if the draft has gone meanwhile, perhaps by a try whose answer was lost.
-    pub fn discard_draft(&self, draft: &Draft) -> Result<Draft, Error> {
-        self.call(Method::DELETE, &["drafts", &draft.draft], |request| request.query(&[("id", &draft.id)]))
+    /// Discards a draft, unless it has another number of changes than `if_changes`. It is a 404 if the draft has gone meanwhile, perhaps by a try whose answer was lost.
+    pub fn discard_draft(&self, draft: &Draft, if_changes: Option<usize>) -> Result<Draft, Error> {
+        self.call(Method::DELETE, &["drafts", &draft.draft], |request| {
+            request.query(&[("id", &draft.id)]).query(&[("if-changes", if_changes)])
+        })
     }
 }

@@ -1,9 +1,13 @@
 // Requests to the node that served the page.
 
+import { token } from "./session.js";
+
 const READS_A_CLOSURE = /^(sparql|explain|graphs|prefixes|status|validation|versions)\b/;
 
 /** The datasets that the token is confined to, if it is, and the one that is shown. */
 export const datasets = { all: undefined, shown: undefined };
+
+export const rights = { mayWrite: false };
 
 /** The dataset that the sender of a link was looking at. */
 export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
@@ -20,7 +24,8 @@ export function claimStorage() {
 
 export async function learnDatasets(options) {
   const caller = await get("whoami", options);
-  if (sessionStorage.getItem("token")) holder = JSON.stringify(caller.name ?? caller);
+  rights.mayWrite = caller.role !== "read";
+  if (token()) holder = JSON.stringify(caller.name ?? caller);
   claimStorage();
   datasets.all = caller.datasets;
   if (datasets.all?.includes(linkedDataset())) sessionStorage.setItem("dataset", linkedDataset());
@@ -29,8 +34,7 @@ export async function learnDatasets(options) {
 
 /** Answers with the response, or fails with the problem's detail and status. */
 export async function request(path, options = {}) {
-  const token = sessionStorage.getItem("token");
-  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
+  const headers = { ...options.headers, ...(token() && { Authorization: `Bearer ${token()}` }) };
   const prefix = datasets.shown && READS_A_CLOSURE.test(path) ? `datasets/${datasets.shown}/` : "";
   const response = await fetch(prefix + path, { ...options, headers });
   if (response.ok) return response;
@@ -58,14 +62,13 @@ export async function untilRun({ run }) {
   }
 }
 
-/** Publishes a draft, unless it has had more changes than those that were shown. */
-export async function publish({ draft, id, changes }) {
-  const path = `drafts/${encodeURIComponent(draft)}`;
-  // If the draft has ended, the answer to an earlier try may have been lost. Its id gets that answer again.
-  const now = await get(path).catch((error) => (error.status === 404 ? {} : Promise.reject(error)));
-  if (now.id === id && now.changes.length !== changes.length) throw new Error("The draft has had more changes. Load this page again, and look at those first.");
-  return send("POST", `${path}/publish?id=${id}`);
-}
+/** The node refuses to publish or discard a draft unless it has the `count` of changes that was shown. */
+const asShown = ({ id, count }) => new URLSearchParams({ ...(id && { id }), "if-changes": count });
+
+/** If the draft has ended, the answer to an earlier try may have been lost. Its id gets that answer again. */
+export const publish = (shown, conditions = "") => send("POST", `drafts/${encodeURIComponent(shown.draft)}/publish?${asShown(shown)}${conditions}`);
+
+export const discard = (shown) => request(`drafts/${encodeURIComponent(shown.draft)}?${asShown(shown)}`, { method: "DELETE", keepalive: true });
 
 /** The namespace of each prefix that the cluster knows. */
 export const prefixes = new Map();

@@ -3,6 +3,7 @@
 import { get, opening, request } from "./api.js";
 import { badge, card, count, failure, html, note, size, table } from "./dom.js";
 import { batchLink } from "./edit.js";
+import { PATCH_ROW } from "./patch.js";
 import { term } from "./terms.js";
 
 const VERSIONS_SHOWN = 10;
@@ -77,9 +78,6 @@ export async function versionsPage(status, from) {
       status.batches > batches.length && note(`These are the latest of ${count(status.batches)}.`)),
   ];
 }
-
-/** A row of a patch: its code, three terms, and perhaps a graph and a comment. */
-const PATCH_ROW = /^([AD]) (\S+) (\S+) ("(?:\\.|[^"\\])*"\S*|\S+) (?:(\S+) )?\.(?: # (.*))?$/s;
 
 /** What a batch contained. */
 export async function batchPage(_, id) {

@@ -1,7 +1,7 @@
 // The drafts, and what one would do if it were published.
 
-import { get, publish, request, send, untilRun } from "./api.js";
-import { patchCards, readPatch, totals } from "./changes.js";
+import { discard, get, publish, send, untilRun } from "./api.js";
+import { overview } from "./changes.js";
 import { actions, card, count, html, later, note, table, tell } from "./dom.js";
 import { nameAsIn } from "./names.js";
 import { objections } from "./objections.js";
@@ -16,10 +16,8 @@ export async function draftsPage() {
 }
 
 export async function draftPage(status, name) {
-  const path = `drafts/${encodeURIComponent(name)}`;
-  const shown = await get(path);
-  const { id, base, owner, created_ms: begun, changes } = shown;
-  const sides = [base, name];
+  const { id, base, owner, created_ms: begun, changes } = await get(`drafts/${encodeURIComponent(name)}`);
+  const [shown, sides] = [{ draft: name, id, count: changes.length }, [base, name]];
   nameAsIn(...sides);
   async function leave(...words) {
     location.hash = "#drafts";
@@ -29,19 +27,18 @@ export async function draftPage(status, name) {
     const { version } = await publish(shown);
     leave(`Draft ${name} is now `, html("a", { href: `#changes/${version}` }, `version ${version}`), ".");
   }
-  const discard = () => request(`${path}?id=${id}`, { method: "DELETE" }).then(() => leave(`Draft ${name} is discarded.`));
+  const drop = () => discard(shown).then(() => leave(`Draft ${name} is discarded.`));
   const rebase = async () => untilRun(await send("POST", `runs?draft=${name}`)).then(() => tell(`Draft ${name} is now on the latest version.`));
   const sure = html("div", {});
-  const askFirst = () => sure.replaceChildren(note("Its changes cannot be brought back."), actions({ "Discard it for good": discard, "Keep it": () => sure.replaceChildren() }));
+  const askFirst = () => sure.replaceChildren(note("Its changes cannot be brought back."), actions({ "Discard it for good": drop, "Keep it": () => sure.replaceChildren() }));
 
   const stack = (...cards) => html("div", { class: "stack" }, cards);
   const wrong = objections(sides).then((cards) => stack(cards.length > 0 ? cards : note("It brings no contradiction, and no violation of any shapes.")));
-  const effect = readPatch(`versions/latest/changes?form=canonical&draft=${name}`).then(async (patch) => stack(note(totals(patch)), await patchCards(patch, sides)));
   return [
     html("div", { class: "heading" }, html("h1", {}, `Draft ${name}`), note(`on version ${base} · begun ${date(begun)} by ${owner}`)),
     html("div", {}, actions({ Publish: makeLive, Discard: askFirst, ...(base < status.version && { [`Move it onto version ${status.version}`]: rebase }) }), sure),
     later(wrong),
-    later(effect),
+    later(overview(name, sides)),
     card("Its changes", table(["change", "graph", "by", "#triples"], changes.map(changeRow), "None.", ROWS_SHOWN)),
   ];
 }

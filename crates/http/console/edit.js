@@ -1,8 +1,8 @@
 // Correcting or deleting an asserted triple. Each edit is a SPARQL update in a draft of its own, which is shown before it is published.
 
-import { ASSERTED, datasets, freshName, get, inFull, publish, request, select, send, untilRun, update, values } from "./api.js";
-import { readPatch, thingsList, totals } from "./changes.js";
-import { actions, attempt, card, count, failure, html, note, tell, unfolding } from "./dom.js";
+import { ASSERTED, datasets, discard, freshName, get, inFull, publish, select, send, untilRun, update, values } from "./api.js";
+import { editCards } from "./changes.js";
+import { actions, attempt, badge, count, failure, html, note, tell, unfolding } from "./dom.js";
 import { isBlank, isResource, literal, shorten } from "./names.js";
 import { objections } from "./objections.js";
 import { prove } from "./proof.js";
@@ -21,7 +21,9 @@ export function announce({ batch, version, added, deleted, still_holding: stillH
   tell(effect, remark, " The batch is ", batchLink(batch), ".", actions({ Undo: () => undo(batch) }));
 }
 
-const discard = (draft) => request(`drafts/${draft}`, { method: "DELETE", keepalive: true }).catch(console.warn);
+/** A draft for one change. If somebody adds another to it, it is neither published nor discarded. */
+const freshDraft = () => ({ draft: freshName("edit"), count: 1 });
+const drop = (own) => discard(own).catch(console.warn);
 
 async function undo(batch) {
   const path = `batches/${encodeURIComponent(batch)}`;
@@ -29,12 +31,12 @@ async function undo(batch) {
   // It may wait for a run, so the node looks again when it takes effect.
   const condition = "unless-undone=true";
   // A draft is checked like an edit, and may change a protected graph.
-  async function inDraft(draft) {
-    await send("DELETE", `${path}?draft=${draft}`);
-    return send("POST", `drafts/${draft}/publish?${condition}`).catch((refusal) => discard(draft).then(() => Promise.reject(refusal)));
+  async function inDraft(own) {
+    await send("DELETE", `${path}?draft=${own.draft}`);
+    return publish(own, `&${condition}`).catch((refusal) => drop(own).then(() => Promise.reject(refusal)));
   }
   const atOnce = () => send("DELETE", `${path}?${condition}`).then(async () => untilRun(await send("POST", "runs")));
-  const { version } = await (datasets.all ? atOnce() : inDraft(freshName("edit")))
+  const { version } = await (datasets.all ? atOnce() : inDraft(freshDraft()))
     .catch((error) => Promise.reject(error.status === 412 ? new Error(BUILT_ON) : error));
   tell(`Version ${version}: the change is undone.`);
 }
@@ -43,10 +45,9 @@ async function undo(batch) {
 let previewed;
 
 export function endPreview() {
-  const discarded = previewed && discard(previewed.draft);
+  if (previewed) drop(previewed);
   previewed?.place.replaceChildren();
   previewed = undefined;
-  return discarded;
 }
 for (const event of ["hashchange", "pagehide", "edited"]) addEventListener(event, endPreview);
 
@@ -71,7 +72,7 @@ function editor(fact, version) {
     controls.disabled = true;
     trouble.replaceChildren();
     endPreview();
-    const own = { draft: freshName("edit"), place };
+    const own = { ...freshDraft(), place };
     try {
       const wanted = await replacement();
       // Drafts are closed to a token that is confined to datasets.
@@ -80,7 +81,7 @@ function editor(fact, version) {
       place.replaceChildren(note("Working out what follows…"));
       const shown = await preview(own, fact[0], await replace(fact, wanted, version, { draft: own.draft }));
       if (previewed === own) place.replaceChildren(shown);
-      else discard(own.draft);
+      else drop(own);
     } catch (error) {
       if (previewed === own) endPreview();
       trouble.replaceChildren(failure(error), note(error.status === 403 && "Sign out, and in again with such a token."));
@@ -109,17 +110,16 @@ async function retyped(old, text) {
 
 /** What the draft of one's `own` edit of `subject` would do, and the buttons that decide on it. */
 async function preview(own, subject, written) {
-  const shown = await get(`drafts/${own.draft}`);
-  const { draft, base } = shown;
-  const [patch, wrong] = await Promise.all([readPatch(`versions/latest/changes?form=canonical&draft=${draft}`), objections([base, draft])]);
+  const { draft, id, base } = await get(`drafts/${own.draft}`);
+  const [effect, wrong] = await Promise.all([editCards(draft, [base, draft], subject), objections([base, draft])]);
   async function save() {
     // From here on, leaving the page must not discard the draft.
     previewed = undefined;
     try {
-      announce({ ...written, version: (await publish(shown)).version });
+      announce({ ...written, version: (await publish({ ...own, id })).version });
     } catch (error) {
       if (view.isConnected && !previewed) previewed = own;
-      else discard(draft);
+      else drop(own);
       throw error.message.includes("would have another effect") ? new Error(SUBJECT_CHANGED) : error;
     }
   }
@@ -128,8 +128,9 @@ async function preview(own, subject, written) {
     location.hash = `#drafts/${draft}`;
   }
   const view = html("div", { class: "preview" },
+    html("div", {}, badge("Not saved yet", "busy")),
     wrong,
-    card("Not saved yet", note(totals(patch)), await thingsList(patch.changes, [base, draft], subject)),
+    effect,
     actions({ Save: save, Cancel: endPreview, "Keep as a draft": keep }));
   return view;
 }

@@ -1,6 +1,7 @@
 // Signs in at the organisation's OpenID provider, by the code flow with PKCE (RFC 7636).
 
 import { get } from "./api.js";
+import { keepToken } from "./session.js";
 
 const here = location.origin + location.pathname;
 
@@ -45,5 +46,5 @@ export async function finishLogin() {
   if (tokens.error) throw refusal(tokens);
   if (claimsOf(tokens.id_token).nonce !== nonce) throw new Error("The provider's answer is for another sign-in.");
   const isForTessera = [claimsOf(tokens.access_token).aud].flat().includes(provider.audience);
-  sessionStorage.setItem("token", isForTessera ? tokens.access_token : tokens.id_token);
+  keepToken(isForTessera ? tokens.access_token : tokens.id_token);
 }

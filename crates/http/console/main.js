@@ -12,6 +12,7 @@ import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
 import { runPage } from "./run.js";
 import { runSearchBox, searchPage } from "./search.js";
+import { dropToken, followOtherTabs, hasSignedOut, keepToken, signOutEverywhere, token } from "./session.js";
 import { termPage } from "./term.js";
 import { keepNaming } from "./terms.js";
 
@@ -61,11 +62,12 @@ async function visit() {
   const parts = kinds.map((kind) => new Part(kind, argument));
   for (const link of document.querySelectorAll("header nav a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
   main.replaceChildren(...parts.map((part) => part.place));
-  signOut.hidden = !sessionStorage.getItem("token");
+  signOut.hidden = !token();
   news.hidden = true;
   const takesNewLabels = name === "query" || kinds.every((kind) => kind.follows);
   let labelled;
   while (visit === visits) {
+    if (hasSignedOut()) return leave();
     let status;
     try {
       if (datasets.all === undefined) await learnDatasets({ signal: AbortSignal.timeout(SILENCE_MS_MAX) }).then(offerDatasets);
@@ -162,8 +164,8 @@ function complain(message) {
 }
 
 function askForToken(error) {
-  if (sessionStorage.getItem("token")) complain(error.message);
-  sessionStorage.removeItem("token");
+  if (token()) complain(error.message);
+  dropToken();
   main.replaceChildren();
   gist.replaceChildren();
   find.reset();
@@ -175,9 +177,19 @@ function askForToken(error) {
   get("login").then((it) => it.authorization_endpoint, (error) => error.status === 503).then((isOffered) => (provider.hidden = !isOffered));
 }
 
+/** The next person at this browser may not be allowed to see the term that is open. This does not wait for the node, which may be silent. */
+function leave() {
+  visits++;
+  endPreview();
+  sessionStorage.clear();
+  document.body.replaceChildren();
+  history.replaceState(null, "", location.pathname);
+  location.reload();
+}
+
 signIn.addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", encodeURIComponent(signIn.token.value.trim()));
+  keepToken(encodeURIComponent(signIn.token.value.trim()));
   signIn.reset();
   // What the page remembers from an earlier token may be hidden from this one.
   if (datasets.all === undefined) visit();
@@ -188,13 +200,8 @@ menu.addEventListener("change", () => {
   sessionStorage.setItem("dataset", menu.value);
   location.reload();
 });
-signOut.addEventListener("click", async () => {
-  await endPreview();
-  // The next person at this browser may not be allowed to see the queries, or the term that is open.
-  for (const storage of [sessionStorage, localStorage]) storage.clear();
-  history.replaceState(null, "", location.pathname);
-  location.reload();
-});
+signOut.addEventListener("click", () => (signOutEverywhere(), leave()));
+followOtherTabs(leave);
 addEventListener("edited", ({ detail }) => {
   outcome.replaceChildren(...detail);
   outcome.hidden = false;

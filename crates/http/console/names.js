@@ -55,15 +55,15 @@ export function nameAsIn(...versions) {
 export const isKnown = (term) => !isResource(term) || known.has(term);
 export const objectOf = (term, name) => known.get(term)?.find(([predicate]) => predicate === expand(name))?.[1];
 
-/** Gives equal numbers to terms that are the same, and to blank nodes that are built alike from OWL's words alone. */
-export function numberingByStructure() {
-  const [ofTerm, ofText] = [new Map(), new Map()];
+/** Gives equal numbers to terms that are the same, and to blank nodes that are built alike from OWL's words alone. Numberings that share `ofText` agree. */
+export function numberingByStructure(source = known, ofText = new Map()) {
+  const ofTerm = new Map();
   const numbered = (text) => ofText.get(text) ?? ofText.set(text, ofText.size).get(text);
   return function number(term) {
     if (ofTerm.has(term)) return ofTerm.get(term);
     // First as itself, in case it is a part of itself.
     ofTerm.set(term, numbered(term));
-    const pairs = (isBlank(term) && known.get(term)) || [];
+    const pairs = (isBlank(term) && source.get(term)) || [];
     const isBuilt = pairs.some(([predicate]) => STRUCTURE.test(predicate)) && pairs.every(([predicate]) => STRUCTURE.test(predicate) || predicate === expand("rdf:type"));
     if (isBuilt) ofTerm.set(term, numbered(String(pairs.map(([predicate, object]) => `${predicate} ${number(object)}`).sort())));
     return ofTerm.get(term);
@@ -86,6 +86,12 @@ export const byName = (one, other) => !labelOf(one) - !labelOf(other) || nameOf(
 
 /** Fetches what it takes to show `terms`, as a version, a draft or the latest version has them. */
 export async function learnNames(terms, version) {
+  const learnt = await readNames(terms, version, isKnown);
+  if (!version || versionsShown.includes(version)) learnt.forEach((pairs, term) => known.set(term, pairs));
+}
+
+/** The same as a map of its own, without the terms that are `needless`. By default those are all but the blank nodes. */
+export async function readNames(terms, version, needless = (term) => !isBlank(term)) {
   const [learnt, source] = [new Map(), version ? pinned(version) : {}];
   async function ask(subjects, pattern, view) {
     for (let start = 0; start < subjects.length; start += TERMS_PER_QUERY) {
@@ -95,7 +101,7 @@ export async function learnNames(terms, version) {
     }
   }
   for (let depth = 0; depth < DEPTH_MAX && terms.length; depth++) {
-    const unknown = [...new Set(terms)].filter((term) => !isKnown(term) && !learnt.has(term));
+    const unknown = [...new Set(terms)].filter((term) => !needless(term) && !learnt.has(term));
     unknown.forEach((term) => learnt.set(term, []));
     await ask(unknown.filter(isBlank), "", ASSERTED);
     terms = unknown.flatMap((term) => learnt.get(term).map(([, object]) => object));
@@ -104,5 +110,5 @@ export async function learnNames(terms, version) {
   for (const view of [ASSERTED, {}]) {
     await ask([...learnt.keys()].filter((term) => isIri(term) && !learnt.get(term).length), `VALUES ?p { ${LABELS.join(" ")} }`, view);
   }
-  if (!version || versionsShown.includes(version)) learnt.forEach((pairs, term) => known.set(term, pairs));
+  return learnt;
 }

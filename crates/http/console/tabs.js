@@ -4,6 +4,7 @@
 // only the tabs that it has changed itself. If another has changed the same tab, both are kept.
 
 import { claimStorage } from "./api.js";
+import { hasSignedOut } from "./session.js";
 
 /** What a person would miss of a tab, as YASGUI stores it. */
 export const contentOf = (tab) => tab && JSON.stringify([tab.name, tab.yasqe.value, tab.requestConfig.args]);
@@ -15,6 +16,7 @@ export function keepTabs(yasgui, report) {
   let places = new Map(own.getTabs().map((id) => [id, { key: id, content: contentOf(own.getTab(id)) }]));
 
   own.toStorage = () => {
+    if (hasSignedOut()) return;
     claimStorage();
     const stored = new Map(Object.entries(own.storage.get(own.storageId)?.tabConfig ?? {}));
     const isOurs = ({ key, content }) => !stored.has(key) || contentOf(stored.get(key)) === content;

@@ -139,6 +139,7 @@ impl Publication<'_> {
         if catalog.draft(self.name)?.contents().rules.is_some() {
             self.caller.role.require(Role::Admin)?;
         }
+        crate::drafts::check_seen(catalog, self.name, self.if_changes)?;
         catalog.check_unchanged(self.if_match)?;
         if let Some(seen) = self.if_match
             && catalog.version(seen).is_none_or(|it| *catalog.rules_of(it) != catalog.runs.main().rules)

@@ -15,7 +15,7 @@ use tessera_catalog::{
     Catalog, Draft, DraftChange, DraftCommand, PublishedDraft, Refusal, Version, public_draft_id,
 };
 use tessera_consensus::{after_cancellation, last_cancellation};
-use tessera_node::{Node, now_ms};
+use tessera_node::{Error, Node, now_ms};
 use tessera_read::{Reads, until_ended};
 
 use crate::if_match::if_match;
@@ -102,8 +102,25 @@ fn id_of(catalog: &Catalog, name: &str, expected: Option<u64>) -> Result<u64, Re
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+struct CancelOptions {
+    id: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
 struct DiscardOptions {
     id: Option<u64>,
+    if_changes: Option<usize>,
+}
+
+/// Refuses a request whose sender has `seen` another number of changes in a draft than it has.
+pub(crate) fn check_seen(catalog: &Catalog, name: &str, seen: Option<usize>) -> Result<(), Error> {
+    let count = catalog.draft(name)?.changes.len();
+    let Some(seen) = seen.filter(|&seen| seen != count) else { return Ok(()) };
+    let other = if count > seen { "has had more changes" } else { "has fewer changes" };
+    Err(Error::Conflict(format!(
+        "draft {name} {other} than were seen: {count}, and not {seen}. Nothing was done. Look at the draft again"
+    )))
 }
 
 async fn discard(
@@ -116,8 +133,13 @@ async fn discard(
     let (id, described) =
         (id_of(&catalog, &draft, options.id)?, describe(&catalog, &draft, catalog.draft(&draft)?));
     caller.check_draft(&node, &catalog, &draft).await?;
-    let changes = caller.is_confined().then_some(described.changes.len());
-    node.propose(DraftCommand::DiscardDraft { draft, id, changes }.into()).await?;
+    check_seen(&catalog, &draft, options.if_changes)?;
+    let changes = options.if_changes.or(caller.is_confined().then_some(described.changes.len()));
+    let outcome = node.propose(DraftCommand::DiscardDraft { draft: draft.clone(), id, changes }.into()).await;
+    if let Err(Error::Refused(Refusal::Superseded)) = outcome {
+        check_seen(&*node.catalog().await?, &draft, changes)?;
+    }
+    outcome?;
     Ok(Json(described))
 }
 
@@ -125,7 +147,7 @@ async fn cancel(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(draft): Path<String>,
-    Query(options): Query<DiscardOptions>,
+    Query(options): Query<CancelOptions>,
 ) -> Result<Json<api::Draft>, Problem> {
     let catalog = node.catalog().await?;
     let id = id_of(&catalog, &draft, options.id)?;
@@ -142,6 +164,8 @@ struct PublishOptions {
     force: bool,
     #[serde(default, rename = "unless-undone")]
     unless_undone: bool,
+    #[serde(rename = "if-changes")]
+    if_changes: Option<usize>,
 }
 
 async fn publish(
@@ -150,7 +174,7 @@ async fn publish(
     Extension(uploads): Extension<Arc<tessera_ingest::Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
     Path(name): Path<String>,
-    Query(PublishOptions { mut id, force, unless_undone }): Query<PublishOptions>,
+    Query(PublishOptions { mut id, force, unless_undone, if_changes }): Query<PublishOptions>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     caller.role.require(if force { Role::Admin } else { Role::Write })?;
@@ -168,6 +192,7 @@ async fn publish(
             name: &name,
             id,
             if_match,
+            if_changes,
             force,
             unless_undone,
         };
@@ -181,15 +206,34 @@ async fn publish(
             async move {
                 let (node, reads, uploads, caller, name) =
                     (&*uploads.node, &*reads, &uploads, &caller, &*name);
-                let own =
-                    Publication { node, reads, uploads, caller, name, id, if_match, force, unless_undone };
+                let own = Publication {
+                    node,
+                    reads,
+                    uploads,
+                    caller,
+                    name,
+                    id,
+                    if_match,
+                    if_changes,
+                    force,
+                    unless_undone,
+                };
                 after_cancellation(Some(seen), own.carry_out(is_waiting)).await
             }
             .boxed()
         };
         publishers
             .join(
-                Asked { draft: id, changes, last_cancellation: seen, if_match, force, unless_undone, token },
+                Asked {
+                    draft: id,
+                    changes,
+                    last_cancellation: seen,
+                    if_match,
+                    if_changes,
+                    force,
+                    unless_undone,
+                    token,
+                },
                 occasion,
                 begin,
             )

@@ -55,6 +55,8 @@ pub(crate) struct Publication<'a> {
     pub name: &'a str,
     pub id: u64,
     pub if_match: Option<u64>,
+    /// How many changes the sender has seen in the draft, if it says so.
+    pub if_changes: Option<usize>,
     pub force: bool,
     pub unless_undone: bool,
 }

@@ -28,6 +28,7 @@ pub(crate) struct Asked {
     pub changes: usize,
     pub last_cancellation: u64,
     pub if_match: Option<u64>,
+    pub if_changes: Option<usize>,
     pub force: bool,
     pub unless_undone: bool,
     /// The name and the end of its token.

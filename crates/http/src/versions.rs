@@ -13,7 +13,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router, http};
 use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
-use tessera_api::{Graphs, Verifying};
+use tessera_api::{Graphs, PatchForm, Verifying};
 use tessera_catalog::InputCommand;
 use tessera_node::{Node, shortened};
 use tessera_query::Form;
@@ -46,9 +46,9 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 }
 
 #[derive(Deserialize)]
-struct ExportOptions {
+struct ExportOptions<F> {
     #[serde(default)]
-    form: Form,
+    form: F,
     since: Option<String>,
     /// Seconds.
     wait: Option<f64>,
@@ -58,7 +58,7 @@ struct ExportOptions {
 async fn triples(
     reads: WithReads,
     Path(version): Path<String>,
-    Query(options): Query<ExportOptions>,
+    Query(options): Query<ExportOptions<Form>>,
     caller: WithCaller,
     reading: Reading,
     http: http::Version,
@@ -76,7 +76,7 @@ async fn changes(
     (State(node), Extension(Closing(closing))): (State<Arc<Node>>, Extension<Closing>),
     reads: WithReads,
     Path(version): Path<String>,
-    Query(options): Query<ExportOptions>,
+    Query(options): Query<ExportOptions<PatchForm>>,
     caller: WithCaller,
     reading: Reading,
     http: http::Version,

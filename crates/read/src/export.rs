@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::{io, thread};
 
+use tessera_api::PatchForm;
 use tessera_catalog::{Catalog, ChangeRoute};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
@@ -43,10 +44,19 @@ impl Versions {
         self: &Arc<Self>,
         since: Option<u64>,
         wanted: Wanted,
-        form: Form,
+        form: PatchForm,
     ) -> Result<(ClosureName, Output), Error> {
         let dataset = wanted.dataset.clone();
         let (catalog, since, version, ChangeRoute { steps, compared }) = self.route(since, wanted).await?;
+        // Neither the rows of a step nor the closure that stands in for a purged version say what was asserted.
+        let has_both =
+            steps.is_empty() && !(1..catalog.inputs.last_purge().version).contains(&since.min(version));
+        if !has_both && matches!(form, PatchForm::Asserted | PatchForm::Inferred) {
+            return Err(Error::Gone(format!(
+                "versions {since} and {version} are no longer both kept, so what was asserted cannot be told from what was inferred. \
+                 Ask for all the changes together, or look at the batches"
+            )));
+        }
         failpoint("changes-before-hold");
         let is_reversed = since > version;
         let ends =
@@ -58,13 +68,15 @@ impl Versions {
         let place = self.admission.heavy_query(SenderId::current(), QUEUE_TIME_MAX);
         let permit = if steps.is_empty() { None } else { Some(place.await?) };
         let output = self.stream(readers, move |closures, threads, out| {
-            let (mut changes, _until_done) = (NetChanges::new(&steps, form, is_reversed, out)?, permit);
+            let lines = if form == PatchForm::Canonical { Form::Canonical } else { Form::Expanded };
+            let (mut changes, _until_done) = (NetChanges::new(&steps, lines, is_reversed, out)?, permit);
             if let Some([from, to]) = ends {
-                VersionPair { from: (from, &closures[0]), to: (to, &closures[1]), same_ids }.patch(
-                    form,
-                    threads,
-                    &mut changes,
-                )?;
+                let pair = VersionPair { from: (from, &closures[0]), to: (to, &closures[1]), same_ids };
+                match form {
+                    PatchForm::Asserted => pair.asserted_patch(threads, &mut changes),
+                    PatchForm::Inferred => pair.inferred_patch(threads, &mut changes),
+                    PatchForm::Expanded | PatchForm::Canonical => pair.patch(lines, threads, &mut changes),
+                }?;
             }
             Ok(changes.finish()?)
         });

@@ -29,6 +29,9 @@ pub enum Args {
         /// Refuse if anything has been saved or withdrawn that this version lacks
         #[arg(long, value_name = "N")]
         if_match: Option<u64>,
+        /// Refuse unless the draft has just so many changes, as `draft list` counts them
+        #[arg(long, value_name = "N")]
+        if_changes: Option<usize>,
         /// Skip the checks. It needs the role admin, and the version's record says so
         #[arg(long)]
         force: bool,
@@ -42,6 +45,9 @@ pub enum Args {
     Discard {
         /// The draft
         name: String,
+        /// Refuse unless the draft has just so many changes, as `draft list` counts them
+        #[arg(long, value_name = "N")]
+        if_changes: Option<usize>,
         #[command(flatten)]
         connection: Connection,
     },
@@ -64,10 +70,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 print(table(&["draft", "owner", "age", "base", "changes"], drafts.iter().map(row)))
             }
         }
-        Args::Publish { name, if_match, force, json, connection } => {
+        Args::Publish { name, if_match, if_changes, force, json, connection } => {
             let client = connection.client()?;
             let draft = client.find_draft(&name)?;
-            let record = publish(&client, &draft, if_match, force)?;
+            let record = publish(&client, &draft, (if_match, if_changes), force)?;
             let (version, triples) = (record.version, count(record.triples));
             print(match json {
                 true => serde_json::to_string(&record)?,
@@ -79,9 +85,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 ),
             })
         }
-        Args::Discard { name, connection } => {
+        Args::Discard { name, if_changes, connection } => {
             let client = connection.client()?;
-            match client.discard_draft(&client.find_draft(&name)?) {
+            match client.discard_draft(&client.find_draft(&name)?, if_changes) {
                 Err(error) if error.status() == Some(404) => print(format!("draft {name} is gone already")),
                 outcome => print(outcome.map(|_| format!("discarded draft {name}"))?),
             }
@@ -89,7 +95,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn publish(client: &Client, draft: &Draft, if_match: Option<u64>, force: bool) -> Result<Version, Error> {
+fn publish(
+    client: &Client,
+    draft: &Draft,
+    conditions: (Option<u64>, Option<usize>),
+    force: bool,
+) -> Result<Version, Error> {
     // A run or its checks may outlast both the time limit of a proxy and the command's patience.
     let is_under_way = |cause: &str| match client.find_draft(&draft.draft) {
         Ok(now) => !now.running.is_empty() || cause.ends_with("504 Gateway Timeout"),
@@ -97,7 +108,7 @@ fn publish(client: &Client, draft: &Draft, if_match: Option<u64>, force: bool) -
     };
     let seen = client.last_cancellation()?;
     loop {
-        match client.publish_draft(draft, if_match, force, seen) {
+        match client.publish_draft(draft, conditions, force, seen) {
             Err(Error::Unavailable { cause, .. }) if is_under_way(&cause) => {}
             outcome => return outcome,
         }

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
 use rustix::fs::FileType;
+use tessera_api::PatchForm;
 use tessera_client::{Client, Error, Form, Stream};
 
 use crate::connection::ReadConnection;
@@ -37,6 +38,12 @@ pub struct DiffArgs {
     /// Go on with each new version, as a transaction of its own. It starts from the latest, unless there is --since
     #[arg(long, conflicts_with_all = ["version", "at", "draft", "output"])]
     follow: bool,
+    /// Write only what was asserted and deleted, as it was written and with its graphs
+    #[arg(long, conflicts_with_all = ["canonical", "follow"])]
+    asserted: bool,
+    /// Write only what came and went by inference
+    #[arg(long, conflicts_with_all = ["canonical", "follow", "asserted"])]
+    inferred: bool,
     #[command(flatten)]
     args: Args,
 }
@@ -48,18 +55,24 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    download(args, Content::Triples, |client, version, form| client.export(version, form))
+    let form = args.form();
+    download(args, Content::Triples, |client, version| client.export(version, form))
 }
 
-pub fn diff(DiffArgs { since, follow, args }: DiffArgs) -> anyhow::Result<()> {
+pub fn diff(DiffArgs { since, follow, asserted, inferred, args }: DiffArgs) -> anyhow::Result<()> {
     if follow {
         return super::follow::follow(&args.connection.client()?, since, args.form());
     }
+    let form = match args.form() {
+        _ if asserted => PatchForm::Asserted,
+        _ if inferred => PatchForm::Inferred,
+        Form::Canonical => PatchForm::Canonical,
+        Form::Expanded => PatchForm::Expanded,
+    };
     let is_piped = args.output.as_os_str() == "-"
         && rustix::fs::fstat(io::stdout())
             .is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Fifo);
-    let outcome =
-        download(args, Content::Patch, |client, version, form| client.changes(since, version, form));
+    let outcome = download(args, Content::Patch, |client, version| client.changes(since, version, form));
     // No rows at all would say that nothing has changed.
     if outcome.is_err() && is_piped {
         _ = io::stdout().write_all(b"D").and_then(|()| io::stdout().flush());
@@ -70,20 +83,18 @@ pub fn diff(DiffArgs { since, follow, args }: DiffArgs) -> anyhow::Result<()> {
 fn download(
     args: Args,
     content: Content,
-    open: impl Fn(&Client, u64, Form) -> Result<Stream<'_>, Error>,
+    open: impl Fn(&Client, u64) -> Result<Stream<'_>, Error>,
 ) -> anyhow::Result<()> {
     content.compression_in(&args.output)?;
     let client = args.connection.client()?;
-    let (named, form) = (args.version.number(&client)?, args.form());
+    let named = args.version.number(&client)?;
     let write = |show: &dyn Fn(u64, u64)| {
         // What was the latest when an earlier try began may be gone.
         let version = match client.draft() {
             Some(name) => named.unwrap_or(client.find_draft(name)?.base),
             None => client.version(named)?.version,
         };
-        copy(open(&client, version, form)?, Output::create(&args.output, content)?, &|bytes| {
-            show(version, bytes)
-        })
+        copy(open(&client, version)?, Output::create(&args.output, content)?, &|bytes| show(version, bytes))
     };
     if !can_be_taken_back(&args.output) {
         return write(&|_, _| {});

@@ -274,7 +274,8 @@ def changes(page):
     go_to(page, "Versions")
     page.get_by_role("link", name="changes").first.click()
     page.get_by_label("Filter").fill("blood spec")
-    page.locator(".things summary small").click()
+    for title in ["Asserted and deleted", "What follows"]:
+        card(page, title).locator("summary > small").click()
     expect(row(page, "added", "subclass of", "material")).to_contain_text("inferred")
     expect(row(page, "added", "part of some blood")).to_contain_text("asserted")
 
@@ -344,7 +345,7 @@ def an_update(page):
 
 def changes_that_outlast_their_versions(page):
     page.goto(URL + "#changes/4")
-    page.locator(".things summary small").click()
+    page.locator(".things summary > small").first.click()
     expect(row(page, "removed", "item on a shelf")).to_be_visible()
 
 

@@ -58,6 +58,40 @@ fn drafts_and_edits_are_shown_before_they_are_published() {
 }
 
 #[test]
+fn what_is_asserted_is_shown_apart_from_what_follows() {
+    let Some(mut script) = script("previews.py") else { return };
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_tessera"), 1);
+    cluster.tessera(&["admin", "rules", "owl-rl"]);
+    cluster.tessera(&["ingest", concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/drugs.ttl")]);
+    cluster.tessera(&["run"]);
+    run(script.arg(cluster.url(0, "/")), &cluster, 0);
+}
+
+#[test]
+fn the_command_tells_what_a_draft_asserts_and_discards_only_what_was_seen() {
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_tessera"), 1);
+    let schema = "<e:A> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <e:B>";
+    cluster.tessera(&["update", &format!("INSERT DATA {{ {schema} . <e:x> a <e:A>, <e:B> }}")]);
+    for update in ["DELETE DATA { <e:x> a <e:B> }", "INSERT DATA { GRAPH <e:g> { <e:y> a <e:A> } }"] {
+        cluster.tessera(&["update", "--draft", "d", update]);
+    }
+    let diff = |part| {
+        let patch = cluster.tessera(&["diff", "--draft", "d", part]);
+        patch.replace("<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>", "a")
+    };
+    assert_eq!(
+        diff("--asserted"),
+        "D <e:x> a <e:B> <urn:tessera:unnamed> . # still follows\nA <e:y> a <e:A> <e:g> .\n"
+    );
+    assert_eq!(diff("--inferred"), "A <e:y> a <e:B> .\n");
+    for action in ["discard", "publish"] {
+        let refused = cluster.command(&["draft", action, "d", "--if-changes", "1"]).output().unwrap();
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("has had more changes"), "{refused:?}");
+    }
+    cluster.tessera(&["draft", "publish", "d", "--if-changes", "2"]);
+}
+
+#[test]
 fn the_console_does_what_it_says() {
     let Some(mut script) = script("outcomes.py") else { return };
     let cluster = crate::created_cluster(1);

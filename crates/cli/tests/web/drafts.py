@@ -3,9 +3,7 @@
 Usage: drafts.py CHROMIUM URL. With TESSERA_SCREENSHOTS=FOLDER it saves what it sees.
 """
 
-import os
-
-from editing import PATIENCE_MS, PREFIXES, URL, main, rows, sparql, visit
+from editing import PATIENCE_MS, PREFIXES, URL, correct, latest, look, main, press, rows, sparql, visit
 from playwright.sync_api import expect
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -14,32 +12,9 @@ SHAPES = f"""PREFIX sh: <http://www.w3.org/ns/shacl#>
     [ sh:path :volume ; sh:datatype xsd:integer ; sh:message "a volume is a number {MARKUP}" ] ."""
 
 
-def press(page, name):
-    page.get_by_role("button", name=name, exact=True).click()
-
-
-def latest(page):
-    return page.request.get(URL + "status").json()["version"]
-
-
 def in_draft(page, name, triples):
     form = {"update": f"{PREFIXES} INSERT DATA {{ {triples} }}", "draft": name}
     assert page.request.post(URL + "sparql", form=form).ok
-
-
-def correct(page, text, typed):
-    rows(page, text).get_by_role("button", name="edit", exact=True).click()
-    page.get_by_label("New value").fill(typed)
-    press(page, "Correct")
-    return page.locator("tr.editor")
-
-
-def look(page, name):
-    for width in [390, 1280]:
-        page.set_viewport_size({"width": width, "height": 800})
-        assert page.evaluate("document.documentElement.scrollWidth") <= width, (name, width)
-        if folder := os.environ.get("TESSERA_SCREENSHOTS"):
-            page.screenshot(path=f"{folder}/{name}-{width}.png", full_page=True)
 
 
 def until_no_draft_is_left(page):

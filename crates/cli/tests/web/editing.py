@@ -4,6 +4,7 @@ Usage: editing.py CHROMIUM URL [STEP...]
 """
 
 import json
+import os
 import sys
 
 from playwright.sync_api import expect, sync_playwright
@@ -30,6 +31,29 @@ def visit(page, name, version):
 
 def rows(page, text):
     return page.locator(".facts tbody > tr", has_text=text)
+
+
+def press(page, name):
+    page.get_by_role("button", name=name, exact=True).click()
+
+
+def latest(page):
+    return page.request.get(URL + "status").json()["version"]
+
+
+def correct(page, text, typed):
+    rows(page, text).get_by_role("button", name="edit", exact=True).click()
+    page.get_by_label("New value").fill(typed)
+    press(page, "Correct")
+    return page.locator("tr.editor")
+
+
+def look(page, name):
+    for width in [390, 1280]:
+        page.set_viewport_size({"width": width, "height": 800})
+        assert page.evaluate("document.documentElement.scrollWidth") <= width, (name, width)
+        if folder := os.environ.get("TESSERA_SCREENSHOTS"):
+            page.screenshot(path=f"{folder}/{name}-{width}.png", full_page=True)
 
 
 def a_correction_keeps_the_ends_of_lines(page):

@@ -120,6 +120,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("post /drafts/edit/publish", "", "", 200),
     ("post /drafts/edit/publish", "", "", 404),
     ("put /drafts/other", "", "", 200),
+    ("delete /drafts/other?if-changes=0", "", "", 409),
     ("delete /drafts/other", "", "", 200),
     ("delete /admin/datasets/genes", "", "", 200),
     ("get /admin/restore", "", "", 200),

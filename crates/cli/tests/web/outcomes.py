@@ -6,14 +6,10 @@ Usage: outcomes.py CHROMIUM URL [STEP...]. WRITER has a token, and READER one th
 import json
 import os
 
-from editing import PREFIXES, URL, main, rows, sparql, visit
+from editing import PATIENCE_MS, PREFIXES, URL, main, press, rows, sparql, visit
 from playwright.sync_api import expect
 
 AS_WRITER = {"Authorization": f"Bearer {os.environ['WRITER']}"}
-
-
-def press(page, name):
-    page.get_by_role("button", name=name, exact=True).click()
 
 
 def sign_in(page, token, address=URL):
@@ -198,6 +194,8 @@ def spaces_and_blank_nodes_are_shown(page):
     change = 'DELETE { ?it :organ :heart } INSERT { ?it :organ :liver . :cell :code " S " } WHERE { ?it :organ :heart }'
     version = sparql(page, update=change)["version"]
     page.goto(f"{URL}#changes/{version}")
+    expect(page.locator(".things details")).to_have_count(1)
+    press(page, "show 1 blank node")
     expect(page.locator(".things details")).to_have_count(2)
     visit(page, "cell", version)
     expect(rows(page, "code").locator("q")).to_be_visible()
@@ -234,6 +232,33 @@ def signing_out_leaves_nothing(page):
     expect(page.get_by_label("Token")).to_be_visible()
     assert page.request.get(f"{URL}drafts/{draft}", headers=AS_WRITER).status == 404
     assert (page.url, page.evaluate("localStorage.length + sessionStorage.length")) == (URL, 0)
+
+
+def signing_out_reaches_every_tab(page):
+    browser = page.context.browser.new_context()
+    browser.set_default_timeout(PATIENCE_MS)
+    first, watching, away = tabs = [browser.new_page() for _ in range(3)]
+    for tab in tabs:
+        tab.goto(URL + "#query")
+        tab.get_by_label("Token").fill(os.environ["WRITER"])
+        press(tab, "Sign in")
+        ask(tab, 'SELECT ("mumps" AS ?it) {}')
+        expect(tab.get_by_text("This answer is of version")).to_be_visible()
+    away.goto(URL + "healthz")
+    press(first, "Sign out")
+    expect(watching.get_by_label("Token")).to_be_visible()
+    assert "mumps" not in watching.evaluate("JSON.stringify(localStorage)")
+    # Whoever signs in next stays so, and does not bring back the tab that was away.
+    first.get_by_label("Token").fill(os.environ["WRITER"])
+    press(first, "Sign in")
+    expect(first.locator("#health")).not_to_be_empty()
+    away.go_back()
+    for tab in away, watching:
+        expect(tab.get_by_label("Token")).to_be_visible()
+        assert (tab.url, tab.evaluate("sessionStorage.length")) == (URL, 0)
+    first.reload()
+    expect(first.locator("#health")).not_to_be_empty()
+    browser.close()
 
 
 def queries_are_kept_only_for_their_writer(page):
@@ -291,6 +316,7 @@ STEPS = [
     the_runs_can_be_walked_past_a_draft,
     the_list_of_drafts_keeps_up,
     signing_out_leaves_nothing,
+    signing_out_reaches_every_tab,
     queries_are_kept_only_for_their_writer,
     an_ended_sign_in_leaves_no_suggestions,
     a_link_keeps_its_dataset,

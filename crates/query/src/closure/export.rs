@@ -3,7 +3,7 @@
 //! Each line comes from exactly one live entry in the by-subject order, so partitions can be read apart and
 //! at once, and no line is repeated. Memory is one page for each thread, whatever the size of the closure.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
@@ -58,27 +58,9 @@ impl Closure {
         out: &mut (impl Write + Send),
         list: impl Fn(usize, TakeLine) -> Result<()> + Sync,
     ) -> Result<u64> {
-        let out = Mutex::new(out);
-        let lines = in_parallel(&self.all_partitions(), threads, |partition| {
-            let (mut buffer, mut lines) = (Vec::with_capacity(2 * WRITE_BYTES), 0);
-            list(partition, &mut |triple| {
-                buffer.extend_from_slice(prefix.as_bytes());
-                for term in triple {
-                    buffer.extend_from_slice(term);
-                    buffer.push(b' ');
-                }
-                buffer.extend_from_slice(b".\n");
-                lines += 1;
-                if buffer.len() >= WRITE_BYTES {
-                    out.lock().write_all(&buffer)?;
-                    buffer.clear();
-                }
-                Ok(())
-            })?;
-            out.lock().write_all(&buffer)?;
-            Ok(lines)
-        })?;
-        Ok(lines.into_iter().sum())
+        write_rows(&self.all_partitions(), threads, out, |partition, rows| {
+            list(partition, &mut |triple| rows.push(prefix, &triple, ".\n"))
+        })
     }
 
     /// The number of lines that [`Closure::export`] would write.
@@ -180,6 +162,50 @@ impl Closure {
             })
         })
     }
+}
+
+/// The rows of one partition, on their way to an output that it shares with others.
+pub(crate) struct Rows<'a> {
+    buffer: Vec<u8>,
+    count: u64,
+    write: &'a dyn Fn(&[u8]) -> io::Result<()>,
+}
+
+impl Rows<'_> {
+    /// Adds a row in which a space follows each of the `terms`.
+    #[inline]
+    pub fn push(&mut self, start: &str, terms: &[&[u8]], end: &str) -> Result<()> {
+        self.buffer.extend_from_slice(start.as_bytes());
+        for term in terms {
+            self.buffer.extend_from_slice(term);
+            self.buffer.push(b' ');
+        }
+        self.buffer.extend_from_slice(end.as_bytes());
+        self.count += 1;
+        if self.buffer.len() >= WRITE_BYTES {
+            (self.write)(&self.buffer)?;
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+}
+
+/// Writes the rows that `list` gives for each of `partitions`, and returns their number.
+pub(crate) fn write_rows(
+    partitions: &[usize],
+    threads: usize,
+    out: &mut (impl Write + Send),
+    list: impl Fn(usize, &mut Rows) -> Result<()> + Sync,
+) -> Result<u64> {
+    let out = Mutex::new(out);
+    let write = |bytes: &[u8]| out.lock().write_all(bytes);
+    let counts = in_parallel(partitions, threads, |partition| {
+        let mut rows = Rows { buffer: Vec::with_capacity(2 * WRITE_BYTES), count: 0, write: &write };
+        list(partition, &mut rows)?;
+        write(&rows.buffer)?;
+        Ok(rows.count)
+    })?;
+    Ok(counts.into_iter().sum())
 }
 
 /// Hands `take` each line that users see with one of the subjects, one of the predicates and one of the objects.

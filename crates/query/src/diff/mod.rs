@@ -2,6 +2,7 @@
 
 mod changed;
 pub(crate) mod moves;
+mod origins;
 mod patch;
 pub(crate) mod removed;
 mod sampled;
@@ -17,4 +18,10 @@ pub struct VersionPair<'a> {
     pub to: (u64, &'a Closure),
     /// Whether one extends the other with no rebuild between them, so that a term has the same id in both.
     pub same_ids: bool,
+}
+
+impl VersionPair<'_> {
+    fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
 }

@@ -31,7 +31,7 @@ impl VersionPair<'_> {
     /// deletions, then the additions. Returns the number of rows.
     pub fn patch(self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
         let mut rows = 0;
-        for (row, direction) in [("D ", self), ("A ", Self { from: self.to, to: self.from, ..self })] {
+        for (row, direction) in [("D ", self), ("A ", self.reversed())] {
             let candidates = ChangedTriples::find(direction, form, threads)?;
             let missing = MissingLines::new(direction, form);
             rows += direction.from.1.write_lines(row, threads, out, |partition, take| {

@@ -17,7 +17,7 @@ mod totals;
 use std::sync::Arc;
 
 use tessera_rdf::{Kind, Terms};
-use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Span, guarded};
+use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Segment, Span, guarded};
 
 pub use self::cliques::AliasCounts;
 use self::cliques::{CliqueCounter, texts};
@@ -135,6 +135,7 @@ pub fn answer(
         }
         Request::Literals(request) => Reply::Literals(request.answer(partition)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),
+        Request::CompareQuads(_, from) => Reply::Quads(quads::compare(partition, other, *from)),
         Request::HeldSince(held) => Reply::HeldSince(quads::held_since(partition, held)),
         Request::Effect(request) => Reply::Effect(request.answer(partition)),
         Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),
@@ -179,10 +180,18 @@ fn scan_keys(mut reader: Reader, view: View, mut rest: Span, keys: &[Id]) -> Rep
     Reply::Scan(page, rest)
 }
 
+/// The segments of two versions, and how many of the oldest they share.
+fn segments_to_compare<'a>(
+    here: &'a Partition,
+    there: Option<&'a Partition>,
+) -> ([&'a [Arc<Segment>]; 2], usize) {
+    let (ours, theirs) = (&here.segments[..], there.map_or(&[][..], |there| &there.segments));
+    ([ours, theirs], ours.iter().zip(theirs).take_while(|(one, other)| Arc::ptr_eq(one, other)).count())
+}
+
 /// Readers of the segments that only one of two versions has, and of each version. Also says whether `there` has all those of `here`.
 fn readers_to_compare<'a>(here: &'a Partition, there: Option<&'a Partition>) -> ([Reader<'a>; 3], bool) {
-    let (ours, theirs) = (&here.segments[..], there.map_or(&[][..], |there| &there.segments));
-    let shared = ours.iter().zip(theirs).take_while(|(one, other)| Arc::ptr_eq(one, other)).count();
+    let ([ours, theirs], shared) = segments_to_compare(here, there);
     // Both sides count: a merge forgets a triple that came and went within the segments that it replaces.
     let readers = [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
         Reader::new(stacks.into_iter().flatten().map(|segment| segment.run(Order::BySubject)))

@@ -81,6 +81,37 @@ impl QuadRequest {
     }
 }
 
+/// The answer to [`Request::CompareQuads`](crate::Request::CompareQuads). Only a triple with a quad in a segment that the versions do
+/// not share can differ. It may be a forgotten one, which is how a batch is withdrawn.
+pub(super) fn compare(here: &Partition, there: Option<&Partition>, from: (Entry, Id)) -> QuadPage {
+    let (both, shared) = super::segments_to_compare(here, there);
+    let [mut ours, mut theirs] = both.map(QuadReader::of);
+    let mut unshared = both.map(|segments| {
+        let mut reader = QuadReader::of(&segments[shared..]);
+        reader.go_to(from.0);
+        reader.map(|quad| quad.triple).take_while(|&triple| triple < Span::ALL.end).peekable()
+    });
+    let mut page = QuadPage { found: Vec::new(), done: 0, from, work: 0 };
+    while let Some(triple) = unshared.iter_mut().filter_map(|it| it.peek().copied()).min() {
+        if page.work >= PAGE_WORK_MAX {
+            return QuadPage { from: (triple, Id::MIN), ..page };
+        }
+        page.work += 1;
+        unshared.iter_mut().for_each(|it| while it.next_if_eq(&triple).is_some() {});
+        let mut others = theirs.within(Span::triple(triple)).map(|it| it.graph).peekable();
+        for Quad { graph, .. } in ours.within(Span::triple(triple)).filter(|it| (triple, it.graph) >= from) {
+            if page.found.len() >= PARTED_QUADS_MIN {
+                return QuadPage { from: (triple, graph), ..page };
+            }
+            while others.next_if(|&other| other < graph).is_some() {}
+            if others.peek() != Some(&graph) {
+                page.found.push((0, triple.triple(Order::BySubject), graph));
+            }
+        }
+    }
+    QuadPage { done: 1, ..page }
+}
+
 /// The answer to [`Request::HeldSince`](crate::Request::HeldSince).
 pub(super) fn held_since(partition: &Partition, held: &[(Entry, Id)]) -> Vec<u64> {
     let (mut reader, mut times) = (partition.quads(), Vec::new());

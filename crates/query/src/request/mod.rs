@@ -98,6 +98,8 @@ pub enum Request {
     CliqueRanges,
     /// For some patterns with a predicate, how many live matches each has here, and the one that the number beside it chooses.
     Draw(Vec<(Pattern, u64)>),
+    /// A page of the quads, from this triple and graph on, that are held here and not in the version of this number, which has the same ids.
+    CompareQuads(u64, (Entry, Id)),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -112,10 +114,15 @@ fn deserialize_lower<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Box<R
 }
 
 impl Request {
-    /// The other version that it needs, and the span that is compared with it.
-    pub fn compared(&self) -> Option<(u64, Span)> {
+    /// The other version that it needs, and its reply if that has the same segments.
+    pub fn compared(&self) -> Option<(u64, Reply)> {
         match *self {
-            Self::Compare(other, span) | Self::Differing(other, _, span) => Some((other, span)),
+            Self::Compare(other, span) | Self::Differing(other, _, span) => {
+                Some((other, Reply::Scan(Vec::new(), Span { start: span.end, ..span })))
+            }
+            Self::CompareQuads(other, from) => {
+                Some((other, Reply::Quads(QuadPage { found: Vec::new(), done: 1, from, work: 0 })))
+            }
             _ => None,
         }
     }

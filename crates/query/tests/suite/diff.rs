@@ -8,10 +8,10 @@ use std::{
     },
 };
 
-use tessera_query::{Closure, Error, Form, LocalShards, Reply, Request, Shards, VersionPair, answer};
+use tessera_query::{Closure, Error, Form, LocalShards, Reply, Request, Shards, VersionPair, View, answer};
 use tessera_store::Segment;
 
-use crate::fixture::{Metered, chunk};
+use crate::fixture::{LIMITS, Metered, ask, chunk};
 
 /// One of some versions that extend each other, as a node holds them.
 struct Held {
@@ -24,11 +24,7 @@ impl Shards for Held {
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
         let partition = |version: usize, index: usize| &self.versions[version].partitions[index];
         let reply = |(index, request): (usize, Request)| {
-            let other = if let Request::Compare(it, _) = request {
-                Some(partition(it as usize, index))
-            } else {
-                None
-            };
+            let other = request.compared().map(|(it, _)| partition(it as usize, index));
             let reply = answer(
                 &self.versions[self.number].layout,
                 partition(self.number, index),
@@ -81,6 +77,97 @@ fn check(comparison: VersionPair, case: &str) {
             assert_eq!(comparison.changes(None).unwrap().removed, removed, "{case}");
         }
     }
+}
+
+/// The quads of a closure, each as its triple and the name of its graph.
+fn quads(closure: &Closure) -> BTreeSet<(String, String)> {
+    let query =
+        "SELECT ?s ?p ?o ?g { { GRAPH ?g { ?s ?p ?o } } UNION { GRAPH <urn:tessera:unnamed> { ?s ?p ?o } } }";
+    let quad = |row: &String| {
+        let full = |term: &str| match term.parse::<u8>() {
+            Ok(number) => format!("\"{number}\"^^<http://www.w3.org/2001/XMLSchema#integer>"),
+            Err(_) => term.to_owned(),
+        };
+        let terms = Vec::from_iter(row.split('\t').map(full));
+        (terms[..3].join(" "), terms[3].clone())
+    };
+    ask(closure, View::Asserted, LIMITS, query).unwrap().iter().map(quad).collect()
+}
+
+/// Holds the two parts of a patch against what queries and exports say of each version.
+fn check_parts(comparison: VersionPair, case: &str) {
+    let (mut asserted, mut inferred) = (Vec::new(), Vec::new());
+    let sides = [comparison.from.1, comparison.to.1].map(|closure| {
+        let quads = quads(closure);
+        let lines = BTreeSet::from_iter(quads.iter().map(|(triple, _)| format!("{triple} .")));
+        (quads, lines, BTreeSet::from_iter(sorted_lines(|out| closure.export(Form::Expanded, 1, out))))
+    });
+    let words = [("D", "still", "follows", " <urn:tessera:unnamed>"), ("A", "already", "followed", "")];
+    for (side, (code, when, follows, unnamed)) in words.into_iter().enumerate() {
+        let ((quads, stated, facts), (other_quads, other_stated, other_facts)) =
+            (&sides[side], &sides[1 - side]);
+        for (triple, graph) in quads.difference(other_quads) {
+            let remark = match format!("{triple} .") {
+                line if other_stated.contains(&line) => format!(" # {when} asserted in another graph"),
+                line if other_facts.contains(&line) => format!(" # {when} {follows}"),
+                _ => String::new(),
+            };
+            let graph = if graph.is_empty() { unnamed.to_owned() } else { format!(" {graph}") };
+            asserted.push(format!("{code} {triple}{graph} .{remark}"));
+        }
+        inferred.extend(
+            facts.difference(other_facts).filter(|it| !stated.contains(*it)).map(|it| format!("{code} {it}")),
+        );
+    }
+    [&mut asserted, &mut inferred].into_iter().for_each(|rows| rows.sort());
+    assert_eq!(sorted_lines(|out| comparison.asserted_patch(2, out)), asserted, "{case}");
+    assert_eq!(sorted_lines(|out| comparison.inferred_patch(2, out)), inferred, "{case}");
+}
+
+#[test]
+fn the_asserted_rows_are_as_they_were_written_and_the_inferred_ones_are_the_rest() {
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let [first, second] = [(); 2].map(|()| random_night(&mut random));
+        let nights = [
+            format!("{first} GRAPH :g {{ {second} }}"),
+            format!("{second} GRAPH :h {{ {first} }}"),
+            random_night(&mut random),
+        ];
+        let hub_entries_min = if random.bool() { 3 } else { usize::MAX };
+        let versions = versions(&nights, hub_entries_min, random.bool(), &Arc::default());
+        let names_bytes = if seed % 5 == 0 { 16 } else { 1 << 20 };
+        let versions = Vec::from_iter(versions.iter().map(|closure| closure.naming_within(names_bytes)));
+        let version = |number: usize| (number as u64, &versions[number]);
+        for (from, to) in [(0, 1), (1, 2), (2, 0)] {
+            let case = format!("seed {seed}, {from} to {to}");
+            check_parts(VersionPair { from: version(from), to: version(to), same_ids: true }, &case);
+        }
+        let rebuilt = Metered::build(&[chunk(&nights[2]), chunk(&nights[0])], 2, hub_entries_min).reader();
+        check_parts(
+            VersionPair { from: version(1), to: (9, &rebuilt), same_ids: false },
+            &format!("seed {seed}"),
+        );
+    }
+}
+
+#[test]
+fn the_asserted_rows_cost_what_has_changed_and_go_on_from_page_to_page() {
+    let graphs = (0..20_000).map(|it| format!("GRAPH :g{it} {{ :s :p :o }} :s{it} :p :o . ")).collect();
+    let work = Arc::<AtomicUsize>::default();
+    let versions =
+        versions(&[":a :b :c .".into(), graphs, "GRAPH :g { :s7 :p :o }".into()], usize::MAX, false, &work);
+    let rows = |to: usize| {
+        let pair = VersionPair {
+            from: (to as u64 - 1, &versions[to - 1]),
+            to: (to as u64, &versions[to]),
+            same_ids: true,
+        };
+        BTreeSet::from_iter(sorted_lines(|out| pair.asserted_patch(2, out))).len()
+    };
+    assert_eq!(rows(2), 1);
+    assert!(work.load(Relaxed) < 100, "{work:?}");
+    assert_eq!(rows(1), 40_000);
 }
 
 fn random_night(random: &mut fastrand::Rng) -> String {

@@ -23,7 +23,6 @@ use tessera_failpoints::{failpoint, is_armed};
 use tessera_node::priority::spawn_in_background;
 use tessera_peer::{Addressee, Call};
 use tessera_query::{Error, Reply, Request, Shards};
-use tessera_store::Span;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -263,10 +262,9 @@ impl Replicas {
             let is_unchanged = segments(self.version.number)? == segments(self.version.number - 1)?;
             return is_unchanged.then(|| Reply::Effect(Default::default()));
         }
-        let (other, span) = request.compared()?;
+        let (other, reply) = request.compared()?;
         let segments = |version| catalog.kept_closure(version)?.partitions.get(*partition);
-        (segments(self.version.number)? == segments(other)?)
-            .then(|| Reply::Scan(Vec::new(), Span { start: span.end, ..span }))
+        (segments(self.version.number)? == segments(other)?).then_some(reply)
     }
 
     /// Picks one more server for each open request that awaits no more than `awaited_max` replies. Returns the requests of
