@@ -1021,7 +1021,7 @@ paths:
       summary: All that the latest version asserts about some terms and their aliases, and the batches that sent it
       security: [token: [admin]]
       parameters:
-        - { name: unclear, in: query, schema: { type: boolean, default: true }, description: Whether to list the triples of unclear blank nodes. }
+        - { name: unclear, in: query, schema: { type: boolean, default: true }, description: Whether to list the triples of unclear nodes. }
       requestBody:
         required: true
         content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Term" } } } }
@@ -1038,10 +1038,11 @@ paths:
                   terms: { $ref: "#/components/schemas/Names", description: "Those that its files have, and their aliases." }
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
-                  unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: The other triples of linked blank nodes that may be about others too. }
+                  unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The other triples of whatever links to the terms, of the blank nodes that they link to, and of the blank nodes below all those." }
+                  links_to_unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: Up to 20 triples by which yet other nodes link to the unclear ones. }
                   drafted_graphs: { $ref: "#/components/schemas/Names", description: Patterns of the graphs to which the draft's own batches may add any of the triples. }
                   only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
-                  unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has." }
+                  unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has, and that no erasure has found." }
                   records: { $ref: "#/components/schemas/Names", description: "The records of batches, the rules and the settings that have any of them. No purge erases those." }
                   within: { $ref: "#/components/schemas/Names", description: "Up to 20 longer terms in any batch that have the whole IRI of a term which the version lacks." }
                   similar: { $ref: "#/components/schemas/Names", description: "Up to 20 such terms, and as many records, that have only the last part of an IRI or the text of a literal." }
@@ -1050,7 +1051,22 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
   /admin/block:
     post:
-      summary: Answer 400 to every later write that adds one of these terms
+      summary: Leave these terms out of every later release, and answer 400 to any other write that adds one
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/Turn"
+        - { name: unclear, in: query, schema: { enum: [keep, erase] }, description: What a release keeps of the nodes that are linked with the terms. It takes the place of an earlier answer. }
+        - { name: erased, in: query, schema: { type: boolean }, description: "The terms are being erased, so `/admin/mentions` is never again to call them unknown." }
+      requestBody:
+        required: true
+        description: Terms as N-Triples writes them. A list of two is a term and one of its records, which is blocked only as a subject.
+        content: { application/json: { schema: { type: array, items: { type: [string, array] } } } }
+      responses:
+        "200": { description: How many terms are blocked now., content: { application/json: { schema: { type: integer } } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/unblock:
+    post:
+      summary: Accept these terms and their records again
       security: [token: [admin]]
       parameters: [$ref: "#/components/parameters/Turn"]
       requestBody:
@@ -1060,17 +1076,13 @@ paths:
       responses:
         "200": { description: How many terms are blocked now., content: { application/json: { schema: { type: integer } } } }
         default: { $ref: "#/components/responses/Problem" }
-  /admin/unblock:
+  /admin/erasures-repeated:
     post:
-      summary: Accept these terms again
+      summary: Say that the erasures which a release up to 0.5 made without a block have been repeated
       security: [token: [admin]]
       parameters: [$ref: "#/components/parameters/Turn"]
-      requestBody:
-        required: true
-        description: Terms as N-Triples writes them.
-        content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
       responses:
-        "200": { description: How many terms are blocked now., content: { application/json: { schema: { type: integer } } } }
+        "200": { description: The status no longer asks for that., content: { application/json: { schema: { type: "null" } } } }
         default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
     parameters: [$ref: "#/components/parameters/Turn"]
@@ -1299,7 +1311,7 @@ components:
         triples: { type: integer, description: Repeats and deletions included. }
         version: { type: integer, description: "The first version that holds it, or 0 while it is in a draft." }
         sequence: { type: integer, description: Rises in the order in which batches take effect. A draft counts its own from 1. A token that is confined to datasets has numbers of its own. }
-        left_out: { type: string, description: "Only in the answer to an upload: what the document has that its syntax makes no triples of, such as keys that a JSON-LD context does not define." }
+        left_out: { type: string, description: "Only in the answer to an upload: how many triples about erased terms a release has lost, and what the document has that its syntax makes no triples of, such as keys that a JSON-LD context does not define." }
     Written:
       type: object
       description: The last three say what the batch did at its place in the order, once a version holds it.
@@ -1709,6 +1721,7 @@ components:
         pending_withdrawals: { type: integer, description: Withdrawals that no version shows yet. }
         pending_rules: { type: boolean, description: Whether the rules differ from those of the latest version. }
         unfinished_purge: { type: boolean, description: "Whether a purge has failed or was cancelled, and none has been accepted since. What it was to erase is still on the disks." }
+        erasures_to_repeat: { type: integer, description: "Only from GET /status: how many erasures a release up to 0.5 has made, until POST /admin/erasures-repeated." }
         unfinished_restore: { type: boolean, description: "Whether a restore has begun and not finished, so that queries get 503." }
         run: { type: [integer, "null"], description: The run in progress. }
         last_run: { type: [integer, "null"], description: The run that was started last. }

@@ -130,8 +130,8 @@ class Cluster(Closure):
         """Deletes all that is asserted about these terms and their aliases, and purges. It cannot be undone.
 
         Each term is written in full. If no batch has one of them, it may be misspelt, so that is an `InputError` and nothing is erased.
-        Without `purge` the triples are only deleted, until a later purge. With `block`, no later batch may add the terms.
-        If linked blank nodes may be about others too, that is an `InputError`, unless `unclear` is "keep" or "erase".
+        Without `purge` the triples are only deleted, until a later purge. The terms are blocked, with or without `block`.
+        If a linked node has further triples, that is an `InputError`, unless `unclear` is "keep" or "erase".
         """
         self._require_whole("erase")
         options = _options(drop_tags=drop_tags, no_purge=not purge, block=block, unclear=unclear)

@@ -266,7 +266,9 @@ def test_a_cluster_is_edited(url: str) -> None:
     assert len(cluster) == 2 and cluster.batches().kind.tolist() == ["replace"] * 3 + ["patch"]
     cluster.erase(EX.s)
     assert len(cluster) == 0
-    cluster.replace(EX.g, turtle(":s :p 3 ."))
+    with pytest.warns(UserWarning, match="1 triples about erased"):
+        cluster.replace(EX.g, turtle(":s :p 3 . :t :p 3 ."))
+    assert len(cluster) == 1
     cluster.replace(EX.g, rdflib.Graph(), force=True)
     assert len(cluster) == 0
 

@@ -156,6 +156,7 @@ def test_a_file_that_is_parsed_anew_brings_back_nobody_who_was_erased(url, metho
     with pytest.raises(tessera.InputError, match="again=True") if "[" in address else pytest.warns(match="again=True"):
         send()
     assert not cluster.ask(f"ASK {{ {ann} ?p ?o }}")
+    cluster.command("admin", "block", "--undo", ann)
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
         send(again=True)

@@ -15,7 +15,8 @@ pub struct Batch {
     pub version: u64,
     /// Rises in the order in which batches take effect. A draft counts its own from 1.
     pub sequence: u64,
-    /// Only in the answer to an upload: what the document has that its syntax makes no triples of, in words.
+    /// Only in the answer to an upload: what the document has that its syntax makes no triples of, and how many triples the filter has
+    /// taken out of a release, in words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_out: Option<String>,
 }
@@ -171,18 +172,21 @@ pub struct Mentions {
     pub version: u64,
     /// Those of the terms that its files have, even if no triple does any more, and their aliases.
     pub terms: Vec<String>,
-    /// The triples that name any of those, or have a term as a datatype, and those of the blank nodes that describe them alone. Each is
-    /// three terms, and a fourth for its graph unless that is the unnamed one.
+    /// The triples that name any of those, or have a term as a datatype. Each is three terms,
+    /// and a fourth for its graph unless that is the unnamed one.
     pub quads: Vec<Vec<String>>,
-    /// The other triples of the blank nodes that hang from those, and may be about others too.
+    /// The other triples of whatever links to the terms, of the blank nodes that they link to, and of the blank nodes below all those.
     pub unclear: Vec<Vec<String>>,
+    /// Up to 20 triples by which yet other nodes link to the unclear ones.
+    #[serde(default)]
+    pub links_to_unclear: Vec<Vec<String>>,
     /// The graphs to which a draft's own batches may add any of the triples.
     pub drafted_graphs: crate::GraphPatterns,
     /// The version's batches that added any of these triples, in order.
     pub batches: Vec<ListedBatch>,
     /// Those of the terms that only batches have, such as withdrawn ones, and not the version, unless as a datatype.
     pub only_in_batches: Vec<String>,
-    /// Those that neither the version nor any batch has.
+    /// Those that neither the version nor any batch has, and that no erasure has found.
     pub unknown: Vec<String>,
     /// The records that have any of the terms or aliases, and that no purge erases, as in `the record of batch consent`.
     pub records: Vec<String>,

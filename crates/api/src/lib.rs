@@ -37,7 +37,7 @@ pub use releases::{Delivery, Holdings, Part, first_derived_id, leaves_a_tenth};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
-pub use source::{Found, KeyedHash, Reach, Source, Traces, Transfer};
+pub use source::{Filtered, Found, KeyedHash, Reach, Source, Traces, Transfer};
 pub use status::{ArchiveStatus, LostBatches, NodeStatus, Status};
 
 /// The header that names the one version an answer came from.

@@ -16,7 +16,7 @@ pub enum SettingKind {
     Grant,
     /// The name is that of tokens which are refused.
     Revoked,
-    /// The name is a key, and the hash under it of a term that no batch may add.
+    /// The name begins with a key, and the value has the hashes under it of terms that no batch may add.
     Blocked,
     /// The name is the number of a cluster, and the value is the place of its archive.
     Archive,

@@ -50,14 +50,49 @@ pub struct Traces {
     pub reach: Option<Box<Reach>>,
     /// Whether it is the patch of `tessera erase`.
     pub is_erasure: bool,
+    /// Whether it is such a patch of a release that first puts the terms into the filter.
+    pub follows_block: bool,
     /// Stands for the blocked terms that it was found not to add, or is 0.
     pub blocked_digest: u32,
+    /// If it is a release that has come with rows which the filter left out.
+    pub filtered: Option<Box<Filtered>>,
     /// If it is an update that copies or empties a graph. Release 0.4 did not record that.
     pub transfer: Option<Box<Transfer>>,
     /// Whether the blank nodes without a label are numbered in each graph. Release 0.4 did not do that.
     pub numbers_by_graph: bool,
     /// If it was sent to a draft, the sequence of the last live batch at that time, or 1 if there was none. Release 0.4 did not record it.
     pub drafted_after: Option<std::num::NonZeroU64>,
+}
+
+impl Traces {
+    /// How many rows the filter has left out.
+    pub fn filtered_triples(&self) -> u64 {
+        self.filtered.as_ref().map_or(0, |it| it.triples)
+    }
+}
+
+/// The rows of a release that were left out, because they have an erased term or belong to one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filtered {
+    /// How many they are.
+    pub triples: u64,
+    /// The sum of their hashes.
+    pub hash: u64,
+    /// How many nodes have lost only their links to such a term, because nobody has said whether they belong to it.
+    pub unclear: u64,
+}
+
+impl std::fmt::Display for Filtered {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} triples about erased or blocked terms", self.triples)?;
+        match self.unclear {
+            0 => Ok(()),
+            nodes => write!(
+                formatter,
+                ". {nodes} nodes that linked to such a term keep their other triples, until `tessera erase --unclear` decides for that term"
+            ),
+        }
+    }
 }
 
 /// What an update does to whole graphs. Each graph is the hash of its IRI, so a purge need not erase it.

@@ -30,6 +30,9 @@ pub struct Status {
     pub pending_rules: bool,
     /// Whether a purge has failed or was cancelled, so that what it was to erase is still on the disks.
     pub unfinished_purge: bool,
+    /// How many erasures a release up to 0.5 has made, until the operator says that those without a block have been repeated.
+    #[serde(default)]
+    pub erasures_to_repeat: u64,
     /// Whether a restore has begun and not finished, so that queries get 503.
     #[serde(default)]
     pub unfinished_restore: bool,

@@ -398,10 +398,10 @@ async fn withdraw(
         caller.check_withdrawal(node, draft.name(), id).await?;
     }
     for id in [&batch].into_iter().chain(&along) {
-        uploads.check_stays_blocked(draft.name(), id).await?;
         if draft.0.is_none() {
             tessera_ingest::protection::check_withdrawal(node, id).await?;
         }
+        uploads.check_stays_blocked(draft.name(), id).await?;
         uploads.check_stays_erased(draft.name(), id).await?;
     }
     if let Some(draft) = draft.0 {

@@ -1,44 +1,117 @@
-//! `/admin/block` and `/admin/unblock`. The terms are in the body, which is never logged, and no command has them.
+//! `/admin/block` and `/admin/unblock`, which change the filter. The terms are in the body, which is never logged, and no command has them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use axum::extract::State;
-use axum::http::Uri;
+use axum::extract::Query;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
 use tessera_api::SettingKind;
 use tessera_catalog::SettingCommand;
-use tessera_ingest::Blocked;
+use tessera_consensus::guarded;
+use tessera_ingest::{Filter, Marks, Uploads};
 use tessera_node::{Node, now_ms};
+use tokio::task::spawn_blocking;
 
 use crate::Problem;
 use crate::versions::canonical;
 
-/// Every node has the hashes in memory, at about 300 bytes each.
-const BLOCKED_MAX: usize = 100_000;
-
 pub(crate) fn routes() -> Router<Arc<Node>> {
-    Router::new().route("/admin/block", post(change)).route("/admin/unblock", post(change))
+    Router::new()
+        .route("/admin/block", post(block))
+        .route("/admin/unblock", post(unblock))
+        .route("/admin/erasures-repeated", post(note_repeated))
 }
 
-/// Answers with the number of terms that are blocked.
-async fn change(
-    State(node): State<Arc<Node>>,
-    uri: Uri,
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BlockOptions {
+    unclear: Option<Unclear>,
+    #[serde(default)]
+    erased: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Unclear {
+    Keep,
+    Erase,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a term, or a list of a term and one of its records")]
+enum Blocked {
+    Term(String),
+    Record(String, String),
+}
+
+async fn block(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Query(BlockOptions { unclear, erased }): Query<BlockOptions>,
+    Json(all): Json<Vec<Blocked>>,
+) -> Result<Json<usize>, Problem> {
+    let mut marks = match unclear {
+        Some(Unclear::Keep) => Marks::BLOCKED | Marks::KEEP_UNCLEAR,
+        Some(Unclear::Erase) => Marks::BLOCKED | Marks::ERASE_UNCLEAR,
+        None => Marks::BLOCKED,
+    };
+    marks.set(Marks::ERASED, erased);
+    let (mut terms, mut records) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for blocked in all {
+        match blocked {
+            Blocked::Term(term) => terms.push(canonical(&term)?),
+            Blocked::Record(owner, record) => {
+                records.entry(canonical(&owner)?).or_default().push(canonical(&record)?)
+            }
+        }
+    }
+    change(&uploads, move |filter| filter.adding(&terms, marks, &records)).await
+}
+
+async fn unblock(
+    Extension(uploads): Extension<Arc<Uploads>>,
     Json(terms): Json<Vec<String>>,
 ) -> Result<Json<usize>, Problem> {
     let terms = terms.iter().map(|term| canonical(term)).collect::<Result<Vec<_>, _>>()?;
-    let (kind, catalog) = (SettingKind::Blocked, node.catalog().await?);
-    let blocked = Blocked::of(&catalog);
-    let changes =
-        if uri.path() == "/admin/block" { blocked.adding(&terms) } else { blocked.removing(&terms) };
-    let new = changes
-        .iter()
-        .filter(|(name, value)| value.is_some() && catalog.setting(kind, name).is_none())
-        .count();
-    if new > BLOCKED_MAX.saturating_sub(catalog.settings_of(kind).count()) {
-        return Err(Problem::bad_request(format!("at most {BLOCKED_MAX} terms can be blocked")));
-    }
-    node.propose(SettingCommand::Set { kind, changes, at_ms: now_ms() }.into()).await?;
-    Ok(Json(node.consensus.local().settings_of(kind).count()))
+    change(&uploads, move |filter| filter.removing(&terms)).await
+}
+
+async fn note_repeated(Extension(uploads): Extension<Arc<Uploads>>) -> Result<Json<()>, Problem> {
+    Ok(Json(uploads.note_erasures_repeated().await?))
+}
+
+/// Answers with the number of terms that are blocked afterwards.
+async fn change(
+    uploads: &Arc<Uploads>,
+    changes: impl FnOnce(&Filter) -> Vec<(String, Option<String>)> + Send + 'static,
+) -> Result<Json<usize>, Problem> {
+    let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
+    let filter = uploads.filter(&catalog);
+    let changes = spawn_blocking(move || changes(&filter)).await.map_err(Problem::internal)?;
+    let rewrites = changes.iter().any(|(_, value)| value.is_none());
+    let proposal =
+        node.propose(SettingCommand::Set { kind: SettingKind::Blocked, changes, at_ms: now_ms() }.into());
+    // Two requests that rewrite one list would each put back what the other has taken out.
+    if rewrites {
+        guarded(uploads.same_blocks(&catalog), proposal).await?
+    } else {
+        proposal.await?
+    };
+    let filter = uploads.filter(&node.consensus.local());
+    Ok(Json(spawn_blocking(move || filter.terms()).await.map_err(Problem::internal)?))
+}
+
+/// Some `terms` in canonical text, and those of them that an erasure has found before.
+pub(crate) async fn with_the_erased(
+    uploads: &Uploads,
+    terms: Vec<String>,
+) -> Result<(Vec<String>, BTreeSet<String>), Problem> {
+    let filter = uploads.filter(&*uploads.node.catalog().await?);
+    let find = move || {
+        let erased = terms.iter().filter(|it| filter.marks(it.as_bytes()).contains(Marks::ERASED));
+        let erased = erased.cloned().collect();
+        (terms, erased)
+    };
+    spawn_blocking(find).await.map_err(Problem::internal)
 }

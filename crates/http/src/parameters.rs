@@ -114,7 +114,7 @@ fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
         || ["/runs", "/validation", "/admin/shapes"].contains(&path)
         || path.starts_with("/drafts/")
         || (path.starts_with("/batches/") && head.method == Method::DELETE)
-        || ["/admin/purge", "/admin/mentions"].contains(&path)
+        || ["/admin/purge", "/admin/mentions", "/admin/block"].contains(&path)
         || (path == "/admin/protected" && head.method == Method::PATCH)
         || (path.starts_with("/tags/") && head.method == Method::PUT)
         || path.ends_with("/verify");

@@ -36,6 +36,7 @@ pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
 pub(crate) async fn cluster(
     State(node): State<Arc<Node>>,
     caller: crate::admin::WithCaller,
+    uploads: axum::Extension<Arc<tessera_ingest::Uploads>>,
     reading: Reading,
 ) -> Result<Json<Status>, Problem> {
     let catalog = node.catalog().await?;
@@ -47,7 +48,7 @@ pub(crate) async fn cluster(
             (catalog.latest().version, failure.iter().map(Refusal::to_string).collect());
         return Ok(Json(Status { version, triples, rules, failed_datasets, ..Status::default() }));
     }
-    Ok(Json(describe(&node, &catalog)))
+    Ok(Json(Status { erasures_to_repeat: uploads.erasures_to_repeat(&catalog), ..describe(&node, &catalog) }))
 }
 
 pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
@@ -87,6 +88,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         pending_withdrawals: pending().filter(|batch| batch.withdrawn.is_some()).count() as u64,
         pending_rules: catalog.runs.main().rules != *catalog.rules_of(latest),
         unfinished_purge: catalog.is_purge_unfinished(),
+        erasures_to_repeat: 0,
         run: catalog.runs.main().run.as_ref().map(|run| run.id),
         last_run: catalog.runs.reports().get_max().map(|(run, _)| *run),
         under_replicated: catalog.under_replicated() as u64,

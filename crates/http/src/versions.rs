@@ -240,11 +240,12 @@ struct MentionsOptions {
 async fn mentions(
     reads: WithReads,
     http: http::Version,
-    draft: InDraft,
+    (Extension(uploads), draft): (Extension<Arc<tessera_ingest::Uploads>>, InDraft),
     Query(MentionsOptions { unclear }): Query<MentionsOptions>,
     Json(terms): Json<Vec<String>>,
 ) -> Result<Response, Problem> {
     let terms = terms.iter().map(|term| canonical(term)).collect::<Result<_, _>>()?;
+    let terms = crate::blocking::with_the_erased(&uploads, terms).await?;
     Ok((
         [(CONTENT_TYPE, "application/json")],
         body(reads.batches.mentions(terms, draft.0.map(|it| it.name), unclear.unwrap_or(true)).await?, http)?,

@@ -1,30 +1,17 @@
-//! The terms that no batch may add any more. The cluster keeps only keyed hashes of them.
-//!
-//! The name of a term's setting is a key and 128 bits of hash. New terms take a key that is in use, so a chunk is hashed once. But
-//! each setting has its own copy, so the terms of two histories, or of a backup, need not agree on one.
+//! Refuses the edits, withdrawals and publications that would bring back a row which the [filter](crate::filter) stops.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tessera_api::{BatchKind, GraphPatterns, SettingKind};
-use tessera_catalog::{Batch, Catalog, Refusal, StandingSettings};
+use tessera_api::{BatchKind, GraphPatterns};
+use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_consensus::GuardCheck;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, NOTHING_SAVED, UNNAMED_GRAPH};
 
 use crate::Uploads;
+use crate::filter::{Filter, Marks, datatype_of};
 use crate::protection::iri_of;
-use crate::siphash::SipHash;
-
-/// The blocked terms.
-#[derive(Default, PartialEq, Eq)]
-pub struct Blocked {
-    /// Under each key and under its complement.
-    hashes: BTreeMap<u128, BTreeSet<(u64, u64)>>,
-    /// Tells them from other terms. It is 0 if there are none.
-    pub(crate) digest: u32,
-}
 
 /// A triple with a blocked term.
 pub struct BlockedRow {
@@ -34,77 +21,40 @@ pub struct BlockedRow {
     pub triple: [Vec<u8>; 3],
 }
 
-/// Spares each upload the reading of all settings.
-#[derive(Default)]
-pub(crate) struct LastBlocked(Mutex<(StandingSettings, Arc<Blocked>)>);
-
-impl LastBlocked {
-    pub fn of(&self, catalog: &Catalog) -> Arc<Blocked> {
-        let mut last = self.0.lock();
-        if !last.0.ptr_eq(catalog.settings.standing()) {
-            *last = (catalog.settings.standing().clone(), Arc::new(Blocked::of(catalog)));
-        }
-        last.1.clone()
-    }
+/// The position of a term for which the filter stops a row, given the terms of its chunk that are `marked`.
+pub(crate) fn stopping_term(
+    marked: &HashMap<u32, Marks>,
+    graph: Option<u32>,
+    triple: [u32; 3],
+) -> Option<u32> {
+    let has = |at: &u32, marks| marked.get(at).is_some_and(|it| it.contains(marks));
+    let blocked = triple.into_iter().chain(graph).find(|at| has(at, Marks::BLOCKED));
+    blocked.or(Some(triple[0]).filter(|at| has(at, Marks::RECORD)))
 }
 
-impl Blocked {
-    /// Those of a catalog.
-    pub fn of(catalog: &Catalog) -> Self {
-        let mut blocked = Self::default();
-        let number = |text| u128::from_str_radix(text, 16).ok();
-        let names = catalog.settings_of(SettingKind::Blocked).filter_map(|(name, _)| name.split_once('-'));
-        for (key, hash) in names.filter_map(|(key, hash)| number(key).zip(number(hash))) {
-            blocked.hashes.entry(key).or_default().insert(((hash >> 64) as u64, hash as u64));
-            blocked.digest = blocked.digest.wrapping_add(hash as u32).max(1);
-        }
-        blocked
-    }
-
-    /// The changes of settings that block these `terms`, which are in canonical text.
-    pub fn adding(&self, terms: &[String]) -> Vec<(String, Option<String>)> {
-        let key = self.hashes.keys().next().copied().unwrap_or_else(|| fastrand::u128(..));
-        terms.iter().map(|term| (setting_name(key, term), Some(String::new()))).collect()
-    }
-
-    /// Those that lift the block of any of them.
-    pub fn removing(&self, terms: &[String]) -> Vec<(String, Option<String>)> {
-        self.hashes
-            .keys()
-            .flat_map(|&key| terms.iter().map(move |term| (setting_name(key, term), None)))
-            .collect()
-    }
-
-    /// Why a chunk must be refused. It may delete what it likes.
+impl Filter {
+    /// Why a chunk of an edit must be refused. It may delete what it likes.
     pub(crate) fn objection(&self, chunk: &Chunk) -> Option<String> {
         let term = self.rows_in(chunk, |action, _| action == Action::Add).next()?.term;
-        Some(format!("{term:.200} is blocked, so nothing was saved. Take it out at its source"))
+        Some(format!(
+            "{term:.200} is blocked{NOTHING_SAVED}Take out the triples that have it, or have an admin lift the block \
+             with `tessera admin block --undo`"
+        ))
     }
 
-    /// The rows that have a blocked term, of those that count by their action and their graph.
+    /// The rows that it stops, of those that count by their action and their graph.
     fn rows_in(
         &self,
         chunk: &Chunk,
         counts: impl Fn(Action, Option<u32>) -> bool,
     ) -> impl Iterator<Item = BlockedRow> {
-        let mut found = BTreeMap::new();
-        for (&key, hashes) in &self.hashes {
-            let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
-            let datatypes = terms.clone().filter_map(|(at, term)| Some((at, datatype_of(term)?)));
-            let texts = Vec::from_iter(terms.chain(datatypes));
-            for (first, &(at, text)) in
-                SipHash(key).of_each(texts.iter().map(|it| it.1)).into_iter().zip(&texts)
-            {
-                if hashes.range((first, 0)..=(first, u64::MAX)).any(|it| it.1 == SipHash(!key).of(text)) {
-                    found.insert(at, text);
-                }
-            }
-        }
-        let is_any = !found.is_empty();
+        let marked = self.marks_in(chunk);
+        let is_any = !marked.is_empty();
         let changes = chunk.changes().filter(move |&(action, graph, _)| is_any && counts(action, graph));
-        let rows = changes.flat_map(|(_, graph, triples)| triples.iter().map(move |triple| (triple, graph)));
+        let rows = changes.flat_map(|(_, graph, triples)| triples.iter().map(move |triple| (*triple, graph)));
         rows.filter_map(move |(triple, graph)| {
-            let term = triple.iter().chain(&graph).find_map(|at| found.get(at))?;
+            let term = chunk.terms.get(stopping_term(&marked, graph, triple)? as usize);
+            let term = datatype_of(term).filter(|it| self.marks(it).contains(Marks::BLOCKED)).unwrap_or(term);
             let triple = triple.map(|at| chunk.terms.get(at as usize).to_vec());
             Some(BlockedRow { term: String::from_utf8_lossy(term).into_owned(), triple })
         })
@@ -112,10 +62,15 @@ impl Blocked {
 }
 
 impl Uploads {
+    /// That of a `catalog`.
+    pub fn filter(&self, catalog: &Catalog) -> Arc<Filter> {
+        self.filter.of(catalog)
+    }
+
     /// Refuses any change once other terms are blocked than in `catalog`.
     pub fn same_blocks(self: &Arc<Self>, catalog: &Catalog) -> GuardCheck {
-        let (uploads, before) = (self.clone(), self.blocked.of(catalog));
-        Arc::new(move |now| (before == uploads.blocked.of(now)).then_some(()).ok_or(Refusal::GuardsChanged))
+        let (uploads, before) = (self.clone(), self.filter(catalog));
+        Arc::new(move |now| (before == uploads.filter(now)).then_some(()).ok_or(Refusal::GuardsChanged))
     }
 
     /// Refuses to withdraw a batch that has taken a blocked term out of a graph.
@@ -125,7 +80,8 @@ impl Uploads {
             return Ok(());
         };
         Err(Error::Conflict(format!(
-            "nothing was withdrawn, as that could bring back {term:.200}, which is blocked. Send the earlier data again without that term"
+            "nothing was withdrawn, as that could bring back {term:.200}, which is blocked. Send the earlier data again as a release, which loses that term, \
+             or have an admin lift the block with `tessera admin block --undo`"
         )))
     }
 
@@ -135,8 +91,8 @@ impl Uploads {
         catalog: &Catalog,
         erasure: &Batch,
     ) -> Result<bool, Error> {
-        let (blocked, mut rows) = (self.blocked.of(catalog), 0);
-        if blocked.hashes.is_empty() || catalog.is_batch_lost(erasure) {
+        let (blocked, mut rows) = (self.filter(catalog), 0);
+        if blocked.is_empty() || catalog.is_batch_lost(erasure) {
             return Ok(false);
         }
         for chunk in &erasure.chunks {
@@ -154,8 +110,8 @@ impl Uploads {
         name: &str,
     ) -> Result<Vec<BlockedRow>, Error> {
         let (blocked, contents, mut rows) =
-            (self.blocked.of(catalog), catalog.draft(name)?.contents(), Vec::new());
-        if blocked.hashes.is_empty() {
+            (self.filter(catalog), catalog.draft(name)?.contents(), Vec::new());
+        if blocked.is_empty() {
             return Ok(rows);
         }
         for (_, batch) in contents.batches {
@@ -175,12 +131,13 @@ impl Uploads {
         catalog: &Arc<Catalog>,
         id: &str,
     ) -> Result<Vec<BlockedRow>, Error> {
-        let (blocked, mut rows) = (self.blocked.of(catalog), Vec::new());
+        let (blocked, mut rows) = (self.filter(catalog), Vec::new());
+        // One that is lost can be given up even after a purge has been accepted, as long as none has carried out its removals.
         let may_undo = |it: &&Arc<Batch>| {
-            it.source.kind != BatchKind::Add && it.withdrawn.is_none() && it.purged.is_none()
+            let is_open = it.purged.is_none() || (it.purged_in().is_none() && catalog.is_batch_lost(it));
+            it.source.kind != BatchKind::Add && it.withdrawn.is_none() && is_open
         };
-        let Some(batch) =
-            catalog.inputs.batches().get(id).filter(may_undo).filter(|_| !blocked.hashes.is_empty())
+        let Some(batch) = catalog.inputs.batches().get(id).filter(may_undo).filter(|_| !blocked.is_empty())
         else {
             return Ok(rows);
         };
@@ -222,7 +179,7 @@ impl Uploads {
         catalog: &Arc<Catalog>,
         sequence: u64,
     ) -> Result<Vec<BlockedRow>, Error> {
-        let (blocked, mut rows) = (self.blocked.of(catalog), Vec::new());
+        let (blocked, mut rows) = (self.filter(catalog), Vec::new());
         let mut pages = self.node.pages(catalog.clone(), 0).only_from(|it| it.after.sequence < sequence);
         while let Some(page) = pages.next().await? {
             for (_, batch) in page.iter().filter(|(_, it)| it.sequence < sequence && it.withdrawn.is_none()) {
@@ -235,10 +192,12 @@ impl Uploads {
     async fn blocked_rows_added_by(
         &self,
         batch: &Batch,
-        blocked: &Arc<Blocked>,
+        blocked: &Arc<Filter>,
     ) -> Result<Vec<BlockedRow>, Error> {
         let mut rows = Vec::new();
-        for chunk in batch.chunks.iter().filter(|_| batch.source.traces.blocked_digest != blocked.digest) {
+        for chunk in
+            batch.chunks.iter().filter(|_| batch.source.traces.blocked_digest != blocked.short_digest())
+        {
             let blocked = blocked.clone();
             let find =
                 move |chunk| Vec::from_iter(blocked.rows_in(&chunk, |action, _| action == Action::Add));
@@ -274,14 +233,4 @@ impl Uploads {
         }
         Ok(found)
     }
-}
-
-fn setting_name(key: u128, term: &str) -> String {
-    let [first, second] = [key, !key].map(|key| SipHash(key).of(term.as_bytes()));
-    format!("{key:032x}-{first:016x}{second:016x}")
-}
-
-fn datatype_of(term: &[u8]) -> Option<&[u8]> {
-    (term.starts_with(b"\"") && term.ends_with(b">")).then_some(())?;
-    Some(&term[term.iter().rposition(|&byte| byte == b'<')?..])
 }

@@ -15,6 +15,8 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, imports_in};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::sieve::Sieve;
+
 /// What labelling takes for each term and for each triple, beside the text.
 const LABELLING_BYTES: usize = 64;
 /// Bounds the memory of the imports that are noted for a replacement's record.
@@ -33,6 +35,8 @@ pub(crate) struct Content {
     imports: Mutex<BTreeSet<String>>,
     /// Of a restored batch that this cluster has purged too, what that left.
     pub survivors: Option<Survivors>,
+    /// Of a release, unless the filter is empty.
+    pub sieve: Option<Arc<Sieve>>,
 }
 
 /// The triples of a replacement that have blank nodes.
@@ -98,6 +102,7 @@ impl Content {
             room: Reservation { memory, taken: Arc::default() },
             imports: Mutex::default(),
             survivors: None,
+            sieve: None,
         }
     }
 
@@ -123,6 +128,7 @@ impl Content {
         if self.kind != BatchKind::Replace {
             return Ok(chunk);
         }
+        let chunk = self.sift(chunk)?;
         for iri in imports_in(&chunk) {
             let mut imports = self.imports.lock();
             if imports.iter().chain([&iri]).map(|it| size_of::<String>() + it.len()).sum::<usize>()
@@ -132,6 +138,19 @@ impl Content {
             }
         }
         Ok(self.hold_blank(chunk))
+    }
+
+    /// The rows of a chunk that its sieve passes at first sight.
+    pub fn sift(&self, chunk: Chunk) -> Result<Chunk, Error> {
+        match &self.sieve {
+            Some(sieve) => sieve.sift(chunk),
+            None => Ok(chunk),
+        }
+    }
+
+    /// What its sieve has left out.
+    pub fn filtered(&self) -> Option<tessera_api::Filtered> {
+        self.sieve.as_ref()?.filtered()
     }
 
     /// The imports that the request has `named`, and then the others that its triples have.

@@ -80,9 +80,9 @@ impl ContentHash {
         self.triples
     }
 
-    /// Whether `other` is the hash of as many triples.
-    pub fn has_size_of(self, other: [u8; 32]) -> bool {
-        self.to_bytes()[16..] == other[16..]
+    /// Whether `other` is the hash of as many triples, and so many `more`.
+    pub fn has_size_of(self, other: [u8; 32], more: u64) -> bool {
+        Self { triples: self.triples + more, ..self }.to_bytes()[16..] == other[16..]
     }
 
     pub fn to_bytes(self) -> [u8; 32] {

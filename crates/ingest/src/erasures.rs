@@ -2,19 +2,27 @@
 //!
 //! An erasure deletes only what is asserted. What earlier batches have deleted or replaced of that person is still on the disks, and nobody
 //! knows which triples those are. So such batches cannot be withdrawn meanwhile, unless blocked terms tell.
+//!
+//! Until 0.5 an erasure blocked its terms only if it was asked to, and a purged one has left no trace of them. So the operator is told
+//! to repeat those erasures, and says when that is done.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tessera_api::{BatchKind, first_derived_id};
-use tessera_catalog::{Batch, Catalog, Refusal};
+use tessera_api::{BatchKind, SettingKind, first_derived_id};
+use tessera_catalog::{Batch, Catalog, Refusal, SettingCommand};
 use tessera_consensus::GuardCheck;
-use tessera_node::Error;
+use tessera_node::{Error, now_ms};
 
 use crate::{Uploads, without_ending};
 
 /// The Python package names the file of such a graph so, and then by a hash that leaves out their labels.
 pub const GRAPH_WITH_BLANK_NODES: &str = "rdflib-blank-";
 const NOTE_PREFIX: &str = "erase-file-";
+/// The setting which says that the older erasures have been repeated.
+const REPEATED: &str = "erasures-repeated";
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// The id of the empty erasure which notes that the file of a draft's batch `id` may have what was erased.
 /// It has the file's hash, or else a hash of the name by which the file is known.
@@ -37,15 +45,66 @@ pub fn same_erasures(catalog: &Catalog) -> GuardCheck {
     })
 }
 
+/// Counts the [older erasures](Batch::is_older_erasure) when the node starts, and after each restore.
+pub(crate) async fn keep_counting(uploads: Arc<Uploads>) {
+    let mut catalogs = uploads.node.consensus.watch();
+    loop {
+        _ = catalogs.wait_for(|it| it.is_created() && !it.is_restoring() && !are_repeated(it)).await;
+        let Ok(count) = uploads.count_older_erasures().await else {
+            tokio::time::sleep(RETRY_AFTER).await;
+            continue;
+        };
+        uploads.older_erasures.store(count, Relaxed);
+        if count > 0 {
+            tracing::warn!(
+                count,
+                "erasures of an earlier release may have to be repeated; see `tessera status`"
+            );
+        }
+        _ = catalogs.wait_for(|it| it.is_restoring()).await;
+    }
+}
+
+fn are_repeated(catalog: &Catalog) -> bool {
+    catalog.setting(SettingKind::Option, REPEATED).is_some()
+}
+
 impl Uploads {
+    async fn count_older_erasures(&self) -> Result<u64, Error> {
+        let catalog = self.node.catalog().await?;
+        let (mut pages, mut count) = (self.node.pages(catalog, 0), 0);
+        while let Some(page) = pages.next().await? {
+            count += page.iter().filter(|(id, it)| it.is_older_erasure(id) && !is_note(id)).count() as u64;
+        }
+        Ok(count)
+    }
+
+    /// How many erasures an earlier release has made, until the operator says that they have been repeated.
+    pub fn erasures_to_repeat(&self, catalog: &Catalog) -> u64 {
+        if are_repeated(catalog) { 0 } else { self.older_erasures.load(Relaxed) }
+    }
+
+    /// Records that the operator has said so.
+    pub async fn note_erasures_repeated(&self) -> Result<(), Error> {
+        let changes = vec![(REPEATED.to_owned(), Some(String::new()))];
+        self.node
+            .propose(SettingCommand::Set { kind: SettingKind::Option, changes, at_ms: now_ms() }.into())
+            .await
+            .map(drop)
+    }
+
     /// Refuses to withdraw a batch if that could bring back somebody who has been erased since it was sent.
     pub async fn check_stays_erased(&self, draft: Option<&str>, id: &str) -> Result<(), Error> {
         let catalog = self.node.catalog_with_batch(id).await?;
-        let is_withdrawn = |it: &Arc<Batch>| it.withdrawn.is_some();
         let view = catalog.clone().with_draft(draft);
-        if view.inputs.batches().get(id).is_none_or(is_withdrawn)
-            || !self.is_before_erasure(&view, catalog.batch_in(draft, id)?).await?
-        {
+        if view.inputs.batches().get(id).is_none_or(|it| it.withdrawn.is_some()) {
+            return Ok(());
+        }
+        let batch = catalog.batch_in(draft, id)?;
+        // The filter guards a later erasure. To give up a lost deletion, the erasure has to go first.
+        let is_unguarded =
+            batch.is_older_erasure(id) && batch.purged.is_none() && !catalog.has_lost_a_chunk();
+        if !is_unguarded && !self.is_before_erasure(&view, batch).await? {
             return Ok(());
         }
         Err(Error::Conflict(
@@ -74,7 +133,7 @@ impl Uploads {
         let sent = sent_at(catalog, batch);
         let mut pages = self.node.pages(catalog.clone(), sent.0.max(catalog.inputs.ledger().final_through));
         while let Some(page) = pages.next().await? {
-            for (_, it) in page.iter().filter(|(id, it)| it.source.traces.is_erasure && !is_note(id)) {
+            for (_, it) in page.iter().filter(|(id, it)| it.is_erasure(id) && !is_note(id)) {
                 if it.withdrawn.is_none()
                     && it.purged.is_none()
                     && sent < sent_at(catalog, it)
@@ -88,7 +147,7 @@ impl Uploads {
     }
 }
 
-/// Whether it is [only a note](note_id) beside the erasure's own patch.
+/// Whether it is one of the empty batches that 0.5 saved beside an erasure's own patch, for the files of drafts.
 fn is_note(id: &str) -> bool {
     id.starts_with(NOTE_PREFIX)
 }

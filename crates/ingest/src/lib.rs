@@ -18,6 +18,7 @@ mod copies;
 mod distinct;
 pub mod drafts;
 pub mod erasures;
+mod filter;
 mod group;
 mod history;
 mod labels;
@@ -34,6 +35,7 @@ pub mod salvage;
 mod scratch;
 mod seal;
 mod shared;
+mod sieve;
 mod siphash;
 mod spool;
 mod sums;
@@ -52,8 +54,9 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
-pub use self::blocking::{Blocked, BlockedRow};
+pub use self::blocking::BlockedRow;
 pub use self::confinement::Graphs;
+pub use self::filter::{Filter, Marks};
 pub use self::labels::{ReadStructures, TakeRoom};
 use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
@@ -169,10 +172,12 @@ impl Uploads {
             pieces: Arc::new(Semaphore::new(2 * node.config.workers + 16)),
             cores: Arc::new(Semaphore::new(node.config.workers)),
             slow_nodes: Mutex::default(),
-            blocked: blocking::LastBlocked::default(),
+            filter: filter::LastFilter::default(),
+            older_erasures: 0.into(),
             groups: group::Groups::default(),
         });
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
+        node.spawn("erasures", erasures::keep_counting(uploads.clone()));
         node.spawn("sealing", seal::keep_sealing(uploads.clone()));
         node.spawn("repacking", seal::keep_repacking(uploads.clone()));
         uploads
@@ -247,7 +252,8 @@ impl Uploads {
             saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
             error = pace.until_in_the_way(room) => Err(error),
         }?;
-        Ok((is_new, Batch { left_out: left_out.get().cloned(), ..batch }))
+        let left_out = left_out.get().cloned().into_iter().chain(batch.left_out.clone());
+        Ok((is_new, Batch { left_out: left_out.reduce(|one, other| format!("{one}; {other}")), ..batch }))
     }
 
     /// The same for chunks, which are asked for on a thread that may block.

@@ -1,8 +1,9 @@
 //! A batch is acknowledged again only if each of its chunks can be read. Otherwise what was sent refills it.
 //!
 //! The rows are checked against the hashes in the record, so it does not matter how they are cut into chunks or encoded. Those
-//! hashes are of the rows as they were sent. Two things set the saved rows apart from them:
+//! hashes are of the rows as they were sent. Three things set the saved rows apart from them:
 //! - A purge may have taken some out, and has not recorded which. Only a later backup has what is left.
+//! - The filter may have left some out of a release. A resend has to lose the same ones.
 //! - A replacement's blank nodes were relabelled. A backup has those labels. A resend gives other ones, which does no harm once the
 //!   closure is rebuilt, unless a later batch names a stored node.
 
@@ -19,6 +20,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Uploads;
+use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::upload::{AS_IT_IS, UploadState};
 
@@ -102,8 +104,11 @@ impl Uploads {
         let opening = if saved.purged_in().is_none() { state.content.opening() } else { Vec::new() };
         let (_, mut chunks) =
             self.digest_all(self.pieces_of(opening.into_iter().map(Ok)), state, AS_IT_IS).await?;
-        let (sent, rest) = self.digest_all(pieces, state, AS_IT_IS).await?;
+        let (sent, mut rest) = self.digest_all(pieces, state, Content::sift).await?;
+        self.finish_sifting(state, &mut rest, (&mut Vec::new(), false)).await?;
         chunks.extend(rest);
+        let (filtered, was_filtered) =
+            (state.content.filtered().unwrap_or_default(), saved.source.traces.filtered.as_deref());
 
         let rows_hash = ContentHash::new(&saved.source).followed_by(sent).to_bytes();
         let is_as_sent = rows_hash == saved.content_hash
@@ -112,9 +117,15 @@ impl Uploads {
         let triples: u64 = saved.chunks.iter().map(|chunk| chunk.triples).sum();
         // A purge does not count the rows that clear a graph.
         let is_cut = saved.has_lost_triples()
+            || was_filtered.is_some()
             || (saved.source.kind == BatchKind::Patch && saved.purged_in().is_some());
         let goes_by_size = origin == Origin::Backup && (has_own_labels || is_cut);
-        if !(is_as_sent || goes_by_size) || sent.triples() != triples {
+        if is_as_sent && was_filtered.is_some_and(|it| it.hash != filtered.hash) {
+            return Err(
+                self.unreadable(id, "other terms of this release are blocked than when it was saved, and ")
+            );
+        }
+        if !(is_as_sent || goes_by_size) || sent.triples() - filtered.triples != triples {
             return Err(Refusal::Conflict(id.to_owned()).into());
         }
         // A backup may be from before an earlier refill, unless it has what a later purge has left.

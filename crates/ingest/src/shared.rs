@@ -20,7 +20,9 @@ use crate::turns::Turns;
 pub struct Uploads {
     /// The node that they arrive at.
     pub node: Arc<Node>,
-    pub(crate) blocked: crate::blocking::LastBlocked,
+    pub(crate) filter: crate::filter::LastFilter,
+    /// As last [counted](crate::erasures::keep_counting).
+    pub(crate) older_erasures: std::sync::atomic::AtomicU64,
     pub(crate) memory: Budget,
     pub(crate) blank_memory: Arc<BlankMemory>,
     pub(crate) find_graphs: crate::reach::FindGraphs,

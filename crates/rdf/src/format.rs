@@ -125,6 +125,7 @@ impl Error {
         };
         if let Self::Syntax { message, .. } = &mut self
             && !rdf_12::is_refusal(message)
+            && !crate::objection::is_objection(message)
         {
             *message = format!("{}. {advice}", message.trim_end_matches('.'));
         }

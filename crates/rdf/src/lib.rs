@@ -52,6 +52,7 @@ pub use imports::{Imports, imports_in};
 pub use interner::Interner;
 pub use lines::LineEncoder;
 pub use numbering::Numbering;
+pub use objection::NOTHING_SAVED;
 pub use opening::Opening;
 pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};

@@ -5,6 +5,14 @@ use oxttl::TriGParser;
 use crate::piece::Content;
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Piece, lines, to_text, turtle};
 
+/// What every objection says, since it may have to be told from an error of syntax after a node has sent it.
+pub const NOTHING_SAVED: &str = ", so nothing was saved. ";
+
+/// Whether this is the message of an objection, which has its own advice.
+pub(crate) fn is_objection(message: &str) -> bool {
+    message.contains(NOTHING_SAVED)
+}
+
 impl Piece {
     /// As [`Piece::parse_with_encoding`], unless there is an `objection` to some of its rows.
     pub fn parse_unless(

@@ -70,7 +70,10 @@ pub(crate) fn has_lost_removals(batch: &Batch) -> bool {
 impl Batch {
     /// How many triples it still has.
     pub(crate) fn triples_left(&self) -> u64 {
-        self.purged.map_or_else(|| self.triples_hashed(), |purged| purged.triples_left)
+        self.purged.map_or_else(
+            || self.triples_hashed().saturating_sub(self.source.traces.filtered_triples()),
+            |purged| purged.triples_left,
+        )
     }
 }
 

@@ -39,7 +39,7 @@ impl Batch {
         } = self;
         let Source { prefixes, imports, traces, graph: _, kind: _, sender: _, saved_ms: _, delivery: _ } = source;
         let Traces {
-            reach, request: _, keyed_hash: _, is_erasure: _, blocked_digest: _, transfer: _, numbers_by_graph: _, drafted_after: _,
+            reach, request: _, keyed_hash: _, is_erasure: _, follows_block: _, blocked_digest: _, filtered: _, transfer: _, numbers_by_graph: _, drafted_after: _,
         } = traces;
         // A namespace may spell out a term that is being erased.
         prefixes.0.clear();

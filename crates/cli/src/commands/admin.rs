@@ -79,8 +79,13 @@ pub enum Args {
     Grant(super::access::GrantArgs),
     /// Refuse every token of a name from now on, and list the names that are revoked
     Revoke(super::access::RevokeArgs),
-    /// Refuse every later batch that adds one of these terms, as `tessera erase --block` does
+    /// Keep these terms out of every later write, as `tessera erase` does
     Block(super::erase::BlockArgs),
+    /// After an upgrade, say that the erasures which were made without --block have been repeated
+    ErasuresRepeated {
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Change the numbers of copies
     Copies {
         /// Copies of each batch
@@ -134,6 +139,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Drain { node, cancel, connection } => {
             let (client, method) = (connection.client()?, if cancel { Method::DELETE } else { Method::PUT });
             client.call(method, &["admin", "nodes", &number(&client, &node)?, "drain"], |it| it)?
+        }
+        Args::ErasuresRepeated { connection } => {
+            let client = connection.client()?;
+            client.call::<()>(Method::POST, &["admin", "erasures-repeated"], |it| it)?;
+            client.status()?
         }
         Args::Remove { node, connection } => remove(&connection.client()?, &node)?,
         Args::Rules { rules, connection } => {

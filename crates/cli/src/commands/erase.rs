@@ -1,24 +1,23 @@
 //! `tessera erase` and `tessera admin block`
 //!
-//! One patch deletes what was shown, in a version of its own, and a purge takes it off the disks.
-//! A purge builds its version from nothing, so a
-//! term that it still knows is still named by something. After a failure at any step, the same command goes on.
+//! First the terms go into the filter, so that nothing can bring them from then on. Then one patch deletes what was shown, in a version of
+//! its own, and a purge takes it off the disks. A purge builds its version from nothing, so a term that it still knows is still named
+//! by something. After a failure at any step, the same command goes on, from any machine.
 //!
-//! None of that can be undone, so nothing is guessed: a name means only what the command itself was told, and a term that the
-//! cluster does not have is taken for a mistake.
+//! None of that can be undone, so nothing is guessed: a name means only what the command itself was told, a term that the
+//! cluster has never had is taken for a mistake, and the operator says whose the linked nodes are.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::io;
 use std::time::Duration;
-use std::{env, fs, io};
 
 use anyhow::ensure;
+use serde::Serialize;
 use tessera_api::{ERASURE_PREFIX, Mentions, Prefixes};
 use tessera_client::{Client, Method, Target};
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
-use super::erase_notes::note_files_of_drafts;
 use super::erase_search::{Found, Unclear, fits_a_request, mentions, portions, search};
 use super::explain::parse_prefix;
 use crate::connection::Connection;
@@ -28,7 +27,7 @@ use crate::progress::Progress;
 use crate::table::table;
 use crate::units::count;
 
-const SENT_AGAIN: &str = "it was sent again meanwhile. Stop its source, and run this again";
+const SENT_AGAIN: &str = "it was sent again meanwhile. Run this again";
 
 #[derive(clap::Args)]
 struct Terms {
@@ -51,7 +50,7 @@ impl Terms {
 pub struct BlockArgs {
     #[command(flatten)]
     terms: Terms,
-    /// Accept these terms again
+    /// Accept these terms again, and the records that were erased with them
     #[arg(long)]
     undo: bool,
     #[command(flatten)]
@@ -59,15 +58,29 @@ pub struct BlockArgs {
 }
 
 pub fn block(BlockArgs { terms, undo, connection }: BlockArgs) -> anyhow::Result<()> {
-    let blocked =
-        change_block(&connection.client()?, if undo { "unblock" } else { "block" }, &terms.in_full()?)?;
+    let blocked = change_block(
+        &connection.client()?,
+        if undo { "unblock" } else { "block" },
+        (None, false),
+        &terms.in_full()?,
+    )?;
     print(format!("{} terms are blocked", count(blocked)))
 }
 
-/// Gives the number of terms that are blocked afterwards.
-fn change_block(client: &Client, route: &str, terms: &[String]) -> anyhow::Result<u64> {
-    Ok(portions(terms)
-        .try_fold(0, |_, terms| client.call(Method::POST, &["admin", route], |it| it.json(terms)))?)
+/// The filter also keeps what is to become of the `unclear`, and whether the terms are being `erased`. Gives the number of terms that are
+/// blocked afterwards.
+fn change_block(
+    client: &Client,
+    route: &str,
+    (unclear, erased): (Option<Unclear>, bool),
+    terms: &[impl Serialize],
+) -> anyhow::Result<u64> {
+    let send = |_, terms| {
+        client.call(Method::POST, &["admin", route], |it| {
+            it.query(&[("unclear", unclear)]).query(&[("erased", erased.then_some(true))]).json(terms)
+        })
+    };
+    Ok(portions(terms).try_fold(0, send)?)
 }
 
 #[derive(clap::Args)]
@@ -80,13 +93,14 @@ pub struct Args {
     /// The pause between the deletion and the purge, in which followers of the changes can read the deletion
     #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
     grace: Duration,
-    /// Refuse every later batch that adds one of the terms or their aliases
-    #[arg(long)]
-    block: bool,
+    /// Keep the terms and their aliases out of later writes, as is always done
+    #[arg(long = "block")]
+    _block: bool,
     /// Do not ask. Without this, nothing is erased unless the answer on stdin is "yes"
     #[arg(long)]
     yes: bool,
-    /// What to do with linked blank nodes that may be about others too. Without this, nothing is erased while there are any
+    /// What to do with whatever links to the terms, and with the blank nodes that they link to, now and in later releases.
+    /// Without this, nothing is erased while any of those has further triples
     #[arg(long, value_name = "CHOICE")]
     unclear: Option<Unclear>,
     /// Drop tagged versions too, with their tags. Without this, nothing is erased while there are any
@@ -106,61 +120,44 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // Batches that are waiting may name these terms too.
     super::run::publish(&client, false, &Progress::start(), |_| {})?;
-    let Found { live: found, drafts: in_drafts } =
+    let Found { live: mut found, drafts: mut in_drafts } =
         search(&client, &terms, args.unclear, "nothing was erased")?;
-    let note = note_of(found.cluster, &terms);
-    if !found.unknown.is_empty() && !note.exists() {
-        return refuse_unknown(&client, &found, args.block, args.yes);
+    if !found.unknown.is_empty() {
+        return refuse_unknown(&client, &found, &args);
     }
+    let every_place = in_drafts.iter_mut().map(|(_, found)| found).chain([&mut found]);
+    let records = decide_unclear(Vec::from_iter(every_place), args.unclear)?;
     if found.quads.is_empty() {
         eprintln!("Version {} asserts nothing about {}.", found.version, terms.join(", "));
         eprintln!("A purge will still erase whatever has been withdrawn, deleted or replaced.");
     }
     // The drafts come first, so that none is published with the triples once they are gone from the live graphs.
     let places = in_drafts.iter().map(|(client, found)| (client, found)).chain([(&client, &found)]);
-    check_clear(places.clone().map(|(_, found)| found))?;
     let places = Vec::from_iter(places.filter(|(_, found)| !found.quads.is_empty()));
     places.iter().try_for_each(|(client, found)| show(client, found))?;
     found.records.iter().for_each(|record| eprintln!("No purge reaches {record}, which will keep the name."));
+    let is_whole = warn_of_what_stays(&found, &terms);
     if !args.yes {
         confirm()?;
     }
 
-    if let Err(error) = note.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(&note, "")) {
-        eprintln!(
-            "cannot write {}: {error}. If this is interrupted, finish with `tessera admin purge`",
-            note.display()
-        );
-    }
-    let (aliases, too_long): (Vec<_>, _) = found.terms.iter().cloned().partition(|term| fits_a_request(term));
+    let (aliases, too_long): (Vec<_>, _) = found.terms.iter().cloned().partition(fits_a_request);
     terms.extend(aliases);
-    if args.block {
-        change_block(&client, "block", &terms)?;
-    }
+    terms.sort();
+    terms.dedup();
+    change_block(&client, "block", (args.unclear, true), &terms)?;
+    change_block(&client, "block", (None, false), &records)?;
+    tessera_failpoints::failpoint("erase-after-block");
     for (client, found) in places {
         save_erasure(client, &patch_of(found))?;
     }
     let progress = Progress::start();
-    if !found.quads.is_empty() {
-        note_files_of_drafts(&client)?;
-    }
-    let mut deleted = super::run::publish(&client, false, &progress, |_| {})?;
-    // `ingest` knows an erasure by its patch, so there is one even if only old batches have the terms.
-    // It gets no version of its own before the purge, since that would cut off the followers.
-    if found.quads.is_empty() {
-        save_erasure(&client, "")?;
-        note_files_of_drafts(&client)?;
-        if args.no_purge {
-            // Until now, an earlier deletion could be withdrawn.
-            deleted = super::run::publish(&client, false, &progress, |_| {})?;
-        }
-    }
+    let deleted = super::run::publish(&client, false, &progress, |_| {})?;
     if args.no_purge {
         // This also gives each draft a base without the triples.
         let Found { live, drafts } =
             search(&client, &terms, Some(Unclear::Keep), "the deletion is not checked")?;
         let is_gone = live.quads.is_empty() && drafts.iter().all(|(_, found)| found.quads.is_empty());
-        _ = fs::remove_file(note);
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
             "deleted in version {}. The disks and backups keep the triples until `tessera admin purge`",
@@ -174,7 +171,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
     let left = mentions(&client, &terms, Some(Unclear::Keep))?;
-    _ = fs::remove_file(note);
     check_erased(&left, &progress)?;
     ensure!(
         too_long.is_empty(),
@@ -183,31 +179,40 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     progress.line(format!(
         "{}: no version has these terms, and those before {} are dropped. Earlier backups still have them: \
          make a new one with `tessera backup TO --keep 1`{}",
-        if left.similar.is_empty() { "erased" } else { "purged" },
+        if is_whole && left.similar.is_empty() { "erased" } else { "purged" },
         purged.version,
         super::status::former_archives(&client.status()?)
     ));
     Ok(())
 }
 
-/// Fails for the terms that no batch has.
-fn refuse_unknown(client: &Client, found: &Mentions, blocks: bool, is_confirmed: bool) -> anyhow::Result<()> {
+/// Fails for the terms that no batch has, and that no erasure has found.
+fn refuse_unknown(client: &Client, found: &Mentions, args: &Args) -> anyhow::Result<()> {
     let mut records =
         Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
     records.extend(found.within.iter().map(|term| format!(" It is spelt out in {term}.")));
-    // If only those were blocked who had been here, a refusal would tell a writer who has.
-    if blocks {
-        if !is_confirmed {
-            eprintln!("No batch has {}, so it can only be blocked.", found.unknown.join(", "));
-            confirm()?;
-        }
-        change_block(client, "block", &found.unknown)?;
-        records.push(" It is blocked all the same; `tessera admin block --undo` lifts that.".into());
+    // Such an erasure has left no trace of its terms, and its purge may have done less than one does now.
+    let may_repeat = found.terms.is_empty() && found.only_in_batches.is_empty() && !args.no_purge;
+    let purges = may_repeat && client.status()?.erasures_to_repeat > 0;
+    let (unknown, records) = (found.unknown.join(", "), records.concat());
+    if !args.yes {
+        eprintln!(
+            "No batch has {unknown}, so it can only be blocked{}.",
+            if purges { ", and the cluster purged" } else { "" }
+        );
+        confirm()?;
     }
+    // If only those were blocked who had been here, a refusal would tell a writer who has.
+    change_block(client, "block", (args.unclear, false), &found.unknown)?;
+    let outcome = if purges {
+        super::run::follow(client, client.start_purge(args.drop_tags)?, &Progress::start(), |_| {})?;
+        "The cluster has been purged, in case this repeats an erasure of an earlier release"
+    } else {
+        "Nothing was erased. To purge anyway, run `tessera admin purge`"
+    };
     Err(bad_input(format!(
-        "nothing was erased, as no batch has a triple with {}. Check the spelling, unless a purge has erased it already.{}",
-        found.unknown.join(", "),
-        records.concat()
+        "no batch has a triple with {unknown}. Check the spelling.{records} It is blocked all the same; \
+         `tessera admin block --undo` lifts that. {outcome}."
     )))
 }
 
@@ -233,15 +238,6 @@ fn in_full(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
             "nothing was erased, as {term} could mean several things: write '<IRI>' or '\"text\"', or give --prefix NAME=IRI"
         ))),
     }
-}
-
-/// An empty file that is there while these terms are being erased. Once the purge has published, nothing else tells a repeated
-/// command from a misspelt one. It is not kept in the cluster, where its name would confirm a guess at who was erased.
-fn note_of(cluster: u32, terms: &[String]) -> PathBuf {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
-    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state"))).unwrap_or_else(env::temp_dir);
-    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(terms.join("\n").as_bytes(), cluster.into());
-    state.join(format!("tessera/erasing-{hash:016x}"))
 }
 
 fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
@@ -280,17 +276,51 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Stops while some blank nodes may be about others too. Their triples go to stderr, since they are no part of the patch.
-fn check_clear<'a>(places: impl Iterator<Item = &'a Mentions>) -> anyhow::Result<()> {
-    let unclear = BTreeSet::from_iter(places.flat_map(|found| &found.unclear));
-    unclear.iter().for_each(|quad| eprintln!("{} .", quad.join(" ")));
-    if unclear.is_empty() {
-        return Ok(());
+/// Adds the triples of the unclear nodes to those that go, if that is the `choice`, and stops if there is none. Gives each IRI that
+/// goes so, after the term that it links to.
+fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow::Result<Vec<[String; 2]>> {
+    let unclear = BTreeSet::from_iter(places.iter().flat_map(|found| &found.unclear));
+    if choice.is_none() && !unclear.is_empty() {
+        // They are no part of the patch.
+        unclear.iter().for_each(|quad| eprintln!("{} .", quad.join(" ")));
+        return Err(bad_input(
+            "nothing was erased, as the nodes above are linked with these terms. They may be the person's records, or may be about others. \
+             Say --unclear keep or --unclear erase. To erase only some, add those to the terms, and keep the rest",
+        ));
     }
-    Err(bad_input(
-        "nothing was erased, as the blank nodes above are linked with these terms, but may be about others. Say --unclear keep or \
-         --unclear erase. To erase only some, add those to the terms, and keep the rest",
-    ))
+    let nodes = BTreeSet::from_iter(unclear.iter().map(|quad| &quad[0]).filter(|it| it.starts_with('<')));
+    let links = places.iter().flat_map(|found| &found.quads).filter(|quad| nodes.contains(&quad[0]));
+    let terms = BTreeSet::from_iter(places.iter().flat_map(|found| &found.terms));
+    let record = |quad: &Vec<String>| {
+        let datatype = quad[2].rsplit_once("^^").map(|it| it.1).filter(|_| !terms.contains(&quad[2]));
+        [datatype.unwrap_or(&quad[2]).to_owned(), quad[0].clone()]
+    };
+    let records = BTreeSet::from_iter(links.map(record).filter(fits_a_request));
+    // A draft may link to a record that is live. The live graphs come last.
+    let mut everywhere = Vec::from_iter(unclear.into_iter().cloned());
+    for found in places.into_iter().rev() {
+        found.quads.append(&mut everywhere);
+        found.quads.append(&mut found.unclear);
+        found.quads.sort();
+        found.quads.dedup();
+    }
+    Ok(records.into_iter().collect())
+}
+
+/// Says whether nothing stays that may be the person's.
+fn warn_of_what_stays(found: &Mentions, terms: &[String]) -> bool {
+    if terms.iter().any(|term| term.starts_with("_:")) {
+        eprintln!(
+            "warning: a blank node has no name to block, so a later release may have it again. Tell its sender."
+        );
+    }
+    if !found.links_to_unclear.is_empty() {
+        eprintln!(
+            "warning: these stay, and link to a node that is linked with the terms. If they are the person's too, add that node to the terms:"
+        );
+        found.links_to_unclear.iter().for_each(|quad| eprintln!("  {} .", quad.join(" ")));
+    }
+    found.links_to_unclear.is_empty()
 }
 
 fn patch_of(found: &Mentions) -> String {
@@ -305,7 +335,7 @@ fn show(
     let place = client.draft().map_or_else(|| format!("Version {version}"), |name| format!("Draft {name}"));
     print(patch_of(found).trim_end())?;
     eprintln!("\n{place} has these {} triples about {}.", count(quads.len() as u64), terms.join(", "));
-    eprintln!("They came in these batches. Tell their senders, or their next release will bring them back:");
+    eprintln!("They came in these batches. Tell their senders, who still have them:");
     let rows = batches.iter().map(|listed| {
         let [saved, by] = date_and_sender(&listed.source);
         vec![listed.batch.batch.clone(), listed.source.graph.clone().unwrap_or_else(|| "-".into()), saved, by]

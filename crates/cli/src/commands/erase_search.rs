@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use anyhow::Context;
+use serde::Serialize;
 use tessera_api::{Draft, Mentions};
 use tessera_client::{Client, Method};
 
@@ -12,18 +13,19 @@ use crate::progress::Progress;
 /// What a node takes in one request.
 const REQUEST_BYTES_MAX: usize = 2 << 20;
 
-/// What becomes of the blank nodes that may be about others too.
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+/// What becomes of the linked nodes, which may be the person's records or may be about others.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Unclear {
     /// Delete only their triples that name the terms
     Keep,
-    /// Delete all their triples
+    /// Delete all their triples, and those of the blank nodes below them
     Erase,
 }
 
 /// Where a person is.
 pub struct Found {
-    /// Its terms and records are those of the drafts too.
+    /// Its terms, its records and its links to unclear nodes are those of the drafts too.
     pub live: Mentions,
     /// What each draft brings itself, with a client for that draft.
     pub drafts: Vec<(Client, Mentions)>,
@@ -41,7 +43,7 @@ pub fn search(
     tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
     loop {
-        wanted.extend(live.terms.iter().filter(|term| fits_a_request(term)).cloned());
+        wanted.extend(live.terms.iter().filter(fits_a_request).cloned());
         let (asked, mut drafts) = (Vec::from_iter(wanted.clone()), Vec::new());
         for Draft { draft: name, .. } in &names {
             let draft = client.in_draft(name)?;
@@ -54,7 +56,7 @@ pub fn search(
             let found = found.with_context(|| {
                 format!("{outcome}, as draft {name} cannot be searched. Try again, or discard it")
             })?;
-            wanted.extend(found.terms.iter().filter(|term| fits_a_request(term)).cloned());
+            wanted.extend(found.terms.iter().filter(fits_a_request).cloned());
             drafts.push((draft, found));
         }
         if wanted.len() > asked.len() {
@@ -62,13 +64,16 @@ pub fn search(
             live = Mentions { unknown, ..mentions(client, &Vec::from_iter(wanted.clone()), unclear)? };
             continue;
         }
-        for (_, Mentions { quads, drafted_graphs, terms, records, .. }) in &mut drafts {
+        for (_, Mentions { quads, unclear, links_to_unclear, drafted_graphs, terms, records, .. }) in
+            &mut drafts
+        {
             let graph = |quad: &[String]| {
                 quad.get(3).map_or(tessera_rdf::UNNAMED_GRAPH.into(), |it| it[1..it.len() - 1].to_owned())
             };
-            quads.retain(|quad| {
-                live.quads.binary_search(quad).is_err() || drafted_graphs.covers(&graph(quad))
-            });
+            for (own, live) in [(quads, &live.quads), (unclear, &live.unclear)] {
+                own.retain(|quad| live.binary_search(quad).is_err() || drafted_graphs.covers(&graph(quad)));
+            }
+            merge(&mut live.links_to_unclear, links_to_unclear.clone());
             merge(&mut live.terms, terms.clone());
             merge(&mut live.records, records.clone());
         }
@@ -100,7 +105,8 @@ pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> 
         (all.version, all.cluster) = (found.version, found.cluster);
         merge(&mut all.terms, found.terms);
         merge(&mut all.quads, found.quads);
-        merge(if unclear == Some(Unclear::Erase) { &mut all.quads } else { &mut all.unclear }, found.unclear);
+        merge(&mut all.unclear, found.unclear);
+        merge(&mut all.links_to_unclear, found.links_to_unclear);
         merge(&mut all.drafted_graphs.0, found.drafted_graphs.0);
         merge(&mut all.only_in_batches, found.only_in_batches);
         merge(&mut all.unknown, found.unknown);
@@ -109,6 +115,10 @@ pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> 
         merge(&mut all.similar, found.similar);
         all.batches.extend(found.batches);
     }
+    // One portion's terms may link to another's.
+    all.unclear.retain(|quad| all.quads.binary_search(quad).is_err());
+    all.links_to_unclear
+        .retain(|quad| [&all.quads, &all.unclear].iter().all(|it| it.binary_search(quad).is_err()));
     all.batches.sort_by_key(|it| it.batch.sequence);
     all.batches.dedup();
     Ok(all)
@@ -120,12 +130,12 @@ fn merge<T: Ord>(all: &mut Vec<T>, more: Vec<T>) {
     all.dedup();
 }
 
-pub fn fits_a_request(term: &str) -> bool {
+pub fn fits_a_request(term: &(impl Serialize + ?Sized)) -> bool {
     bytes_in_request(term) <= REQUEST_BYTES_MAX
 }
 
 /// A term may have more aliases than fit one request.
-pub fn portions(terms: &[String]) -> impl Iterator<Item = &[String]> {
+pub fn portions<T: Serialize>(terms: &[T]) -> impl Iterator<Item = &[T]> {
     let mut rest = terms;
     iter::from_fn(move || {
         let mut bytes = 0;
@@ -137,6 +147,6 @@ pub fn portions(terms: &[String]) -> impl Iterator<Item = &[String]> {
     })
 }
 
-fn bytes_in_request(term: &str) -> usize {
+fn bytes_in_request(term: &(impl Serialize + ?Sized)) -> usize {
     serde_json::json!([term]).to_string().len()
 }

@@ -11,7 +11,6 @@ mod dataset;
 mod demo;
 mod draft;
 mod erase;
-mod erase_notes;
 mod erase_search;
 mod explain;
 mod export;

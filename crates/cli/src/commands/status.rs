@@ -75,8 +75,19 @@ pub fn describe(status: &Status) -> String {
         + &failed
         + &lost.unwrap_or_default()
         + &purge
+        + &older_erasures(status)
         + &contradictions.unwrap_or_default()
         + &uncounted
+}
+
+fn older_erasures(status: &Status) -> String {
+    match status.erasures_to_repeat {
+        0 => String::new(),
+        erasures => format!(
+            "\n\nWARNING: an earlier release has made {erasures} erasures. Those without --block keep nobody out of a file that is sent again. \
+             Repeat them with `tessera erase`, and then run `tessera admin erasures-repeated`."
+        ),
+    }
 }
 
 /// A paragraph, unless there are none.

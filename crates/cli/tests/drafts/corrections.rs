@@ -145,7 +145,7 @@ fn going_back_ends_an_edit_that_comes_meanwhile_but_no_erasure() {
     site.after_judging(REPLACE, &files[0], edit).unwrap();
     assert_eq!(site.in_the_lab(), "ann");
     let erase = || site.ok("erase --yes --grace 0s <x:ben>", "");
-    assert!(site.after_judging(REPLACE, &files[1], erase).unwrap_err().contains("before an erasure"));
+    assert!(site.after_judging(REPLACE, &files[1], erase).unwrap().contains("about erased"));
 }
 
 #[test]

@@ -119,7 +119,7 @@ fn erase_finds_a_term_in_drafts() {
         "--draft two --no-wait",
         "DELETE DATA { :leaver :is 'live-secret' }; INSERT DATA { :newcomer :is 'other-secret' }",
     );
-    assert!(site.ok("erase --yes <x:leaver>", "").contains("draft-secret"));
+    assert!(site.ok("erase --yes --unclear erase <x:leaver>", "").contains("draft-secret"));
     site.ok("erase --yes <x:newcomer>", "");
     for word in ["leaver", "newcomer", "-secret"] {
         assert_eq!(site.on_disk(word), [] as [PathBuf; 0], "{word}");

@@ -5,7 +5,6 @@ mod cancelling;
 mod catching_up;
 mod corrections;
 mod datasets;
-mod erased_files;
 mod forked_histories;
 mod gate;
 mod histories;

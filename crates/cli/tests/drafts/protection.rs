@@ -43,7 +43,7 @@ fn a_protected_graph_changes_only_by_a_draft_or_an_erasure() {
     site.update("--draft edit --id drafted", "INSERT DATA { GRAPH :one { :a :is :new } }");
     site.ok("draft publish edit", "");
     assert!(site.fails("withdraw drafted", "").contains("protected"));
-    site.ok("erase --yes <x:leaver>", "");
+    site.ok("erase --yes --unclear keep <x:leaver>", "");
     assert_eq!(site.select("", ":a :is ?x"), "kept new");
 
     let (backup, new) = (site.directory().join("backup").display().to_string(), Site::start(1));

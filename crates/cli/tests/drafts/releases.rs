@@ -332,6 +332,7 @@ fn an_erasure_stops_no_patch_that_only_deletes() {
         site.ok("ingest --graph x:a", patch.to_str().unwrap());
         site.update("", "INSERT DATA { GRAPH :ward { :ben :bed 3 } }");
         site.ok("erase --yes <x:ben>", "");
+        site.ok("admin block --undo <x:ben>", "");
         assert_eq!(site.here(), name);
     }
 }

@@ -44,8 +44,8 @@ fn going_back_brings_back_nobody_who_was_erased_after_her_release_had_gone() {
             }
         }
         site.ok(&format!("erase --yes <x:{name}>"), option);
-        assert!(site.fails(REPLACE, &earlier).contains("erasure"), "{name}");
-        assert_eq!(site.in_the_lab(), "tube");
+        site.ok(REPLACE, &earlier);
+        assert_eq!(site.in_the_lab(), "");
     }
 }
 
@@ -251,17 +251,6 @@ fn an_erasure_is_seen_behind_a_replacement_under_another_name_and_from_a_dataset
 }
 
 #[test]
-fn an_erasure_that_is_interrupted_stops_going_back_too() {
-    let site = Site::start(1);
-    let files =
-        ["ann", "tube"].map(|it| site.file(&format!("{}.ttl", it.len()), &format!(":{it} :is :here .")));
-    files.iter().for_each(|file| drop(site.ok(REPLACE, file)));
-    let mut erase = site.command(&["erase", "--yes", "<x:ann>"]);
-    assert!(!erase.env("TESSERA_FAILPOINTS", "erase-after-purge=crash").output().unwrap().status.success());
-    assert!(site.fails(REPLACE, &files[0]).contains("erasure"));
-}
-
-#[test]
 fn what_may_be_a_reset_or_an_edit_is_refused_and_what_misses_the_file_is_neither() {
     let site = Site::start(1);
     let file = site.file("lab.trig", ":lab { :ann :is :here . :ben :is :here }");
@@ -300,21 +289,6 @@ fn a_graph_that_is_filled_again_alone_still_shares_its_blank_nodes() {
         site.ok("run", "");
         assert_eq!(site.select("", "?tube :of :ann ; :is ?x"), "frozen");
     }
-}
-
-#[test]
-fn a_confined_token_can_go_back_after_a_purge_but_not_after_an_erasure() {
-    let (site, _) = Site::with_a_job();
-    site.ok("dataset create lab --graphs x:lab", "");
-    let replace =
-        format!("{REPLACE} --token {}", site.ok("token --role write --name confined --dataset lab", ""));
-    let files =
-        ["ann", "tube"].map(|it| site.file(&format!("{}.ttl", it.len()), &format!(":{it} :is :here .")));
-    for command in ["admin purge", "erase --yes --grace 0s <x:ann>"] {
-        files.iter().for_each(|file| drop(site.ok(&replace, file)));
-        site.ok(command, "");
-    }
-    assert!(site.fails(&replace, &files[0]).contains("erasure"));
 }
 
 #[test]
@@ -387,44 +361,6 @@ fn an_update_that_has_left_a_graph_alone_is_no_reset_of_it() {
         site.ok("run", "");
         assert_eq!(site.select("", "?x :is :here"), "ben", "{update}");
     }
-}
-
-#[test]
-fn a_file_that_an_erasure_has_cut_in_a_draft_is_not_sent_again() {
-    let site = Site::start(1);
-    let file = site.file("lab.ttl", ":ann :is :here . :ben :is :here .");
-    for file in [&file, &site.file("corrected.ttl", ":ben :is :here .")] {
-        site.ok(&format!("{REPLACE} --draft monday"), file);
-    }
-    site.ok("erase --yes --grace 0s <x:ann>", "");
-    for option in ["", "--draft tuesday"] {
-        assert!(site.fails(&format!("{REPLACE} {option}"), &file).contains("before an erasure"));
-    }
-    site.ok("draft publish monday", "");
-    assert!(site.fails(REPLACE, &file).contains("before an erasure"));
-    assert_eq!(site.in_the_lab(), "ben");
-}
-
-#[test]
-fn an_erasure_in_a_draft_outlasts_it_and_stops_a_confined_token_too() {
-    let (site, _) = Site::with_a_job();
-    site.ok("dataset create lab --graphs x:lab", "");
-    let confined = format!("--token {}", site.ok("token --role write --name confined --dataset lab", ""));
-    let innocent = site.file("ward.ttl", ":cy :is :here .");
-    for (name, option) in [("ann", "--no-purge"), ("ben", "--grace 0s")] {
-        let file = site.file("lab.ttl", &format!(":{name} :is :here . :tube :is :here ."));
-        site.ok(&format!("{REPLACE} --draft monday"), &file);
-        site.ok("ingest --graph x:ward --draft monday", &innocent);
-        site.ok(&format!("erase --yes <x:{name}> {option}"), "");
-        assert!(site.fails(&format!("{REPLACE} {confined}"), &file).contains("before an erasure"));
-        site.ok("draft discard monday", "");
-        for option in ["", "--draft tuesday", &confined] {
-            assert!(site.fails(&format!("{REPLACE} {option}"), &file).contains("before an erasure"));
-        }
-    }
-    site.ok("ingest --graph x:ward", &innocent);
-    site.ok(&format!("{REPLACE} --again"), site.directory().join("lab.ttl").to_str().unwrap());
-    assert_eq!(site.in_the_lab(), "ben tube");
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn follow(page: &str, cluster: &Cluster) {
     let mut bash = Command::new("bash");
     bash.args(["-c", &script(&page, cluster)]).current_dir(folder).envs(cluster.environment.clone());
     bash.env("PATH", std::env::join_paths(folders.chain(std::env::split_paths(&path))).unwrap());
-    bash.env("TESSERA_URL", cluster.url(0, "")).env("XDG_STATE_HOME", folder).stdin(Stdio::piped());
+    bash.env("TESSERA_URL", cluster.url(0, "")).stdin(Stdio::piped());
     bash.stdout(File::create(&stdout).unwrap()).stderr(File::create(&stderr).unwrap());
     let printed = || fs::read_to_string(&stdout).unwrap();
     let mut bash = scopeguard::guard(bash.spawn().unwrap(), |mut bash| {

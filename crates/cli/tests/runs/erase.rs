@@ -17,7 +17,7 @@ pub fn save(cluster: &Cluster, target: &str, text: &str) {
 
 pub fn erase(cluster: &Cluster, arguments: &[&str]) -> Command {
     let mut command = cluster.command(&["erase", "--yes"]);
-    command.args(arguments).env("XDG_STATE_HOME", cluster.directory());
+    command.args(arguments);
     command
 }
 
@@ -71,7 +71,9 @@ fn an_erasure_that_is_interrupted_after_its_purge_can_be_repeated() {
         erase(&cluster, &["<x:donor-7>"]).env("TESSERA_FAILPOINTS", "erase-after-purge=crash").output();
     assert_eq!(killed.unwrap().status.code(), None);
     assert_ends(&cluster, &["<x:donor-7>"], 0, "erased");
-    assert_ends(&cluster, &["<x:donor-7>"], 2, "unless a purge has erased it already");
+    let version = cluster.status(0)["version"].clone();
+    assert_ends(&cluster, &["<x:donor-7>"], 0, "erased");
+    assert_ne!(cluster.status(0)["version"], version);
 }
 
 #[test]
@@ -97,7 +99,7 @@ fn a_term_is_erased_where_it_is_a_datatype_too() {
         'kept'^^<x:kept> .";
     save(&cluster, "donors", text);
     for term in ["<x:donor-7>", "<x:donor-8>"] {
-        assert_ends(&cluster, &[term], 0, "erased");
+        assert_ends(&cluster, &[term, "--unclear", "keep"], 0, "erased");
     }
     assert_eq!(files_with(&cluster.data(0), "x:donor"), [] as [PathBuf; 0]);
 
@@ -108,7 +110,12 @@ fn a_term_is_erased_where_it_is_a_datatype_too() {
         let rules = cluster.directory().join(format!("typed.{name}"));
         std::fs::write(&rules, text).unwrap();
         cluster.tessera(&["admin", "rules", rules.to_str().unwrap()]);
-        assert_ends(&cluster, &[&format!("<x:{name}>")], 1, "the name stays in the rules");
+        assert_ends(
+            &cluster,
+            &[&format!("<x:{name}>"), "--unclear", "keep"],
+            1,
+            "the name stays in the rules",
+        );
     }
     assert_eq!(cluster.tessera(&["export"]).trim(), r#"<x:s> <x:p> "kept"^^<x:kept> ."#);
 }
@@ -124,7 +131,7 @@ fn all_literals_of_a_datatype_are_erased_at_once() {
             save(&cluster, batch, &String::from_iter(text));
         }
         save(&cluster, "other", "<x:s> <x:p> 'kept'^^<x:kept> . [] <x:p> '1'^^<x:donor> ; <x:note> 1 .");
-        let output = erase(&cluster, &["<x:donor>"]).output().unwrap();
+        let output = erase(&cluster, &["<x:donor>", "--unclear", "erase"]).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         assert_eq!(str::from_utf8(&output.stdout).unwrap().lines().count(), 132);
         assert_eq!(cluster.tessera(&["export"]).trim(), r#"<x:s> <x:p> "kept"^^<x:kept> ."#);
@@ -156,7 +163,7 @@ fn more_is_erased_than_a_node_holds_at_once() {
         save(&cluster, batch, &format!("{donor} {} .", String::from_iter(text)));
     }
     save(&cluster, "other", "<x:s> <x:p> <x:o> .");
-    let output = erase(&cluster, &[&donor]).output().unwrap();
+    let output = erase(&cluster, &[&donor, "--unclear", "erase"]).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr).replace(&donor, "DONOR");
     assert!(output.status.success(), "{said}");
     let senders =

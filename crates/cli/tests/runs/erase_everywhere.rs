@@ -6,7 +6,7 @@ use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::TESSERA;
-use super::erase::{assert_ends, save};
+use super::erase::{assert_ends, erase, save};
 use super::purge::files_with;
 
 const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
@@ -17,11 +17,19 @@ fn file(cluster: &Cluster, name: &str, text: &str) -> String {
 }
 
 #[test]
-fn a_blank_node_that_may_be_somebody_else_is_the_operators_choice() {
+fn a_linked_node_that_may_be_somebody_else_is_the_operators_choice() {
     let cluster = Cluster::start(TESSERA, 1);
     // (text, the choice that it needs, the triples that are left)
     let cases = [
-        (":ada :address [ :street 'High' ; :floors (1 2) ] . [] :about :ada ; :says 'well' .", None, 0),
+        (
+            ":ada :address [ :street 'High' ; :floors (1 2) ] . [] :about :ada ; :says 'well' .",
+            Some("erase"),
+            0,
+        ),
+        (":ada :address [ :street 'High' ] .", Some("keep"), 1),
+        (":tube :donor :ada ; :label [ :says 7 ] . :ada a :Donor . :Donor :is 'kept' .", Some("erase"), 1),
+        (":tube :donor :ada ; :says 7 .", Some("keep"), 1),
+        (":tube :donor :ada . :ada :has [], :flu . :flu :is 'kept' . :study :order (:ada :ben) .", None, 5),
         ("[] a :Person ; :allergy 'nuts' ; :treatedBy :ada .", Some("keep"), 2),
         (":ada :treats [ :familyName 'Miller' ] .", Some("keep"), 1),
         (
@@ -32,7 +40,7 @@ fn a_blank_node_that_may_be_somebody_else_is_the_operators_choice() {
         (":study :enrolment [ :person :ada ; :has 'flu' ] ; :order (:ada :ben) .", Some("erase"), 5),
         ("[] :member :ada, :cem .", Some("keep"), 1),
         ("[] :size 2 ; :member :ada, [ a :Donor ] .", Some("keep"), 3),
-        (":ada :lives _:home, [ :flat 1 ] . :ben :lives _:home . _:home :street 'High' .", Some("keep"), 2),
+        (":ada :lives _:home, [ :flat 1 ] . :ben :lives _:home . _:home :street 'High' .", Some("keep"), 3),
         (":ada :has [ :on [ a :Visit ; :code :C50 ] ] .", Some("erase"), 0),
     ];
     for (number, (text, choice, left)) in cases.into_iter().enumerate() {
@@ -44,7 +52,19 @@ fn a_blank_node_that_may_be_somebody_else_is_the_operators_choice() {
         }
         assert_ends(&cluster, &arguments, 0, "deleted");
         assert_eq!(cluster.tessera(&["export"]).lines().count(), left, "{text}");
+        cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     }
+}
+
+#[test]
+fn what_links_to_an_erased_record_is_named_and_a_drafts_link_finds_a_live_record() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "tubes", "<x:tube> <x:says> 'canary' . <x:result> <x:of> <x:tube> ; <x:is> 7 .");
+    save(&cluster, "link?draft=d", "<x:tube> <x:donor> <x:ada> .");
+    let output = erase(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:ada>"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("  <x:result> <x:of> <x:tube> .") && said.contains("purged: no version"), "{said}");
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }
 
 #[test]
@@ -122,7 +142,7 @@ fn a_canary_in_any_other_place_is_named() {
     [&*earlier, "rdfs"]
         .into_iter()
         .for_each(|rules| _ = cluster.tessera(&["admin", "rules", "--draft", "d", rules]));
-    let ended = super::erase::erase(&cluster, &["<x:canary>", "--grace", "0s"]).output().unwrap();
+    let ended = erase(&cluster, &["<x:canary>", "--grace", "0s"]).output().unwrap();
     let said = String::from_utf8_lossy(&ended.stderr);
     let places = ["own.n3", "earlier.n3", "dataset lab", "protected graphs"];
     assert!(ended.status.code() == Some(1) && places.iter().all(|it| said.contains(it)), "{said}");
@@ -160,6 +180,10 @@ fn a_lost_patch_can_be_withdrawn_unless_it_may_have_deleted_a_blocked_term() {
     wait_until("the patch is lost", || cluster.get(0, "/status").text.contains("ways_out"));
     let withdraw = || retried(|| cluster.send(0, "DELETE", "/batches/patch", "", ""));
     assert!(withdraw().text.contains("<x:ada>, which is blocked"));
+    // A purge that is cancelled has made the patch final, and has not carried it out.
+    retried(|| cluster.send(0, "POST", "/admin/purge", "", ""));
+    cluster.tessera(&["run", "--cancel"]);
+    assert!(withdraw().text.contains("<x:ada>, which is blocked"));
     cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     assert_eq!(withdraw().status, 202);
 }
@@ -179,7 +203,7 @@ fn a_literal_that_spells_the_iri_goes_too() {
     let cluster = Cluster::start(TESSERA, 1);
     let literals = "'x:ada', 'x:alias'^^<http://www.w3.org/2001/XMLSchema#anyURI>, 'x:adam'";
     save(&cluster, "donors", &format!("<x:ada> {SAME_AS} <x:alias> . <x:s> <x:p> {literals} ."));
-    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased");
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ada>"], 0, "erased");
     assert_eq!(cluster.tessera(&["export"]).trim(), r#"<x:s> <x:p> "x:adam" ."#);
 }
 
@@ -212,8 +236,13 @@ fn a_name_that_stays_inside_a_longer_text_is_not_called_erased() {
         save(&cluster, batch, &format!("{person} <x:gave> 1 . {text}"));
         assert_ends(&cluster, &["--grace", "0s", &person], code, said);
     }
-    assert_ends(&cluster, &["<x:donor-0>"], 2, "spelt out in \"see x:donor-0.\"");
-    assert_ends(&cluster, &["--grace", "0s", "<x:donor-0>", "\"see x:donor-0.\""], 0, "erased:");
+    assert_ends(&cluster, &["<x:donor-0>"], 1, "stays in \"see x:donor-0.\"");
+    assert_ends(
+        &cluster,
+        &["--grace", "0s", "--unclear", "keep", "<x:donor-0>", "\"see x:donor-0.\""],
+        0,
+        "erased:",
+    );
 }
 
 #[test]

@@ -14,12 +14,8 @@ fn update(cluster: &Cluster, id: &str, options: &[&str], text: &str) {
 
 fn withdraw(cluster: &Cluster, target: &str) -> u16 {
     let answer = retried(|| cluster.send(0, "DELETE", &format!("/batches/{target}"), "", ""));
-    assert!(answer.status != 409 || answer.text.contains("erased since"), "{target}: {answer:?}");
+    assert!(answer.status != 409 || answer.text.contains("could bring back"), "{target}: {answer:?}");
     answer.status
-}
-
-fn newest(cluster: &Cluster) -> String {
-    retried(|| cluster.get(0, "/batches?limit=1")).json()[0]["batch"].as_str().unwrap().to_owned()
 }
 
 #[test]
@@ -30,13 +26,15 @@ fn no_earlier_removal_is_withdrawn_between_an_erasure_and_its_purge() {
     for graph in ["edited", "replaced", "dropped", "stays"] {
         save(&cluster, &format!("in-{graph}?graph=x:{graph}"), &format!("<x:ada> <x:in> <x:{graph}> ."));
     }
+    // No block tells what earlier batches had of a blank node.
+    save(&cluster, "address", "<x:ada> <x:lives> [ <x:at> 1 ] .");
     save(&cluster, "addition", "<x:ben> <x:p> 1 .");
     update(&cluster, "edit", &[], "DELETE DATA { <x:ada> <x:in> <x:edited> }");
     save(&cluster, "release?graph=x:replaced&replace=true", "<x:ben> <x:p> 2 .");
     update(&cluster, "drop", &[], "DROP GRAPH <x:dropped>");
     save(&cluster, "drafted?graph=x:new&draft=night", "<x:ada> <x:in> <x:new> .");
     save(&cluster, "redrafted?graph=x:new&draft=night&replace=true", "<x:ben> <x:p> 3 .");
-    assert_ends(&cluster, &["--no-purge", "<x:ada>"], 0, "deleted");
+    assert_ends(&cluster, &["--no-purge", "--unclear", "erase", "<x:ada>"], 0, "deleted");
 
     assert_eq!(withdraw(&cluster, "redrafted?draft=night"), 409);
     cluster.tessera(&["draft", "publish", "night"]);
@@ -71,13 +69,10 @@ fn two_drafts_do_not_bring_back_together_what_an_erasure_found_in_neither() {
     cluster.tessera(&["run"]);
     assert_eq!(["second?draft=one", "third?draft=other"].map(|it| withdraw(&cluster, it)), [202; 2]);
     assert_ends(&cluster, &["--no-purge", "<x:ada>"], 0, "deleted");
-    for target in ["/drafts/one/publish", "/drafts/other/publish?force=true"] {
-        let answer = retried(|| cluster.send(0, "POST", target, "", ""));
-        assert!(answer.status == 409 && answer.text.contains("erased since"), "{answer:?}");
-    }
-
-    // An erasure that has been taken back guards nothing.
-    assert_eq!(withdraw(&cluster, &newest(&cluster)), 202);
+    cluster.tessera(&["draft", "publish", "one"]);
+    let answer = retried(|| cluster.send(0, "POST", "/drafts/other/publish?force=true", "", ""));
+    assert!(answer.status == 409 && answer.text.contains("which is blocked"), "{answer:?}");
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     cluster.tessera(&["draft", "publish", "other"]);
 }
 
@@ -88,12 +83,12 @@ fn a_block_does_not_guard_the_blank_nodes_of_an_erased_person() {
     let text =
         "DELETE { ?it <x:street> 'Old' } INSERT { ?it <x:street> 'New' } WHERE { ?it <x:street> 'Old' }";
     update(&cluster, "move", &[], text);
-    assert_ends(&cluster, &["--no-purge", "--block", "<x:ada>"], 0, "deleted");
+    assert_ends(&cluster, &["--no-purge", "--unclear", "erase", "<x:ada>"], 0, "deleted");
     assert_eq!(withdraw(&cluster, "move"), 409);
 }
 
 #[test]
-fn the_note_on_a_file_of_a_draft_stops_no_withdrawal_that_a_block_allows() {
+fn an_erasure_stops_no_withdrawal_that_the_filter_allows() {
     let cluster = Cluster::start(TESSERA, 1);
     save(&cluster, "donors", "<x:ada> <x:p> 1 . <x:ben> <x:p> 1 .");
     update(&cluster, "edit", &[], "DELETE DATA { <x:ben> <x:p> 1 }");
@@ -101,7 +96,6 @@ fn the_note_on_a_file_of_a_draft_stops_no_withdrawal_that_a_block_allows() {
     std::fs::write(&file, "<x:ada> <x:age> 30 . <x:ben> <x:age> 40 .").unwrap();
     cluster.tessera(&["ingest", "--draft", "night", file.to_str().unwrap()]);
     assert_ends(&cluster, &["--no-purge", "--block", "<x:ada>"], 0, "deleted");
-    assert!(cluster.tessera(&["batches"]).contains("erase-file-"));
     assert_eq!(withdraw(&cluster, "edit"), 202);
 }
 
@@ -113,7 +107,7 @@ fn an_erasure_without_a_purge_looks_again_in_the_drafts_that_there_are_by_then()
         save(&cluster, &format!("donors-{succeeds}"), "<x:ada> <x:p> 1 .");
         save(&cluster, &format!("early-{succeeds}?draft=early"), "<x:cem> <x:p> 1 .");
         let mut command = cluster.command(&["erase", "--no-purge", "<x:ada>"]);
-        command.env("XDG_STATE_HOME", cluster.directory()).stdin(Stdio::piped()).stdout(Stdio::null());
+        command.stdin(Stdio::piped()).stdout(Stdio::null());
         let mut erase = command.stderr(Stdio::piped()).spawn().unwrap();
         let mut said = BufReader::new(erase.stderr.take().unwrap());
         assert!(said.by_ref().lines().any(|it| it.unwrap().contains("They came in these batches")));
@@ -122,5 +116,6 @@ fn an_erasure_without_a_purge_looks_again_in_the_drafts_that_there_are_by_then()
         erase.stdin.take().unwrap().write_all(b"yes\n").unwrap();
         let said = std::io::read_to_string(said).unwrap();
         assert_eq!([erase.wait().unwrap().success(), !said.contains("sent again")], [succeeds; 2], "{said}");
+        cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     }
 }

@@ -366,10 +366,9 @@ fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
         let file = cluster.directory().join(name);
         std::fs::write(&file, format!("{many}{earlier}")).unwrap();
         let output = cluster.command(&["ingest"]).arg(&file).output().unwrap();
-        assert!(
-            output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains(":400001:"),
-            "{output:?}"
-        );
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && said.contains(":400001:"), "{output:?}");
+        assert!(said.trim_end().ends_with("`tessera admin block --undo`"), "{said}");
     }
     cluster.tessera(&["update", "DELETE DATA { <x:ada> <x:b> 1 }; INSERT DATA { <x:adam> <x:b> 'x:ada' }"]);
     cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);

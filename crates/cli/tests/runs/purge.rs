@@ -394,7 +394,7 @@ fn one_command_erases_a_person_under_every_name_and_nobody_else() {
     send(
         "clinic?graph=x:clinic",
         ":gone-donor :mail 'gone-mail' ; :lives [ :at ( 'gone-street' [ :flat 'gone-flat' ] ) ] .
-         :other :knows :gone-donor ; :lists ( :gone-donor :kept-donor ) .
+         :friend :knows :gone-donor . :other :lists ( :gone-donor :kept-donor ) .
          [] :about :gone-donor ; :says 'gone-note' .",
     );
     send(
@@ -404,7 +404,7 @@ fn one_command_erases_a_person_under_every_name_and_nobody_else() {
     cluster.tessera(&["run"]);
     send("waiting", ":gone-alias owl:sameAs :gone-donor . :lab { :sample :from :gone-alias }");
 
-    let asked = cluster.command(&["erase", "<x:gone-donor>"]).output().unwrap();
+    let asked = cluster.command(&["erase", "<x:gone-donor>", "--unclear", "erase"]).output().unwrap();
     let [shown, told] = [&asked.stdout, &asked.stderr].map(|text| String::from_utf8_lossy(text));
     assert_eq!((asked.status.code(), shown.lines().count()), (Some(2), 17), "{shown}{told}");
     assert!(
@@ -412,7 +412,7 @@ fn one_command_erases_a_person_under_every_name_and_nobody_else() {
     );
     assert!(cluster.tessera(&["export"]).contains("gone-gene"));
 
-    assert_eq!(cluster.tessera(&["erase", "<x:gone-donor>", "--yes"]), shown);
+    assert_eq!(cluster.tessera(&["erase", "<x:gone-donor>", "--unclear", "erase", "--yes"]), shown);
     let export = cluster.tessera(&["export"]);
     assert!(
         !export.contains("gone-") && export.contains("kept-town") && export.contains("kept-donor"),

@@ -153,6 +153,7 @@ fn what_comes_between_the_reading_and_the_saving_is_seen() {
             });
             wait_until("the update is evaluated", || evaluations(&cluster) > before);
             cluster.tessera(change);
+            cluster.tessera(&["admin", "block", "--undo", "<e:b>"]);
             cluster.tessera(&["run"]);
             let version = cluster.get(0, "/versions/latest").json()["version"].as_u64();
             // On a busy machine it may be saved first.

@@ -53,7 +53,7 @@ fn rules_queries_and_replacements_keep_colliding_terms_apart() {
 fn erase(cluster: &Cluster, term: &str) {
     cluster.tessera(&["run"]);
     let mut erase = cluster.command(&["erase", "--yes", term]);
-    assert!(erase.env("XDG_STATE_HOME", cluster.directory()).status().unwrap().success());
+    assert!(erase.status().unwrap().success());
 }
 
 fn in_url(iri: &str) -> String {

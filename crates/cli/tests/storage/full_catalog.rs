@@ -89,7 +89,7 @@ fn a_full_catalog_refuses_new_batches_and_nothing_else() {
     assert!(bytes >= room_bytes, "{metrics}");
 
     let mut erase = cluster.command(&["erase", "--yes", "<x:donor>"]);
-    let erased = erase.env("XDG_STATE_HOME", cluster.directory()).output().unwrap();
+    let erased = erase.output().unwrap();
     assert!(erased.status.success(), "{erased:?}");
     wait_until("an addition is refused whatever its id", || is_full(&cluster.put_batch(1, "erase-1", "")));
 

@@ -145,8 +145,7 @@ fn a_cluster_that_seals_answers_as_one_that_does_not() {
     for (step, commands) in (0..).zip(commands) {
         for cluster in [&sealing, &plain] {
             for command in commands {
-                let done =
-                    cluster.command(command).env("XDG_STATE_HOME", cluster.directory()).output().unwrap();
+                let done = cluster.command(command).output().unwrap();
                 assert!(done.status.success(), "{done:?}");
             }
         }

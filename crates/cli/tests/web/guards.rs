@@ -183,7 +183,7 @@ fn only_an_erasure_passes_protection_and_no_writer_takes_it_back() {
         ("PUT /batches/e?graph=x:g&erasure=true&replace=true", TURTLE, "", 400),
     ]);
     let mut erase = cluster.command(&["erase", "--yes", "--no-purge", "<x:ada>"]);
-    assert!(erase.env("XDG_STATE_HOME", cluster.directory()).output().unwrap().status.success());
+    assert!(erase.output().unwrap().status.success());
     let patch = admin.get("/batches").json()[0]["batch"].as_str().unwrap().to_owned();
     writer.expect(&[(&format!("DELETE /batches/{patch}"), "", "", 403)]);
 }

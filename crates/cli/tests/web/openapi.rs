@@ -126,6 +126,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /admin/restore", "", "", 200),
     ("get /admin/backup/batches/genes/9", "", "", 404),
     ("post /admin/block", JSON, r#"["<x:donor>"]"#, 200),
+    ("post /admin/erasures-repeated", "", "", 200),
     ("post /admin/unblock", JSON, r#"["<x:donor>"]"#, 200),
     ("get /whoami", "", "", 200),
     ("get /login", "", "", 200),

@@ -36,7 +36,7 @@ impl Uploads {
                     .filter(|it| before.patterns.binary_search(it).is_err());
                 new.any(|pattern| batch.may_reach(&GraphPatterns(vec![pattern.clone()])))
             });
-            let is_blocked = blocked.as_ref().is_some_and(|before| *before != uploads.blocked.of(now));
+            let is_blocked = blocked.as_ref().is_some_and(|before| *before != uploads.filter(now));
             if is_protected || is_blocked { Err(Refusal::GuardsChanged) } else { Ok(()) }
         })
     }

@@ -5,6 +5,7 @@ mod digest;
 mod guards;
 mod held;
 mod saving;
+mod sifting;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -27,7 +28,8 @@ use crate::copies::too_few_machines;
 use crate::labels::Labels;
 use crate::reach::Reached;
 use crate::refill::Origin;
-use crate::{Blocked, Graphs, NewBatch, Uploads, prefixes, record};
+use crate::sieve::Sieve;
+use crate::{Filter, Graphs, NewBatch, Uploads, prefixes, record};
 
 /// What the pieces of one upload share.
 pub(crate) struct UploadState {
@@ -53,8 +55,10 @@ pub(crate) struct UploadState {
     /// Those that its sender may change. They hold for a repeat too, or that could confirm a guess at another's batch.
     writable: Graphs,
     /// The terms that it must not add, unless it was saved before or is being restored.
-    blocked: Option<Arc<Blocked>>,
+    blocked: Option<Arc<Filter>>,
     has_blocked_term: Arc<AtomicBool>,
+    /// What the filter left out when it was first saved.
+    filtered_before: Option<tessera_api::Filtered>,
 }
 
 /// A batch whose chunks have been written.
@@ -112,14 +116,15 @@ impl Uploads {
                 outcome => outcome,
             },
         };
-        if state.has_blocked_term.load(Relaxed) {
+        if state.has_blocked_term.load(Relaxed) || state.content.filtered().is_some() {
             tracing::warn!(target: "tessera::audit", who = sender, "sent a blocked term");
         }
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
         if let Some(job) = state.job.get().filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
             _ = self.node.propose(FileCommand::Close { job: job.id() }.into()).await;
         }
-        outcome
+        let left_out = state.filtered_before.or(state.content.filtered()).map(|it| it.to_string());
+        outcome.map(|(is_new, batch)| (is_new, Batch { left_out, ..batch }))
     }
 
     async fn receive(
@@ -174,6 +179,7 @@ impl Uploads {
         }
         chunks.extend(admitted);
         let (mut held, mut closing) = (state.content.take_held(), None);
+        self.finish_sifting(&state, &mut chunks, (&mut held.chunks, held.is_whole)).boxed().await?;
         if !held.is_whole {
             tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
             let rest = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
@@ -201,7 +207,9 @@ impl Uploads {
                 keyed_hash: Some(state.sent.keyed_hash(sent)),
                 reach,
                 is_erasure: state.is_erasure,
-                blocked_digest: state.blocked.as_ref().map_or(0, |it| it.digest),
+                follows_block: state.is_erasure,
+                blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
+                filtered: state.content.filtered().map(Box::new),
             },
             ..source
         };
@@ -241,7 +249,10 @@ impl Uploads {
             // A repeat may have more than was saved of it.
             Some(purged) if state.is_repeat => sent.triples() >= purged.triples_left,
             Some(purged) => sent.triples() == purged.triples_left,
-            None => source.kind == BatchKind::Replace && sent.has_size_of(recorded),
+            None => {
+                source.kind == BatchKind::Replace
+                    && sent.has_size_of(recorded, source.traces.filtered_triples())
+            }
         };
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
@@ -255,7 +266,7 @@ impl Uploads {
     async fn begin(
         &self,
         id: &str,
-        content: Content,
+        mut content: Content,
         new: Option<&NewBatch>,
     ) -> Result<Arc<UploadState>, Error> {
         let purpose = if new.is_some() { Purpose::Upload } else { Purpose::Write };
@@ -288,6 +299,14 @@ impl Uploads {
         let is_live = |new: &NewBatch| saved.is_none() && new.draft.is_none() && !new.is_erasure;
         let protection = new.is_some_and(is_live).then(|| catalog.settings.protection().clone());
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
+        let (filter, filtered_before) =
+            (self.filter(&catalog), saved.and_then(|it| it.source.traces.filtered.as_deref().copied()));
+        // A refill has to give the rows that were saved, whatever has been erased since.
+        let is_sifted =
+            if saved.is_some() { !is_repeat && filtered_before.is_some() } else { !filter.is_empty() };
+        if is_sifted && new.is_some_and(|new| new.kind == BatchKind::Replace && !new.delivery.is_edit) {
+            content.sieve = Some(Arc::new(Sieve::new(filter.clone(), self.node.config.memory().uploads / 4)));
+        }
         let state = UploadState {
             content,
             sent,
@@ -300,7 +319,8 @@ impl Uploads {
             files_made: AtomicU64::new(0),
             protection,
             is_erasure: new.is_some_and(|new| new.is_erasure),
-            blocked: (new.is_some() && saved.is_none()).then(|| self.blocked.of(&catalog)),
+            blocked: (new.is_some() && saved.is_none()).then_some(filter),
+            filtered_before,
             has_blocked_term: Arc::default(),
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,

@@ -1,12 +1,10 @@
 //! Finds all that is asserted about some terms, so that it can be erased.
 //!
-//! A blank node *hangs from* a triple if it is the triple's subject or object, but for the cell of a list that contains the term.
-//!
-//! Such a node may as well be a patient or a cohort. So it goes with the terms only if it is *plain*: it has no class, name or label, links to
-//! no other IRI, and is linked, in either direction, only with the terms and with plain nodes. It must also have just one
-//! value, unless its link calls it an address or a note. Any other is *unclear*, and a person must choose.
+//! The graph cannot say whose a linked node is: `:ada :lives [ ... ]` has the shape of `:ada :treats [ ... ]`, and a specimen that of a
+//! cohort. So whatever links to the terms is *unclear*, but for the cell of a list, and so is each blank node that they link to. A person
+//! must choose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tessera_rdf::{Kind, Terms};
@@ -24,11 +22,10 @@ const FOUND_MAX: usize = 100_000;
 /// A portion of that list is sent to the holders of all chunks, which may have much less memory than the node that was asked.
 const PORTION_BYTES_MAX: usize = 16 << 20;
 
-/// A blank node with more triples, or more links to it, is unclear.
-const PLAIN_TRIPLES_MAX: usize = 1000;
+/// So many links to the unclear nodes are shown.
+const LINKS_MAX: usize = 20;
+
 const FIRST: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#first>";
-const REST: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#rest";
-const NIL: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#nil>";
 
 /// A triple and a graph that holds it.
 type GraphTriple = ([Id; 3], Id);
@@ -37,7 +34,7 @@ type GraphTriple = ([Id; 3], Id);
 #[derive(Default)]
 pub struct Mentioned {
     triples: Vec<GraphTriple>,
-    /// The unclear nodes that hang from them.
+    /// The unclear nodes among their subjects and objects.
     unclear: BTreeSet<Id>,
 }
 
@@ -51,7 +48,7 @@ impl Closure {
         Ok(all.into_iter().map(|text| String::from_utf8_lossy(text).into_owned()).collect())
     }
 
-    /// The asserted triples that name any of `terms` or `literals`, with those of the plain nodes that hang from them.
+    /// The asserted triples that name any of `terms` or `literals`.
     /// The literals come in portions, of which only one is held at a time.
     pub fn mentions(
         &self,
@@ -62,71 +59,27 @@ impl Closure {
         let seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
         let as_resource = seen.iter().filter(|term| term.is_resource());
         let patterns = as_resource.flat_map(|&term| [at(0, term), at(1, term)]);
-        let mut new = self.held(patterns.chain(seen.iter().map(|&term| at(2, term))).collect())?;
+        let mut links = self.held(seen.iter().map(|&term| at(2, term)).collect())?;
         for portion in literals {
             let keys = self.keys(View::Asserted, &Vec::from_iter(portion?.iter()))?;
-            new.extend(self.held(keys.into_iter().flatten().map(|literal| at(2, literal)).collect())?);
-            check_size(new.len())?;
+            links.extend(self.held(keys.into_iter().flatten().map(|literal| at(2, literal)).collect())?);
+            check_size(links.len())?;
         }
+        let mut all = self.held(patterns.collect())?;
 
         let first = self.keys(View::Asserted, &[FIRST.as_bytes()])?[0];
-        let subjects = new.iter().filter(|(triple, _)| Some(triple[1]) != first).map(|(triple, _)| triple[0]);
-        let nodes = subjects.chain(new.iter().map(|(triple, _)| triple[2]));
-        let hanging = BTreeSet::from_iter(nodes.filter(|it| is_blank(it) && !seen.contains(it)));
-        let plain = self.plain_nodes(&hanging, &new.iter().map(|(triple, _)| *triple).collect())?;
-        new.extend(self.held(plain.iter().map(|&node| at(0, node)).collect())?);
-        check_size(new.len())?;
-        Ok(Mentioned { triples: new.into_iter().collect(), unclear: &hanging - &plain })
+        let linking =
+            links.iter().filter(|(triple, _)| Some(triple[1]) != first).map(|(triple, _)| triple[0]);
+        let linked = all.iter().map(|(triple, _)| triple[2]).filter(is_blank);
+        let unclear = linking.chain(linked).filter(|it| !seen.contains(it)).collect();
+        all.append(&mut links);
+        check_size(all.len())?;
+        Ok(Mentioned { triples: all.into_iter().collect(), unclear })
     }
 
-    /// The plain ones among the `hanging` nodes and those below them. The triples that have been `found` already do not count.
-    fn plain_nodes(&self, hanging: &BTreeSet<Id>, found: &BTreeSet<[Id; 3]>) -> Result<BTreeSet<Id>> {
-        let nil = self.keys(View::Asserted, &[NIL.as_bytes()])?[0];
-        let (mut nodes, mut next) = (hanging.clone(), Vec::from_iter(hanging.clone()));
-        let (mut unclear, mut neighbours) = (BTreeSet::new(), BTreeMap::<Id, Vec<Id>>::new());
-        while !next.is_empty() {
-            let some = next.split_off(next.len().saturating_sub(FETCH_ROWS.div_ceil(PLAIN_TRIPLES_MAX)));
-            let patterns = Vec::from_iter(some.iter().flat_map(|&node| [at(0, node), at(2, node)]));
-            let matches = self.triples(View::Asserted, &patterns, Some(PLAIN_TRIPLES_MAX + 1))?;
-            let predicates =
-                self.names(View::Asserted, matches.iter().flatten().map(|it| it[1]).collect())?;
-            let ends_in = |predicate, words: &[&str]| {
-                let iri = predicates.iri(predicate).to_lowercase();
-                words.iter().any(|word| iri.ends_with(word))
-            };
-            let is_telling = |&[_, predicate, object]: &[Id; 3]| {
-                ends_in(predicate, &["name", "label"])
-                    || (object.is_resource() && !is_blank(&object) && Some(object) != nil)
-            };
-            for (&node, [own, links]) in some.iter().zip(matches.as_chunks().0) {
-                let is_large = own.len().max(links.len()) > PLAIN_TRIPLES_MAX;
-                let mut ties = own.iter().filter(|it| found.contains(*it)).chain(links);
-                let is_explained = ties.all(|it| ends_in(it[1], &["address", "about", "note"]));
-                let [own, links] = [own, links].map(|all| all.iter().filter(|it| !found.contains(*it)));
-                let is_record =
-                    !is_explained && own.clone().filter(|it| !ends_in(it[1], &[REST])).count() > 1;
-                if is_large || is_record || own.clone().any(is_telling) {
-                    unclear.insert(node);
-                    continue;
-                }
-                let below = own.map(|it| it[2]).filter(is_blank);
-                next.extend(below.clone().filter(|&it| nodes.insert(it)));
-                below
-                    .chain(links.map(|it| it[0]))
-                    .for_each(|other| neighbours.entry(other).or_default().push(node));
-            }
-            check_size(nodes.len())?;
-        }
-        unclear.extend(neighbours.keys().filter(|other| !nodes.contains(other)));
-        while let Some(node) = unclear.pop_first() {
-            nodes.remove(&node);
-            unclear.extend(neighbours.remove(&node).unwrap_or_default());
-        }
-        Ok(nodes)
-    }
-
-    /// The other triples of the unclear nodes that hang from what was `found`, and of the blank nodes below those.
-    pub fn unclear(&self, found: &Mentioned) -> Result<Mentioned> {
+    /// The other triples of the unclear nodes of what was `found`, and of the blank nodes below those. Then some of the triples by
+    /// which yet other nodes link to the unclear ones.
+    pub fn unclear(&self, found: &Mentioned) -> Result<[Mentioned; 2]> {
         let (mut seen, mut next, mut all) = (found.unclear.clone(), found.unclear.clone(), BTreeSet::new());
         while !next.is_empty() {
             let mut new = self.held(next.iter().map(|&node| at(0, node)).collect())?;
@@ -139,7 +92,16 @@ impl Closure {
             all.append(&mut new);
             check_size(all.len())?;
         }
-        Ok(Mentioned { triples: all.into_iter().collect(), unclear: BTreeSet::new() })
+        let (patterns, mut links) =
+            (Vec::from_iter(found.unclear.iter().map(|&node| at(2, node))), BTreeSet::new());
+        self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut |matches| {
+            let quads = matches.into_iter().map(|(_, triple, graph)| (triple, graph));
+            let others =
+                quads.filter(|it| !seen.contains(&it.0[0]) && found.triples.binary_search(it).is_err());
+            links.extend(others.take(LINKS_MAX - links.len()));
+            Ok(())
+        })?;
+        Ok([all, links].map(|it| Mentioned { triples: it.into_iter().collect(), unclear: BTreeSet::new() }))
     }
 
     /// Hands `take` the triples in portions that can be held, each in order. A triple is three terms, and a fourth for its

@@ -64,10 +64,10 @@ impl Call for ListLiterals {
 
 impl Batches {
     /// What the latest version, or a `draft`, asserts about the terms `asked` for, which are in canonical text. It is [`Mentions`] in JSON,
-    /// written as the client reads it.
+    /// written as the client reads it. Those that have been `erased` before are not called unknown.
     pub async fn mentions(
         &self,
-        asked: Vec<String>,
+        (asked, erased): (Vec<String>, BTreeSet<String>),
         draft: Option<String>,
         lists_unclear: bool,
     ) -> Result<Output, Error> {
@@ -100,10 +100,10 @@ impl Batches {
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
             let literals = literals(&node, &reader, lists);
-            let (found, unclear, terms) = in_background(|| {
+            let (found, [unclear, links], terms) = in_background(|| {
                 let terms = Vec::from_iter(&aliases_in(&closure, &wanted)? | &known);
                 let found = closure.mentions(&terms, literals)?;
-                let unclear = if lists_unclear { closure.unclear(&found)? } else { Mentioned::default() };
+                let unclear = if lists_unclear { closure.unclear(&found)? } else { Default::default() };
                 Ok::<_, QueryError>((found, unclear, terms))
             })?;
             terms.iter().for_each(|term| _ = absent.remove(term));
@@ -113,6 +113,11 @@ impl Batches {
                 out.write_all(opening.as_bytes()).map_err(Error::unavailable)?;
                 senders.extend(write_quads(&node, &reader, list, out)?);
             }
+            let mut links_to_unclear = Vec::new();
+            closure.for_each_mentioned(&links, |quads| {
+                links_to_unclear.extend(quads);
+                Ok(())
+            })?;
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| {
                 let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
@@ -135,6 +140,7 @@ impl Batches {
             records.extend(spelt.certain);
             let similar =
                 spelt.similar.into_iter().filter(|it| !records.contains(it)).chain(places.similar).collect();
+            absent.retain(|term| in_batches.contains(term) || !erased.contains(term));
             let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
             let (quads, unclear, cluster) = (Vec::new(), Vec::new(), catalog.cluster);
             let rest = Mentions {
@@ -142,6 +148,7 @@ impl Batches {
                 terms,
                 quads,
                 unclear,
+                links_to_unclear,
                 drafted_graphs,
                 batches,
                 only_in_batches,

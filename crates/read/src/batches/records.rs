@@ -66,7 +66,7 @@ pub(super) async fn records_spelling(
         places
             .note(spellings.in_any(&dataset.definition.graphs.0), || format!("the graphs of dataset {name}"));
     }
-    for setting in catalog.settings.standing().values() {
+    for setting in catalog.settings.standing().values().filter(|it| it.kind != SettingKind::Blocked) {
         places.note(spellings.in_text(&setting.name), || name_of(setting.kind));
     }
     for name in catalog.drafts.open().keys() {

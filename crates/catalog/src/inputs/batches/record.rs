@@ -145,7 +145,7 @@ impl Batch {
         match self.purged {
             Some(purged) => purged.triples_sent,
             // It may have been lost, and given up.
-            None if self.withdrawn.is_some() && self.chunks.is_empty() => self.triples_hashed(),
+            None if self.withdrawn.is_some() && self.chunks.is_empty() => self.triples_left(),
             None => self.chunks.iter().map(|chunk| chunk.triples).sum(),
         }
     }
@@ -226,6 +226,17 @@ impl Batch {
             sequence,
             left_out: None,
         }
+    }
+
+    /// Whether it is the patch of an erasure. Release 0.4 did not record that, so there its `id` has to tell.
+    pub fn is_erasure(&self, id: &str) -> bool {
+        let is_of_0_4 = !self.source.traces.numbers_by_graph;
+        self.source.traces.is_erasure || (is_of_0_4 && self.source.is_erasure(id))
+    }
+
+    /// Whether it is the patch of an erasure that may have put nothing into the filter, as was the default until 0.5.
+    pub fn is_older_erasure(&self, id: &str) -> bool {
+        self.is_erasure(id) && !self.source.traces.follows_block && self.withdrawn.is_none()
     }
 
     /// Whether it is one of the changes of a draft, and so in no version yet.

@@ -145,6 +145,7 @@ fn a_confined_writer_mends_her_dataset_and_others_are_erased_meanwhile() {
         site.ok("erase --yes <x:ben>", "");
         site.update("", "INSERT DATA { GRAPH :study { :cy :name 'Cy' } }");
         site.ok("erase --yes <x:cy>", "");
+        site.ok("admin block --undo <x:ben> <x:cy>", "");
         for axiom in ["a owl:FunctionalProperty", "rdfs:subPropertyOf owl:sameAs"] {
             site.update("", &format!("INSERT DATA {{ GRAPH :study {{ :finds {axiom} }} }}"));
             assert!(site.fails("erase --yes <x:thing>", "").contains("not all aliases"));

@@ -1,0 +1,175 @@
+//! An erased person stays out of every later release, and no release is refused for that.
+
+use std::path::PathBuf;
+
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
+
+use super::erase::{assert_ends, erase, save};
+use super::purge::files_with;
+use super::{TESSERA, sorted_lines};
+
+/// Sends some Turtle as the release `id`, and gives what the answer says was left out.
+fn release(cluster: &Cluster, id: &str, text: &str) -> String {
+    let (target, text) = (format!("/batches/{id}&replace=true"), format!("PREFIX : <x:> {text}"));
+    let answer = retried(|| cluster.send(0, "PUT", &target, "text/turtle", &text));
+    assert_eq!(answer.status / 100, 2, "{answer:?}");
+    answer.json()["left_out"].as_str().unwrap_or_default().to_owned()
+}
+
+fn asserted(cluster: &Cluster, options: &[&str]) -> Vec<String> {
+    cluster.tessera(&[&["run"], options].concat());
+    sorted_lines(&cluster.tessera(&[&["export"], options].concat()))
+}
+
+#[test]
+fn a_release_loses_what_the_erasure_took() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = ":ada :number 7 ; :lives [ :at ( 'High' [ :flat 1 ] ) ] . :tube :donor :ada ; :label [ :says 7 ] .
+        [] :about :ada ; :says 'well' . :freezer :holds :tube . :study :order ( :ada :ben ) . :ben :code '1'^^:ada .";
+    for (choice, filtered) in [("keep", 6), ("erase", 15)] {
+        let text = format!("{} :night :is '{choice}' .", text.replace(":ada", &format!(":ada-{choice}")));
+        assert_eq!(release(&cluster, &format!("{choice}?graph=x:g"), &text), "");
+        assert_ends(
+            &cluster,
+            &["--no-purge", "--unclear", choice, &format!("<x:ada-{choice}>")],
+            0,
+            "deleted",
+        );
+        let erased = asserted(&cluster, &[]);
+        for (target, options) in [("graph=x:g", &[][..]), ("graph=x:g&draft=d", &["--draft", "d"])] {
+            let id = format!("{choice}-{}?{target}", options.len());
+            let text = format!("{text} {}", ":night :is :again . ".repeat(1 + options.len()));
+            // The second is a retry.
+            for said in [(); 2].map(|()| release(&cluster, &id, &text)) {
+                assert_eq!(said, format!("{filtered} triples about erased or blocked terms"));
+            }
+            let mut found = asserted(&cluster, options);
+            found.retain(|line| !line.contains("<x:again>"));
+            assert_eq!(found, erased, "{id}");
+        }
+        cluster.tessera(&["draft", "discard", "d"]);
+    }
+}
+
+#[test]
+fn later_records_follow_the_answer_and_erased_ones_need_no_link() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "first?graph=x:g", ":ada :age 1 . :ben :age 2 . :tube :donor :ada ; :says 'ada' .");
+    assert_ends(&cluster, &["--no-purge", "<x:ada>"], 2, "<x:tube> <x:says> \"ada\" <x:g> .");
+    assert_ends(&cluster, &["--no-purge", "--unclear", "erase", "<x:ada>"], 0, "deleted");
+    assert_ends(&cluster, &["--no-purge", "<x:ben>"], 0, "deleted");
+    let text = ":tube :says 'ada' . :new :says 'ada' ; :donor :ada . :visit :says 'kept' ; :of :ben .
+        :ben :lives [ :at [ :flat 'ben' ] ], _:home . :cem :lives _:home . _:home :at [ :flat 'kept' ] .";
+    let said = release(&cluster, "second?graph=x:g", text);
+    assert!(said.starts_with("8 triples") && said.contains("1 nodes that linked"), "{said}");
+    let left = asserted(&cluster, &[]).join("\n");
+    assert!(left.lines().count() == 4 && left.matches("kept").count() == 2, "{left}");
+    assert_eq!(cluster.put_batch(0, "edit", "<x:tube> <x:says> \"ada\" .").status, 400);
+
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>", "<x:ben>"]);
+    assert_eq!(release(&cluster, "third?graph=x:g", &format!("{text} :night :is 3 .")), "");
+}
+
+#[test]
+fn a_record_is_found_in_any_chunk_of_a_large_file() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    // So small a node cannot hold back all the blank nodes.
+    cluster.start_node(0, &[("TESSERA_MEMORY", "1GiB")]);
+    cluster.init();
+    save(&cluster, "first", "<x:ada> <x:age> 1 .");
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:ada>"], 0, "erased");
+    let row =
+        |it| format!("_:sample-{it} <http://example.org/a/rather/long/name/of/a/number> \"{it:050}\" .\n");
+    let [early, late] = [0..300_000, 300_000..600_000].map(|numbers| String::from_iter(numbers.map(row)));
+    let text = format!(
+        "_:deep <x:says> \"canary\" .\n<x:tube> <x:says> \"canary\" .\n{early}_:top <x:has> _:deep .\n{late}\
+         <x:tube> <x:has> _:top .\n<x:tube> <x:donor> <x:ada> .\n"
+    );
+    // The command makes the chunks of the first itself.
+    for (name, more) in [("dump.nt", ""), ("dump.ttl", "<x:ada> <x:age> 2 .")] {
+        let file = cluster.directory().join(name);
+        std::fs::write(&file, format!("{text}{more}")).unwrap();
+        let output = cluster.command(&["ingest", "--replace", "--graph", "x:g"]).arg(&file).output().unwrap();
+        let (said, filtered) = (String::from_utf8_lossy(&output.stderr), 5 + usize::from(!more.is_empty()));
+        assert!(
+            output.status.success() && said.contains(&format!(": {filtered} triples about erased")),
+            "{said}"
+        );
+        assert_eq!(cluster.tessera(&["run", "--json"]).matches("published").count(), 1);
+        assert_eq!(cluster.status(0)["triples"], 600_000);
+        wait_until("no disk has the record", || files_with(&cluster.data(0), "canary").is_empty());
+    }
+}
+
+#[test]
+fn a_filtered_release_is_refilled_and_restored_as_it_was_saved() {
+    let [cluster, new] = [1, 1].map(|nodes| Cluster::start(TESSERA, nodes));
+    save(&cluster, "first", "<x:ada> <x:age> 1 .");
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:ada>"], 0, "erased");
+    let text = ":ada :age 2 . :tube :says 'canary' ; :donor :ada . :ben :says 'soon-lost' . :cem :age 3 .";
+    release(&cluster, "night?graph=x:g", text);
+    let (before, place) = (asserted(&cluster, &[]), cluster.directory().join("backup").display().to_string());
+    cluster.tessera(&["backup", &place]);
+    let lose = || {
+        let is_chunk =
+            |it: &PathBuf| std::fs::read(it).is_ok_and(|it| it.starts_with(tessera_rdf::Chunk::MAGIC));
+        let files = files_with(&cluster.data(0).join("files"), "soon-lost");
+        files.into_iter().filter(is_chunk).for_each(|it| std::fs::remove_file(it).unwrap());
+        wait_until("the release is lost", || cluster.get(0, "/status").text.contains("ways_out"));
+    };
+    lose();
+    cluster.tessera(&["admin", "block", "<x:stranger>"]);
+    release(&cluster, "night?graph=x:g", text);
+    cluster.tessera(&["run", "--rebuild"]);
+    assert_eq!(asserted(&cluster, &[]), before);
+
+    lose();
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
+    let (target, whole) = ("/batches/night?graph=x:g&replace=true", format!("PREFIX : <x:> {text}"));
+    assert_eq!(retried(|| cluster.send(0, "PUT", target, "text/turtle", &whole)).status, 410);
+    cluster.tessera(&["restore", &place]);
+    cluster.tessera(&["run", "--rebuild"]);
+    new.tessera(&["restore", &place, "--last-seen", "50"]);
+    assert_eq!([asserted(&cluster, &[]), asserted(&new, &[])], [before.clone(), before]);
+    assert!(release(&new, "next?graph=x:g", &format!("{text} :night :is 2 .")).starts_with("3 triples"));
+}
+
+#[test]
+fn a_file_that_only_a_draft_had_brings_nobody_back_after_two_erasures() {
+    let cluster = Cluster::start(TESSERA, 1);
+    save(&cluster, "first", "<x:zed> <x:age> 1 .");
+    for (draft, person, end) in [("a", "<x:zed>", "discard"), ("b", "<x:ann>", "publish")] {
+        release(&cluster, &format!("old-{draft}?graph=x:g&draft={draft}"), ":ann :age 2 . :cy :age 3 .");
+        release(&cluster, &format!("new-{draft}?graph=x:g&draft={draft}"), ":cy :age 4 .");
+        assert_ends(&cluster, &["--no-purge", person], 0, "deleted");
+        cluster.tessera(&["draft", end, draft]);
+    }
+    assert!(release(&cluster, "old?graph=x:g", ":ann :age 2 . :cy :age 3 .").starts_with("1 triples"));
+    assert_eq!(asserted(&cluster, &[]).len(), 1);
+}
+
+#[test]
+fn the_filter_is_in_place_before_anything_is_deleted() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "first?graph=x:g", ":ada :age 1 . :ben :age 1 .");
+    let killed = erase(&cluster, &["<x:ada>"]).env("TESSERA_FAILPOINTS", "erase-after-block=crash").output();
+    assert_eq!((killed.unwrap().status.code(), asserted(&cluster, &[]).len()), (None, 2));
+    assert!(release(&cluster, "second?graph=x:g", ":ada :age 2 . :ben :age 2 .").starts_with("1 triples"));
+    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased");
+    assert_eq!(files_with(&cluster.data(0), "x:ada"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn any_number_of_terms_can_be_blocked() {
+    let cluster = Cluster::start(TESSERA, 1);
+    for start in (0..150_000).step_by(50_000) {
+        let terms = serde_json::json!(Vec::from_iter((start..start + 50_000).map(|it| format!("<x:{it}>"))));
+        let answer =
+            retried(|| cluster.send(0, "POST", "/admin/block", "application/json", terms.to_string()));
+        assert_eq!(answer.json(), start + 50_000);
+    }
+    assert_eq!(cluster.tessera(&["admin", "block", "--undo", "<x:7>"]).trim(), "149,999 terms are blocked");
+    assert!(
+        release(&cluster, "night?graph=x:g", ":6 :p 1 . :7 :p 1 . :149999 :p 1 .").starts_with("2 triples")
+    );
+}

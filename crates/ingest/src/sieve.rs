@@ -1,0 +1,212 @@
+//! Takes what has been erased out of a release, as `tessera erase` would have taken it out of the graph.
+//!
+//! A row that the [filter](crate::filter) stops goes as its chunk is parsed, and reaches no disk. Such a row may show that further nodes
+//! belong to the erased term. Their rows may be anywhere in the release, so they go once all of it has come:
+//!
+//! | the operator's answer | what goes too |
+//! |---|---|
+//! | `--unclear erase` | whatever links to the term, the blank nodes that the term links to, and the blank nodes below all those |
+//! | `--unclear keep` | nothing |
+//! | none | the blank nodes below the term that nothing else links to |
+//!
+//! What is left depends only on the rows and on the filter, and not on their order or their chunks.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_api::Filtered;
+use tessera_node::Error;
+use tessera_rdf::{Chunk, ChunkBuilder, Kind};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use crate::blocking::stopping_term;
+use crate::filter::{Filter, Marks};
+
+/// The cell of a list is no record of its member.
+const FIRST: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#first>";
+/// One node in a set that may have to grow.
+const NODE_BYTES: u64 = 64;
+
+/// Nodes, by a hash with a random seed.
+type Nodes = HashSet<u128>;
+
+/// The filter at work on one release.
+pub(crate) struct Sieve {
+    filter: Arc<Filter>,
+    seed: u64,
+    nodes_max: usize,
+    found: Mutex<Found>,
+}
+
+#[derive(Default)]
+struct Found {
+    filtered: Filtered,
+    /// The nodes whose rows go.
+    going: Nodes,
+    /// Whether any of those is an IRI.
+    has_iris: bool,
+    /// The blank nodes whose rows go unless they are `shared`.
+    hanging: Nodes,
+    shared: Nodes,
+    /// The nodes that link to a term for which there is no answer.
+    unclear: Nodes,
+}
+
+/// One look at each chunk of a release that has come whole.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pass {
+    /// Finds the blank nodes below those that go.
+    Descend,
+    /// Finds those of them that something else links to.
+    Share,
+    /// Takes their rows out.
+    Remove,
+}
+
+impl Sieve {
+    /// It keeps track of no more nodes than fit `memory_bytes`.
+    pub fn new(filter: Arc<Filter>, memory_bytes: u64) -> Self {
+        let nodes_max = (memory_bytes / NODE_BYTES) as usize;
+        Self { filter, seed: fastrand::u64(..), nodes_max, found: Mutex::default() }
+    }
+
+    fn node(&self, term: &[u8]) -> u128 {
+        xxh3_128_with_seed(term, self.seed)
+    }
+
+    /// What has been left out so far, if anything.
+    pub fn filtered(&self) -> Option<Filtered> {
+        let found = self.found.lock();
+        Some(Filtered { unclear: found.unclear.len() as u64, ..found.filtered }).filter(|it| it.triples > 0)
+    }
+
+    /// The rows of a chunk that the filter passes.
+    pub fn sift(&self, chunk: Chunk) -> Result<Chunk, Error> {
+        let marked = self.filter.marks_in(&chunk);
+        if marked.is_empty() {
+            return Ok(chunk);
+        }
+        let (mut found, text) = (Found::default(), |at: u32| chunk.terms.get(at as usize));
+        let marks = |at| marked.get(&at).copied().unwrap_or_default();
+        let left = without(&chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
+            if stopping_term(&marked, graph, triple).is_none() {
+                return false;
+            }
+            let mut note = |node, marks: Marks, undecided: &mut Nodes| {
+                if marks.intersects(Marks::ERASE_UNCLEAR | Marks::RECORD) {
+                    found.has_iris |= !is_blank(text(node));
+                    found.going.insert(self.node(text(node)));
+                } else if marks.contains(Marks::BLOCKED) && !marks.contains(Marks::KEEP_UNCLEAR) {
+                    undecided.insert(self.node(text(node)));
+                }
+            };
+            if is_blank(text(object)) {
+                note(object, marks(subject) | (marks(predicate) - Marks::RECORD), &mut found.hanging);
+            }
+            if marks(subject).is_empty() && text(predicate) != FIRST {
+                note(subject, marks(object) - Marks::RECORD, &mut found.unclear);
+            }
+            true
+        });
+        let mut all = self.found.lock();
+        all.filtered.triples += found.filtered.triples;
+        all.filtered.hash = all.filtered.hash.wrapping_add(found.filtered.hash);
+        all.has_iris |= found.has_iris;
+        all.going.extend(found.going);
+        all.hanging.extend(found.hanging);
+        all.unclear.extend(found.unclear);
+        self.check_size(&all).map(|()| left.unwrap_or(chunk))
+    }
+
+    /// How many nodes it keeps track of. A pass that adds none has been the last of its kind.
+    pub fn nodes(&self) -> usize {
+        self.found.lock().nodes()
+    }
+
+    /// Whether a `pass` has anything to do, and whether that may be so even in a chunk without blank nodes.
+    pub fn needs(&self, pass: Pass) -> [bool; 2] {
+        let Found { going, hanging, has_iris, .. } = &*self.found.lock();
+        let is_needed = !hanging.is_empty() || (pass != Pass::Share && !going.is_empty());
+        [is_needed, pass == Pass::Remove && *has_iris]
+    }
+
+    /// Gives what is left of the `chunk`, if that is less.
+    pub fn pass(&self, pass: Pass, chunk: &Chunk) -> Result<Option<Chunk>, Error> {
+        let nodes = Vec::from_iter(chunk.terms.iter().map(|term| self.node(term)));
+        let links = chunk.triples.iter().filter(|it| is_blank(chunk.terms.get(it[2] as usize)));
+        let links = links.map(|&[subject, _, object]| [subject, object].map(|at| nodes[at as usize]));
+        let found = &mut *self.found.lock();
+        let Found { filtered, going, hanging, shared, .. } = found;
+        match pass {
+            Pass::Descend => [going, hanging].into_iter().for_each(|nodes| descend(nodes, links.clone())),
+            Pass::Share => {
+                let stays = |node| !going.contains(&node) && !hanging.contains(&node);
+                let from_outside = links.clone().filter(|&[from, to]| hanging.contains(&to) && stays(from));
+                shared.extend(from_outside.map(|[_, to]| to));
+                descend(shared, links);
+            }
+            Pass::Remove => {
+                let goes = |node| going.contains(node) || (hanging.contains(node) && !shared.contains(node));
+                let going = Vec::from_iter(nodes.iter().map(goes));
+                let is_any = going.contains(&true);
+                return Ok(is_any.then(|| without(chunk, filtered, |_, it| going[it[0] as usize])).flatten());
+            }
+        }
+        self.check_size(found).map(|()| None)
+    }
+
+    fn check_size(&self, found: &Found) -> Result<(), Error> {
+        if found.nodes() <= self.nodes_max {
+            return Ok(());
+        }
+        Err(Error::bad_input(format!(
+            "nothing was saved, as over {} nodes of the release belong to erased terms, which is more than this node has memory for. \
+             Take them out at the source",
+            self.nodes_max
+        )))
+    }
+}
+
+impl Found {
+    fn nodes(&self) -> usize {
+        self.going.len() + self.hanging.len() + self.shared.len() + self.unclear.len()
+    }
+}
+
+fn is_blank(term: &[u8]) -> bool {
+    Kind::of(term) == Kind::Blank
+}
+
+/// Adds all that these `links` lead to from the `nodes`.
+fn descend(nodes: &mut Nodes, links: impl Iterator<Item = [u128; 2]> + Clone) {
+    let is_new = |&[from, to]: &[u128; 2]| nodes.contains(&from) && !nodes.contains(&to);
+    let mut next = Vec::from_iter(links.clone().filter(is_new).map(|[_, to]| to));
+    let mut below = HashMap::<_, Vec<_>>::new();
+    links.take_while(|_| !next.is_empty()).for_each(|[from, to]| below.entry(from).or_default().push(to));
+    while let Some(node) = next.pop() {
+        nodes.insert(node);
+        next.extend(below.remove(&node).unwrap_or_default());
+    }
+}
+
+/// A chunk of additions without the rows that go, and without their terms, unless none does. They are counted as `filtered`.
+fn without(
+    chunk: &Chunk,
+    filtered: &mut Filtered,
+    mut goes: impl FnMut(Option<u32>, [u32; 3]) -> bool,
+) -> Option<Chunk> {
+    let (mut left, before) = (ChunkBuilder::default(), filtered.triples);
+    for (action, graph, triples) in chunk.changes() {
+        for &triple in triples {
+            let terms = triple.map(|at| chunk.terms.get(at as usize));
+            if goes(graph, triple) {
+                let hash = terms.iter().fold(0, |seed, term| xxh3_64_with_seed(term, seed));
+                (filtered.triples, filtered.hash) = (filtered.triples + 1, filtered.hash.wrapping_add(hash));
+            } else {
+                left.push(action, chunk.graph(graph), terms);
+            }
+        }
+    }
+    (filtered.triples > before).then(|| left.finish())
+}

@@ -1,0 +1,72 @@
+//! Finishes the work of the [sieve](crate::sieve), once all chunks of a release have come.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessera_catalog::NewChunk;
+use tessera_node::Error;
+use tessera_rdf::Chunk;
+use tokio::task::spawn_blocking;
+
+use super::UploadState;
+use crate::Uploads;
+use crate::sieve::{Pass, Sieve};
+
+impl Uploads {
+    /// Takes the nodes that belong to erased terms out of the chunks that are `written`, and out of those that are `held`.
+    /// The written ones are read again only if they may have such a node. The files that they no longer use go with the upload's job.
+    pub(crate) async fn finish_sifting(
+        &self,
+        state: &UploadState,
+        written: &mut Vec<NewChunk>,
+        (held, has_all_blank_nodes): (&mut Vec<Chunk>, bool),
+    ) -> Result<(), Error> {
+        let Some(sieve) = &state.content.sieve else { return Ok(()) };
+        for pass in [Pass::Descend, Pass::Share, Pass::Remove] {
+            let ([is_needed, is_for_all], mut nodes) = (sieve.needs(pass), None);
+            while is_needed && nodes.replace(sieve.nodes()) != nodes {
+                if is_for_all || !has_all_blank_nodes {
+                    *written = self.sift_written(state, (sieve, pass), std::mem::take(written)).await?;
+                }
+                let (sieve, chunks) = (sieve.clone(), std::mem::take(held));
+                let sift = move |chunk: Chunk| Ok(sieve.pass(pass, &chunk)?.unwrap_or(chunk));
+                let sifted =
+                    spawn_blocking(move || chunks.into_iter().map(sift).collect::<Result<_, Error>>());
+                *held = sifted.await.map_err(Error::internal)??;
+            }
+        }
+        held.retain(|chunk| !chunk.is_empty());
+        Ok(())
+    }
+
+    async fn sift_written(
+        &self,
+        state: &UploadState,
+        (sieve, pass): (&Arc<Sieve>, Pass),
+        written: Vec<NewChunk>,
+    ) -> Result<Vec<NewChunk>, Error> {
+        let mut left = Vec::new();
+        for chunk in written {
+            let bytes = match chunk.file.label.bytes {
+                0 => state.unwritten.lock()[chunk.file.label.id.number as usize].clone(),
+                _ => self.read_new(&chunk.file).await?,
+            };
+            let (sieve, core) = (sieve.clone(), self.cores.clone().acquire_owned().await);
+            let sift = move || {
+                let (_core, chunk) = (core, Chunk::decode(&bytes).map_err(Error::internal)?);
+                Ok::<_, Error>(sieve.pass(pass, &chunk)?.map(|it| (it.triples.len() as u64, it.encode())))
+            };
+            match spawn_blocking(sift).await.map_err(Error::internal)?? {
+                None => left.push(chunk),
+                Some((0, _)) => {}
+                Some((triples, content)) => {
+                    left.push(NewChunk {
+                        file: self.write_chunk(state, Bytes::from(content)).await?,
+                        triples,
+                    });
+                }
+            }
+        }
+        Ok(left)
+    }
+}
