@@ -93,7 +93,7 @@ impl Archive {
         let path = PathBuf::from(location);
         let stores = match location.split_once("://") {
             Some(("s3", rest)) => {
-                bucket::open(rest).map(|([store, patient], versions)| (store, Some(patient), Some(versions)))
+                bucket::open(rest).map(|([store, patient], versions)| (store, Some(patient), versions))
             }
             Some(_) => Err(anyhow::anyhow!("expected a directory or s3://BUCKET/PREFIX")),
             None => calls.make(move || directory(&path, create)).map(|store| (store, None, None)),
@@ -277,10 +277,9 @@ impl Archive {
         failure.map_or(Ok(()), Err).with_context(|| format!("cannot delete from the backup's {folder}"))
     }
 
-    /// Makes deletions final in a bucket that keeps versions. The `last` backup must be a recent one.
-    pub(crate) fn delete_old_versions(&self, last: &str) -> anyhow::Result<()> {
-        let (folders, new) = (["manifests", "pages", "chunks"], format!("manifests/{last}.json"));
-        self.versions.as_ref().map_or(Ok(()), |it| self.calls.wait(it.delete_old(&folders, &new)))
+    /// Makes deletions final in a bucket that keeps versions.
+    pub fn delete_old_versions(&self) -> anyhow::Result<()> {
+        self.versions.as_ref().map_or(Ok(()), |it| self.calls.wait(it.delete_old()))
     }
 
     /// Makes the deletions and renamings in a folder durable. Those in a bucket are so at once.

@@ -77,10 +77,9 @@ impl Leader {
         });
         deleted.await?;
         memory.tidied_at = Some(Instant::now());
-        let last = memory.last.clone();
         drop(memory);
-        if let Some(last) = last.filter(|_| must_erase || is_soon_after_purge) {
-            archive.with(move |it| it.delete_old_versions(&last)).await?;
+        if must_erase || is_soon_after_purge {
+            archive.with(Archive::delete_old_versions).await?;
         }
         self.note(ArchiveNote::Erased { version: purge.version, late_writes }).await
     }

@@ -16,35 +16,41 @@ fn archive_a_person(cluster: &Cluster, place: &str) {
 }
 
 #[test]
-fn a_purge_deletes_the_old_versions_of_the_archives_objects_and_of_no_others() {
-    let Some(bucket) = Bucket::start() else { return };
-    let ask = |method, target: &str, body: &str| {
-        let signed = "AWS4-HMAC-SHA256 Credential=id/20270101/us-east-1/s3/aws4_request, SignedHeaders=host, Signature=0";
-        let headers = [("authorization", signed), ("content-type", "application/xml")];
-        request(method, &bucket.ports.url(0, target), &headers, body.as_bytes()).text
-    };
-    let mut cluster = Cluster::stopped(TESSERA, 1);
-    cluster.environment.extend(bucket.environment());
-    cluster.start_all();
-    cluster.init();
-    archive_a_person(&cluster, "s3://bucket/archive");
-    ask(
-        "PUT",
-        "/bucket?versioning",
-        "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>",
-    );
-    ["old", "new"].into_iter().for_each(|text| _ = ask("PUT", "/bucket/archive/notes", text));
-    cluster.tessera(&["admin", "purge"]);
-    let versions = ask("GET", "/bucket?versions", "");
-    let count = |key| {
-        versions
-            .split("<Version>")
-            .skip(1)
-            .filter(|it| it.split("</Key>").next().unwrap().contains(key))
-            .count()
-    };
-    assert_eq!(["chunks/", "notes"].map(count), [0, 2], "{versions}");
-    assert!(count("manifests/") > 0, "{versions}");
+fn a_purge_and_then_keep_delete_the_old_versions_of_the_backups_objects_and_of_no_others() {
+    for case in ["versioning is on", "it is suspended", "only a proxy reaches the bucket"] {
+        let Some(bucket) = Bucket::start() else { return };
+        let ask = |method, target: &str, body: &str| {
+            let signed = "AWS4-HMAC-SHA256 Credential=id/20270101/us-east-1/s3/aws4_request, SignedHeaders=host, Signature=0";
+            let headers = [("authorization", signed), ("content-type", "application/xml")];
+            request(method, &bucket.ports.url(0, target), &headers, body.as_bytes()).text
+        };
+        let count = |prefix| ask("GET", &format!("/bucket?versions&prefix={prefix}"), "").matches("<Version>").count();
+        let (mut cluster, nowhere) = (Cluster::stopped(TESSERA, 1), Cluster::stopped(TESSERA, 1));
+        let address = match case {
+            "versioning is on" => bucket.ports.address(0),
+            "it is suspended" => crate::buckets::as_if_suspended(bucket.ports.address(0)),
+            _ => {
+                cluster.environment.push(("AWS_PROXY_URL".into(), bucket.ports.url(0, "")));
+                nowhere.address(0)
+            }
+        };
+        cluster.environment.extend(crate::buckets::environment(&address));
+        cluster.start_all();
+        cluster.init();
+        ask("PUT", "/bucket?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+        let notes = ["archive/notes", "backups/chunks/notes"];
+        for (key, text) in notes.into_iter().flat_map(|key| [(key, "old"), (key, "new")]) {
+            ask("PUT", &format!("/bucket/{key}"), text);
+        }
+        archive_a_person(&cluster, "s3://bucket/archive");
+        cluster.tessera(&["backup", "s3://bucket/backups"]);
+        assert_eq!(["archive/chunks/", "backups/chunks/"].map(count), [1, 3]);
+        cluster.tessera(&["admin", "purge"]);
+        cluster.tessera(&["backup", "s3://bucket/backups", "--keep", "1"]);
+        let left = ["archive/chunks/", "backups/chunks/", notes[0], notes[1], "backups/manifests/"].map(count);
+        assert_eq!(left, [0, 2, 2, 2, 1], "{case}");
+        assert!(count("archive/manifests/") > 0);
+    }
 }
 
 #[test]

@@ -74,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     tessera_failpoints::failpoint("backup-before-manifest");
     let (mut written, cluster) = (None, history.cluster);
+    let has_purged = !history.purges.is_empty() || history.last_purge().is_some();
     let meanwhile = completed_since(&archive, &earlier, cluster)?;
     if meanwhile.last().is_some_and(|last| Place::of(last) > Some(place)) {
         progress.line("a later backup is complete already, and stands for this one");
@@ -89,6 +90,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if let Some(keep) = args.keep {
         let (backups, bytes) = archive.prune(keep.get())?;
+        if has_purged {
+            let harm = "the backup is complete, but the bucket may still have what a purge has erased";
+            archive.delete_old_versions().context(harm)?;
+        }
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
     print(last_if_whole(&archive, written)?)
