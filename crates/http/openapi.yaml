@@ -838,6 +838,19 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/archive/wait:
+    put:
+      summary: Acknowledge changes only once the archive has them, or end that
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: boolean }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/protected:
     get:
       summary: The patterns of the graphs that change only by publishing a draft
@@ -1731,13 +1744,14 @@ components:
         archive:
           description: Present if the nodes write an archive.
           type: object
-          required: [place, backup, version, lag_seconds, error]
+          required: [place, backup, version, lag_seconds, error, wait]
           properties:
             place: { type: string }
             backup: { type: [string, "null"], description: The name of its last backup. }
             version: { type: integer, description: The latest version in that backup. }
             lag_seconds: { type: integer, description: For how long it has lacked something. }
             error: { type: [string, "null"], description: Why the last try to write it failed. }
+            wait: { type: boolean, description: Whether a change is acknowledged only once the archive has it. }
         lost_batches:
           description: Present if some chunk of a batch is on no node, or only on nodes that are gone.
           type: object

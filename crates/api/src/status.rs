@@ -80,6 +80,8 @@ pub struct ArchiveStatus {
     pub lag_seconds: u64,
     /// Why the last try to write it failed, if it did.
     pub error: Option<String>,
+    /// Whether a change is acknowledged only once the archive has it.
+    pub wait: bool,
 }
 
 /// Batches of which some chunk is on no node, or only on nodes that are gone.

@@ -81,18 +81,21 @@ impl Archive {
             .map(|()| counts)
     }
 
-    /// All of a cluster's archive but what those of the last `keep` backups have that are from after the `purge`.
+    /// All of a cluster's archive but what those of the last `keep` backups have that are from after the `purge`. The `passing` ones do not count.
     ///
     /// If one of those cannot be read, any file may be its, so only manifests go. But if the purge `must_erase`, such a backup goes too.
     pub(crate) fn garbage_of_archive(
         &self,
         keep: usize,
+        passing: &HashSet<String>,
         purge: LastPurge,
         must_erase: bool,
     ) -> anyhow::Result<Garbage> {
         let pages = self.list("pages")?.into_keys().filter(|name| is_checksum(name)).collect();
-        let (chunks, mut backups) = (self.chunk_sizes()?.into_keys().collect(), self.backups()?);
-        let recent = backups.split_off(backups.len().saturating_sub(keep));
+        let chunks = self.chunk_sizes()?.into_keys().collect();
+        let (mut backups, mut recent): (Vec<_>, Vec<_>) =
+            self.backups()?.into_iter().partition(|name| passing.contains(name));
+        backups.extend(recent.drain(..recent.len().saturating_sub(keep)));
         let last = recent.last().and_then(|name| Place::of(name));
         let mut garbage = Garbage { last, backups, pages, chunks, ..Garbage::default() };
         for names in recent.rchunks(READS_AT_ONCE) {
@@ -274,7 +277,7 @@ fn nothing_that_an_unreadable_backup_may_have_is_garbage() {
         let path = folder.path().join(file);
         let sound = std::fs::read(&path).unwrap();
         std::fs::write(&path, "wrong").unwrap();
-        let garbage = archive.garbage_of_archive(2, LastPurge::default(), false).ok();
+        let garbage = archive.garbage_of_archive(2, &HashSet::new(), LastPurge::default(), false).ok();
         let count = garbage.map(|it| it.backups.len() + it.pages.len() + it.chunks.len());
         assert_eq!(count, older.contains(file).then_some(0), "{file}");
         std::fs::write(&path, sound).unwrap();

@@ -44,8 +44,8 @@ export function nodesPage(status) {
     note(copies, short ? badge(`${count(short)} files are short of copies`, "bad") : "Every file has them.")), status.archive && archiveCard(status.archive)];
 }
 
-const archiveCard = ({ place, backup, version, lag_seconds: lag, error }) => card("Archive",
-  note(`${place} has ${backup ? `version ${version}` : "no backup yet"}${lag ? `, and is ${count(lag)} s behind` : ""}.`),
+const archiveCard = ({ place, backup, version, lag_seconds: lag, error, wait }) => card("Archive",
+  note(`${place} has ${backup ? `version ${version}` : "no backup yet"}${lag ? `, and is ${count(lag)} s behind` : ""}.${wait ? " Writes wait for it." : ""}`),
   error && failure({ message: error }));
 
 /** The record of a version never changes. A restore skips some numbers, which have none, and a dataset has only those of its kept versions. */

@@ -146,18 +146,6 @@ pub(crate) async fn recover(State(node): State<Arc<Node>>, caller: WithCaller) -
     Ok(Json(describe(&node, &node.consensus.local())))
 }
 
-pub(crate) async fn set_archive(
-    State(node): State<Arc<Node>>,
-    Extension(archiver): Extension<Arc<tessera_backup::Archiver>>,
-    Extension(caller): Extension<Arc<Caller>>,
-    Json(place): Json<Option<String>>,
-) -> StatusAnswer {
-    archiver.set_place(place.clone()).await?;
-    // Not before: a place that is refused may have a key in it.
-    caller.changes(place.unwrap_or_else(|| "no archive".to_owned()));
-    Ok(Json(describe(&node, &node.consensus.local())))
-}
-
 pub(crate) async fn change(node: &Node, command: Command) -> StatusAnswer {
     node.propose(command).await?;
     Ok(Json(describe(node, &node.consensus.local())))

@@ -5,6 +5,7 @@
 
 mod access;
 mod admin;
+mod archive;
 mod backup;
 mod bad_head;
 mod batch_ids;
@@ -90,7 +91,6 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/turn", get(turn::take))
         .route("/admin/rules", put(admin::set_rules))
         .route("/admin/protected", get(protection::list).put(protection::set).patch(protection::change))
-        .route("/admin/archive", put(admin::set_archive))
         .route("/admin/copies", put(admin::set_copies))
         .route("/admin/changes-kept", put(admin::keep_changes))
         .route("/admin/versions-kept", put(admin::keep_versions))
@@ -99,6 +99,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/recover", post(admin::recover))
         .route("/store", get(store::read).put(store::write).post(store::write).delete(store::write))
         .merge(access::routes())
+        .merge(archive::routes())
         .merge(backup::routes())
         .merge(batches::routes())
         .merge(blocking::routes())
@@ -127,7 +128,7 @@ pub fn routes(
         // Each call of `layer` makes a box, which every layer outside it clones for every request. Of a tuple, the first is the outermost.
         .layer((
             Extension(gate.clone()),
-            Extension(archiver),
+            Extension(archiver.clone()),
             Extension(uploads),
             Extension(reads),
             Extension(Arc::<update::Updates>::default()),
@@ -147,7 +148,10 @@ pub fn routes(
             middleware::map_request(parameters::check_head),
             middleware::map_request_with_state(node.clone(), reservation::give_way),
         ))
-        .layer(middleware::from_fn_with_state(gate, access::guard));
+        .layer((
+            middleware::from_fn_with_state(gate, access::guard),
+            middleware::from_fn_with_state(archiver, archive::wait),
+        ));
     let known_hosts = middleware::map_request_with_state(node.clone(), host::check);
     let routes = if secret.is_some() { routes } else { routes.layer(known_hosts) }
         .layer((

@@ -38,6 +38,7 @@ const UPDATE_PARAMETERS: [&str; 9] = [
 /// The writes whose body is JSON, beside those of a restore.
 const JSON_ROUTES: &[&str] = &[
     "/admin/archive",
+    "/admin/archive/wait",
     "/admin/block",
     "/admin/unblock",
     "/admin/protected",

@@ -107,6 +107,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
                 None => (state.backup.is_none() || state.version < latest.version).into(),
             },
             error: state.error.clone(),
+            wait: catalog.waits_for_archive(),
         }),
         failed_datasets: catalog
             .runs

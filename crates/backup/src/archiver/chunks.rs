@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -70,6 +71,7 @@ impl Archiver {
                     None => self.clone().write_to_the_end(request).await?,
                 };
                 archived.lock().extend(checksums.into_iter().zip(stored));
+                self.files_written.fetch_add(1, Relaxed);
                 anyhow::Ok(())
             });
             writes.buffer_unordered(WRITES_MAX).try_collect::<()>()

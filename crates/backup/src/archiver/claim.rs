@@ -9,16 +9,18 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{ArchiveClaim, ArchiveNote};
+use tessera_catalog::{ArchiveClaim, ArchiveNote, ArchiveState};
 use tessera_node::Node;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::Archiver;
 use super::leader::Leader;
 use crate::Archive;
 use crate::store::if_sound;
 
 const FILE: &str = "writer.json";
 const LOOK_EVERY: Duration = Duration::from_millis(1500);
+const TIME_TO_LEAVE: Duration = Duration::from_secs(3);
 const TIME_TO_OBJECT: Duration = Duration::from_secs(5);
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ pub(super) struct Claim {
     addresses: BTreeSet<String>,
     /// The group whose claim this one has overwritten while it held the archive.
     objects_to: Option<u64>,
+    /// Its cluster has gone on without this archive.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_left: bool,
 }
 
 impl Claim {
@@ -35,7 +40,7 @@ impl Claim {
         let mut addresses = own_addresses(node);
         addresses
             .extend(node.consensus.local().members.nodes().values().map(|it| it.profile.address.clone()));
-        Self { group: node.consensus.group(), addresses, objects_to: None }
+        Self { group: node.consensus.group(), addresses, objects_to: None, has_left: false }
     }
 }
 
@@ -52,6 +57,11 @@ impl Archive {
         Ok(read.filter(|(claim, sum)| checksum(claim) == *sum).map(|(claim, _)| claim))
     }
 
+    /// Whether its cluster has said that it goes on without this archive, which then tells nothing of what came later.
+    pub fn is_left(&self) -> anyhow::Result<bool> {
+        Ok(self.claim()?.is_some_and(|it| it.has_left))
+    }
+
     fn set_claim(&self, claim: &Claim) -> anyhow::Result<()> {
         self.put(FILE, serde_json::to_vec(&(claim, checksum(claim)))?.into())
     }
@@ -64,6 +74,17 @@ impl Archive {
 
 fn checksum(claim: &Claim) -> String {
     crate::store::checksum(&serde_json::to_vec(claim).expect("it is plain data"))
+}
+
+impl Archiver {
+    /// Says in the archive that the cluster is leaving it. A place that fails or hangs must not prevent that.
+    pub(super) async fn leave(&self, archive: &ArchiveState) {
+        let claim = Claim { has_left: true, ..Claim::of(&self.node) };
+        let say = async { self.open(&archive.place).await?.with(move |it| it.set_claim(&claim)).await };
+        if archive.claim == ArchiveClaim::Held && !matches!(timeout(TIME_TO_LEAVE, say).await, Ok(Ok(()))) {
+            tracing::warn!(archive.place, "could not note in the archive that it ends here");
+        }
+    }
 }
 
 impl Leader {

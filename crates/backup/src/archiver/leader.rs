@@ -1,7 +1,7 @@
 //! What the leader does for the archive. What is due is read off the catalog and the place, so a new leader simply starts again.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -12,14 +12,15 @@ use tessera_api::SettingKind;
 use tessera_catalog::{ArchiveClaim, ArchiveNote, Catalog, Event, InputCommand, Refusal, SettingCommand};
 use tessera_failpoints::failpoint;
 use tessera_node::now_ms;
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use super::writer::{Known, Writer};
 use super::{Archiver, compare, refill, without_keys};
 use crate::{Archive, Place};
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// The least time between two backups.
+/// The least time between two backups, unless a client waits for one.
 pub(super) const PAUSE: Duration = Duration::from_secs(5);
 /// The place is looked at this often even if nothing has changed.
 const PAUSE_MAX: Duration = Duration::from_secs(60);
@@ -35,16 +36,18 @@ pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
     };
     loop {
         if let Some((term, place)) = duty() {
-            let (archived, has_backup_failed, untidy, memory) = Default::default();
-            let leader = Leader {
+            let (archived, is_wanted, has_backup_failed, untidy, memory) = Default::default();
+            let leader = Arc::new(Leader {
                 archiver: archiver.clone(),
                 term,
                 place,
                 archived,
+                is_wanted,
                 has_backup_failed,
                 untidy,
                 memory,
-            };
+            });
+            *archiver.leader.lock() = Arc::downgrade(&leader);
             let watch = async {
                 while duty().is_some_and(|now| now.0 == term && now.1 == leader.place) {
                     _ = leader.watch().await;
@@ -58,6 +61,7 @@ pub(super) async fn whenever_leading(archiver: Arc<Archiver>) {
                 () = leader.keep_tidying().boxed() => {}
                 () = leader.keep_scrubbing().boxed() => {}
             }
+            *archiver.leader.lock() = Weak::new();
         }
         sleep(LOOK_EVERY).await;
     }
@@ -69,8 +73,10 @@ pub(super) struct Leader {
     term: u64,
     pub place: String,
     /// The catalog that the last backup was made from.
-    archived: Mutex<Option<Arc<Catalog>>>,
-    has_backup_failed: AtomicBool,
+    pub archived: watch::Sender<Option<Arc<Catalog>>>,
+    /// Is notified when a client waits for a backup.
+    pub is_wanted: Notify,
+    pub has_backup_failed: AtomicBool,
     /// Why the last tidying failed, if it did.
     pub untidy: Mutex<Option<String>>,
     /// Whoever changes the place holds it.
@@ -85,6 +91,9 @@ pub(super) struct Memory {
     pub is_last_damaged: bool,
     pub known: Known,
     pub tidied_at: Option<Instant>,
+    /// The backups that have followed a lasting one too soon to be worth keeping.
+    pub passing: HashSet<String>,
+    lasting_at: Option<Instant>,
 }
 
 impl Leader {
@@ -99,11 +108,9 @@ impl Leader {
         Ok(())
     }
 
-    fn is_behind(&self) -> bool {
-        self.archived
-            .lock()
-            .as_ref()
-            .is_none_or(|it| !it.has_same_history(&self.archiver.node.consensus.local()))
+    pub fn is_behind(&self) -> bool {
+        let archived = self.archived.borrow().clone();
+        archived.is_none_or(|it| !it.has_same_history(&self.archiver.node.consensus.local()))
     }
 
     /// Commits nothing if that would change nothing, so an idle cluster stays idle.
@@ -133,7 +140,7 @@ impl Leader {
 
     /// Whether the last try at a backup has succeeded.
     pub fn is_writing(&self) -> bool {
-        self.archived.lock().is_some() && !self.has_backup_failed.load(Relaxed)
+        self.archived.borrow().is_some() && !self.has_backup_failed.load(Relaxed)
     }
 
     async fn work(&self) {
@@ -160,9 +167,25 @@ impl Leader {
             while let wanted = pause(consensus.local())
                 && ended.elapsed() < wanted
             {
-                sleep(wanted.min(PAUSE)).await;
+                let is_wanted = timeout(wanted.min(PAUSE), self.is_wanted.notified()).await.is_ok();
+                if is_wanted && !self.hurry().await {
+                    sleep(LOOK_EVERY).await;
+                    break;
+                }
             }
         }
+    }
+
+    /// Adds a backup for clients that wait, without looking the place over first. Returns false if [that](Self::catch_up) is needed.
+    async fn hurry(&self) -> bool {
+        if !self.is_writing() || self.claim() != ArchiveClaim::Held {
+            return false;
+        }
+        let (mut memory, opened) = (self.memory.lock().await, self.archiver.opened.lock().clone());
+        let Some((_, archive)) = opened.filter(|(place, _)| *place == self.place) else { return false };
+        let has_failed = self.is_behind() && self.add_backup(&archive, &mut memory).await.is_err();
+        self.has_backup_failed.store(has_failed, Relaxed);
+        !has_failed
     }
 
     /// The latest catalog, if this is still its leader.
@@ -258,7 +281,7 @@ impl Leader {
             node.propose(InputCommand::ReportLost { address, events, at_ms: now_ms() }.into()).await?;
         }
         let known = Known::read(archive, index, HashSet::new()).await?;
-        *memory = Memory { is_last_damaged: sound != last, last, known, tidied_at: None };
+        *memory = Memory { is_last_damaged: sound != last, last, known, ..Memory::default() };
         Ok(())
     }
 
@@ -280,13 +303,18 @@ impl Leader {
                 Ok((archive.add_index(order, version, &index)?, index))
             });
             let (name, index) = added.await?;
+            if memory.lasting_at.is_some_and(|at| at.elapsed() < PAUSE) {
+                memory.passing.insert(name.clone());
+            } else {
+                memory.lasting_at = Some(Instant::now());
+            }
             (memory.last, memory.is_last_damaged) = (Some(name), false);
             memory.known.go_on_from(index);
         } else {
             memory.known.go_on_from(index);
         }
         let (backup, version) = (memory.last.clone(), catalog.latest().version);
-        *self.archived.lock() = Some(catalog);
+        self.archived.send_replace(Some(catalog));
         self.note(ArchiveNote::Written {
             backup,
             version,

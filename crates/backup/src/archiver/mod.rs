@@ -14,10 +14,12 @@ mod leader;
 mod refill;
 mod spans;
 mod upkeep;
+mod waiting;
 mod writer;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -52,6 +54,10 @@ pub struct Archiver {
     opened: Mutex<Option<(String, Arc<Archive>)>>,
     /// The turns to write to the latest place. Those of an earlier one may hang for good.
     writes: Mutex<(String, Arc<Semaphore>)>,
+    /// While this node leads.
+    leader: Mutex<Weak<leader::Leader>>,
+    /// The files of chunks and the pages that it has had written as the leader.
+    files_written: AtomicU64,
 }
 
 /// Asks for the mark that a node sees in a place.
@@ -76,6 +82,8 @@ impl Archiver {
             describe_shapes,
             opened: Mutex::default(),
             writes: Mutex::new((String::new(), Arc::new(Semaphore::new(0)))),
+            leader: Mutex::default(),
+            files_written: AtomicU64::default(),
         });
         node.network.handle(|ReadMark(place)| async move {
             blocking(move || Archive::open_unattended(&place, false)?.mark())
@@ -83,6 +91,7 @@ impl Archiver {
                 .map_err(|error| without_keys(&error))
         });
         archiver.serve_writes();
+        archiver.serve_waiting();
         node.spawn("late writes to the archive", archiver.clone().keep_reporting_late_writes());
         node.spawn("archive", leader::whenever_leading(archiver.clone()));
         archiver
@@ -110,6 +119,9 @@ impl Archiver {
                 Err(Error::bad_input(format!("all nodes must share {place}, and {name} does not: {why}")))
             }));
             try_join_all(checks).await?;
+        }
+        if let Some(left) = catalog.settings.archive().as_ref().filter(|it| Some(&it.place) != place.as_ref()) {
+            self.leave(left).await;
         }
         self.node.propose(SettingCommand::SetArchive { place, mark, at_ms: now_ms() }.into()).await.map(drop)
     }

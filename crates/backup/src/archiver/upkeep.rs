@@ -22,6 +22,8 @@ const TIDY_EVERY: Duration = Duration::from_secs(3600);
 const ERASE_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// An hour's, if the cluster never rests.
 const BACKUPS_KEPT: usize = 720;
+/// Clients that wait for the archive have backups made far more often. Those are deleted once there are so many.
+const PASSING_BACKUPS_MAX: usize = 1000;
 const SCRUBBED_BYTES_PER_SECOND: f64 = 8e6;
 /// A request counts as so many bytes.
 const REQUEST_BYTES: u64 = 256 << 10;
@@ -36,7 +38,7 @@ impl Leader {
             let state = self.archiver.node.consensus.local().settings.archive().clone().unwrap_or_default();
             let memory = self.memory.lock().await;
             let is_unerased = state.erased < memory.known.index.purge.version;
-            let is_due = is_unerased || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);
+            let is_due = is_unerased || memory.passing.len() > PASSING_BACKUPS_MAX || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);
             drop(memory);
             if is_due && self.is_writing() {
                 let outcome = self.tidy(state.late_writes, pause < TIDY_EVERY).await;
@@ -54,15 +56,18 @@ impl Leader {
     /// Writes again what the last backup has lost. Then deletes the old backups, and all from before the last purge.
     async fn tidy(&self, late_writes: u64, is_soon_after_purge: bool) -> anyhow::Result<()> {
         let archive = &self.archiver.open(&self.place).await?;
-        let index = self.memory.lock().await.known.index.clone();
-        let purge = index.purge;
+        let memory = self.memory.lock().await;
+        let (index, mut passing) = (memory.known.index.clone(), memory.passing.clone());
+        passing.retain(|name| Some(name) != memory.last.as_ref());
+        drop(memory);
+        let (purge, passed) = (index.purge, passing.clone());
         if !archive.with(move |it| it.unsound_files(&index, &HashSet::new())).await?.is_empty() {
             self.mend(archive, HashSet::new()).await?;
         }
         let must_erase = self.archiver.node.consensus.local().unerased_archive(purge.version).is_some();
         let garbage = archive.with(move |archive| {
             failpoint("archive-while-tidying");
-            archive.garbage_of_archive(BACKUPS_KEPT, purge, must_erase)
+            archive.garbage_of_archive(BACKUPS_KEPT, &passing, purge, must_erase)
         });
         let garbage = garbage.await?;
 
@@ -77,6 +82,7 @@ impl Leader {
         });
         deleted.await?;
         memory.tidied_at = Some(Instant::now());
+        memory.passing.retain(|name| !passed.contains(name));
         drop(memory);
         if must_erase || is_soon_after_purge {
             archive.with(Archive::delete_old_versions).await?;

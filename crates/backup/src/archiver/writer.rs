@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tessera_catalog::{Batch, Catalog, Chunk, LastPurge, Volume};
 use tessera_ingest::backup::{checksum_of, describe_history, describe_standing, versions_in, with_checksums};
@@ -115,6 +116,7 @@ impl Writer<'_> {
         let checksum = self.archive.with(|archive| archive.add_page(content.into())).await?;
         self.known.pages.insert(key.to_owned(), checksum);
         self.known.of_page.clear();
+        self.archiver.files_written.fetch_add(1, Relaxed);
         Ok(())
     }
 

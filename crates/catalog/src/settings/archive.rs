@@ -117,6 +117,16 @@ impl Catalog {
         self.settings.archive.as_deref().filter(|state| state.erased < version)
     }
 
+    /// The name of the option by which changes are acknowledged only once the archive has them. Like the place, it is this cluster's alone.
+    pub fn archive_wait_option(&self) -> String {
+        format!("archive-wait-{}", self.cluster)
+    }
+
+    /// Whether there is an archive, and that option is set.
+    pub fn waits_for_archive(&self) -> bool {
+        self.settings.archive.is_some() && self.setting(SettingKind::Option, &self.archive_wait_option()).is_some()
+    }
+
     pub(crate) fn awaited_archive(&self) -> Option<&ArchiveState> {
         self.settings.archive.as_deref().filter(|state| state.is_awaited)
     }
@@ -145,6 +155,9 @@ impl Catalog {
     ) -> Result<(), Refusal> {
         self.check_may_set_archive()?;
         let moved = self.awaited_archive().filter(|it| Some(&it.place) != place.as_ref()).cloned();
+        if place.is_none() {
+            self.note_setting(SettingKind::Option, &self.archive_wait_option(), None, at_ms);
+        }
         self.note_setting(SettingKind::Archive, &self.cluster.to_string(), place, at_ms);
         self.follow_archive();
         self.claim_archive_again(ArchiveClaim::Refused);

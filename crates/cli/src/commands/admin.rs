@@ -56,11 +56,17 @@ pub enum Args {
     /// Have the nodes write backups by themselves, within seconds of each change
     Archive {
         /// A folder that all nodes share, or s3://BUCKET/PREFIX with the usual AWS_ variables set on the nodes
-        #[arg(required_unless_present = "off")]
+        #[arg(required_unless_present_any = ["off", "wait", "no_wait"])]
         place: Option<String>,
         /// Stop. What is in the archive stays there
-        #[arg(long, conflicts_with = "place")]
+        #[arg(long, conflicts_with_all = ["place", "wait"])]
         off: bool,
+        /// From now on, acknowledge a change only once the archive has it
+        #[arg(long)]
+        wait: bool,
+        /// End that, even while the archive hangs
+        #[arg(long, conflicts_with = "wait")]
+        no_wait: bool,
         #[command(flatten)]
         connection: Connection,
     },
@@ -163,8 +169,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 it.query(&[("infer", infer)]).body(shapes.clone())
             })?
         }
-        Args::Archive { place, connection, .. } => {
-            connection.client()?.call(Method::PUT, &["admin", "archive"], |it| it.json(&place))?
+        Args::Archive { place, off, wait, no_wait, connection } => {
+            let client = connection.client()?;
+            let name = || client.call(Method::PUT, &["admin", "archive"], |it| it.json(&place));
+            if off || !(wait || no_wait) {
+                name()?
+            } else {
+                place.as_ref().map(|_| name()).transpose()?;
+                client.call(Method::PUT, &["admin", "archive", "wait"], |it| it.json(&wait))?
+            }
         }
         Args::Protect { patterns, remove, connection } => {
             return protect(&connection.client()?, &patterns, remove);

@@ -101,13 +101,14 @@ pub fn former_archives(status: &Status) -> String {
 }
 
 fn archive(
-    tessera_api::ArchiveStatus { place, backup, version, lag_seconds, error }: &tessera_api::ArchiveStatus,
+    tessera_api::ArchiveStatus { place, backup, version, lag_seconds, error, wait }: &tessera_api::ArchiveStatus,
 ) -> String {
     let has =
         if backup.is_some() { format!("has version {version}") } else { "has no backup yet".to_owned() };
     let lag = if *lag_seconds == 0 { String::new() } else { format!(", and is {lag_seconds} s behind") };
     let error = error.as_ref().map(|error| format!(" THE LAST TRY FAILED: {error}"));
-    format!("\n\nThe archive in {place} {has}{lag}.{}", error.unwrap_or_default())
+    let wait = if *wait { "Writes wait for it" } else { "Writes do not wait for it" };
+    format!("\n\nThe archive in {place} {has}{lag}. {wait}.{}", error.unwrap_or_default())
 }
 
 fn row(node: &NodeStatus) -> Vec<String> {

@@ -12,6 +12,7 @@ mod repeats;
 mod rivals;
 mod third_release;
 mod upgrade;
+mod waiting;
 
 use std::fs;
 use std::path::{Path, PathBuf};

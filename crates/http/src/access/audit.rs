@@ -94,7 +94,7 @@ impl AuditEntry {
     }
 
     /// Whether nothing is lost if the request is broken off.
-    pub(super) fn only_reads(&self) -> bool {
+    pub fn only_reads(&self) -> bool {
         let path = Vec::from_iter(self.uri.path().split('/').skip(1));
         !self.is_change() || matches!(path[..], ["admin", "mentions"] | ["versions", _, "verify"])
     }
