@@ -70,7 +70,7 @@ def salvage_without_catalog(t, folder):
     t.strike("loss of every catalog and two disks", *t.nodes)
     began = t.history.now()
     copies = copies_without_catalog(t, kept)
-    done = t.cluster.command(t.others()[0], "salvage", *copies, "--to", folder)
+    done = t.cluster.command(t.others()[0], "salvage", *copies, "--accept-old-disks", "--to", folder)
     t.require("saved", "the batches can be salvaged", done)
     # So that there are versions and batches of which those disks know nothing.
     t.carry_on()
@@ -90,12 +90,12 @@ def salvage_from_damaged_records(t, folder):
     history = bytearray((copies[0] / "history").read_bytes())
     history[history.index(b"schema")] ^= 1
     (copies[0] / "history").write_bytes(history)
-    done = t.cluster.command(t.others()[0], "salvage", copies[0], "--to", folder)
+    done = t.cluster.command(t.others()[0], "salvage", copies[0], "--accept-old-disks", "--to", folder)
     t.require("saved", "a salvage that lacks a record does not succeed", not done)
     # One disk of a busy cluster may fall short for other reasons too.
     said = (t.history.folder / "commands.log").read_text()
     t.require("saved", "it names the damaged file", f"{copies[0] / 'history'} has damaged records" in said)
-    done = t.cluster.command(t.others()[0], "salvage", *copies, "--to", folder)
+    done = t.cluster.command(t.others()[0], "salvage", *copies, "--accept-old-disks", "--to", folder)
     t.require("saved", "the batches can be salvaged", done)
     t.carry_on()
     t.carry_on()

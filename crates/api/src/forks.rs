@@ -95,6 +95,9 @@ pub struct DraftIds {
 }
 
 impl DraftIds {
+    /// Stands for the cluster that another was restored from, if the backup did not name it.
+    pub const UNNAMED_ANCESTOR: u32 = 0;
+
     /// Whether it has had the draft or the change with this id.
     pub fn knows(&self, id: u64) -> bool {
         !self.unknown.iter().any(|ids| ids.contains(&id))

@@ -134,8 +134,8 @@ impl Catalog {
         merge.add_all(old, &BTreeSet::new());
         merge.finish();
         // They must not pass for this cluster's.
-        let named = old.draft_ids.iter().filter(|ids| ids.cluster.is_some());
-        self.inputs.lost_mut().drafts_inherited = named.cloned().collect();
+        let named = old.draft_ids.iter().map(|ids| DraftIds { cluster: ids.cluster.or(Some(DraftIds::UNNAMED_ANCESTOR)), ..ids.clone() });
+        self.inputs.lost_mut().drafts_inherited = named.collect();
         self.finish_drafts();
     }
 

@@ -25,7 +25,8 @@ pub struct ArchiveState {
     pub behind_since_ms: Option<u64>,
     /// Why the last try failed, if it did.
     pub error: Option<String>,
-    /// It has nothing from before the purge of this version.
+    /// It has nothing from before the purge of this version. What release 0.5 stored as `erased` is not read, since a bucket may have kept old versions.
+    #[serde(default, rename = "erased_with_versions")]
     pub erased: u64,
     /// How many [late writes](ArchiveNote::LateWrite) there have been.
     pub late_writes: u64,

@@ -103,6 +103,40 @@ fn a_salvage_of_old_disks_is_refused_if_their_archive_has_a_later_withdrawal() {
 }
 
 #[test]
+fn so_it_is_if_no_archive_can_show_that_nothing_came_later() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    let [place, moved, to, old, new] = ["archive", "moved", "salvaged", "node-0.old", "node-0"]
+        .map(|it| cluster.directory().join(it).display().to_string());
+    let refused = |cluster: &Cluster, arguments: &[&str], status, complaint| {
+        crate::refused(cluster, &[&["salvage", "--to", &to], arguments].concat(), status, complaint);
+        assert!(crate::files(&to).is_empty());
+    };
+    save(&cluster, "person", "<x:ada> <x:diagnosis> \"rare\" .\n");
+    cluster.copy_disks(&[0]);
+    refused(&cluster, &[&old], 1, "--accept-old-disks");
+    cluster.tessera(&["admin", "archive", &place, "--wait"]);
+    refused(&cluster, &[&old, "--archive", &place, "--accept-old-disks"], 1, "which these directories lack");
+    let (other, others_place) = crate::archive::archiving(1);
+    crate::archive::catch_up(&other);
+    refused(&cluster, &[&new, "--archive", &others_place], 2, "another cluster");
+
+    cluster.kill(0);
+    fs::rename(&place, &moved).unwrap();
+    refused(&cluster, &[&new], 1, "--accept-old-disks");
+    cluster.tessera(&["salvage", &new, "--archive", &moved, "--to", &format!("{to}-checked")]);
+    fs::rename(&moved, &place).unwrap();
+
+    cluster.start_all();
+    fs::remove_dir_all(&old).unwrap();
+    cluster.copy_disks(&[0]);
+    crate::archive::catch_up(&cluster);
+    cluster.tessera(&["admin", "archive", "--off"]);
+    cluster.tessera(&["withdraw", "person"]);
+    cluster.tessera(&["admin", "purge"]);
+    refused(&cluster, &[&old], 1, "has gone on without it");
+}
+
+#[test]
 fn so_it_is_if_a_draft_has_been_discarded_and_purged_since() {
     let (mut cluster, place) = crate::archive::archiving(1);
     save(&cluster, "person?draft=night", "<x:ada> <x:diagnosis> \"rare\" .\n");

@@ -44,7 +44,7 @@ fn drafts_datasets_tags_and_sealed_records_are_found_and_again_after_a_restart()
 #[test]
 fn its_backup_its_archive_and_a_salvage_of_its_directories_are_restored() {
     let source = unpacked_from("0.4", "curated", 3);
-    let mut salvage = source.command(&["salvage", "--to", &old(&source, "salvaged")]);
+    let mut salvage = source.command(&["salvage", "--accept-old-disks", "--to", &old(&source, "salvaged")]);
     assert!(salvage.args((0..3).map(|node| source.data(node))).status().unwrap().success());
     for place in ["backup", "archive", "salvaged"] {
         let new = Cluster::start(TESSERA, 1);
@@ -281,7 +281,7 @@ fn take_back_changes_of_published_drafts(later_versions: usize) {
     cluster.start_node(2, &[]);
     wait_until("the alarm is raised", || cluster.get(0, "/status").text.contains("change 2 of draft"));
     let place = old(&cluster, "salvaged");
-    let mut salvage = cluster.command(&["salvage", "--to", &place]);
+    let mut salvage = cluster.command(&["salvage", "--accept-old-disks", "--to", &place]);
     assert!(salvage.args((0..3).map(|node| cluster.data(node))).status().unwrap().success());
     cluster.tessera(&["restore", &place, "--last-seen", "40"]);
     let drafts = open_drafts(&cluster);
@@ -323,10 +323,14 @@ fn its_draft_does_not_undo_a_return_to_the_rules_that_it_began_with() {
 
 #[test]
 fn its_place_takes_the_backups_of_a_cluster_that_was_salvaged_from_it() {
+    ["publish", "discard"].into_iter().for_each(back_up_after_a_salvage);
+}
+
+fn back_up_after_a_salvage(end_of_draft: &str) {
     let first = unpacked_from("0.4", "behind", 1);
     let [salvaged, place] = ["salvaged", "place"].map(|it| old(&first, it));
     for to in [&salvaged, &place] {
-        first.tessera(&["salvage", first.data(0).to_str().unwrap(), "--to", to]);
+        first.tessera(&["salvage", "--accept-old-disks", first.data(0).to_str().unwrap(), "--to", to]);
     }
     // A backup of 0.4 is like that salvage, but names its cluster.
     let manifest = fs::read_to_string(&crate::files(format!("{place}/manifests"))[0]).unwrap();
@@ -336,6 +340,8 @@ fn its_place_takes_the_backups_of_a_cluster_that_was_salvaged_from_it() {
     fs::write(format!("{place}/manifests/000002-{checksum:032x}.json"), manifest.to_string()).unwrap();
     let new = Cluster::start(TESSERA, 1);
     new.tessera(&["restore", &salvaged, "--last-seen", "20"]);
-    new.tessera(&["draft", "publish", "night"]);
-    new.tessera(&["backup", &place]);
+    new.tessera(&["draft", end_of_draft, "night"]);
+    new.tessera(&["admin", "purge"]);
+    new.tessera(&["backup", &place, "--keep", "1"]);
+    assert_eq!(crate::files(format!("{place}/manifests")).len(), 1);
 }

@@ -30,7 +30,7 @@ fn spoil_last(folder: &Path) -> PathBuf {
 #[test]
 fn a_chunk_that_is_spoilt_as_it_is_salvaged_is_in_no_backup() {
     let (cluster, folder, place) = with_a_batch();
-    let arguments = ["salvage", &cluster.data(0).display().to_string(), "--to", &place];
+    let arguments = ["salvage", "--accept-old-disks", &cluster.data(0).display().to_string(), "--to", &place];
     let salvage = stopped_at(&cluster, "backup-after-write=stop@1", &arguments);
     spoil_last(&folder.join("chunks"));
     // The stop may have reached the writing thread only after it had read the chunk back. Then the last check finds it.
@@ -82,7 +82,7 @@ fn a_sound_chunk_is_never_written_again() {
     fs::hard_link(files(folder.join("chunks")).remove(0), &link).unwrap();
     cluster.tessera(&["admin", "purge"]);
     back_up(&cluster, &[&place]);
-    cluster.tessera(&["salvage", cluster.data(0).to_str().unwrap(), "--to", &place]);
+    cluster.tessera(&["salvage", "--accept-old-disks", cluster.data(0).to_str().unwrap(), "--to", &place]);
     assert_eq!(fs::metadata(link).unwrap().nlink(), 2);
 }
 
@@ -291,10 +291,10 @@ fn neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup() {
         for path in cluster.files(0) {
             fs::copy(&path, Path::new(&old_disk).join("files").join(path.file_name().unwrap())).unwrap();
         }
-        cluster.tessera(&["salvage", &old_disk, "--to", &salvaged]);
+        cluster.tessera(&["salvage", "--accept-old-disks", &old_disk, "--to", &salvaged]);
         change();
         back_up(&cluster, &[&place]);
-        refused(&cluster, &["salvage", &old_disk, "--to", &place], 2, complaint);
+        refused(&cluster, &["salvage", "--accept-old-disks", &old_disk, "--to", &place], 2, complaint);
         refused(&restored(&salvaged), &["backup", &place, "--keep", "1"], 2, complaint);
         assert_eq!(files(format!("{place}/manifests")).len(), number + 1);
     }
@@ -302,7 +302,7 @@ fn neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup() {
     // Nor does a salvage that is refused leave there what the purge has erased.
     back_up(&cluster, &[&place, "--keep", "1"]);
     let chunks = files(format!("{place}/chunks"));
-    refused(&cluster, &["salvage", &format!("{disk}/2"), "--to", &place], 2, "a purge of batch more");
+    refused(&cluster, &["salvage", "--accept-old-disks", &format!("{disk}/2"), "--to", &place], 2, "a purge of batch more");
     assert_eq!(files(format!("{place}/chunks")), chunks);
 }
 
@@ -346,7 +346,7 @@ fn a_cluster_that_began_with_a_restore_is_not_salvaged_as_one_that_has_forked() 
     delete_and_purge(&cluster, "second");
     let [alive, dead, to] =
         [cluster.data(0), dead.clone(), dead.join("to")].map(|it| it.display().to_string());
-    cluster.tessera(&["salvage", &alive, &dead, "--to", &to]);
+    cluster.tessera(&["salvage", "--accept-old-disks", &alive, &dead, "--to", &to]);
     let new = Cluster::start(TESSERA, 1);
     new.tessera(&["restore", &to, "--last-seen", "30"]);
     assert_eq!(exported(&new), exported(&cluster));

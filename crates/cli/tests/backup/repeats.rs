@@ -55,3 +55,26 @@ fn the_command_of_an_earlier_release_gets_no_history_to_back_up() {
         });
     }
 }
+
+#[test]
+fn a_restore_fails_unless_the_cluster_then_has_all_of_the_backup() {
+    let (first, mut cluster) = (Cluster::start(TESSERA, 1), Cluster::start(TESSERA, 1));
+    let place = first.directory().join("backups").display().to_string();
+    let restore = ["restore", &place, "--last-seen", "5"];
+    save(&first, "early", crate::FACTS);
+    first.tessera(&["backup", &place]);
+    cluster.tessera(&restore);
+    cluster.copy_disks(&[0]);
+    save(&cluster, "later", crate::MISTAKE);
+    cluster.tessera(&["backup", &place]);
+
+    // It passes for a repetition of the first restore, and then for a refill.
+    cluster.start_on_copied_disks(&[0]);
+    crate::refused(&cluster, &restore, 1, "has a batch later");
+    cluster.kill(0);
+    let is_chunk = |file: &_| std::fs::read(file).unwrap().starts_with(tessera_rdf::Chunk::MAGIC);
+    cluster.files(0).into_iter().filter(is_chunk).for_each(|file| std::fs::remove_file(file).unwrap());
+    cluster.start_all();
+    wait_until("the loss is known", || cluster.get(0, "/status").text.contains("early"));
+    crate::refused(&cluster, &restore, 1, "has a batch later");
+}

@@ -55,7 +55,7 @@ fn so_it_does_for_a_salvage_of_both_sides() {
         let (old, new) = (forked(changes), Cluster::start(TESSERA, 1));
         let [one, other, to] =
             ["", "old", "salvaged"].map(|it| old.data(0).with_extension(it).display().to_string());
-        old.tessera(&["salvage", &one, &other, "--to", &to]);
+        old.tessera(&["salvage", "--accept-old-disks", &one, &other, "--to", &to]);
         refused(&new, &["restore", &to, "--last-seen", "9"], 2, what);
         new.tessera(&["restore", &to, "--last-seen", "9", "--keep-lost-batches"]);
     }

@@ -251,7 +251,7 @@ fn its_backup_refills_its_batches_when_every_file_is_lost() {
 fn a_backup_and_a_salvage_of_old_directories_are_restored() {
     let (source, restored) = (unpacked("purged", NODES), unpacked("restored", 1));
     let salvaged = old(&source, "salvaged");
-    let mut salvage = source.command(&["salvage", "--to", &salvaged]);
+    let mut salvage = source.command(&["salvage", "--accept-old-disks", "--to", &salvaged]);
     assert!(salvage.args((0..NODES).map(|node| source.data(node))).status().unwrap().success());
     assert!(unconverted(&source.data(0)).len() >= 5, "a salvage only reads");
     for place in [old(&source, "backup"), salvaged] {
@@ -273,7 +273,7 @@ fn an_alarm_of_lost_history_outlasts_the_upgrade_until_a_salvage_is_restored() {
         });
         let place = old(&cluster, if by_old_release { "salvage" } else { "new-salvage" });
         if !by_old_release {
-            let mut salvage = cluster.command(&["salvage", "--to", &place]);
+            let mut salvage = cluster.command(&["salvage", "--accept-old-disks", "--to", &place]);
             assert!(salvage.args((0..3).map(|node| cluster.data(node))).status().unwrap().success());
         }
         refused(&cluster, &["restore", &place, "--last-seen", "1"], 2, "at least 2");

@@ -28,7 +28,7 @@ impl Site {
 
     pub fn salvage(&self, to: &str) {
         let directories = Vec::from_iter((0..3).map(|node| self.data(node).display().to_string()));
-        self.ok(&format!("salvage {} --to", directories.join(" ")), to);
+        self.ok(&format!("salvage {} --accept-old-disks --to", directories.join(" ")), to);
     }
 
     /// Has the cluster go on from two disks that lack some `changes`, and then starts the third node.

@@ -243,7 +243,7 @@ fn nodes_that_were_away_or_have_an_old_disk_erase_before_they_are_ready() {
     let paths =
         [old].into_iter().chain((0..5).map(|node| site.data(node))).map(|it| it.display().to_string());
     let paths = Vec::from_iter(paths);
-    let arguments = ["salvage", "--to", salvaged.to_str().unwrap()].into_iter();
+    let arguments = ["salvage", "--accept-old-disks", "--to", salvaged.to_str().unwrap()].into_iter();
     site.tessera(&Vec::from_iter(arguments.chain(paths.iter().map(String::as_str))));
     assert_erased(&salvaged);
     assert_eq!(restored(&salvaged).lines(), lines);

@@ -221,7 +221,7 @@ fn shapes_that_old_disks_lack_raise_the_alarm_and_come_back_from_a_salvage() {
     cluster.start_node(2, &[]);
     wait_until("the alarm is raised", || cluster.get(0, "/validation").text.contains("a change of shapes"));
     let salvaged = cluster.directory().join("salvaged").display().to_string();
-    cluster.tessera(&["salvage", cluster.data(2).to_str().unwrap(), "--to", &salvaged]);
+    cluster.tessera(&["salvage", "--accept-old-disks", cluster.data(2).to_str().unwrap(), "--to", &salvaged]);
     cluster.tessera(&["restore", &salvaged, "--last-seen", "10"]);
     assert_has(&printed(cluster.command(&["validate"]), 1), &["Results: 1."]);
 }

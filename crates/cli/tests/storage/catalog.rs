@@ -92,7 +92,7 @@ fn damage_that_cannot_be_repaired_shows_in_verify_and_readiness() {
 
 /// Runs `tessera salvage` on the nodes' directories, into the cluster's folder `salvaged`.
 pub fn salvage(cluster: &Cluster, nodes: &[usize], options: &[&str]) -> Output {
-    let mut command = cluster.command(&["salvage", "--to", &salvaged(cluster)]);
+    let mut command = cluster.command(&["salvage", "--accept-old-disks", "--to", &salvaged(cluster)]);
     command.args(nodes.iter().map(|node| cluster.data(*node))).args(options).output().unwrap()
 }
 

@@ -158,7 +158,7 @@ fn grants_and_revocations_come_back_from_a_backup_and_from_a_salvage() {
         ["backup", "salvaged"].map(|it| cluster.directory().join(it).display().to_string());
     cluster.tessera(&["backup", &backup]);
     cluster.kill(0);
-    cluster.tessera(&["salvage", cluster.data(0).to_str().unwrap(), "--to", &salvaged]);
+    cluster.tessera(&["salvage", "--accept-old-disks", cluster.data(0).to_str().unwrap(), "--to", &salvaged]);
     for source in [backup, salvaged] {
         let new = crate::created_cluster(1);
         new.tessera(&["restore", &source, "--last-seen", "10"]);

@@ -171,6 +171,11 @@ impl Disks {
         changes_of(later).into_iter().find(is_unknown).map(|purge| purge.to_string())
     }
 
+    /// The number of their cluster. Disks of release 0.4 do not have it.
+    pub fn cluster(&self) -> Option<u32> {
+        self.drafts.ids.iter().find_map(|it| it.cluster)
+    }
+
     /// The place of their cluster's archive. Disks of release 0.4 do not tell it from that of a cluster which theirs was restored from.
     pub fn archives(&self) -> Vec<String> {
         let settings = last_settings(self.changes.iter().filter_map(Event::setting));
@@ -197,7 +202,7 @@ impl Disks {
         let later = self.true_versions(&batches).map_while(|record| self.with_rules(record));
         let versions = [first.unwrap_or((&empty, rules))].into_iter().chain(later);
         let mut history = describe_history(rules, versions, batches.iter().map(|(id, batch)| (*id, batch)));
-        let cluster = self.drafts.ids.iter().find_map(|it| it.cluster);
+        let cluster = self.cluster();
         for past in &mut history.versions {
             past.draft_id =
                 self.versions.get(&past.version).and_then(|it| draft_id_of(it.as_ref()?, cluster?));

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Context;
-use tessera_api::{DraftIds, History, PastBatch, PastChange, PastDraft, RuleSet};
+use tessera_api::{DraftIds, History, Link, PastBatch, PastDraft};
 use tessera_backup::{Archive, Chunks};
 use tessera_client::{Client, Error};
 use tessera_ingest::drafts::backup::id_in;
@@ -57,8 +57,11 @@ pub(super) fn report(drafts: &[PastDraft], client: &Client, progress: &Progress)
 
 /// A change, a purge or the end of a draft that the `last` backup has, and `history` has never had.
 pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
-    let knows = |of: &History, other: &History, is_so: &dyn Fn(&DraftIds) -> bool| {
-        of.draft_ids.iter().any(|ids| ids.may_be_of(other.cluster_of_drafts()) && is_so(ids))
+    // Only release 0.4 has left changes without links, and directories that name no cluster.
+    let knows = |draft: u64, link: Option<Link>| {
+        let is_ancestor = |ids: &DraftIds| link.is_none() && ids.cluster == Some(DraftIds::UNNAMED_ANCESTOR);
+        let mut of_it = history.draft_ids.iter().filter(|ids| ids.may_be_of(last.cluster_of_drafts()) || is_ancestor(ids));
+        of_it.any(|ids| ids.knows(link.map_or(draft, |it| it.id)))
     };
     for draft in &last.drafts {
         let now =
@@ -70,8 +73,7 @@ pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
                 change.record().and_then(|it| Some((it, *saved.get(&(id_in(&it.batch), it.content_hash))?)));
             let is_known = match (draft.link(position), now) {
                 (None, Some(now)) => position < now.changes.len(),
-                (None, None) if has_taken_effect(change, history) => true,
-                (link, _) => knows(history, last, &|ids| ids.knows(link.map_or(draft.id, |it| it.id))),
+                (link, _) => knows(draft.id, link),
             };
             let is_uncut = |(earlier, now): (&PastBatch, &PastBatch)| {
                 earlier.source.saved_ms == now.source.saved_ms && lacks_purge(earlier, now)
@@ -88,21 +90,4 @@ pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
     let is_any_ended =
         open.any(|(cluster, id)| has_ended(last, cluster, id) && !has_ended(history, cluster, id));
     is_any_ended.then(|| "the end of a draft".to_owned())
-}
-
-/// Only this shows that a cluster has had a withdrawal or rules of a draft, if it was restored from what release 0.4 has left.
-fn has_taken_effect(change: &PastChange, history: &History) -> bool {
-    match change {
-        PastChange::Batch { .. } => false,
-        PastChange::Withdrawal { batch } => {
-            history.batches.iter().any(|it| it.batch == *batch && it.withdrawn.is_some())
-        }
-        PastChange::Rules { rules } => {
-            // An upgrade renews the built-in ones.
-            let own = |it: &RuleSet| (it.name.clone(), it.text.clone().filter(|_| it.name.contains('.')));
-            let names = |sets: &[RuleSet]| Vec::from_iter(sets.iter().map(own));
-            let published = history.versions.iter().filter(|it| it.from_draft.is_some());
-            published.filter_map(|it| it.rules.as_deref()).any(|it| names(it) == names(rules))
-        }
-    }
 }

@@ -150,7 +150,7 @@ fn last_if_whole(archive: &Archive, written: Option<(String, Manifest)>) -> anyh
 fn check_not_buried(last: &History, history: &History) -> anyhow::Result<()> {
     lacking(last, history).map_or(Ok(()), |change| {
         Err(bad_input(format!(
-            "the last backup there has {change} that this cluster has not; back up to another place"
+            "the last backup there has {change} that this cluster has not; back up to another place. No purge reaches the backups that stay here"
         )))
     })
 }

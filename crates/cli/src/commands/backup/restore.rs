@@ -1,13 +1,14 @@
 //! `tessera restore`: gives an empty cluster a backup's history, then the batches it awaits, and runs.
 //! A cluster that has lost history awaits only the batches that it lacks, and one that has lost the chunks of batches has those refilled.
+//! It succeeds only if the cluster's history then has all of the backup.
 //! The cluster remembers how far that has come, so the same command goes on after any interruption.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use anyhow::{Context, ensure};
-use tessera_api::{LostBatches, PastBatch, PastDraft, Restore, RestorePart};
+use anyhow::{Context, bail, ensure};
+use tessera_api::{History, LostBatches, PastBatch, PastDraft, Restore, RestorePart};
 use tessera_backup::{Archive, Chunks, Manifest};
 use tessera_catalog::{Batch, Refusal};
 use tessera_client::Client;
@@ -84,7 +85,10 @@ fn restore(args: &Args, client: &Client, archive: &Archive, backup: String) -> a
         }
     })?;
     // A restore that was interrupted may have lost a batch that it had sent.
-    if refill_all(client, archive, &manifest, &backup)? && !client.status()?.unfinished_restore {
+    if refill_all(client, archive, &manifest, &backup)?
+        && !client.status()?.unfinished_restore
+        && not_restored(args, &manifest.history, client)?.is_none()
+    {
         return Ok(());
     }
     let last_seen = args.last_seen.ok_or_else(|| {
@@ -120,20 +124,26 @@ fn restore(args: &Args, client: &Client, archive: &Archive, backup: String) -> a
         progress.line(format!("sending {} of {batches} batches", awaited.len()));
         send(client, archive, &chunks, &awaited, &progress)
     };
-    let (parts, drafts) = (parts(&history, args.part_records.get().into()), history.drafts.clone());
+    let parts = parts(&history, args.part_records.get().into());
     let is_whole = parts.is_empty();
     match parts.into_iter().try_for_each(|(part, history)| send_part(Some(part), history)) {
         Ok(()) if !is_whole => {}
         Err(error) if !error.to_string().contains(&Refusal::NeedsWholeHistory.to_string()) => {
             return Err(error);
         }
-        _ => send_part(None, history)?,
+        _ => send_part(None, history.clone())?,
     }
 
     if client.status()?.version <= last_seen {
         publish(client, false, &progress, |_| {})?;
     }
-    super::drafts::report(&drafts, client, &progress)?;
+    if let Some(change) = not_restored(args, &history, client)? {
+        bail!(
+            "backup {backup} has {change} that the cluster still lacks, so it has not been restored. If the cluster is about to \
+             report lost history, repeat the command once all its nodes are up. Otherwise restore into an empty cluster"
+        );
+    }
+    super::drafts::report(&history.drafts, client, &progress)?;
     crate::commands::tag::lost_tags(client)?.for_each(|it| progress.line(it));
     if backed_up < last_seen {
         progress.line(format!(
@@ -151,14 +161,24 @@ fn restore(args: &Args, client: &Client, archive: &Archive, backup: String) -> a
     print(format!("restored {backup} as version {version}: {triples} triples in canonical form"))
 }
 
+/// A change that the `backup` has and the cluster lacks. An operator's answer to a fork may give up any but a batch.
+fn not_restored(args: &Args, backup: &History, client: &Client) -> anyhow::Result<Option<String>> {
+    let now = client.history()?;
+    if !args.accept_data_loss && !args.keep_lost_batches {
+        return Ok(super::lacking(backup, &now));
+    }
+    let saved = HashSet::<_>::from_iter(now.batches.iter().map(|it| &it.batch));
+    Ok(backup.batches.iter().find(|it| !saved.contains(&it.batch)).map(|it| format!("a batch {}", it.batch)))
+}
+
 /// Returns whether the cluster had lost any batch.
 fn refill_all(client: &Client, archive: &Archive, manifest: &Manifest, backup: &str) -> anyhow::Result<bool> {
     let mut refilled = Vec::new();
     // Several drafts may have lost a batch with one id, and only the first of those is listed.
     while let lost = client.refillable_batches()?
         && !lost.is_empty()
-        && lost != refilled
     {
+        ensure!(lost != refilled, "the cluster still cannot read batch {}; repeat the command", lost[0].batch);
         refill(client, archive, manifest, &lost, backup)?;
         refilled = lost;
     }

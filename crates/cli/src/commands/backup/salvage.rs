@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tessera_api::History;
 use tessera_backup::{Archive, Manifest, Place};
 use tessera_ingest::salvage::Disks;
@@ -23,7 +23,13 @@ pub struct Args {
     /// A directory, or s3://BUCKET/PREFIX with the usual AWS_ variables
     #[arg(long, value_name = "PLACE")]
     to: String,
-    /// Go without the batches and records that these directories do not hold whole, instead of failing
+    /// Where the cluster's archive is now [default: where the directories say]
+    #[arg(long, value_name = "PLACE")]
+    archive: Option<String>,
+    /// Go on although no archive shows that these directories are the cluster's last. Older ones bring back what was erased since
+    #[arg(long)]
+    accept_old_disks: bool,
+    /// The same, and go without the batches, records and later changes that these directories are known to lack
     #[arg(long)]
     partial: bool,
 }
@@ -34,7 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     disks.gaps.iter().for_each(|gap| progress.line(gap.text.clone()));
     let may_lose = disks.gaps.iter().any(|gap| gap.may_lose);
 
-    check_nothing_later(&disks, &archive, args.partial, &progress)?;
+    check_nothing_later(&disks, &archive, &args, &progress)?;
 
     let (batches, copied) = (disks.batches(), Mutex::new(BTreeMap::new()));
     in_parallel(&batches, TRANSFERS_AT_ONCE, |batch| {
@@ -76,7 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             )),
         }
     }
-    anyhow::ensure!(
+    ensure!(
         args.partial
             || (copied.len() == batches.len()
                 && drafts.iter().filter(|it| !it.0.is_partial).count() == disks.drafts().len()
@@ -113,51 +119,70 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     print(name)
 }
 
+/// Old disks look just like the last ones, so only an archive shows that nothing came after them.
+///
 /// Refuses before any chunk is written, since those of old disks would put erased triples back beside a purged backup.
-fn check_nothing_later(
-    disks: &Disks,
-    to: &Archive,
-    is_partial: bool,
-    progress: &Progress,
-) -> anyhow::Result<()> {
+fn check_nothing_later(disks: &Disks, to: &Archive, args: &Args, progress: &Progress) -> anyhow::Result<()> {
     let last = last_sound(to, &to.backups()?, progress)?.filter(|it| it.history.last_purge().is_some());
-    let mut archived = Vec::new();
-    for place in disks.archives() {
-        match last_in(&place) {
-            Ok(history) => archived.push((place, history)),
-            Err(error) => progress.line(format!(
-                "the archive {place} may have later changes than these directories, but cannot be compared: {error:#}"
-            )),
+    let (mut archived, mut is_checked) = (Vec::new(), false);
+    for place in args.archive.clone().map_or_else(|| disks.archives(), |it| vec![it]) {
+        let doubt = match last_in(&place, disks, args.archive.is_some()) {
+            Ok((history, doubt)) => {
+                archived.push((place.clone(), history));
+                doubt.map(str::to_owned)
+            }
+            Err(error) if args.archive.is_some() => return Err(bad_input(format!("{place}: {error:#}"))),
+            Err(error) => Some(format!("{error:#}")),
+        };
+        match doubt {
+            Some(why) => progress.line(format!("the archive {place} cannot show that these directories are current: {why}")),
+            None => is_checked = true,
         }
     }
-    if last.is_none() && archived.is_empty() {
-        return Ok(());
-    }
-    let history = history_without_copying(disks, progress)?;
-    last.map_or(Ok(()), |last| check_not_buried(&last.history, &history))?;
-    for (place, later) in archived {
-        let changes =
-            Vec::from_iter(lacking(&later, &history).into_iter().chain(disks.unknown_purge(&later)));
-        if !changes.is_empty() {
-            progress.line(format!(
-                "the archive {place} has {}, which these directories lack",
-                changes.join(" and ")
-            ));
-            anyhow::ensure!(
-                is_partial,
-                "restore from that archive, or say --partial to go without its later changes, and to bring back what they took out"
-            );
+    if last.is_some() || !archived.is_empty() {
+        let history = history_without_copying(disks, progress)?;
+        last.map_or(Ok(()), |last| check_not_buried(&last.history, &history))?;
+        for (place, later) in archived {
+            let changes =
+                Vec::from_iter(lacking(&later, &history).into_iter().chain(disks.unknown_purge(&later)));
+            if !changes.is_empty() {
+                progress.line(format!(
+                    "the archive {place} has {}, which these directories lack",
+                    changes.join(" and ")
+                ));
+                ensure!(
+                    args.partial,
+                    "restore from that archive, or say --partial to go without its later changes, and to bring back what they took out"
+                );
+            }
         }
+    }
+    if !is_checked {
+        let risk = "no archive shows that these directories are the cluster's last. If they are older, a restore into a new cluster \
+                    brings back whatever was withdrawn, erased or revoked since";
+        ensure!(
+            args.accept_old_disks || args.partial,
+            "{risk}. Name the cluster's archive with --archive, or say --accept-old-disks"
+        );
+        progress.line(format!("warning: {risk}"));
     }
     Ok(())
 }
 
-fn last_in(archive: &str) -> anyhow::Result<History> {
-    // Nobody has asked for this bucket, so no keys are looked for.
-    let has_keys = !archive.contains("://") || std::env::var_os("AWS_ACCESS_KEY_ID").is_some();
-    anyhow::ensure!(has_keys, "AWS_ACCESS_KEY_ID is not set");
-    let archive = Archive::open_unattended(archive, false)?;
-    Ok(archive.last_sound(&archive.backups()?, |_| {})?.context("it has no backup")?.1.history)
+/// The last history in an archive, and why the cluster of the `disks` may have gone on beyond it, if it may.
+fn last_in(place: &str, disks: &Disks, is_named: bool) -> anyhow::Result<(History, Option<&'static str>)> {
+    // No keys are looked for unless somebody has asked for this bucket.
+    let has_keys = is_named || !place.contains("://") || std::env::var_os("AWS_ACCESS_KEY_ID").is_some();
+    ensure!(has_keys, "AWS_ACCESS_KEY_ID is not set");
+    let (archive, mut doubt) = (Archive::open_unattended(place, false)?, None);
+    ensure!(archive.mark()?.is_some(), "it is no archive, or is not mounted");
+    let last = archive.last_sound(&archive.backups()?, |_| doubt = Some("its last backup is damaged"))?;
+    let history = last.context("it has no backup")?.1.history;
+    match disks.cluster() {
+        None => doubt = Some("they do not say which cluster they are from"),
+        cluster => ensure!(history.cluster == cluster, "it is another cluster's archive"),
+    }
+    Ok((history, doubt.or(archive.is_left()?.then_some("the cluster has gone on without it"))))
 }
 
 fn history_without_copying(disks: &Disks, progress: &Progress) -> anyhow::Result<History> {
