@@ -35,3 +35,20 @@ This was first thought impossible, since every power cut during an upload leaves
 
 ## Clocks between the sides of a fork
 Two changes that knew nothing of each other have no order but that of the clocks. Yet a restore can tell that they are such changes, and [now asks](bugs/clocks-decided-between-forks.md).
+
+## Checked again for 0.6
+| issue | does the argument hold? | what was done |
+|---|---|---|
+| The archive trails | No. It declined a price. | [`admin archive --wait`](waiting-for-the-archive.md) |
+| Every disk that knew goes back | Yes, without a witness. | Under `--wait` the archive is a complete one. |
+| All copies of a batch go | Yes. | The same. |
+| Both copies of a segment go | No: earlier versions could be computed again. But no input is lost, the answer is a plain 410, and promise 4 covers one machine. | Stated as a limit. |
+| A salvage of old disks | Yes. But that the command cannot tell is no reason for it to say nothing. | It refuses. |
+
+`salvage` now needs an archive that vouches for the disks: one that it can read, whose last backup is sound and of the same cluster. A cluster that leaves its archive says so in the claim there, since that archive would otherwise vouch for
+disks from before any later purge. If the place hangs at that moment, the note is missing; a way out must not wait for it.
+
+Asking only when the disks name an archive would have spared the clusters without one a flag, and those are the very ones at risk. `--partial` accepts the risk too: it has always accepted disks that are *known* to be old, and the runbook for lost history has it.
+
+So every salvage without an archive needs `--accept-old-disks`. That ends the scenes of these outside scripts until they pass it: `history-salvage-drops-versions-after-restore`, `storage-new-cluster-wipes-unsalvaged-disk`,
+`storage-salvage-takes-restore-for-fork` and the independent check of the promises. `storage-acknowledged-in-two-histories` and `storage-spoilt-chunk-write` skip a step without it.

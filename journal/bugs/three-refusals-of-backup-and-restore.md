@@ -20,3 +20,6 @@ They were on no node that was up, and the alarm had yet to come. The command the
 
 **At the release.** An independent test's script upgraded rich data of 0.3 and 0.4 in place, from a backup and by salvage, and that of 0.4 from its archive too. All was equal afterwards.
 Its one failure was this refusal, after salvage of 0.4, for a draft of rules. It has no expected failure, since it needs the old binary.
+
+**Mended in 0.6.** A restored cluster kept its backup's ids of drafts only if they named a cluster, and the directories of 0.4 name none. It now keeps those too, as of an unnamed ancestor, and they count only for changes that 0.4 made.
+That replaces the search for a draft's rules among the published versions. The test also discards the draft, which fails without the mend.

@@ -36,7 +36,11 @@ async fn set_place(
     Ok(Json(describe(&node, &node.consensus.local())))
 }
 
-async fn set_waiting(State(node): State<Arc<Node>>, caller: WithCaller, Json(waits): Json<bool>) -> StatusAnswer {
+async fn set_waiting(
+    State(node): State<Arc<Node>>,
+    caller: WithCaller,
+    Json(waits): Json<bool>,
+) -> StatusAnswer {
     caller.changes(waits.to_string());
     let catalog = node.catalog().await?;
     if waits && catalog.settings.archive().is_none() {
@@ -58,7 +62,9 @@ pub(crate) async fn wait(State(archiver): State<Arc<Archiver>>, request: Request
     {
         let batch = response.headers_mut().remove(BATCH_HEADER);
         response = Problem::from(error).into_response();
-        response.headers_mut().extend(batch.map(|id| (axum::http::HeaderName::from_static(BATCH_HEADER), id)));
+        response
+            .headers_mut()
+            .extend(batch.map(|id| (axum::http::HeaderName::from_static(BATCH_HEADER), id)));
     }
     response
 }

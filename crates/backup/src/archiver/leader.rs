@@ -1,8 +1,8 @@
 //! What the leader does for the archive. What is due is read off the catalog and the place, so a new leader simply starts again.
 
 use std::collections::HashSet;
-use std::sync::{Arc, Weak};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};

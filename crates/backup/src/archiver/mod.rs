@@ -120,7 +120,8 @@ impl Archiver {
             }));
             try_join_all(checks).await?;
         }
-        if let Some(left) = catalog.settings.archive().as_ref().filter(|it| Some(&it.place) != place.as_ref()) {
+        if let Some(left) = catalog.settings.archive().as_ref().filter(|it| Some(&it.place) != place.as_ref())
+        {
             self.leave(left).await;
         }
         self.node.propose(SettingCommand::SetArchive { place, mark, at_ms: now_ms() }.into()).await.map(drop)

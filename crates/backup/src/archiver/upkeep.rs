@@ -38,7 +38,9 @@ impl Leader {
             let state = self.archiver.node.consensus.local().settings.archive().clone().unwrap_or_default();
             let memory = self.memory.lock().await;
             let is_unerased = state.erased < memory.known.index.purge.version;
-            let is_due = is_unerased || memory.passing.len() > PASSING_BACKUPS_MAX || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);
+            let is_due = is_unerased
+                || memory.passing.len() > PASSING_BACKUPS_MAX
+                || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);
             drop(memory);
             if is_due && self.is_writing() {
                 let outcome = self.tidy(state.late_writes, pause < TIDY_EVERY).await;

@@ -100,7 +100,9 @@ impl Leader {
         let (mut catalogs, mut archived) = (self.archiver.node.consensus.watch(), self.archived.subscribe());
         catalogs.wait_for(|it| it.revision >= revision).await.ok()?;
         // Most revisions change nothing that a backup has.
-        while self.is_behind() && archived.borrow_and_update().as_ref().is_none_or(|it| it.revision < revision) {
+        while self.is_behind()
+            && archived.borrow_and_update().as_ref().is_none_or(|it| it.revision < revision)
+        {
             self.is_wanted.notify_one();
             archived.changed().await.ok()?;
         }

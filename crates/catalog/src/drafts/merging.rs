@@ -134,7 +134,10 @@ impl Catalog {
         merge.add_all(old, &BTreeSet::new());
         merge.finish();
         // They must not pass for this cluster's.
-        let named = old.draft_ids.iter().map(|ids| DraftIds { cluster: ids.cluster.or(Some(DraftIds::UNNAMED_ANCESTOR)), ..ids.clone() });
+        let named = old
+            .draft_ids
+            .iter()
+            .map(|ids| DraftIds { cluster: ids.cluster.or(Some(DraftIds::UNNAMED_ANCESTOR)), ..ids.clone() });
         self.inputs.lost_mut().drafts_inherited = named.collect();
         self.finish_drafts();
     }

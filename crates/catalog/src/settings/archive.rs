@@ -125,7 +125,8 @@ impl Catalog {
 
     /// Whether there is an archive, and that option is set.
     pub fn waits_for_archive(&self) -> bool {
-        self.settings.archive.is_some() && self.setting(SettingKind::Option, &self.archive_wait_option()).is_some()
+        self.settings.archive.is_some()
+            && self.setting(SettingKind::Option, &self.archive_wait_option()).is_some()
     }
 
     pub(crate) fn awaited_archive(&self) -> Option<&ArchiveState> {

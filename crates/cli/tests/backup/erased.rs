@@ -24,7 +24,9 @@ fn a_purge_and_then_keep_delete_the_old_versions_of_the_backups_objects_and_of_n
             let headers = [("authorization", signed), ("content-type", "application/xml")];
             request(method, &bucket.ports.url(0, target), &headers, body.as_bytes()).text
         };
-        let count = |prefix| ask("GET", &format!("/bucket?versions&prefix={prefix}"), "").matches("<Version>").count();
+        let count = |prefix| {
+            ask("GET", &format!("/bucket?versions&prefix={prefix}"), "").matches("<Version>").count()
+        };
         let (mut cluster, nowhere) = (Cluster::stopped(TESSERA, 1), Cluster::stopped(TESSERA, 1));
         let address = match case {
             "versioning is on" => bucket.ports.address(0),
@@ -37,7 +39,11 @@ fn a_purge_and_then_keep_delete_the_old_versions_of_the_backups_objects_and_of_n
         cluster.environment.extend(crate::buckets::environment(&address));
         cluster.start_all();
         cluster.init();
-        ask("PUT", "/bucket?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+        ask(
+            "PUT",
+            "/bucket?versioning",
+            "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>",
+        );
         let notes = ["archive/notes", "backups/chunks/notes"];
         for (key, text) in notes.into_iter().flat_map(|key| [(key, "old"), (key, "new")]) {
             ask("PUT", &format!("/bucket/{key}"), text);
@@ -47,7 +53,8 @@ fn a_purge_and_then_keep_delete_the_old_versions_of_the_backups_objects_and_of_n
         assert_eq!(["archive/chunks/", "backups/chunks/"].map(count), [1, 3]);
         cluster.tessera(&["admin", "purge"]);
         cluster.tessera(&["backup", "s3://bucket/backups", "--keep", "1"]);
-        let left = ["archive/chunks/", "backups/chunks/", notes[0], notes[1], "backups/manifests/"].map(count);
+        let left =
+            ["archive/chunks/", "backups/chunks/", notes[0], notes[1], "backups/manifests/"].map(count);
         assert_eq!(left, [0, 2, 2, 2, 1], "{case}");
         assert!(count("archive/manifests/") > 0);
     }

@@ -302,7 +302,12 @@ fn neither_old_disks_nor_a_cluster_restored_from_them_bury_a_later_backup() {
     // Nor does a salvage that is refused leave there what the purge has erased.
     back_up(&cluster, &[&place, "--keep", "1"]);
     let chunks = files(format!("{place}/chunks"));
-    refused(&cluster, &["salvage", "--accept-old-disks", &format!("{disk}/2"), "--to", &place], 2, "a purge of batch more");
+    refused(
+        &cluster,
+        &["salvage", "--accept-old-disks", &format!("{disk}/2"), "--to", &place],
+        2,
+        "a purge of batch more",
+    );
     assert_eq!(files(format!("{place}/chunks")), chunks);
 }
 

@@ -97,7 +97,9 @@ fn no_acknowledged_batch_is_lost_with_every_disk_while_leaders_fail() {
                     let id = format!("{writer}-{number}");
                     let (headers, text) =
                         ([("content-type", "application/n-triples")], format!("<x:{id}> <x:p> <x:o> .\n"));
-                    if let 200 | 201 = request("PUT", &format!("{url}/{id}"), &headers, text.as_bytes()).status {
+                    if let 200 | 201 =
+                        request("PUT", &format!("{url}/{id}"), &headers, text.as_bytes()).status
+                    {
                         saved.lock().unwrap().push(id);
                         number += 1;
                     }
@@ -129,7 +131,9 @@ fn no_acknowledged_batch_is_lost_with_every_disk_while_leaders_fail() {
         (0..3).for_each(|node| cluster.kill(node));
     });
     let triples = restored(&place).tessera(&["export"]);
-    let lost = Vec::from_iter(saved.into_inner().unwrap().into_iter().filter(|id| !triples.contains(&format!("<x:{id}>"))));
+    let lost = Vec::from_iter(
+        saved.into_inner().unwrap().into_iter().filter(|id| !triples.contains(&format!("<x:{id}>"))),
+    );
     assert_eq!(lost, [""; 0]);
 }
 

@@ -311,7 +311,14 @@ fn a_drafts_lost_change_is_salvaged_from_a_node_that_lacks_the_chunks_of_its_oth
         chunks.into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
     }
     let (place, new) = (site.path("of-one-node"), Site::start(1));
-    site.tessera(&["salvage", "--accept-old-disks", site.data(2).to_str().unwrap(), "--partial", "--to", &place]);
+    site.tessera(&[
+        "salvage",
+        "--accept-old-disks",
+        site.data(2).to_str().unwrap(),
+        "--partial",
+        "--to",
+        &place,
+    ]);
     site.start_node(2, &[]);
     for into in [&site, &new] {
         into.ok("restore --last-seen 50", &place);

@@ -16,7 +16,8 @@ fn a_new_cluster_gets_the_settings_of_a_backup_or_a_salvage_and_names_the_lost_t
         old.ok(words, "");
     }
     old.ok("tag gone --delete", "");
-    for making in ["backup".to_owned(), format!("salvage {} --to", old.data(0).display())] {
+    for making in ["backup".to_owned(), format!("salvage {} --accept-old-disks --to", old.data(0).display())]
+    {
         let new = Site::start(1);
         let place = new.directory().join("place").display().to_string();
         old.ok(&making, &place);

@@ -112,6 +112,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("delete /tags/release", "", "", 200),
     ("put /admin/protected", JSON, r#"["x:ontology/*"]"#, 200),
     ("put /admin/archive", JSON, "null", 200),
+    ("put /admin/archive/wait", JSON, "false", 200),
     ("patch /admin/protected", JSON, r#"["x:ontology/*"]"#, 200),
     ("get /admin/protected", "", "", 200),
     ("get /drafts/edit", "", "", 200),

@@ -60,7 +60,10 @@ pub(super) fn lacking(last: &History, history: &History) -> Option<String> {
     // Only release 0.4 has left changes without links, and directories that name no cluster.
     let knows = |draft: u64, link: Option<Link>| {
         let is_ancestor = |ids: &DraftIds| link.is_none() && ids.cluster == Some(DraftIds::UNNAMED_ANCESTOR);
-        let mut of_it = history.draft_ids.iter().filter(|ids| ids.may_be_of(last.cluster_of_drafts()) || is_ancestor(ids));
+        let mut of_it = history
+            .draft_ids
+            .iter()
+            .filter(|ids| ids.may_be_of(last.cluster_of_drafts()) || is_ancestor(ids));
         of_it.any(|ids| ids.knows(link.map_or(draft, |it| it.id)))
     };
     for draft in &last.drafts {

@@ -178,7 +178,11 @@ fn refill_all(client: &Client, archive: &Archive, manifest: &Manifest, backup: &
     while let lost = client.refillable_batches()?
         && !lost.is_empty()
     {
-        ensure!(lost != refilled, "the cluster still cannot read batch {}; repeat the command", lost[0].batch);
+        ensure!(
+            lost != refilled,
+            "the cluster still cannot read batch {}; repeat the command",
+            lost[0].batch
+        );
         refill(client, archive, manifest, &lost, backup)?;
         refilled = lost;
     }

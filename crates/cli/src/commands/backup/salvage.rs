@@ -135,7 +135,8 @@ fn check_nothing_later(disks: &Disks, to: &Archive, args: &Args, progress: &Prog
             Err(error) => Some(format!("{error:#}")),
         };
         match doubt {
-            Some(why) => progress.line(format!("the archive {place} cannot show that these directories are current: {why}")),
+            Some(why) => progress
+                .line(format!("the archive {place} cannot show that these directories are current: {why}")),
             None => is_checked = true,
         }
     }
