@@ -31,8 +31,11 @@ impl HttpConnector for Connector {
     }
 }
 
-/// `BUCKET/PREFIX` for all but long writes, and for those. `AWS_TIMEOUT` and `AWS_READ_TIMEOUT` override the limits.
-pub fn open(name_and_prefix: &str) -> anyhow::Result<([Box<dyn ObjectStore>; 2], Option<Versions>)> {
+/// A bucket for all but long writes, and for those.
+type Stores = [Box<dyn ObjectStore>; 2];
+
+/// Opens `BUCKET/PREFIX`. `AWS_TIMEOUT` and `AWS_READ_TIMEOUT` override the limits.
+pub fn open(name_and_prefix: &str) -> anyhow::Result<(Stores, Option<Versions>)> {
     let (name, prefix) = name_and_prefix.split_once('/').unwrap_or((name_and_prefix, ""));
     anyhow::ensure!(!name.is_empty(), "expected s3://BUCKET/PREFIX");
     // This fails only if the process has chosen a provider already.
