@@ -9,6 +9,7 @@ info:
     operation names: `admin` includes `write`, and that `read`.
     A token that is confined to graphs or to datasets may use only the operations whose `x-confined` says so, and gets 403 from the others.
     A client that knows only Basic authentication may send the token as its password, with any user name.
+    A request is a 400 if it has a parameter that its operation is not described with here, or two values for one that is no list.
 security: [token: [read]]
 
 paths:
@@ -512,7 +513,7 @@ paths:
     post:
       x-confined: [graphs, datasets]
       summary: The query and update operations of the SPARQL 1.1 Protocol
-      description: An update needs the role `write`. It becomes one batch, and is answered once a version holds it. Updates are serializable. Like any request that writes, an update is a 400 if it has a parameter that it would not obey, other than `format`, `output` and `results`.
+      description: An update needs the role `write`. It becomes one batch, and is answered once a version holds it. Updates are serializable. The parameters may also be in the form. A query is a 400 if it has one that only an update obeys, and the other way round.
       parameters:
         - { name: using-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING. }
         - { name: using-named-graph-uri, in: query, schema: { $ref: "#/components/schemas/Names" }, description: In place of USING NAMED. }
@@ -578,7 +579,7 @@ paths:
       servers: *whole-or-dataset
       x-confined: [graphs, datasets]
       summary: What a graph asserts, by the SPARQL 1.1 Graph Store Protocol
-      parameters: [$ref: "#/components/parameters/PinnedVersion"]
+      parameters: [$ref: "#/components/parameters/PinnedVersion", $ref: "#/components/parameters/At"]
       responses:
         "200": { $ref: "#/components/responses/Answer" }
         "404": { $ref: "#/components/responses/Problem", description: The named graph holds nothing. }

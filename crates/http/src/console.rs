@@ -61,7 +61,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/", get(page))
         .route("/console/{*file}", get(part_of_console))
-        .route("/openapi.yaml", get(async || file("openapi.yaml", include_str!("../openapi.yaml"))))
+        .route("/openapi.yaml", get(async || file("openapi.yaml", crate::described::DESCRIPTION)))
 }
 
 /// The page may also ask the OpenID provider for a token.

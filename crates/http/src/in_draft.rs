@@ -1,5 +1,4 @@
-//! The parameter `draft`. It is taken out of the URL before any route sees that, so a route that knows nothing of drafts cannot be
-//! given one, and change or show the live data in its place.
+//! The parameter `draft`. It is taken out of the URL before any route sees that. Only the routes that are described with it get this far.
 
 use axum::extract::{FromRequestParts, Request};
 use axum::http::header::{IF_MATCH, IF_NONE_MATCH};
@@ -29,6 +28,9 @@ impl InDraft {
             return Err(Problem::forbidden(
                 "a draft shows all graphs, so it is closed to a token that is confined to datasets",
             ));
+        }
+        if crate::in_dataset::InDataset::of(&head.extensions).is_some() {
+            return Err(Problem::bad_request("a draft has no datasets: name a draft or a dataset, and not both"));
         }
         check_name("draft", name)?;
         if self.name().is_some_and(|other| other != name) {
@@ -83,16 +85,6 @@ pub(crate) fn check_name(kind: &str, name: &str) -> Result<(), Problem> {
     tessera_api::check_name(kind, name).map_err(Problem::bad_request)
 }
 
-fn takes_a_draft(path: &str) -> bool {
-    matches!(
-        Vec::from_iter(path.split('/').skip(1))[..],
-        ["sparql" | "store" | "explain" | "graphs" | "holdings" | "prefixes" | "runs" | "validation"]
-            | ["batches", ..]
-            | ["admin", "rules" | "mentions"]
-            | ["versions", _, "triples" | "changes"]
-    )
-}
-
 pub(crate) async fn take_parameter(request: Request) -> Result<Request, Problem> {
     let (mut head, body) = request.into_parts();
     let (mut draft, mut others) = (InDraft::default(), Vec::new());
@@ -106,9 +98,6 @@ pub(crate) async fn take_parameter(request: Request) -> Result<Request, Problem>
     }
     if draft.0.is_some() {
         let path = head.uri.path();
-        if !takes_a_draft(path) {
-            return Err(Problem::bad_request("this request takes no parameter `draft`"));
-        }
         if !head.method.is_safe() && path != "/sparql" {
             draft.check_unconditional(&head)?;
         }

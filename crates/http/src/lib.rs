@@ -17,6 +17,7 @@ mod confinement;
 mod connection;
 mod console;
 mod datasets;
+mod described;
 mod draft_checks;
 mod draft_closures;
 mod drafts;
@@ -144,8 +145,8 @@ pub fn routes(
             unread::make_room,
         ))
         .layer((
-            middleware::map_request(in_draft::take_parameter),
             middleware::map_request(parameters::check_head),
+            middleware::map_request(in_draft::take_parameter),
             middleware::map_request_with_state(node.clone(), reservation::give_way),
         ))
         .layer((

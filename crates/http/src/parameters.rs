@@ -12,28 +12,14 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use tessera_api::{BATCH_HEADER, TURN_HEADER};
 use tessera_query::View;
 use tessera_query::sparql::{Dataset, PlanDetail};
-use tessera_rdf::DEFAULT_GRAPH_NAMES;
 use tessera_read::VersionName;
 
 use crate::body::{QUERY_BYTES_MAX, bytes_max};
+use crate::described::{Effect, Taken};
 use crate::{Caller, InDraft, Problem};
 
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 pub(crate) const TIME_LIMIT_MAX: Duration = Duration::from_secs(1800);
-
-/// Clients such as SPARQLWrapper add these. They only name the format of the answer, so even a write may ignore them.
-const FORMAT_PARAMETERS: [&str; 3] = ["format", "output", "results"];
-const UPDATE_PARAMETERS: [&str; 9] = [
-    "update",
-    "draft",
-    "using-graph-uri",
-    "using-named-graph-uri",
-    "default-graph",
-    "infer",
-    "same-as",
-    "timeout",
-    "wait",
-];
 
 /// The writes whose body is JSON, beside those of a restore.
 const JSON_ROUTES: &[&str] = &[
@@ -67,9 +53,13 @@ pub(crate) async fn check_head(request: Request) -> Result<Request, Problem> {
     }
     check_utf8(head.uri.query().unwrap_or_default().as_bytes())?;
     join_repeated(&mut head.headers)?;
-    if !head.method.is_safe() && head.uri.path() != "/sparql" {
-        check_conditions(&head)?;
-        check_write(&mut head, &body)?;
+    // A POST to /sparql says only in its body whether it writes, and may have more parameters there.
+    if head.method != Method::POST || head.uri.path() != "/sparql" {
+        if !head.method.is_safe() {
+            check_conditions(&head)?;
+        }
+        check_body(&head, &body)?;
+        keep_obeyed(&mut head)?;
     }
     Ok(Request::from_parts(head, body))
 }
@@ -90,39 +80,36 @@ fn join_repeated(headers: &mut HeaderMap) -> Result<(), Problem> {
     Ok(())
 }
 
-/// Refuses the parameters of a write that would be ignored. It is done here, so that a new route cannot forget to. The few routes
-/// that take any refuse the others with `deny_unknown_fields`, and are not shown those of the format.
-fn check_write(head: &mut Parts, body: &Body) -> Result<(), Problem> {
+/// Refuses a body that would be ignored.
+fn check_body(head: &Parts, body: &Body) -> Result<(), Problem> {
     let path = head.uri.path();
     let is_upload = path == "/store" || (head.method == Method::PUT && path.starts_with("/batches/"));
-    let reads_body = (is_upload && head.method != Method::DELETE) || path.starts_with("/admin/restore");
+    let reads_body = !head.method.is_safe()
+        && ((is_upload && head.method != Method::DELETE) || path.starts_with("/admin/restore"));
     if is_form(head) && !reads_body && body.size_hint().exact() != Some(0) {
-        return Err(Problem::bad_request("nothing was changed, as only /sparql takes a form"));
+        return Err(Problem::bad_request("nothing was done, as only a POST to /sparql takes a form"));
     }
     // Such a body would be taken for options, or for the triples to delete. But some clients send `{}` for nothing.
     let may_mean_something = path == "/store" || header(head, CONTENT_TYPE).starts_with("application/json");
-    let takes_json = JSON_ROUTES.contains(&path)
+    let takes_json = (JSON_ROUTES.contains(&path) && !head.method.is_safe())
         || (path.starts_with("/batches/") && path.ends_with("/resets") && head.method == Method::POST)
         || (head.method == Method::PUT
             && ["/admin/grants/", "/admin/datasets/"].iter().any(|it| path.starts_with(it)));
     if !reads_body && !takes_json && may_mean_something && body.size_hint().lower() > 2 {
-        return Err(Problem::bad_request("nothing was changed, as this request takes no body"));
+        return Err(Problem::bad_request("nothing was done, as this request takes no body"));
     }
-    let name = |pair: &str| pair.split('=').next().unwrap_or_default().to_owned();
-    let pairs = head.uri.query().unwrap_or_default().split('&');
-    let pairs = Vec::from_iter(pairs.filter(|it| !it.is_empty() && !FORMAT_PARAMETERS.contains(&&*name(it))));
-    let takes_any = is_upload
-        || ["/runs", "/validation", "/admin/shapes"].contains(&path)
-        || path.starts_with("/drafts/")
-        || (path.starts_with("/batches/") && head.method == Method::DELETE)
-        || ["/admin/purge", "/admin/mentions", "/admin/block"].contains(&path)
-        || (path == "/admin/protected" && head.method == Method::PATCH)
-        || (path.starts_with("/tags/") && head.method == Method::PUT)
-        || path.ends_with("/verify");
-    if let Some(pair) = pairs.first().filter(|_| !takes_any) {
-        return Err(not_obeyed(&name(pair)));
-    }
-    head.uri = format!("{path}?{}", pairs.join("&")).parse().map_err(Problem::bad_request)?;
+    Ok(())
+}
+
+/// Leaves in the URL only the parameters that its route is to obey.
+fn keep_obeyed(head: &mut Parts) -> Result<(), Problem> {
+    let effect = if head.method.is_safe() { Effect::Reads } else { Effect::Writes };
+    let Some(query) = head.uri.query() else { return Ok(()) };
+    let Some(taken) = Taken::by(head, effect) else { return Ok(()) };
+    // They stay as they were encoded, since another encoding could make the URL too long.
+    let obeyed = String::from_utf8_lossy(&taken.select(&[query.as_bytes()])?.join(&b'&')).into_owned();
+    let (path, mark) = (head.uri.path(), if obeyed.is_empty() { "" } else { "?" });
+    head.uri = format!("{path}{mark}{obeyed}").parse().map_err(Problem::bad_request)?;
     Ok(())
 }
 
@@ -148,14 +135,6 @@ fn is_form(head: &Parts) -> bool {
     header(head, CONTENT_TYPE).to_ascii_lowercase().starts_with("application/x-www-form-urlencoded")
 }
 
-pub(crate) fn not_obeyed(name: &str) -> Problem {
-    let advice = match name {
-        "default-graph-uri" | "named-graph-uri" => ". Name the graph in the update, with WITH or GRAPH",
-        _ => "",
-    };
-    Problem::bad_request(format!("nothing was changed, as this request takes no parameter `{name}`{advice}"))
-}
-
 /// The decoders of parameters would put U+FFFD in the place of what is not.
 fn check_utf8(encoded: &[u8]) -> Result<(), Problem> {
     let decoded = percent_encoding::percent_decode(encoded).decode_utf8();
@@ -176,10 +155,6 @@ pub(crate) struct Parameters {
     pub plan: Option<PlanDetail>,
     pub wait: bool,
     pub time_limit: Duration,
-    /// The first that an update would not obey.
-    pub foreign_to_update: Option<String>,
-    /// The value of each that takes only one.
-    pub given: Vec<(&'static str, String)>,
 }
 
 impl Default for Parameters {
@@ -197,8 +172,6 @@ impl Default for Parameters {
             plan: None,
             wait: true,
             time_limit: TIME_LIMIT,
-            foreign_to_update: None,
-            given: Vec::new(),
         }
     }
 }
@@ -207,9 +180,10 @@ impl Parameters {
     /// From the URL and, in a POST, from the body.
     pub async fn read(head: &Parts, body: Body) -> Result<Self, Problem> {
         let mut parameters = Self { draft: InDraft::of(head), ..Self::default() };
-        let in_url = parameters.set_all(head.uri.query().unwrap_or_default().as_bytes());
+        let in_url = head.uri.query().unwrap_or_default().as_bytes();
         if head.method != Method::POST {
-            return in_url.map(|()| parameters);
+            form_urlencoded::parse(in_url).try_for_each(|(name, value)| parameters.set(head, &name, &value))?;
+            return Ok(parameters);
         }
         let too_long = |why: String| {
             let limits = "The limit is 1 MiB for a query, and 12 MiB for an update: send more to /store";
@@ -222,18 +196,17 @@ impl Parameters {
         if is_form(head) {
             Caller::of(head).audit.note_parameters(&body);
         }
-        in_url?;
         let text = || str::from_utf8(&body).map_err(|_| Problem::bad_request("the body is not UTF-8"));
+        let mut form = &b""[..];
         match content_type.strip_suffix(";charset=utf-8").unwrap_or(&content_type) {
             "application/x-www-form-urlencoded" => {
-                parameters.set_all(&body)?;
-                let mut drafts = form_urlencoded::parse(&body).filter(|(name, _)| name == "draft");
-                drafts.try_for_each(|(_, name)| parameters.draft.set(head, &name))?;
+                check_utf8(&body)?;
+                form = &body;
             }
-            "application/sparql-query" => parameters.set("query", text()?)?,
+            "application/sparql-query" => parameters.set(head, "query", text()?)?,
             "application/sparql-update" => {
                 crate::body::check_length(head.version, &head.headers)?;
-                parameters.set("update", text()?)?;
+                parameters.set(head, "update", text()?)?;
             }
             _ => {
                 let why = "send application/sparql-query, application/sparql-update or \
@@ -241,64 +214,39 @@ impl Parameters {
                 return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
             }
         }
+        let has_update = |encoded| form_urlencoded::parse(encoded).any(|(name, _)| name == "update");
+        let writes = parameters.update.is_some() || has_update(in_url) || has_update(form);
+        let taken = Taken::by(head, if writes { Effect::Writes } else { Effect::Reads });
+        let obeyed = taken.expect("the operation is described").select(&[in_url, form])?;
+        for (name, value) in obeyed.into_iter().flat_map(form_urlencoded::parse) {
+            parameters.set(head, &name, &value)?;
+        }
         if parameters.update.is_none() && body.len() as u64 > QUERY_BYTES_MAX {
             return Err(too_long("the query is too long".into()));
         }
         Ok(parameters)
     }
 
-    /// A query may ignore what it does not know, but an update cannot be taken back so easily.
-    pub fn check_for_update(&self) -> Result<(), Problem> {
-        self.foreign_to_update.as_deref().map_or(Ok(()), |name| Err(not_obeyed(name)))
-    }
-
-    /// Notes a parameter that an update does not know, or that contradicts an earlier one.
-    fn note(&mut self, name: &str, value: &str) {
-        let is_obeyed = match UPDATE_PARAMETERS.into_iter().find(|known| *known == name) {
-            Some("update" | "using-graph-uri" | "using-named-graph-uri") => true,
-            Some(known) => match self.given.iter().find(|(earlier, _)| *earlier == known) {
-                Some((_, earlier)) => earlier == value,
-                None => {
-                    self.given.push((known, value.to_owned()));
-                    true
-                }
-            },
-            // A client's word for the default graph changes nothing.
-            None if name == "default-graph-uri" => DEFAULT_GRAPH_NAMES.contains(&value),
-            None => FORMAT_PARAMETERS.contains(&name),
-        };
-        if !is_obeyed {
-            let is_repeated = UPDATE_PARAMETERS.contains(&name);
-            self.foreign_to_update
-                .get_or_insert_with(|| if is_repeated { format!("{name}={value}") } else { name.to_owned() });
-        }
-    }
-
-    fn set_all(&mut self, encoded: &[u8]) -> Result<(), Problem> {
-        check_utf8(encoded)?;
-        form_urlencoded::parse(encoded).try_for_each(|(name, value)| self.set(&name, &value))
-    }
-
-    fn set(&mut self, name: &str, value: &str) -> Result<(), Problem> {
+    fn set(&mut self, head: &Parts, name: &str, value: &str) -> Result<(), Problem> {
         let must_be = |what: &str| Problem::bad_request(format!("the parameter `{name}` must be {what}"));
-        self.note(name, value);
         match (name, value) {
             ("query" | "update", _) if self.query.is_some() || self.update.is_some() => {
                 return Err(Problem::bad_request("a request has one `query` or one `update`"));
             }
             ("update", _) => self.update = Some(value.to_owned()),
             ("query", _) => self.query = Some(value.to_owned()),
+            ("draft", _) => self.draft.set(head, value)?,
             ("version" | "at", _) => {
                 let version = crate::tags::named(
                     (name == "version").then_some(value),
                     (name == "at").then_some(value),
                 )?;
-                if std::mem::replace(&mut self.version, version)
-                    .is_some_and(|other| Some(other) != self.version)
-                {
-                    return Err(Problem::bad_request("a request names one version at most"));
+                if version.is_some() && std::mem::replace(&mut self.version, version).is_some() {
+                    return Err(Problem::bad_request("name a version or a time, and not both"));
                 }
             }
+            // Virtuoso's form and RDF4J say so that they set no limit of their own.
+            ("timeout", "" | "0") => {}
             ("timeout", _) => {
                 let limit = value.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
                 self.time_limit = limit.ok_or_else(|| must_be("a number of seconds"))?.min(TIME_LIMIT_MAX);
@@ -325,8 +273,7 @@ impl Parameters {
             ("using-graph-uri" | "using-named-graph-uri", _) => {
                 self.using.add(value, name.contains("named"))?
             }
-            // Clients add parameters of their own, such as `format`.
-            _ => {}
+            _ => return Err(Problem::internal(format!("the parameter `{name}` is described, but not read"))),
         }
         Ok(())
     }

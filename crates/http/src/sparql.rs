@@ -48,13 +48,8 @@ async fn endpoint(
 ) -> Result<Response, Problem> {
     let mut parameters = Parameters::read(&head, body).await?;
     if let Some(text) = parameters.update.take() {
-        return match head.method {
-            Method::POST => {
-                crate::turn::from_now_on(&node, Box::pin(update(&node, &reads, &head, text, parameters)))
-                    .await
-            }
-            _ => Err(Problem::bad_request("an update must be a POST")),
-        };
+        let update = Box::pin(update(&node, &reads, &head, text, parameters));
+        return crate::turn::from_now_on(&node, update).await;
     }
     let Some(text) = &parameters.query else {
         return match (&head.method, head.uri.query()) {

@@ -80,16 +80,13 @@ pub(crate) async fn update(
     parameters: Parameters,
 ) -> Result<Response, Problem> {
     let write = WriteRequest::new(head, parameters.draft.clone(), parameters.wait).await?;
-    parameters.check_for_update()?;
     check_conditions(head)?;
     write.caller.confirm(node).await?;
     let Parameters { view, using: dataset, deletes_only_unnamed, time_limit, .. } = parameters;
     let base_iri = tessera_query::BASE_IRI.to_owned();
     let request = Arc::new(UpdateRequest { text, base_iri, view, dataset, deletes_only_unnamed, time_limit });
-    // With both a draft and a dataset, this fails.
-    let draft = write.draft.name().filter(|_| write.dataset.is_some()).map(str::to_owned);
     let (reader, failure) =
-        match reads.versions.open(Wanted { version: None, draft, dataset: write.dataset.clone() }).await {
+        match reads.versions.open(Wanted { dataset: write.dataset.clone(), ..Wanted::default() }).await {
             Err(Error::Refused(why @ Refusal::DatasetFailed { .. })) => {
                 (reads.versions.open(None).await, Some(why))
             }

@@ -118,3 +118,51 @@ fn a_name_for_the_default_graph_counts_beside_another_graph() {
     assert_eq!(subjects("&default-graph-uri=e:g"), ["<e:a>", "<e:b>"]);
     assert_eq!(subjects("").len(), 3);
 }
+
+#[test]
+fn a_read_with_a_parameter_that_would_be_ignored_is_refused() {
+    let cluster = Cluster::start(BINARY, 1);
+    apply(&cluster, "INSERT DATA { GRAPH :g { :a :p 1 } }");
+    for (parameters, status) in [
+        ("dataset=public", 400),
+        ("graph=e:g", 400),
+        ("using-graph-uri=e:g", 400),
+        ("default-graph=unnamed", 400),
+        ("infer=true&infer=false", 400),
+        ("timeout=5&timeout=6", 400),
+        ("version=latest&version=0", 400),
+        ("%24s=%3Ce:a%3E", 400),
+        ("queryLn=serql", 400),
+        ("should-sponge=grab-all", 400),
+        ("maxrows=1", 400),
+        ("infer=false&infer=false&default-graph-uri=e:g&default-graph-uri=e:h", 200),
+        ("format=json&output=json&results=json", 200),
+        ("queryLn=SPARQL&infer=true", 200),
+        ("default-graph-uri=&should-sponge=&timeout=0&debug=on&signal_void=on&run=+Run+Query+", 200),
+        ("_=1800000000&noCache=1&0.25&", 200),
+    ] {
+        let all = format!("query=ASK%7B%3Fs%3Fp%3Fo%7D&{parameters}");
+        for answer in [
+            cluster.get(0, &format!("/sparql?{all}")),
+            cluster.send(0, "POST", "/sparql", FORM, &all),
+            cluster.send(0, "POST", &format!("/sparql?{parameters}"), "application/sparql-query", "ASK { ?s ?p ?o }"),
+        ] {
+            assert_eq!(answer.status, status, "{parameters}: {answer:?}");
+        }
+    }
+    assert_eq!(cluster.send(0, "POST", "/sparql?infer=true", FORM, "query=ASK{}&infer=false").status, 400);
+    assert_eq!(cluster.send(0, "GET", "/versions/1/triples", FORM, "graph=e:g").status, 400);
+    for (target, status) in [
+        ("/versions/latest/triples?graph=e:g", 400),
+        ("/versions/latest/triples?since=1", 400),
+        ("/versions/latest/changes?since=0&since=1", 400),
+        ("/versions/latest?at=2999-01-01T00:00:00Z", 400),
+        ("/store?graph=e:g&infer=true", 400),
+        ("/store?graph=e:g&graph=e:g&_=1", 200),
+        ("/sparql?_=1", 200),
+        ("/metrics?format=prometheus&name[]=up", 200),
+        ("/?code=1&state=2", 200),
+    ] {
+        assert_eq!(cluster.get(0, target).status, status, "{target}");
+    }
+}

@@ -184,7 +184,7 @@ fn a_token_may_be_a_password_and_each_change_is_logged_under_its_name() {
     cluster.tessera(&["admin", "rules", "rdfs"]);
     assert_eq!(send("GET", "/batches", &read, tool, "").json()[0]["sender"], "alice at 127.0.0.1");
 
-    for path in ["/versions/1/triples?access_token=private&form=canonical", "/versions/1", "/admin/backup"] {
+    for path in ["/versions/1/triples?_=private&form=canonical", "/versions/1", "/admin/backup"] {
         send("GET", path, &read, tool, "");
     }
     send("GET", "/batches/a/content", &write, tool, "");
@@ -217,7 +217,7 @@ fn no_spelling_and_no_refusal_keeps_a_request_out_of_the_audit_log() {
     let (form, update) = ("application/x-www-form-urlencoded", "application/sparql-update");
     // (method, path, media type, body, batch, the URI that is logged)
     let cases = [
-        ("GET", "/store?%67raph=x:g&%78=private", form, "", "a", Some("/store?graph=x:g")),
+        ("GET", "/store?%67raph=x:g&%74=private", form, "", "a", Some("/store?graph=x:g")),
         ("POST", "/sparql", update, "CLEAR ALL", "..", Some("/sparql")),
         ("POST", "/sparql?timeout=soon", form, "query=ASK {}", "a", None),
         ("POST", "/sparql?timeout=soon", form, "upd%61te=CLEAR ALL", "a", Some("/sparql")),
