@@ -33,6 +33,9 @@ paths:
   /batches/{id}:
     parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
     put:
+      servers: &whole-or-dataset
+        - { url: /, description: All graphs. }
+        - { url: "/datasets/{dataset}", variables: { dataset: { default: NAME } }, description: "The closure of one dataset's graphs alone, which the header Tessera-Dataset then names. It is a 404 in a version that lacks the dataset, and takes no `draft`." }
       x-confined: [graphs, datasets]
       summary: Save a batch
       description: The body may be of any size. The client picks the id, so a retry is safe. A batch adds its triples, unless it replaces a graph or is a patch. `tessera ingest` sends a large file as `application/vnd.tessera.chunks`, a form that may change with any release.
@@ -79,6 +82,7 @@ paths:
         "410": { $ref: "#/components/responses/Problem", description: The batch is lost. }
         default: { $ref: "#/components/responses/Problem" }
     delete:
+      servers: *whole-or-dataset
       x-confined: [graphs, datasets]
       summary: Leave a batch out from the next version on
       description: The imports that came with it go too, unless another release needs them, and those that are needed again come back.
@@ -175,9 +179,7 @@ paths:
                   by_hand: { type: [string, "null"], description: "The id of a batch that has put such triples there. It is empty if the token may not see that batch." }
         default: { $ref: "#/components/responses/Problem" }
   /graphs:
-    servers: &whole-or-dataset
-      - { url: /, description: All graphs. }
-      - { url: "/datasets/{dataset}", variables: { dataset: { default: NAME } }, description: "The closure of one dataset's graphs alone, which the header Tessera-Dataset then names. It is a 404 in a version that lacks the dataset, and takes no `draft`." }
+    servers: *whole-or-dataset
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
       x-confined: [graphs, datasets]
@@ -571,12 +573,12 @@ paths:
         "404": { $ref: "#/components/responses/Problem", description: "It has ended, or is somebody else's." }
         default: { $ref: "#/components/responses/Problem" }
   /store:
+    servers: *whole-or-dataset
     parameters:
       - $ref: "#/components/parameters/Draft"
       - { name: graph, in: query, schema: { type: string }, description: The IRI of a named graph. }
       - { name: default, in: query, allowEmptyValue: true, schema: { type: string }, description: The unnamed graph instead. }
     get:
-      servers: *whole-or-dataset
       x-confined: [graphs, datasets]
       summary: What a graph asserts, by the SPARQL 1.1 Graph Store Protocol
       parameters: [$ref: "#/components/parameters/PinnedVersion", $ref: "#/components/parameters/At"]

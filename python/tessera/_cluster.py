@@ -24,9 +24,8 @@ _PASSED_OVER = " has not changed"
 _ERASURE = " before an erasure"
 _WARNINGS = ("warning: ", "not found", "left out", "No purge reaches", "Earlier data was archived")
 _READS = ("query", "search", "export", "diff", "explain", "graphs", "validate", "verify")
-_UNNAMED = "urn:tessera:unnamed"
-# A row of `tessera batches BATCH`. It captures the graph, or that it is any, or the graph that is cleared.
-_ROW = re.compile(r'(?:[AD] \S+ \S+ (?:".*"\S*|\S+)(?: <?([^\s>]+)>?)? \.( #.*)?|# clears (?:the .*|<?(.*?)>?))\n')
+# The commands that a dataset runs without its name. They change no graph.
+_BESIDE_DATASETS = (("status",), ("batches",), ("queries",), ("run",), ("tag",), ("draft", "list"), ("dataset", "list"))
 
 
 def connect(
@@ -306,7 +305,7 @@ class Draft(Cluster):
 
 
 class Dataset(Cluster):
-    """What `Cluster.dataset` gives. Reads, and the WHERE of an update, see only its graphs."""
+    """What `Cluster.dataset` gives. Reads see only its graphs, and a write that would change another is an `InputError`."""
 
     def __init__(self, name: str, environment: dict[str, str], version: list[str], timeout: int | None) -> None:
         super().__init__(environment, version, timeout)
@@ -317,56 +316,13 @@ class Dataset(Cluster):
 
     def drop(self) -> None:
         """Takes it out of all versions. Its graphs stay."""
-        self._change(["dataset", "drop", "--", self.name])
-
-    def withdraw(self, *batches: str) -> None:
-        """Takes these batches back, if they have changed only its graphs, and returns once a version lacks them."""
-        patterns = self._patterns()
-        for record in map(json.loads, self._lines("batches", "--json") if patterns is not None else []):
-            if record["batch"] in batches:
-                graphs = [record["graph"]] if record["kind"] == "replace" else self._graphs_of(record)
-                self._require_own(graphs, patterns)
-        super().withdraw(*batches)
-
-    def _ingest(self, files: list[str], graph: str | None, imports: bool | Path, options: list[str]) -> None:
-        try:
-            self._require_own([graph], self._patterns())
-        except InputError:
-            if graph:
-                raise
-            options = options + _options(named_graphs_only=True)
-        super()._ingest(files, graph, imports, options)
-
-    def _graphs_of(self, record: dict[str, Any]) -> set[str | None]:
-        """Reads the batch a row at a time, since it may be large. A deletion from every graph gives `*`."""
-        command = [_executable(), "batches", "--", record["batch"]]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, env=os.environ | self._environment) as shown:
-            rows = (_ROW.fullmatch(line.decode()) for line in shown.stdout or ())
-            graphs = {"*" if row[2] else row[1] or row[3] or record["graph"] for row in rows if row}
-        if shown.returncode != 0:
-            raise Error(f"cannot tell which graphs the batch {record['batch']} has changed")
-        return graphs
-
-    def _patterns(self) -> list[str] | None:
-        """Only an admin is told them. The cluster holds other tokens to their own graphs."""
-        try:
-            listed = map(json.loads, self._lines("dataset", "list", "--json"))
-        except Error as error:
-            if "needs the role admin" in str(error):
-                return None
-            raise
-        return [pattern for it in listed if it["dataset"] == self.name for pattern in it["graphs"]]
-
-    def _require_own(self, graphs: Iterable[str | None], patterns: list[str] | None) -> None:
-        if patterns is None:
-            return
-        for graph in (it or _UNNAMED for it in graphs):
-            if not any(graph.startswith(it[:-1]) if it.endswith("*") else graph == it for it in patterns):
-                raise InputError(f"the graph {graph} is not in {self!r}: name one that is, or use the whole cluster")
+        Cluster(self._environment, self._version, self._timeout)._change(["dataset", "drop", "--", self.name])
 
     def _run(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
-        option = _options(dataset=self.name if arguments[0] in (*_READS, "report", "update") else None)
-        return super()._run([arguments[0], *option, *arguments[1:]], stdin)
+        if any(tuple(arguments[: len(words)]) == words for words in _BESIDE_DATASETS):
+            return super()._run(arguments, stdin)
+        # A command that takes no dataset is refused, and so cannot change other graphs by mistake.
+        return super()._run([arguments[0], f"--dataset={self.name}", *arguments[1:]], stdin)
 
 
 def _warn(stderr: str) -> None:

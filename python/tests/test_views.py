@@ -65,8 +65,10 @@ def test_a_dataset_changes_only_its_own_graphs(url, tmp_path):
     live.update("DELETE DATA { <x:bed> <x:note> 'more' }", batch="everywhere")
     live.update("CLEAR GRAPH <x:ward>; INSERT DATA { GRAPH <x:lab> { <x:s> <x:p> 1 } }", batch="clear")
     lab, before = live.create_dataset("lab", "x:lab*"), notes(live)
-    withdrawals = [("withdraw", "lab", batch) for batch in ("ward", "quads", "everywhere", "clear")]
-    for method, *arguments in [*withdrawals, ("replace", "x:ward", file), ("extend", file)]:
+    withdrawals = [("withdraw", batch, "lab") for batch in ("ward", "quads", "everywhere", "clear")]
+    (mixed := tmp_path / "mixed.trig").write_text('<x:lab> { <x:eve> <x:note> "a" } <x:ward> { <x:eve> <x:note> "b" }')
+    others = [("extend", mixed), ("update", "DROP GRAPH <x:ward>"), ("command", "ingest", str(file))]
+    for method, *arguments in [*withdrawals, *others, ("replace", "x:ward", file), ("extend", file)]:
         with pytest.raises(tessera.InputError, match="is not in"):
             getattr(lab, method)(*arguments)
     assert notes(live) == before
@@ -214,21 +216,6 @@ def test_a_query_may_begin_with_a_byte_order_mark_and_have_a_prefix_after_a_sign
 def test_an_http_query_may_begin_with_a_byte_order_mark(url):
     with urlopen(f"{url}/sparql?query=%EF%BB%BFASK%7B%7D") as answer:
         assert b"true" in answer.read()
-
-
-def test_a_writer_who_is_no_admin_changes_a_dataset(url, monkeypatch):
-    study, run = tessera.connect(url).create_dataset("study", "x:study"), tessera.Cluster._run
-
-    def as_writer(self, arguments, stdin=""):
-        if arguments[0] == "dataset":
-            raise tessera.InputError("this needs the role admin")
-        return run(self, arguments, stdin)
-
-    monkeypatch.setattr(tessera.Cluster, "_run", as_writer)
-    study.extend(rdflib.Graph().parse(data="<x:eve> <x:has> 1 ."), graph="x:study")
-    assert study.ask("ASK { <x:eve> <x:has> 1 }")
-    study.withdraw(*study.batches()["batch"])
-    assert not study.ask("ASK { <x:eve> <x:has> 1 }")
 
 
 def test_each_rdflib_graph_of_a_list_is_judged_alone(url):

@@ -89,10 +89,10 @@ impl DraftConnection {
     }
 }
 
-/// The same, for a command that can read a draft or a dataset.
+/// The same, for a command that can work in a draft or a dataset.
 #[derive(Clone, clap::Args)]
 pub struct ReadConnection {
-    /// Read the closure of this dataset's graphs alone; see `tessera dataset`
+    /// Read the closure of this dataset's graphs alone, and change no other graph; see `tessera dataset`
     #[arg(long, value_name = "NAME", conflicts_with = "draft", value_parser = dataset_name)]
     dataset: Option<String>,
     #[command(flatten)]
@@ -100,7 +100,7 @@ pub struct ReadConnection {
 }
 
 impl ReadConnection {
-    /// A client that reads the draft or the dataset, if one is named.
+    /// A client that works in the draft or the dataset, if one is named.
     pub fn client(&self) -> anyhow::Result<Client> {
         Ok(self.connection.client()?.in_dataset(self.dataset.as_deref()))
     }

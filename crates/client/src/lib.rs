@@ -38,7 +38,7 @@ pub struct Settings {
     pub compress: Option<bool>,
     /// The draft that changes go to, and that reads see.
     pub draft: Option<String>,
-    /// The dataset that reads see, in the place of all graphs.
+    /// The dataset that reads see, in the place of all graphs. Writes may change only its graphs.
     pub dataset: Option<String>,
     /// How long one call goes on retrying.
     pub patience: Duration,
@@ -113,7 +113,7 @@ impl Client {
         self.settings.dataset.as_deref()
     }
 
-    /// This client, reading a dataset if one is named.
+    /// This client, working in a dataset if one is named.
     #[must_use]
     pub fn in_dataset(mut self, name: Option<&str>) -> Self {
         self.settings.dataset = name.map(str::to_owned);
@@ -169,9 +169,12 @@ impl Client {
 
     fn request(&self, node: usize, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.nodes[node].clone();
-        let is_a_read =
-            matches!(path, ["sparql" | "explain" | "graphs" | "prefixes" | "validation" | "versions", ..]);
-        let dataset = self.dataset().filter(|_| is_a_read).into_iter().flat_map(|name| ["datasets", name]);
+        let takes_a_dataset = match path {
+            ["sparql" | "store" | "explain" | "graphs" | "prefixes" | "validation" | "versions", ..] => true,
+            ["batches", _] => !method.is_safe(),
+            _ => false,
+        };
+        let dataset = self.dataset().filter(|_| takes_a_dataset).into_iter().flat_map(|name| ["datasets", name]);
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(dataset).extend(path);
         let takes_a_draft = match path {
             ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,

@@ -35,7 +35,8 @@ export async function learnDatasets(options) {
 /** Answers with the response, or fails with the problem's detail and status. */
 export async function request(path, options = {}) {
   const headers = { ...options.headers, ...(token() && { Authorization: `Bearer ${token()}` }) };
-  const prefix = datasets.shown && READS_A_CLOSURE.test(path) ? `datasets/${datasets.shown}/` : "";
+  // A token with one dataset reads that anyway. To name it would keep the token's updates from any further graphs that it may change.
+  const prefix = datasets.all?.length > 1 && READS_A_CLOSURE.test(path) ? `datasets/${datasets.shown}/` : "";
   const response = await fetch(prefix + path, { ...options, headers });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));

@@ -147,6 +147,7 @@ pub fn routes(
         .layer((
             middleware::map_request(parameters::check_head),
             middleware::map_request(in_draft::take_parameter),
+            middleware::map_request_with_state(node.clone(), in_dataset::confine_writes),
             middleware::map_request_with_state(node.clone(), reservation::give_way),
         ))
         .layer((

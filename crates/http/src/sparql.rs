@@ -43,11 +43,12 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 async fn endpoint(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
-    head: Parts,
+    mut head: Parts,
     body: Body,
 ) -> Result<Response, Problem> {
     let mut parameters = Parameters::read(&head, body).await?;
     if let Some(text) = parameters.update.take() {
+        crate::in_dataset::confine(&node, &mut head).await?;
         let update = Box::pin(update(&node, &reads, &head, text, parameters));
         return crate::turn::from_now_on(&node, update).await;
     }

@@ -10,37 +10,58 @@ use tokio::task::spawn_blocking;
 
 /// Some graphs, or all.
 #[derive(Clone, PartialEq)]
-pub struct Graphs(Option<Arc<GraphPatterns>>);
+pub struct Graphs {
+    patterns: Option<Arc<GraphPatterns>>,
+    /// The dataset that they were kept [within](Self::within), and what they were before.
+    narrowed: Option<Arc<(String, Self)>>,
+}
 
 impl Graphs {
     /// Every graph.
-    pub const ALL: Self = Self(None);
+    pub const ALL: Self = Self { patterns: None, narrowed: None };
 
     /// The graphs of these patterns.
     pub fn matching(patterns: Vec<String>) -> Self {
-        Self(Some(Arc::new(GraphPatterns(patterns))))
+        Self { patterns: Some(Arc::new(GraphPatterns(patterns))), narrowed: None }
+    }
+
+    /// Those of them that are among the `graphs` of a `dataset`.
+    #[must_use]
+    pub fn within(&self, dataset: &str, graphs: &GraphPatterns) -> Self {
+        let own = self.patterns().unwrap_or_default().iter().filter(|it| graphs.covers(it));
+        let common = own.chain(graphs.0.iter().filter(|it| self.has(Some(it)))).cloned().collect();
+        Self { narrowed: Some(Arc::new((dataset.to_owned(), self.clone()))), ..Self::matching(common) }
     }
 
     /// Whether this is [`Graphs::ALL`].
     pub fn is_all(&self) -> bool {
-        self.0.is_none()
+        self.patterns.is_none()
     }
 
     /// Its patterns, unless it is that.
     pub fn patterns(&self) -> Option<&[String]> {
-        self.0.as_ref().map(|it| &*it.0)
+        self.patterns.as_ref().map(|it| &*it.0)
     }
 
     /// Whether it has the graph with this IRI, or else the unnamed one.
     pub fn has(&self, iri: Option<&str>) -> bool {
-        self.0.as_ref().is_none_or(|it| it.covers(iri.unwrap_or(UNNAMED_GRAPH)))
+        self.patterns.as_ref().is_none_or(|it| it.covers(iri.unwrap_or(UNNAMED_GRAPH)))
     }
 
     /// Refuses a change to any other graph.
     pub fn check(&self, iri: Option<&str>) -> Result<(), Error> {
-        self.has(iri)
-            .then_some(())
-            .ok_or_else(|| refusal(iri.map_or("the unnamed graph".into(), |it| format!("<{it}>"))))
+        let name = || iri.map_or("the unnamed graph".into(), |it| format!("<{it}>"));
+        if self.has(iri) { Ok(()) } else { Err(self.refusal(&name(), |before| before.has(iri))) }
+    }
+
+    /// It is the request that is wrong, and not the token, if only its dataset stands in the way.
+    fn refusal(&self, graph: &str, is_allowed_by: impl Fn(&Self) -> bool) -> Error {
+        match self.narrowed.as_deref() {
+            Some((dataset, before)) if is_allowed_by(before) => Error::bad_input(format!(
+                "nothing was changed, as the request would change {graph}, which is not in the dataset {dataset}"
+            )),
+            _ => Error::Forbidden(format!("nothing was changed, as this token may not change {graph}")),
+        }
     }
 
     /// For the graph that a request names.
@@ -50,7 +71,7 @@ impl Graphs {
 
     pub(crate) fn check_rows(&self, chunk: &Chunk) -> Result<(), Error> {
         chunk.changes().take_while(|_| !self.is_all()).try_for_each(|(action, graph, _)| match action {
-            Action::DeleteEverywhere => Err(refusal("every graph".into())),
+            Action::DeleteEverywhere => Err(self.refusal("every graph", Self::is_all)),
             _ => self.check(crate::protection::iri_of(chunk, graph).as_deref()),
         })
     }
@@ -81,8 +102,4 @@ impl Graphs {
         }
         Ok(())
     }
-}
-
-fn refusal(graph: String) -> Error {
-    Error::Forbidden(format!("nothing was changed, as this token may not change {graph}"))
 }

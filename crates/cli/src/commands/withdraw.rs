@@ -1,6 +1,6 @@
 //! `tessera withdraw`
 
-use crate::connection::DraftConnection;
+use crate::connection::ReadConnection;
 use crate::output::print;
 
 #[derive(clap::Args)]
@@ -9,7 +9,7 @@ pub struct Args {
     #[arg(required = true, value_name = "BATCH")]
     batches: Vec<String>,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -16,7 +16,10 @@ use crate::{Problem, Role};
 
 /// The sender of one request.
 pub(crate) struct Caller {
-    pub(super) identity: Identity,
+    pub(super) identity: Arc<Identity>,
+    /// What its token allowed when it was admitted.
+    pub(super) granted: Reach,
+    /// The same, less what its request [has given up](Self::within).
     pub(super) reach: Reach,
     pub audit: Arc<AuditEntry>,
 }
@@ -33,6 +36,13 @@ impl Caller {
     /// That of a request to any route that needs a role.
     pub fn of(head: &Parts) -> &Arc<Self> {
         head.extensions.get().expect("the guard has identified the caller")
+    }
+
+    /// The same caller, but for changing only the graphs of a `dataset`.
+    pub async fn within(&self, node: &Node, dataset: &str) -> Result<Self, Problem> {
+        let writable = self.writable.within(dataset, &node.catalog().await?.dataset(dataset)?.definition.graphs);
+        let (identity, granted, audit) = (self.identity.clone(), self.granted.clone(), self.audit.clone());
+        Ok(Self { reach: Reach { writable, ..granted.clone() }, identity, granted, audit })
     }
 
     /// As a batch records it.
@@ -76,11 +86,11 @@ impl Caller {
     }
 
     pub(super) fn check_unchanged(&self, catalog: &Catalog) -> Result<(), Refusal> {
-        if self.identity.reach(catalog)? == self.reach { Ok(()) } else { Err(Refusal::GuardsChanged) }
+        if self.identity.reach(catalog)? == self.granted { Ok(()) } else { Err(Refusal::GuardsChanged) }
     }
 
     fn check_no_right_lost(&self, catalog: &Catalog) -> Result<(), Refusal> {
-        if self.identity.reach(catalog)?.includes(&self.reach) { Ok(()) } else { Err(Refusal::GuardsChanged) }
+        if self.identity.reach(catalog)?.includes(&self.granted) { Ok(()) } else { Err(Refusal::GuardsChanged) }
     }
 
     /// Refuses its changes once it has lost a right that it was admitted with.

@@ -138,7 +138,7 @@ impl Gate {
             audit.dataset.get_or_init(|| name.clone());
             head.extensions.insert(InDataset(name));
         }
-        let caller = Arc::new(Caller { identity, reach, audit });
+        let caller = Arc::new(Caller { identity: identity.into(), granted: reach.clone(), reach, audit });
         head.extensions.insert(caller.clone());
         Ok(caller)
     }

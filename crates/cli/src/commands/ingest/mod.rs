@@ -30,7 +30,7 @@ use self::parsed::Parsed;
 use self::spool::{BUFFER_BYTES, Spool};
 use self::stamp::Stamp;
 use self::tenth::{Judged, Tally};
-use crate::connection::{DraftConnection, destination};
+use crate::connection::{ReadConnection, destination};
 use crate::exit::bad_input;
 use crate::imports;
 use crate::output::print;
@@ -69,9 +69,6 @@ pub struct Args {
     /// As --again for this file alone, but not over an erasure. The Python package sends the graphs of a program so
     #[arg(long, hide = true, conflicts_with = "id")]
     over_edits: Vec<PathBuf>,
-    /// Refuse triples that name no graph. The Python package asks for that at a dataset which lacks the unnamed one
-    #[arg(long, hide = true)]
-    named_graphs_only: bool,
     /// Stdin is an RDF Patch, and not N-Triples
     #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
     patch: bool,
@@ -87,7 +84,7 @@ pub struct Args {
     #[command(flatten)]
     imports: imports::Options,
     #[command(flatten)]
-    connection: DraftConnection,
+    connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -118,14 +115,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args,
         uploads,
     };
-    for upload in ingest.uploads.iter().filter(|_| ingest.args.named_graphs_only) {
-        if ingest.graphs_of(upload)?.contains(tessera_rdf::UNNAMED_GRAPH) {
-            return Err(bad_input(format!(
-                "{} has triples for the unnamed graph, which is not in the dataset: name one that is",
-                upload.path.display()
-            )));
-        }
-    }
     if !ingest.refill_lost()? {
         match ingest.args.replace {
             true => ingest.save_release()?,

@@ -9,6 +9,7 @@ mod steps;
 mod twin_cases;
 mod twins;
 mod waiting;
+mod writing;
 
 use serde_json::Value;
 use tessera_testkit::cluster::{Cluster, wait_until};

@@ -13,15 +13,16 @@ fn a_later_operation_sees_only_the_datasets_graphs_under_its_rules() {
     site.ok("dataset create own --graphs x:open/* --rules", rules.to_str().unwrap());
     // The datasets' closures are older than the version that the updates read.
     site.update("", "INSERT DATA { GRAPH :secret { :Donor rdfs:subClassOf :Hidden } }");
-    site.update("", "INSERT DATA { GRAPH :secret { :other a :Donor } }");
+    site.update("", "INSERT DATA { GRAPH :secret { :other a :Donor } GRAPH :elsewhere { :new a :Unseen } }");
     for (dataset, classes) in [("public", "Donor Person"), ("own", "Donor Giver")] {
+        let graph = format!("<x:open/{dataset}>");
         let text = format!(
-            "INSERT DATA {{ GRAPH <x:open/new> {{ :new a :Donor }} GRAPH :elsewhere {{ :new a :Unseen }} }} ;
-            INSERT {{ GRAPH :{dataset} {{ ?x :was ?class }} }} WHERE {{ ?x a ?class }} ; DELETE WHERE {{ :new a :Donor }}"
+            "INSERT DATA {{ GRAPH <x:open/new> {{ :new a :Donor }} }} ;
+            INSERT {{ GRAPH {graph} {{ ?x :was ?class }} }} WHERE {{ ?x a ?class }} ; DELETE WHERE {{ :new a :Donor }}"
         );
         site.update(&format!("--dataset {dataset}"), &text);
-        assert_eq!(site.select("", &format!("GRAPH :{dataset} {{ :new :was ?x }}")), classes);
-        assert_eq!(site.select("", &format!("GRAPH :{dataset} {{ ?x :was [] }}")), "donor donor new new");
+        assert_eq!(site.select("", &format!("GRAPH {graph} {{ :new :was ?x }}")), classes);
+        assert_eq!(site.select("", &format!("GRAPH {graph} {{ ?x :was [] }}")), "donor donor new new");
         assert_eq!(site.select("", ":new a ?x"), "Unseen");
     }
     site.ok("verify --dataset public", "");
