@@ -174,7 +174,8 @@ impl Client {
             ["batches", _] => !method.is_safe(),
             _ => false,
         };
-        let dataset = self.dataset().filter(|_| takes_a_dataset).into_iter().flat_map(|name| ["datasets", name]);
+        let dataset =
+            self.dataset().filter(|_| takes_a_dataset).into_iter().flat_map(|name| ["datasets", name]);
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(dataset).extend(path);
         let takes_a_draft = match path {
             ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,

@@ -28,7 +28,8 @@ static OPERATIONS: LazyLock<HashMap<String, HashMap<String, Names>>> = LazyLock:
         let schemas = in_query.map(|it| (&it["name"], &it["schema"])).chain(entries(&form["properties"]));
         schemas.map(|(name, schema)| (text(name), resolve(&root, schema)["type"] == "array")).collect()
     };
-    let operations = |item| entries(item).map(|(key, it)| (text(key).to_uppercase(), names(item, it))).collect();
+    let operations =
+        |item| entries(item).map(|(key, it)| (text(key).to_uppercase(), names(item, it))).collect();
     entries(&root["paths"]).map(|(path, item)| (text(path), operations(item))).collect()
 });
 
@@ -88,8 +89,12 @@ impl<'a> Taken<'a> {
     fn obeys(&self, name: &str) -> bool {
         self.path != "/sparql"
             || match name {
-                "version" | "at" | "plan" | "default-graph-uri" | "named-graph-uri" => self.effect == Effect::Reads,
-                "using-graph-uri" | "using-named-graph-uri" | "default-graph" | "wait" => self.effect == Effect::Writes,
+                "version" | "at" | "plan" | "default-graph-uri" | "named-graph-uri" => {
+                    self.effect == Effect::Reads
+                }
+                "using-graph-uri" | "using-named-graph-uri" | "default-graph" | "wait" => {
+                    self.effect == Effect::Writes
+                }
                 _ => true,
             }
     }
@@ -144,8 +149,21 @@ impl<'a> Taken<'a> {
 
 /// Whether a parameter only makes its URL differ from earlier ones.
 fn is_against_caches(name: &str, value: &str) -> bool {
-    const NAMES: [&str; 12] =
-        ["", "t", "ts", "dc", "cb", "nocache", "cachebust", "cachebuster", "preventcache", "rand", "random", "nonce"];
+    const NAMES: [&str; 12] = [
+        "",
+        "t",
+        "ts",
+        "dc",
+        "cb",
+        "nocache",
+        "cachebust",
+        "cachebuster",
+        "preventcache",
+        "rand",
+        "random",
+        "nonce",
+    ];
     let is_bare_number = value.is_empty() && name.bytes().all(|it| it.is_ascii_digit() || it == b'.');
-    is_bare_number || (!name.is_empty() && NAMES.contains(&&*name.to_ascii_lowercase().replace(['_', '-'], "")))
+    is_bare_number
+        || (!name.is_empty() && NAMES.contains(&&*name.to_ascii_lowercase().replace(['_', '-'], "")))
 }

@@ -38,7 +38,10 @@ pub(crate) async fn confine(node: &Node, head: &mut Parts) -> Result<(), Problem
 }
 
 /// Does so for every write. One to `/sparql` shows only in its body, so that route does it.
-pub(crate) async fn confine_writes(State(node): State<Arc<Node>>, request: Request) -> Result<Request, Problem> {
+pub(crate) async fn confine_writes(
+    State(node): State<Arc<Node>>,
+    request: Request,
+) -> Result<Request, Problem> {
     let (mut head, body) = request.into_parts();
     if !head.method.is_safe() && head.uri.path() != "/sparql" {
         confine(&node, &mut head).await?;

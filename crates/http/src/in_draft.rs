@@ -30,7 +30,9 @@ impl InDraft {
             ));
         }
         if crate::in_dataset::InDataset::of(&head.extensions).is_some() {
-            return Err(Problem::bad_request("a draft has no datasets: name a draft or a dataset, and not both"));
+            return Err(Problem::bad_request(
+                "a draft has no datasets: name a draft or a dataset, and not both",
+            ));
         }
         check_name("draft", name)?;
         if self.name().is_some_and(|other| other != name) {

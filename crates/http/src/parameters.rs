@@ -182,7 +182,8 @@ impl Parameters {
         let mut parameters = Self { draft: InDraft::of(head), ..Self::default() };
         let in_url = head.uri.query().unwrap_or_default().as_bytes();
         if head.method != Method::POST {
-            form_urlencoded::parse(in_url).try_for_each(|(name, value)| parameters.set(head, &name, &value))?;
+            form_urlencoded::parse(in_url)
+                .try_for_each(|(name, value)| parameters.set(head, &name, &value))?;
             return Ok(parameters);
         }
         let too_long = |why: String| {

@@ -121,7 +121,7 @@ fn a_name_for_the_default_graph_counts_beside_another_graph() {
 
 #[test]
 fn a_read_with_a_parameter_that_would_be_ignored_is_refused() {
-    let cluster = Cluster::start(BINARY, 1);
+    let cluster = Cluster::start(BINARY, 3);
     apply(&cluster, "INSERT DATA { GRAPH :g { :a :p 1 } }");
     for (parameters, status) in [
         ("dataset=public", 400),
@@ -145,7 +145,13 @@ fn a_read_with_a_parameter_that_would_be_ignored_is_refused() {
         for answer in [
             cluster.get(0, &format!("/sparql?{all}")),
             cluster.send(0, "POST", "/sparql", FORM, &all),
-            cluster.send(0, "POST", &format!("/sparql?{parameters}"), "application/sparql-query", "ASK { ?s ?p ?o }"),
+            cluster.send(
+                0,
+                "POST",
+                &format!("/sparql?{parameters}"),
+                "application/sparql-query",
+                "ASK { ?s ?p ?o }",
+            ),
         ] {
             assert_eq!(answer.status, status, "{parameters}: {answer:?}");
         }

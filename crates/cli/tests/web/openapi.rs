@@ -363,10 +363,15 @@ fn no_operation_ignores_a_parameter() {
     let api = Described::start();
     api.cluster.tessera(&["init", "--nodes", "3"]);
     let token = token(&api.cluster, "admin");
-    for (method, path) in api.operations().filter(|(_, path)| !["/", "/console/{file}"].contains(&path.as_str())) {
+    for (method, path) in
+        api.operations().filter(|(_, path)| !["/", "/console/{file}"].contains(&path.as_str()))
+    {
         let target = format!("{}?colour=red", path.replace(['{', '}'], ""));
         let body_type = if path == "/sparql" { "application/sparql-query" } else { "" };
         let answer = retried(|| api.send(method, &target, &token, body_type, ""));
-        assert!(answer.status == 400 && answer.text.contains("no parameter `colour`"), "{method} {path}: {answer:?}");
+        assert!(
+            answer.status == 400 && answer.text.contains("no parameter `colour`"),
+            "{method} {path}: {answer:?}"
+        );
     }
 }

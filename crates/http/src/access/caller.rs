@@ -40,7 +40,8 @@ impl Caller {
 
     /// The same caller, but for changing only the graphs of a `dataset`.
     pub async fn within(&self, node: &Node, dataset: &str) -> Result<Self, Problem> {
-        let writable = self.writable.within(dataset, &node.catalog().await?.dataset(dataset)?.definition.graphs);
+        let writable =
+            self.writable.within(dataset, &node.catalog().await?.dataset(dataset)?.definition.graphs);
         let (identity, granted, audit) = (self.identity.clone(), self.granted.clone(), self.audit.clone());
         Ok(Self { reach: Reach { writable, ..granted.clone() }, identity, granted, audit })
     }
@@ -90,7 +91,11 @@ impl Caller {
     }
 
     fn check_no_right_lost(&self, catalog: &Catalog) -> Result<(), Refusal> {
-        if self.identity.reach(catalog)?.includes(&self.granted) { Ok(()) } else { Err(Refusal::GuardsChanged) }
+        if self.identity.reach(catalog)?.includes(&self.granted) {
+            Ok(())
+        } else {
+            Err(Refusal::GuardsChanged)
+        }
     }
 
     /// Refuses its changes once it has lost a right that it was admitted with.

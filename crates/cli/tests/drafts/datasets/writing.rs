@@ -29,11 +29,17 @@ fn a_write_to_a_dataset_reaches_no_other_graph() {
         ("DELETE", "/batches/both", "text/plain", ""),
     ] {
         let answer = site.ask(method, &format!("/datasets/lab{path}"), media_type, body);
-        assert!(answer.status == 400 && answer.text.contains("is not in the dataset lab"), "{path}: {answer:?}");
+        assert!(
+            answer.status == 400 && answer.text.contains("is not in the dataset lab"),
+            "{path}: {answer:?}"
+        );
     }
     assert_eq!(site.ask("DELETE", "/datasets/none/store?graph=x:ward", "", "").status, 404);
     site.update("--dataset lab", "DELETE DATA { :a :is 1, 2 }");
-    assert_eq!(site.ask("POST", "/datasets/lab/store?graph=x:lab/2", "text/turtle", "<x:a> <x:is> 4 .").status, 201);
+    assert_eq!(
+        site.ask("POST", "/datasets/lab/store?graph=x:lab/2", "text/turtle", "<x:a> <x:is> 4 .").status,
+        201
+    );
     assert_eq!(site.select("", "GRAPH <x:ward> { :a :is ?x }"), "1 2");
     assert_eq!(site.select("--dataset lab", ":a :is ?x"), "4");
 }
