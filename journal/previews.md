@@ -1,7 +1,7 @@
 # What a preview shows
 
 ## The problem
-A walk through the console of 0.5 as a curator, on OBIB and `examples/drugs.ttl` under `owl-rl`, found six pages that mislead. We saw each again in Chromium before changing anything.
+A walk through the console of 0.5 as a curator, on OBIB and `examples/drugs.ttl` under `owl-rl`, found six pages that mislead. We saw each again in Chromium on the binary of 0.5.
 
 | steps | 0.5 showed |
 |---|---|
@@ -31,7 +31,7 @@ We first meant to keep the canonical form and rename its rows to the names that 
 It also needs the set of all asserted changes in memory, to know which canonical rows they stand for. The expanded form needs neither: a row is inferred unless the version that has it asserts it in those very terms.
 Its price is a row for each alias. The page folds the aliases of a written subject into one sentence, if the node says that they are aliases both before and after. A change of a clique with thousands of members can still fill the 32 MB that the page reads.
 
-The small steps of the change log do not hold the two parts. They would take half as much room again in the catalog, and a purge would have to learn that a step which removes no fact may still quote a deleted quad.
+The small steps of the change log do not hold the two parts. They would take more room in the catalog, and a purge would have to learn that a step which removes no fact may still quote a deleted quad.
 So the two forms get 410 where a step's rows would be needed, and the page then shows one list and says why.
 
 ## "Restrictions that stay asserted are listed as removed"
@@ -50,3 +50,12 @@ check holds at the command's place in the log. A preview that is cancelled or le
 ## Signing out
 A token lives in its tab's session storage. A message between tabs misses one that is asleep or shows another site. A mark in the local storage is wiped whenever somebody else signs in, and moving the token there would keep it after the
 browser is closed. So there is a message for the open tabs, and for the others a cookie with a random number that each signing out changes. The browser keeps each node's address apart, so tabs of another node stay signed in.
+
+## Smaller things from the same walk
+- **Undo** is kept in the tab's session storage, beside the token, so it ends with the sign-in. A button on every batch's page would outlast more, but would put the withdrawal of a whole night one click away.
+- **A violation's limit** is in the node's report, as `tessera:limit`. The page could not look it up in the shapes, since most property shapes are blank nodes and it has no parser for Turtle. A default `sh:resultMessage` would have hidden whether the author wrote one.
+- **Terms that came and went** are counted by asking the other version about each subject whose rows all have one sign, up to 20,000. Beyond that the figure says "at least", and without that version "unknown".
+
+## Checks
+Beside the tests, 70 random requests on three nodes (updates, `DROP`, `MOVE`, withdrawals and changes of rules, half of them in drafts, with three purges) gave 1,300 rows. All equalled the difference of the versions' queried quads and exports.
+Each browser test of the six cases failed on 0.5.

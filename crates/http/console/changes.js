@@ -38,7 +38,7 @@ export async function overview(version, sides) {
   const filter = html("input", { type: "search", placeholder: "Filter by label or id", "aria-label": "Filter", oninput: () => lists.forEach((it) => it.filter(filter.value)) });
   return html("div", { class: "stack" },
     figures(effect),
-    html("div", { class: "columns" }, html("div", { class: "stack" }, filter, lists.map((it) => it.card)), predicatesCard(effect.parts)));
+    html("div", { class: "columns" }, html("div", { class: "stack" }, html("div", { class: "bar filter" }, html("h2", {}, "By thing"), filter), lists.map((it) => it.card)), predicatesCard(effect.parts)));
 }
 
 /** The same in brief, for a draft that has `edited` one thing. */

@@ -14,12 +14,22 @@ const VERSION_GONE = "Nothing was saved, as the version that this page shows is 
 
 export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
 
-/** Has the page say what an update did. */
-export function announce({ batch, version, added, deleted, still_holding: stillHolding }) {
+/** What an update did, and a way to undo it. */
+function outcomeOf({ batch, version, added, deleted, still_holding: stillHolding }) {
   const effect = added === undefined ? `Saved for version ${version}.` : `Version ${version}: ${count(added)} added, ${count(deleted)} deleted.`;
   const remark = stillHolding ? ` Of those to be deleted, ${count(stillHolding)} still hold: they follow from other facts.` : "";
-  tell(effect, remark, " The batch is ", batchLink(batch), ".", actions({ Undo: () => undo(batch) }));
+  return [effect, remark, " The batch is ", batchLink(batch), ".", actions({ Undo: () => undo(batch), Close: () => dispatchEvent(new Event("dismissed")) })];
 }
+
+/** Has the page say what an update did. The tab keeps that until it has something else to say. */
+export function announce(written) {
+  tell(...outcomeOf(written));
+  sessionStorage.setItem("written", JSON.stringify(written));
+}
+for (const event of ["edited", "dismissed"]) addEventListener(event, () => sessionStorage.removeItem("written"));
+
+/** What was announced before the page was loaded again. */
+export const keptOutcome = () => (sessionStorage.getItem("written") ? outcomeOf(JSON.parse(sessionStorage.getItem("written"))) : []);
 
 /** A draft for one change. If somebody adds another to it, it is neither published nor discarded. */
 const freshDraft = () => ({ draft: freshName("edit"), count: 1 });
@@ -84,7 +94,7 @@ function editor(fact, version) {
       else drop(own);
     } catch (error) {
       if (previewed === own) endPreview();
-      trouble.replaceChildren(failure(error), note(error.status === 403 && "Sign out, and in again with such a token."));
+      trouble.replaceChildren(failure(error));
     } finally {
       controls.disabled = false;
     }

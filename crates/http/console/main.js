@@ -1,12 +1,12 @@
 // Shows the page that the address names, keeps it fresh, and asks for a token when the cluster does.
 
-import { datasets, get, learnDatasets, learnPrefixes } from "./api.js";
+import { datasets, get, learnDatasets, learnPrefixes, rights } from "./api.js";
 import { changesPage } from "./changes.js";
 import { batchPage, health, nodesPage, versionsPage } from "./cluster.js";
 import { browsePage, contradictionsPage, figuresPart, graphPage, graphsPage } from "./data.js";
 import { badge, card, failure, html, note } from "./dom.js";
 import { draftPage, draftsPage } from "./drafts.js";
-import { endPreview } from "./edit.js";
+import { endPreview, keptOutcome } from "./edit.js";
 import { beginLogin, finishLogin } from "./login.js";
 import { nameAsIn } from "./names.js";
 import { queryPage } from "./query.js";
@@ -96,7 +96,7 @@ async function visit() {
 function offerDatasets() {
   menu.replaceChildren(...(datasets.all ?? []).map((name) => new Option(name, name, false, name === datasets.shown)));
   menu.hidden = !datasets.all;
-  for (const name of CLOSED_IF_CONFINED) document.querySelector(`header nav [href="#${name}"]`).hidden = !menu.hidden;
+  for (const name of CLOSED_IF_CONFINED) document.querySelector(`header nav [href="#${name}"]`).hidden = !menu.hidden || (name === "drafts" && !rights.mayWrite);
 }
 
 const reasonOf = (error) => (error.status ? error.message : `The node does not answer: ${error.message}`);
@@ -169,7 +169,8 @@ function askForToken(error) {
   main.replaceChildren();
   gist.replaceChildren();
   find.reset();
-  news.hidden = outcome.hidden = true;
+  news.hidden = true;
+  dispatchEvent(new Event("dismissed"));
   signOut.hidden = !localStorage.getItem("holder");
   signIn.hidden = false;
   signIn.token.focus();
@@ -208,6 +209,9 @@ addEventListener("edited", ({ detail }) => {
   scrollTo(0, 0);
   if (!location.hash.startsWith("#query")) visit();
 });
+addEventListener("dismissed", () => (outcome.hidden = true));
+outcome.replaceChildren(...keptOutcome());
+outcome.hidden = !outcome.firstChild;
 runSearchBox(find);
 keepNaming(main);
 addEventListener("hashchange", () => {

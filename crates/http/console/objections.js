@@ -5,7 +5,7 @@ import { badge, card, count, html, later, note, table, unfolding } from "./dom.j
 import { expand, isIri, isResource, learnNames, literal, shorten } from "./names.js";
 import { proof, why } from "./proof.js";
 import { term } from "./terms.js";
-import { CONTRADICTIONS } from "./words.js";
+import { CONTRADICTIONS, LIMITS } from "./words.js";
 
 const [ROWS_SHOWN, ROWS_MAX, CONTRADICTIONS_MAX, PROOFS_MAX] = [15, 1000, 50000, 3];
 const REPORT_CHARACTERS_MAX = 16 << 20;
@@ -40,11 +40,13 @@ function violations(sides) {
     const noShapes = (error) => (error.status === 404 ? new Response("") : Promise.reject(error));
     const { text, isWhole } = await opening(await request(`validation?${new URLSearchParams(pinned(side))}`).catch(noShapes), REPORT_CHARACTERS_MAX);
     // A node writes each property of a result on a line of its own.
-    const results = text.split("\n  ] ;\n").slice(0, -1).map((it) => Object.fromEntries([...it.matchAll(/\n {4}sh:(\w+) ([^\n]*?)(?= ;\n|$)/g)].map((match) => match.slice(1))));
-    return { isWhole, found: results.map((it) => ({ ...it, key: String([it.focusNode, it.resultPath, it.value, it.sourceShape, it.sourceConstraintComponent]) })) };
+    const results = text.split("\n  ] ;\n").slice(0, -1).map((it) => Object.fromEntries([...it.matchAll(/\n {4}(?:sh|tessera):(\w+) ([^\n]*?)(?= ;\n|$)/g)].map((match) => match.slice(1))));
+    return { isWhole, found: results.map((it) => ({ ...it, key: String([it.focusNode, it.resultPath, it.value, it.sourceShape, it.sourceConstraintComponent, it.limit]) })) };
   }
   return newIn(sides, read, "New violations of the shapes", ["what", "is wrong", "value", "#", "#"], (it) => {
-    const words = it.resultMessage ? literal(it.resultMessage).value : it.sourceConstraintComponent.replace("ConstraintComponent", "");
+    const component = it.sourceConstraintComponent.replace("ConstraintComponent", "");
+    const limit = it.limit && [LIMITS.get(component.replace("sh:", "")) ?? component, " ", limitShown(it.limit)];
+    const words = it.resultMessage ? [literal(it.resultMessage).value, limit && [" (", limit, ")"]] : limit ?? component;
     return [
       term(it.focusNode),
       [it.resultPath && [isIri(it.resultPath) ? term(it.resultPath) : it.resultPath, ": "], words],
@@ -54,6 +56,9 @@ function violations(sides) {
     ];
   });
 }
+
+/** A limit is a term, or a list of terms in brackets. */
+const limitShown = (limit) => (limit.match(/<[^>]*>|"(?:\\.|[^"\\])*"\S*/g) ?? []).map((it, at) => [at > 0 && ", ", isIri(it) ? term(it) : literal(it).value]);
 
 /** Proofs of the values that are at fault. If a value is missing, of the classes that make the shape apply. */
 async function evidence({ focusNode, resultPath, value }, draft) {

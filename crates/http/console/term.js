@@ -1,6 +1,6 @@
 // What one version says about a term, and why.
 
-import { ASSERTED, select, values } from "./api.js";
+import { ASSERTED, rights, select, values } from "./api.js";
 import { badge, card, failure, html, later, note, table } from "./dom.js";
 import { edit } from "./edit.js";
 import { DEFINITIONS, byName, expand, isBlank, isIri, labelOf, learnNames, literal, numberingByStructure, shorten } from "./names.js";
@@ -100,7 +100,7 @@ function factsCard(title, { facts, version, open, more }) {
   const cell = toldApart(facts.flatMap(({ fact }) => open.map((position) => fact[position])));
   const rows = facts.map(({ fact, origin }, row) => {
     const isRepeated = (position) => position === open[0] && open.length > 1 && facts[row - 1]?.fact[position] === fact[position];
-    return [...open.map((position) => html("span", { class: isRepeated(position) ? "repeated" : "" }, cell(fact[position]))), badge(origin, origin), [origin === "asserted" && [edit(fact, version), " · "], why(fact, version)]];
+    return [...open.map((position) => html("span", { class: isRepeated(position) ? "repeated" : "" }, cell(fact[position]))), badge(origin, origin), [origin === "asserted" && rights.mayWrite && [edit(fact, version), " · "], why(fact, version)]];
   });
   const headings = [...open.map((position) => ["subject", "predicate", "object"][position]), "#", "#"];
   return rows.length > 0 && card(title,

@@ -42,6 +42,36 @@ export const REASONS = byRule({
   "eq-rep-s eq-rep-p eq-rep-o": "under another name",
 });
 
+/** What comes before the limit of each constraint of SHACL. */
+export const LIMITS = new Map(Object.entries({
+  MinCount: "the number of values must be at least",
+  MaxCount: "the number of values must be at most",
+  QualifiedMinCount: "the number of fitting values must be at least",
+  QualifiedMaxCount: "the number of fitting values must be at most",
+  MinInclusive: "must be at least",
+  MaxInclusive: "must be at most",
+  MinExclusive: "must be more than",
+  MaxExclusive: "must be less than",
+  MinLength: "the length must be at least",
+  MaxLength: "the length must be at most",
+  Class: "must be a",
+  Datatype: "must have the datatype",
+  NodeKind: "must be of the kind",
+  Pattern: "must match",
+  LanguageIn: "the language must be one of",
+  In: "must be one of",
+  HasValue: "must have the value",
+  Equals: "must have the same values as",
+  Disjoint: "must share no value with",
+  LessThan: "must be less than its",
+  LessThanOrEquals: "must be at most its",
+  Node: "must fit the shape",
+  Not: "must not fit the shape",
+  And: "must fit all of",
+  Or: "must fit any of",
+  Xone: "must fit just one of",
+}));
+
 export const CONTRADICTIONS = byRule({
   "cax-dw cax-adc": "A member of two disjoint classes",
   "cls-com": "A member of a class and of its complement",

@@ -33,6 +33,8 @@ pub struct ValidationResult {
     pub severity: String,
     pub source_shape: String,
     pub component: String,
+    /// What the shape asks for, such as the number of a `sh:maxCount`.
+    pub limit: Option<String>,
     pub source_constraint: Option<String>,
     /// Tells apart the constraints of one shape and component, such as two `sh:class`.
     pub constraint: usize,
@@ -79,6 +81,7 @@ impl ValidationResult {
             .into_iter()
             .chain(&self.value)
             .chain(&self.path)
+            .chain(&self.limit)
             .chain(&self.details)
             .chain(&self.messages);
         2 * size_of::<Self>() + texts.map(String::len).sum::<usize>()
@@ -96,6 +99,7 @@ impl fmt::Display for ValidationResult {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:.200} fails {:.400}", self.focus_node, self.sort())?;
         self.value.iter().try_for_each(|value| write!(out, " with {value:.200}"))?;
+        self.limit.iter().try_for_each(|limit| write!(out, ", where the shape has {limit:.200}"))?;
         self.messages.iter().take(1).try_for_each(|message| write!(out, ": {message:.200}"))?;
         for Origin { graph, batch, .. } in self.origins.iter().take(2) {
             let batch = batch.as_ref().map(|id| format!(", batch {id}")).unwrap_or_default();
@@ -152,7 +156,8 @@ fn describe_one(
         value: finding.value.map(text),
         severity: shape.severity.clone(),
         source_shape: shape.name.clone(),
-        component: component.clone(),
+        component: component.name.clone(),
+        limit: component.limit.clone(),
         source_constraint: None,
         constraint: finding.constraint,
         details: finding.other.map(detail).into_iter().chain(finding.predicate.map(text)).collect(),
@@ -261,6 +266,7 @@ impl<W: Write> ReportWriter<W> {
         result.value.iter().for_each(|it| add("sh:value", it));
         result.messages.iter().for_each(|it| add("sh:resultMessage", it));
         add("sh:sourceConstraintComponent", &prefixed(&result.component));
+        result.limit.iter().for_each(|it| add("tessera:limit", it));
         result.source_constraint.iter().for_each(|it| add("sh:sourceConstraint", it));
         add("sh:sourceShape", &result.source_shape);
         for Origin { graph, batch, .. } in &result.origins {

@@ -293,8 +293,9 @@ def published(page, version, effect):
 
 def a_reader_cannot_edit(page):
     look_up(page, "b:C8")
-    edit(page, "item on a shelf").get_by_role("button", name="Delete the triple").click()
-    expect(page.locator("tr.editor").get_by_role("alert")).to_contain_text("write")
+    expect(row(page, "item on a shelf")).to_contain_text("asserted")
+    expect(page.get_by_role("button", name="edit", exact=True)).to_have_count(0)
+    expect(page.get_by_role("link", name="Drafts")).to_be_hidden()
     page.get_by_role("button", name="Sign out").click()
     page.get_by_label("Token").fill(WRITE_TOKEN)
     page.get_by_role("button", name="Sign in").click()

@@ -89,6 +89,10 @@ fn the_command_tells_what_a_draft_asserts_and_discards_only_what_was_seen() {
         assert!(String::from_utf8_lossy(&refused.stderr).contains("has had more changes"), "{refused:?}");
     }
     cluster.tessera(&["draft", "publish", "d", "--if-changes", "2"]);
+    // A withdrawal has no rows of its own.
+    cluster.tessera(&["update", "--id", "slip", "INSERT DATA { GRAPH <e:h> { <e:y> a <e:A> } }"]);
+    cluster.tessera(&["withdraw", "--draft", "d", "slip"]);
+    assert_eq!(diff("--asserted"), "D <e:y> a <e:A> <e:h> . # still asserted in another graph\n");
 }
 
 #[test]

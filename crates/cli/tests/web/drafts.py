@@ -9,6 +9,7 @@ from playwright.sync_api import expect
 MARKUP = "<img src=x onerror=alert(1)>"
 SHAPES = f"""PREFIX sh: <http://www.w3.org/ns/shacl#>
 :SampleShape sh:targetClass :Sample ; sh:property [ sh:path :donor ; sh:minCount 1 ],
+    [ sh:path :stand ; sh:in ( "top" 'a "low" one' :floor ) ],
     [ sh:path :volume ; sh:datatype xsd:integer ; sh:message "a volume is a number {MARKUP}" ] ."""
 
 
@@ -60,6 +61,7 @@ def only_a_change_of_its_subject_refuses_an_edit(page):
             expect(editor).to_contain_text("changed this triple's subject")
         else:
             expect(page.locator("#outcome")).to_contain_text("1 added, 1 deleted")
+            press(page, "Close")
         assert sparql(page, query=f"ASK {{ GRAPH :lab {{ :tube :shelf '{when} {subject}' }} }}")["boolean"] == (
             subject == "other"
         )
@@ -71,19 +73,28 @@ def an_edit_is_undone_even_in_a_protected_graph(page):
         assert page.request.put(URL + "admin/protected", data=patterns).ok
         correct(page, "shelf", "floor")
         press(page, "Save")
+        expect(page.get_by_role("button", name="Undo")).to_be_visible()
+        page.reload()
         press(page, "Undo")
         expect(page.locator("#outcome")).to_contain_text("undone")
         expect(rows(page, "shelf")).to_contain_text("after other")
+    page.reload()
+    expect(rows(page, "shelf")).to_be_visible()
+    expect(page.locator("#outcome")).to_be_hidden()
 
 
 def a_draft_shows_what_is_wrong_with_it(page):
     version = latest(page)
-    in_draft(page, "night", ':tube a :Process . :vial a :Sample ; rdfs:label "vial 3" ; :volume "much"')
+    in_draft(
+        page, "night", ':tube a :Process . :vial a :Sample ; rdfs:label "vial 3" ; :volume "much" ; :stand "cellar"'
+    )
     page.locator("header").get_by_role("link", name="Drafts").click()
     page.get_by_role("link", name="night").click()
-    for text in ["two disjoint classes", "MinCount", MARKUP]:
+    for text in ["two disjoint classes", "must be at least 1", MARKUP]:
         rows(page, text).first.get_by_role("button", name="why?").click()
         expect(rows(page, text).first.locator("+ tr.reason")).to_contain_text("asserted in update")
+    expect(rows(page, MARKUP).first).to_contain_text("(must have the datatype xsd:integer)")
+    expect(rows(page, "cellar").first).to_contain_text('must be one of top, a "low" one, example.org/floor')
     expect(page.locator(".things summary").first).to_contain_text("vial 3")
     press(page, "Publish")
     expect(page.locator("main").get_by_role("alert")).to_contain_text("was not published")
@@ -99,6 +110,7 @@ def a_draft_shows_what_is_wrong_with_it(page):
 def a_draft_is_moved_on_and_published(page):
     sparql(page, update='INSERT DATA { :old rdfs:label "retired" . :busy :n 0 }')
     in_draft(page, "terms", " ".join(f':t{n} rdfs:label "term {n}" . :busy :n {n + 1} .' for n in range(40)))
+    in_draft(page, "terms", ":t0 a owl:Class")
     assert page.request.post(
         URL + "sparql", form={"update": PREFIXES + "DELETE WHERE { :old ?p ?o }", "draft": "terms"}
     ).ok
@@ -108,7 +120,8 @@ def a_draft_is_moved_on_and_published(page):
     expect(page.locator(".heading")).to_contain_text(f"on version {version}")
     press(page, "Publish")
     page.locator("#outcome").get_by_role("link", name=f"version {version + 1}").click()
-    things = page.locator(".things summary")
+    expect(page.locator("dd")).to_have_text(["40", "1", "1", "0"])
+    things = page.locator(".things").first.locator("summary")
     expect(things.filter(has_text="new term")).to_have_count(30)
     page.get_by_role("button", name="show more").click()
     expect(things).to_have_count(42)

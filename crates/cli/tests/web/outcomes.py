@@ -18,7 +18,7 @@ def sign_in(page, token, address=URL):
     page.goto(address)
     # A 401 that is still on its way would drop the new token.
     expect(page.locator("#health:not(:empty), #sign-in:visible").first).to_be_attached()
-    page.evaluate("token => sessionStorage.setItem('token', token)", os.environ[token])
+    page.evaluate("token => (sessionStorage.clear(), sessionStorage.setItem('token', token))", os.environ[token])
     page.goto(URL + "healthz")
     page.goto(address)
     expect(page.locator("#health")).not_to_be_empty()

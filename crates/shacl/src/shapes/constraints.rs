@@ -9,7 +9,10 @@ use tessera_rdf::Kind;
 
 use super::graph::{Parameter, local_name, sh};
 use super::parse::Parser;
-use super::{Constant, Constraint, Pairing, Result, ShapeId, TextTest, compare};
+use super::{Constant, Constraint, Pairing, Requirement, Result, ShapeId, TextTest, compare};
+
+/// Each result repeats its limit.
+const LIMIT_BYTES_MAX: usize = 1000;
 
 /// The parameter of each component, whether a shape may have several values for it, and whether a node shape may have any.
 pub(super) const PARAMETERS: [(&str, bool, bool); 30] = [
@@ -46,12 +49,12 @@ pub(super) const PARAMETERS: [(&str, bool, bool); 30] = [
 ];
 
 impl<'a> Parser<'a> {
-    /// Those of the shape at `node`, each with the name of its component.
+    /// Those of the shape at `node`, each with what a result says of it.
     pub fn constraints(
         &mut self,
         node: &'a str,
         path: Option<&SparqlPath>,
-    ) -> Result<Vec<(String, Constraint)>> {
+    ) -> Result<Vec<(Requirement, Constraint)>> {
         let (graph, mut constraints) = (self.graph, Vec::new());
         for (name, may_repeat, suits_nodes) in PARAMETERS {
             let values =
@@ -61,7 +64,8 @@ impl<'a> Parser<'a> {
             }
             let (initial, rest) = name.split_at(if name == "sparql" { name.len() } else { 1 });
             for value in values {
-                let component = sh(&format!("{}{rest}ConstraintComponent", initial.to_uppercase()));
+                let name = sh(&format!("{}{rest}ConstraintComponent", initial.to_uppercase()));
+                let component = Requirement { name, limit: limit(value) };
                 constraints.extend(self.constraint(value, path)?.map(|it| (component, it)));
             }
         }
@@ -163,6 +167,18 @@ impl<'a> Parser<'a> {
         let predicates = paths.filter(|it| it.value.starts_with('<'));
         ignored.into_iter().flatten().chain(predicates).map(|it| Ok(self.constant(it.iri()?))).collect()
     }
+}
+
+fn limit(it: Parameter) -> Option<String> {
+    let written = |it: Parameter| (Kind::of(it.value.as_bytes()) != Kind::Blank).then(|| it.value.to_owned());
+    let text = match it.name {
+        "sparql" | "closed" | "uniqueLang" => return None,
+        "in" | "languageIn" | "and" | "or" | "xone" => {
+            format!("( {} )", it.list().ok()?.into_iter().map(written).collect::<Option<Vec<_>>>()?.join(" "))
+        }
+        _ => written(it)?,
+    };
+    (text.len() <= LIMIT_BYTES_MAX).then_some(text)
 }
 
 fn kinds(it: Parameter) -> Result<&'static [Kind]> {

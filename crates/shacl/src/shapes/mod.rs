@@ -56,6 +56,15 @@ pub(crate) enum Target {
     ObjectsOf,
 }
 
+/// What a result says of its constraint.
+#[derive(Debug)]
+pub(crate) struct Requirement {
+    /// That of its component.
+    pub name: String,
+    /// The value of its parameter as Turtle writes it, if that is short and has no blank node.
+    pub limit: Option<String>,
+}
+
 #[derive(Debug)]
 pub(crate) struct Shape {
     pub name: String,
@@ -63,8 +72,7 @@ pub(crate) struct Shape {
     pub path: Option<(Path, String)>,
     pub severity: String,
     pub messages: Vec<Literal>,
-    /// Each with the name of its component.
-    pub constraints: Vec<(String, Constraint)>,
+    pub constraints: Vec<(Requirement, Constraint)>,
     /// How deep the shapes in it are nested, itself included.
     pub height: usize,
 }

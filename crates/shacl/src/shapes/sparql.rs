@@ -10,7 +10,7 @@ use tessera_store::{Layout, Partition};
 
 use super::graph::{Graph, IMPORTS, local_name, reachable, sh};
 use super::parse::Parser;
-use super::{Constraint, Result, SparqlConstraint, Start};
+use super::{Constraint, Requirement, Result, SparqlConstraint, Start};
 
 const TRIAL_BYTES: usize = 16 << 20;
 /// Any other property of a component may be a misspelt validator.
@@ -61,7 +61,7 @@ impl<'a> Parser<'a> {
         &mut self,
         node: &'a str,
         path: Option<&SparqlPath>,
-    ) -> Result<Vec<(String, Constraint)>> {
+    ) -> Result<Vec<(Requirement, Constraint)>> {
         let (graph, mut constraints) = (self.graph, Vec::new());
         let is_unknown = |name: &&str| !OF_COMPONENTS.split(' ').any(|it| it == *name);
         for component in self.components {
@@ -105,7 +105,10 @@ impl<'a> Parser<'a> {
                 if constraint.messages.is_empty() {
                     constraint.messages = graph.messages(component.node)?;
                 }
-                constraints.push((component.node.to_owned(), Constraint::Sparql(constraint.into())));
+                constraints.push((
+                    Requirement { name: component.node.to_owned(), limit: None },
+                    Constraint::Sparql(constraint.into()),
+                ));
             }
         }
         Ok(constraints)

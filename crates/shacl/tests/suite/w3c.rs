@@ -35,7 +35,7 @@ fn outline(graph: &Graph, node: TermRef, has_messages: bool) -> String {
     let mut parts =
         Vec::from_iter(graph.triples_for_subject(NamedOrBlankNodeRef::from(node)).filter_map(|triple| {
             let object = match triple.predicate.as_str().trim_start_matches(SH) {
-                "urn:tessera:origin" => return None,
+                "urn:tessera:origin" | "urn:tessera:limit" => return None,
                 "resultMessage" if !has_messages => return None,
                 "focusNode" | "value" | "sourceShape" | "sourceConstraint"
                     if triple.object.is_blank_node() =>
