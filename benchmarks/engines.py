@@ -30,8 +30,7 @@ class Tessera:
         return measure([self.binary, "reason", data, *rules, "--workers", limits.cores, *flags], limits)
 
     def load(self, data, limits):
-        with tempfile.NamedTemporaryFile(suffix=".n3") as no_rules:
-            return self.reason(data, [no_rules.name], limits, "--count")
+        return self.reason(data, ["none"], limits, "--count")
 
     def run(self, folder, limits):
         loading = self.load(folder.data, limits)

@@ -21,7 +21,7 @@ def reason(
 ) -> Closure:
     """The closure of `data`, computed in this process. Ctrl-C stops it.
 
-    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl or owl-el, or an .n3 or .srl file. `imports` is as
+    Each of `rules` is a built-in set, such as rdfs, owl-horst, owl-rl, owl-el or none, or an .n3 or .srl file. `imports` is as
     for `extend`. By default there are 4 `workers`, and more for large files, up to one for each core.
     """
     if os.path.isfile(_executable()) and os.path.isabs(_executable()):
@@ -34,7 +34,7 @@ def reason(
 
 def validate(data: Data, shapes: Data, *, imports: bool | Path = True, workers: int | None = None) -> Report:
     """Checks `data` against SHACL `shapes`, in this process and without any rules."""
-    return reason(data, (), imports=imports, workers=workers).validate(shapes)
+    return reason(data, "none", imports=imports, workers=workers).validate(shapes)
 
 
 class _Local(Closure):

@@ -17,12 +17,13 @@ fn tessera(folder: &Path, arguments: &str) -> Command {
 fn bad_input_is_explained_and_leaves_no_output() {
     let folder = tempfile::tempdir().unwrap();
     let archive = zstd::encode_all(GOOD.repeat(100_000).as_bytes(), 1).unwrap();
-    let files: [(&str, &[u8]); 7] = [
+    let files: [(&str, &[u8]); 8] = [
         ("good.nt", GOOD.as_bytes()),
         ("syntax.nt", b"<e:s> <e:p> <e:o> .\n<e:s> <e:p> .\n"),
         ("latin.nt", b"<e:s> <e:p> \"caf\xe9\" .\n"),
         ("short.nt.zst", &archive[..archive.len() - 5]),
         ("table.csv", b""),
+        ("empty.n3", b""),
         ("unsafe.n3", b"\n{ ?a <e:p> ?b } => { ?a <e:p> ?c } ."),
         ("sum.n3", b"{ ?a <http://www.w3.org/2000/10/swap/math#sum> ?b } => { ?a <e:p> ?b } ."),
     ];
@@ -39,6 +40,7 @@ fn bad_input_is_explained_and_leaves_no_output() {
         (".", ".: ", "Name the files"),
         ("good.nt --rules unsafe.n3", "unsafe.n3:2", "?c"),
         ("good.nt --rules sum.n3", "sum.n3:1", "math#sum"),
+        ("good.nt --rules rdfs --rules empty.n3", "empty.n3: ", "`none`"),
         ("good.nt --rules missing.n3", "missing.n3", "owl-horst"),
     ];
     for command in ["reason --workers 3", "reference"] {

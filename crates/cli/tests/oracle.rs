@@ -132,10 +132,28 @@ fn check(inputs: &[PathBuf], rules: &str) {
                 continue;
             }
             let mut check = Command::new(&python);
-            succeed(check.arg(&oracle).args(["check", "--closure"]).arg(&closure).args(options).args(inputs));
+            check.arg(&oracle).args(["check", "--closure"]).arg(&closure).args(options);
+            if options.contains(&"owl-rl") {
+                let dates = folder.path().join("dates.lp");
+                std::fs::write(&dates, some_values_from_dates(&lines)).unwrap();
+                check.arg("--rules").arg(dates);
+            }
+            succeed(check.args(inputs));
             accepted = Some(lines);
         }
     }
+}
+
+/// The oracle knows no datatypes. The real ontologies have data for `owl:someValuesFrom` only with these, whose values do not overlap.
+fn some_values_from_dates(lines: &[String]) -> String {
+    let mut program = "d(U,rdf:type,V) :- some(V,P,D), t(U,P,X), typed(X,D).\n".to_owned();
+    for name in ["date", "gYear", "gYearMonth"] {
+        let datatype = format!("<http://www.w3.org/2001/XMLSchema#{name}>");
+        let ending = format!("^^{datatype} .");
+        let texts = lines.iter().filter_map(|line| line.strip_suffix(&ending)?.splitn(3, ' ').nth(2));
+        program.extend(texts.map(|text| format!("typed({text}^^{datatype},{datatype}).\n")));
+    }
+    program
 }
 
 fn tessera(arguments: &[&str], inputs: &[PathBuf]) -> String {

@@ -2,6 +2,7 @@
 //! The suites are in `tests/`; those that need the binary are in `crates/cli/tests/oracle.rs`.
 
 mod case;
+mod data_ranges;
 pub mod engine;
 pub mod history;
 mod large;

@@ -2,6 +2,8 @@
 //!
 //! Each axiom is planted together with individuals that make it fire, or nearly. There are few terms, so axioms meet.
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use tessera_rules::SAME_AS;
 
@@ -85,6 +87,31 @@ impl Case {
             increments[increment].extend((rng.f64() >= dropped).then_some(triple));
         }
         Self { seed, rules, increments }
+    }
+
+    /// A case for `owl-rl` in which one of the classes is `owl:Thing`, and the individuals are declared.
+    pub fn random_with_thing(seed: u64) -> Self {
+        let (mut case, mut rng) = (Self::random_owl(seed), Rng::with_seed(seed));
+        let terms = case.triples().concat();
+        let class = rng.choice(Vec::from_iter(terms.iter().filter(|term| term.starts_with("<o:C"))));
+        for term in case.increments.iter_mut().flatten().flatten().filter(|term| Some(&**term) == class) {
+            *term = in_full("owl:Thing");
+        }
+        let individuals = terms.iter().filter(|term| term.starts_with("<o:i") || term.starts_with("_:i"));
+        for individual in BTreeSet::from_iter(individuals) {
+            let increment = rng.usize(..case.increments.len());
+            case.increments[increment].push([individual, "rdf:type", "owl:NamedIndividual"].map(in_full));
+        }
+        Self { rules: vec!["owl-rl".to_owned()], ..case }
+    }
+}
+
+fn in_full(term: &str) -> String {
+    match term.split_once(':') {
+        Some(("rdf", name)) => format!("<http://www.w3.org/1999/02/22-rdf-syntax-ns#{name}>"),
+        Some(("rdfs", name)) => format!("<http://www.w3.org/2000/01/rdf-schema#{name}>"),
+        Some(("owl", name)) => format!("<http://www.w3.org/2002/07/owl#{name}>"),
+        _ => term.to_owned(),
     }
 }
 
@@ -213,12 +240,7 @@ impl OntologyDraft {
     }
 
     fn add(&mut self, triple: [&str; 3]) {
-        self.triples.push(triple.map(|term| match term.split_once(':') {
-            Some(("rdf", name)) => format!("<http://www.w3.org/1999/02/22-rdf-syntax-ns#{name}>"),
-            Some(("rdfs", name)) => format!("<http://www.w3.org/2000/01/rdf-schema#{name}>"),
-            Some(("owl", name)) => format!("<http://www.w3.org/2002/07/owl#{name}>"),
-            _ => term.to_owned(),
-        }));
+        self.triples.push(triple.map(in_full));
     }
 
     /// Now and then it is a literal, or a blank node, whatever the sort.

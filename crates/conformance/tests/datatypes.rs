@@ -187,7 +187,11 @@ fn restrictions_hold_of_their_members_and_other_sets_supply_the_premises() {
     };
     let qualified =
         |datatype| restricted(format!("owl:maxQualifiedCardinality 1 ; owl:onDataRange {datatype}"));
-    let cases: [(String, &[&str]); 9] = [
+    let cases: [(String, &[&str]); 13] = [
+        (restricted("owl:maxQualifiedCardinality 0 ; owl:onDataRange xsd:string".into()), &["x dt-maxqc"]),
+        (restricted("owl:maxQualifiedCardinality 0 ; owl:onDataRange rdfs:Literal".into()), &["x dt-maxqc"]),
+        (restricted("owl:maxQualifiedCardinality 0 ; owl:onDataRange xsd:date".into()), &[]),
+        (qualified(":Count") + " . :Count owl:equivalentClass xsd:integer", &["x dt-diff"]),
         (restricted("owl:maxCardinality 1".into()), &["x dt-diff"]),
         (restricted("owl:maxCardinality 3".into()), &[]),
         (qualified("xsd:integer"), &["x dt-diff"]),

@@ -22,7 +22,7 @@ mod waiting;
 
 use std::collections::BTreeSet;
 
-use common::{check, cramped, with_a_chain, workers};
+use common::{check, cramped, for_many_matches, with_a_chain, workers};
 use fastrand::Rng;
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::{Dataset, History, union};
@@ -173,6 +173,18 @@ fn varied(seed: u64) -> Case {
 #[test]
 fn wide_helper_relations_follow_deletions_and_equalities() {
     check_cases(Case::random_wide, 0..16, check_history);
+}
+
+#[test]
+fn axioms_about_owl_thing_follow_deletions() {
+    // A class that has everything gives a small closure very many matches.
+    let roomy = |case: &Case, rng: &mut Rng| for_many_matches(cramped(case, workers(rng), rng));
+    check_cases(Case::random_with_thing, 0..30, |case| check_nights_under(roomy, case, 7, take_a_few_steps));
+}
+
+#[test]
+fn data_ranges_follow_deletions() {
+    check_cases(Case::random_data_ranges, 0..30, check_history);
 }
 
 #[test]

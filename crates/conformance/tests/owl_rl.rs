@@ -1,5 +1,10 @@
 //! `owl-rl`, `owl-rl-restrictions` and `consistency`: closures worked out by hand, and random ones against the oracle.
 
+#[path = "owl_rl/ignored.rs"]
+mod ignored;
+#[path = "owl_rl/thing.rs"]
+mod thing;
+
 use std::io::Write;
 use std::ops::Range;
 use std::process::{Command, Stdio};
@@ -13,8 +18,12 @@ use tessera_testkit::{python, shared};
 
 /// (asserted, derived by the files that `owl-rl` has beyond `owl-horst`)
 #[rustfmt::skip]
-const OWL_RL: [(&str, &str); 40] = [
+const OWL_RL: [(&str, &str); 42] = [
     (":R owl:someValuesFrom owl:Thing ; owl:onProperty :p . :x :p 1", ":x a :R"),
+    (":R owl:someValuesFrom rdfs:Literal ; owl:onProperty :p . :S owl:someValuesFrom :Any ; owl:onProperty :p . \
+      rdfs:Literal rdfs:subClassOf :Any . :x :p 'a'^^:unknown . :y :p :z", ":x a :R, :S"),
+    (":R owl:someValuesFrom xsd:integer ; owl:onProperty :p . :S owl:someValuesFrom [ owl:unionOf (xsd:boolean xsd:string) ] ; owl:onProperty :p . \
+      :x :p 1.0 . :y :p '1' . :z :p 1.5, 'one'^^xsd:integer", ":x a :R . :y a :S"),
     (":R owl:maxCardinality 1 ; owl:onProperty :p . :u a :R ; :p :x, :y, 'text' . :v :p :x, :z", ":x = :y . :y = :x"),
     (":R owl:maxCardinality 01 ; owl:onProperty :p . :u a :R ; :p :x, :y", ""),
     (":R owl:maxQualifiedCardinality '1'^^xsd:int ; owl:onProperty :p ; owl:onClass :C . :u a :R ; :p :x, :y, :z . \
@@ -94,15 +103,15 @@ fn suites() -> [(Vec<RuleFile>, Vec<Row>); 2] {
     let [horst, mut files, restrictions] =
         ["owl-horst", "owl-rl", "owl-rl-restrictions"].map(|set| RuleFile::resolve(set).unwrap());
     files.retain(|file| !horst.contains(file));
-    let rows = OWL_RL.map(|(asserted, derived)| (asserted.to_owned(), derived.to_owned()));
+    let rows = OWL_RL
+        .into_iter()
+        .chain(thing::ROWS)
+        .map(|(asserted, derived)| (asserted.to_owned(), derived.to_owned()));
     let compared = RESTRICTIONS.map(|(asserted, derived)| {
         let asserted = format!("{asserted} . :p rdfs:subPropertyOf :q . :C rdfs:subClassOf :D");
         (asserted, format!("{derived} . :V rdfs:subClassOf :V . :U rdfs:subClassOf :U"))
     });
-    [
-        (files, rows.into_iter().chain([7, 18].map(disjoint_classes)).collect()),
-        (restrictions, compared.into()),
-    ]
+    [(files, rows.chain([7, 18].map(disjoint_classes)).collect()), (restrictions, compared.into())]
 }
 
 /// A list of disjoint classes, with an individual in each one of them and in each two.
@@ -143,7 +152,8 @@ fn the_closure_adds_exactly_the_implied_triples() {
 fn without_any_one_rule_some_row_fails() {
     for (files, rows) in suites() {
         let all = RuleSet::parse(&files).unwrap();
-        for position in 0..all.rules.len() {
+        // What is listed as ignored is tested with the reports.
+        for position in (0..all.rules.len()).filter(|&it| !all.rules[it].name.ends_with("ignored")) {
             let mut rules = all.clone();
             let removed = rules.rules.remove(position);
             let fails = |(asserted, derived): &Row| {

@@ -85,5 +85,6 @@ export const CONTRADICTIONS = byRule({
   "prp-pdw prp-adp": "Related by two disjoint properties",
   "prp-npa": "Related in a way that is denied",
   "dt-diff": "Two values where there may be one",
+  "dt-maxqc": "A value where there may be none",
   "dt-not-type": "A value outside its datatype",
 });

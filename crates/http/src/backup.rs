@@ -13,7 +13,7 @@ use axum::{Extension, Json, Router};
 use futures::TryStreamExt;
 use tessera_api as api;
 use tessera_catalog::Refusal;
-use tessera_ingest::backup::{changes_of, describe_batch, records_of, rule_files};
+use tessera_ingest::backup::{changes_of, describe_batch, records_of};
 use tessera_ingest::drafts::backup::split_key;
 use tessera_ingest::{Uploads, backup};
 use tessera_node::Node;
@@ -121,7 +121,11 @@ async fn begin_restore(
     history.drafts.iter().try_for_each(|it| crate::in_draft::check_name("draft", &it.draft))?;
     crate::datasets::check_restored(node, &history.settings).await?;
     let shapes = validation::to_restore(&reads, history.shapes.clone()).await?;
-    let (changes, rules) = (changes_of(&history), rules.map(rule_files));
+    let changes = changes_of(&history);
+    let rules = match rules {
+        Some(given) => Some(crate::admin::resolve(node, given).await?),
+        None => None,
+    };
     let records = spawn_blocking(move || records_of(history).map(|history| (history, room)));
     let (mut history, mut room) = records.await.map_err(Problem::internal)??;
     history.shapes = shapes;
@@ -130,8 +134,9 @@ async fn begin_restore(
     room.check_members(bytes).await?;
     let advice =
         "The manifest has the text of the rules. Mend them, and give them to `tessera restore --rules`";
-    let chosen = rules.as_ref().unwrap_or(&history.rules).clone();
-    check_rules(node, chosen).await.map_err(|problem| problem.advising(advice))?;
+    if rules.is_none() {
+        check_rules(node, history.rules.clone()).await.map_err(|problem| problem.advising(advice))?;
+    }
     let awaited = backup::begin_restore(
         node,
         backup,

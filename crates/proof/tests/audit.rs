@@ -41,6 +41,8 @@ fn a_right_closure_passes() {
     check_random_cases(0..300, check_passes);
     check_cases(Case::random_owl, 0..100, check_passes);
     check_cases(Case::random_wide, 0..60, check_passes);
+    check_cases(Case::random_with_thing, 0..30, check_passes);
+    check_cases(Case::random_data_ranges, 0..20, check_passes);
 }
 
 #[test]

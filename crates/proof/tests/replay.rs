@@ -43,6 +43,12 @@ fn facts_from_lists_have_proofs() {
 }
 
 #[test]
+fn facts_from_owl_thing_and_from_data_ranges_have_proofs() {
+    check_proofs(0..60, |case| Case::random_with_thing(case.seed));
+    check_proofs(0..40, |case| Case::random_data_ranges(case.seed));
+}
+
+#[test]
 fn facts_from_helper_relations_have_proofs() {
     check_proofs(0..100, |case| if case.triples().len() < 12 { case.with_helpers() } else { case.clone() });
     check_proofs(0..60, |case| Case::random_wide(case.seed));

@@ -111,15 +111,18 @@ async fn compare(
     [&earlier, &later].into_iter().for_each(VersionReader::mark_heavy);
     let (since, version, _stop) = (earlier.version, later.version, earlier.stop_on_drop());
     let same_ids = catalog.have_same_ids(since, version);
+    let rules_of = |version| catalog.version(version).map(|it| catalog.rules_of(it));
+    let same_rules = rules_of(since) == rules_of(version);
     let names_bytes =
         later.replicas.versions.node.config.memory().export_names().min(NAMES_BYTES_MAX) as usize;
     let compare = move |later: &Closure| {
         let [earlier, later] = [&earlier.bounded(), later].map(|closure| closure.naming_within(names_bytes));
-        let mut changes = VersionPair { from: (since, &earlier), to: (version, &later), same_ids }
-            .changes(earlier_report.as_ref())?;
+        let pair = VersionPair { from: (since, &earlier), to: (version, &later), same_ids };
+        let mut changes = pair.changes(earlier_report.as_ref())?;
         later.name_roots(&mut changes.contradictions, &rules, Contradictions::EXAMPLES_MAX)?;
         let layers = tessera_proof::layer_notes(&later, &rules)?;
-        Ok(Changes { ignored_constructs: later.ignored_constructs(&rules)?, layers, ..changes })
+        let known = earlier_report.as_ref().filter(|_| same_rules).map(|it| &*it.ignored_constructs);
+        Ok(Changes { ignored_constructs: pair.ignored_constructs(&rules, known)?, layers, ..changes })
     };
     later.run(compare).await
 }

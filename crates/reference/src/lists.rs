@@ -18,8 +18,8 @@ pub(crate) enum ListRules {
 
 /// The terms that the rules name, with `rdf:`, `rdfs:`, `owl:` or `tessera:` for their namespace.
 #[rustfmt::skip]
-const VOCABULARY: [&str; 20] = [
-    "rdf:first", "rdf:rest", "rdf:nil", "rdf:type", "rdfs:subClassOf", "owl:sameAs",
+const VOCABULARY: [&str; 21] = [
+    "rdf:first", "rdf:rest", "rdf:nil", "rdf:type", "rdfs:subClassOf", "owl:sameAs", "owl:Thing",
     "owl:intersectionOf", "owl:unionOf", "owl:oneOf", "owl:propertyChainAxiom", "owl:hasKey",
     "owl:members", "owl:distinctMembers", "owl:AllDifferent", "owl:AllDisjointClasses", "owl:AllDisjointProperties",
     "tessera:violates", "tessera:eq-diff2", "tessera:cax-adc", "tessera:prp-adp",
@@ -102,7 +102,9 @@ impl ListReader<'_> {
             concluded.extend(repeated.map(|(x, _)| violation(x, "tessera:eq-diff2")));
         }
         for (one, other) in self.pairs("owl:AllDisjointClasses", "owl:members") {
-            let in_both = self.subjects(is_a, one).filter(|&x| self.holds([x, is_a, other]));
+            let is_in = |x, class| class == self.vocabulary["owl:Thing"] || self.holds([x, is_a, class]);
+            let in_either = self.subjects(is_a, one).chain(self.subjects(is_a, other));
+            let in_both = in_either.filter(|&x| is_in(x, one) && is_in(x, other));
             concluded.extend(in_both.map(|x| violation(x, "tessera:cax-adc")));
         }
         for (one, other) in self.pairs("owl:AllDisjointProperties", "owl:members") {

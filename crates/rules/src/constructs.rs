@@ -21,7 +21,7 @@ const VOCABULARIES: [(&str, &str, &str); 3] = [
          equivalentProperty inverseOf propertyChainAxiom propertyDisjointWith AllDisjointProperties \
          FunctionalProperty InverseFunctionalProperty TransitiveProperty SymmetricProperty AsymmetricProperty \
          ReflexiveProperty IrreflexiveProperty sameAs differentFrom AllDifferent sourceIndividual \
-         withRestrictions datatypeComplementOf",
+         withRestrictions datatypeComplementOf onProperties",
     ),
     ("swrl", "http://www.w3.org/2003/11/swrl#", "Imp"),
 ];
@@ -102,7 +102,7 @@ impl RuleSet {
         }
         let mut objects = BTreeSet::new();
         // Checking its literals is only a small part of what a construct means.
-        for rule in self.rules.iter().filter(|rule| !rule.checks_datatypes()) {
+        for rule in self.rules.iter().filter(|rule| !rule.is_about_datatypes()) {
             for [_, _, object] in
                 rule.body.iter().filter(|atom| atom[1].constant() == Some(&construct.predicate))
             {

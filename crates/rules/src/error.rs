@@ -47,6 +47,12 @@ pub enum RuleError {
          use them only without the rules of equality"
     )]
     TellsEqualTermsApart(String),
+    /// This file has no rule, as after a failed download, or when data is given in the place of rules.
+    #[error(
+        "{0}: this file has no rule. To reason with no rules, give the built-in set `none`. Load plain triples as data, \
+         or write `{{}} => {{ ... }} .` around those that are to be in every closure"
+    )]
+    NoRules(String),
     /// A rule can never fire.
     #[error("{rule}: this rule could never fire, as {why}")]
     Idle {

@@ -3,29 +3,36 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+/// One text made of several files, which thus share their helper relations.
+macro_rules! joined {
+    ($($name:literal),+) => { concat!($(include_str!(concat!("../sets/", $name, ".n3"))),+) };
+}
+
+const NONE: (&str, &str) = ("none", include_str!("../sets/none.n3"));
 const RDFS: (&str, &str) = ("rdfs", include_str!("../sets/rdfs.n3"));
 const EQUALITY: (&str, &str) = ("equality", include_str!("../sets/equality.n3"));
 const OWL_HORST: (&str, &str) = ("owl-horst", include_str!("../sets/owl-horst.n3"));
-const OWL_RL: (&str, &str) = ("owl-rl", include_str!("../sets/owl-rl.n3"));
+const OWL_RL: (&str, &str) = ("owl-rl", joined!("owl-rl", "owl-rl-thing", "datatype-names"));
 const OWL_RL_LISTS: (&str, &str) = ("owl-rl-lists", include_str!("../sets/owl-rl-lists.n3"));
 const RESTRICTIONS: (&str, &str) = ("owl-rl-restrictions", include_str!("../sets/owl-rl-restrictions.n3"));
 const CONSISTENCY: (&str, &str) = ("consistency", include_str!("../sets/consistency.n3"));
 const CONSISTENCY_LISTS: (&str, &str) = ("consistency-lists", include_str!("../sets/consistency-lists.n3"));
-const DATATYPES: (&str, &str) = ("datatypes", include_str!("../sets/datatypes.n3"));
-const OWL_EL: (&str, &str) = ("owl-el", include_str!("../sets/owl-el.n3"));
+const DATATYPES: (&str, &str) = ("datatypes", joined!("datatypes", "datatype-names"));
+const OWL_EL: (&str, &str) = ("owl-el", joined!("owl-el", "owl-el-datatypes", "datatype-names"));
 
 /// Each built-in file, with the start of the SHA-256 of every text that it has had. A client may give its own text such a name.
-const TEXTS: [((&str, &str), &[u64]); 10] = [
+const TEXTS: [((&str, &str), &[u64]); 11] = [
+    (NONE, &[0x4821a70612cc207d]),
     (EQUALITY, &[0x27ba3f50f0ea34cf]),
     (OWL_HORST, &[0x5a90b2dabbecc246]),
     (RDFS, &[0x570c5e8207df9883]),
-    (CONSISTENCY_LISTS, &[0xee63195b22842955]),
-    (CONSISTENCY, &[0x9066f88dc6c51a66]),
-    (OWL_EL, &[0x767a692fae0b693c, 0x36ee230be179ba27, 0xbab77d84def5b2a8]),
+    (CONSISTENCY_LISTS, &[0xee63195b22842955, 0xf1387bf7f11f7c23]),
+    (CONSISTENCY, &[0x9066f88dc6c51a66, 0x61e4bfc59b65d1ed]),
+    (OWL_EL, &[0x767a692fae0b693c, 0x36ee230be179ba27, 0xbab77d84def5b2a8, 0xcd8ea623e9af4a73]),
     (OWL_RL_LISTS, &[0x043dff02d0fb1bd5, 0x05e89900caf85a24]),
     (RESTRICTIONS, &[0x56979e43a71c248b]),
-    (OWL_RL, &[0xd92418f0e0145168]),
-    (DATATYPES, &[0x224f3789f1a389f3]),
+    (OWL_RL, &[0xd92418f0e0145168, 0x87b525db1ed5aed7]),
+    (DATATYPES, &[0x224f3789f1a389f3, 0xf4da04a74cc09e7c]),
 ];
 
 fn digest(text: &str) -> u64 {
@@ -43,7 +50,7 @@ pub struct RuleFile {
 
 impl RuleFile {
     /// The names of the built-in sets.
-    pub const BUILT_IN_SETS: [&str; 8] = [
+    pub const BUILT_IN_SETS: [&str; 9] = [
         "rdfs",
         "equality",
         "owl-horst",
@@ -52,6 +59,7 @@ impl RuleFile {
         "consistency",
         "datatypes",
         "owl-el",
+        "none",
     ];
 
     /// The files of the built-in set `name`, if there is one.
@@ -65,6 +73,7 @@ impl RuleFile {
             "consistency" => &[CONSISTENCY, CONSISTENCY_LISTS],
             "datatypes" => &[DATATYPES],
             "owl-el" => &[OWL_EL],
+            "none" => &[NONE],
             _ => return None,
         };
         Some(files.iter().copied().map(Self::built_in).collect())
@@ -104,7 +113,8 @@ impl RuleFile {
     /// The name of the last built-in set that keeps `owl-el` from showing edges, if `files` have both.
     pub(crate) fn beside_el(files: &[Self]) -> Option<&str> {
         let misreads = |file: &&Self| {
-            !file.is_el() && file.name != DATATYPES.0 && Self::built_in_set(&file.name).is_some()
+            ![OWL_EL.0, DATATYPES.0, NONE.0].contains(&&*file.name)
+                && Self::built_in_set(&file.name).is_some()
         };
         // A set's own file comes after those of the sets that it includes, but `owl-rl` ends with `consistency`.
         let set = files.iter().filter(misreads).max_by_key(|file| file.name.starts_with("owl-"))?;
@@ -114,6 +124,11 @@ impl RuleFile {
     /// Whether `literal` is the name that the set `datatypes` gives to one of those that it knows.
     pub(crate) fn names_datatype(literal: &str) -> bool {
         DATATYPES.1.contains(&format!(":name {literal} ."))
+    }
+
+    /// Whether it is the set `none`. An empty file that only has that name is not.
+    pub(crate) fn is_none(&self) -> bool {
+        (&*self.name, &*self.text) == NONE
     }
 
     pub(crate) fn is_el(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Finds rules that are valid but can never fire, which is always a slip.
+//! Finds rules that are valid but can never fire, and files without any rule, which is always a slip.
 //!
 //! They are refused when a user gives them. Those that a cluster has stored do no harm, and are still read.
 
@@ -7,14 +7,18 @@ use std::collections::HashSet;
 use tessera_expression::Value;
 
 use crate::helpers::{Helpers, NAMESPACE as HELPERS};
-use crate::{Element, Group, RuleError, RuleFile, Slot, Test, is_ill_typed, srl};
+use crate::{Element, Group, RuleError, RuleFile, Slot, Test, is_ill_typed, n3, srl};
 
 impl RuleFile {
-    /// Fails if a rule reads a helper relation that nothing concludes, or needs the value of a constant that has none.
+    /// Fails if a file has no rule, or if a rule reads a helper relation that nothing concludes, or needs the value of a constant that has none.
     pub fn check_none_idle(files: &[Self]) -> Result<(), RuleError> {
         let (upper, lower): (Vec<_>, Vec<_>) = files.iter().cloned().partition(Self::is_upper);
         lower.iter().try_for_each(check_lower)?;
         let upper = srl::upper_layer(&upper)?;
+        let is_empty = |file: &&Self| if file.is_upper() { srl::is_empty(file) } else { n3::is_empty(file) };
+        if let Some(file) = files.iter().filter(|file| !file.is_none()).find(is_empty) {
+            return Err(RuleError::NoRules(file.name.clone()));
+        }
         let heads = upper.rules().flat_map(|(_, rule)| &rule.head).filter_map(|atom| atom[1].constant());
         let concluded = HashSet::<&str>::from_iter(heads.chain(upper.data.iter().map(|[_, p, _]| &**p)));
         for (_, rule) in upper.rules() {

@@ -47,9 +47,16 @@ impl Rule {
         self.head == same(a, b) || self.head == same(b, a)
     }
 
+    /// Whether it reports literals that contradict an axiom.
     pub(crate) fn checks_datatypes(&self) -> bool {
         let checks = |test: &ValueTest| BuiltIn::ON_DATATYPES.contains(&test.operator);
         self.tests.iter().any(|test| matches!(test, Test::Values(test) if checks(test)))
+            && self.head.iter().any(|atom| atom[1].constant() == Some("<urn:tessera:violates>"))
+    }
+
+    /// Whether it reads its axioms only for the sake of literals.
+    pub(crate) fn is_about_datatypes(&self) -> bool {
+        self.checks_datatypes() || self.name.starts_with("dt-") || self.name == "el-datatype"
     }
 
     /// Whether it could conclude something of one term and not of an equal one.

@@ -1,16 +1,33 @@
 //! Makes one rule set of several files.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Mutex;
 
 use crate::helpers::Helpers;
 use crate::{Rule, RuleError, RuleFile, RuleSet, edges, n3, owl_el, srl};
 
 /// How many renamings of variables are tried in the search for repeated rules. A repeat that is missed only costs time.
 const RENAMINGS_MAX: usize = 2_000_000;
+/// The rules that were read last are kept, unless their text is longer.
+const KEPT_BYTES_MAX: usize = 1 << 17;
 
 impl RuleSet {
     /// The rules of all `files`, each once, with the four rules of equality replaced by the flag.
     pub fn parse(files: &[RuleFile]) -> Result<Self, RuleError> {
+        // Each small update asks for the same rules several times, and reading `owl-rl` takes longer than applying it.
+        static LATEST: Mutex<Option<(Vec<RuleFile>, RuleSet)>> = Mutex::new(None);
+        let latest = || LATEST.lock().expect("nothing panics under it");
+        if let Some((_, rules)) = latest().as_ref().filter(|(known, _)| known == files) {
+            return Ok(rules.clone());
+        }
+        let rules = Self::read(files)?;
+        if files.iter().map(|file| file.text.len()).sum::<usize>() <= KEPT_BYTES_MAX {
+            *latest() = Some((files.to_vec(), rules.clone()));
+        }
+        Ok(rules)
+    }
+
+    fn read(files: &[RuleFile]) -> Result<Self, RuleError> {
         let (upper, files): (Vec<_>, Vec<_>) = files.iter().cloned().partition(RuleFile::is_upper);
         let is_el_alone = RuleFile::is_el_alone(&files);
         // `owl-el` goes first. Its helper relations are the largest, and only the first three with an argument are packed.

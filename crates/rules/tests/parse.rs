@@ -176,7 +176,7 @@ fn owl_el_shows_no_edges_to_a_set_that_would_misread_them() {
     for set in RuleFile::BUILT_IN_SETS {
         assert_eq!(
             has_edges(RuleFile::resolve(set).unwrap()),
-            ["datatypes", "owl-el"].contains(&set),
+            ["datatypes", "owl-el", "none"].contains(&set),
             "{set}"
         );
     }
@@ -290,6 +290,32 @@ fn a_rule_that_can_never_fire_is_refused_when_it_is_given() {
     for set in RuleFile::BUILT_IN_SETS {
         RuleFile::check_none_idle(&RuleFile::resolve(set).unwrap()).unwrap();
     }
+}
+
+#[test]
+fn a_file_without_a_rule_is_refused_when_it_is_given_and_still_read_when_it_is_stored() {
+    // (name, text, whether it is refused)
+    let cases = [
+        ("a.n3", "", true),
+        ("none", "", true),
+        ("a.n3", "# { ?a <x:p> ?b } => { ?b <x:p> ?a } .\n@prefix : <x:> .\n", true),
+        ("ontology.ttl", "<x:a> <x:p> <x:b> .", true),
+        ("a.srl", " \n", true),
+        ("a.srl", "PREFIX : <x:> DATA { } # RULE", true),
+        ("a.n3", "{} => { <x:a> <x:p> <x:b> } .", false),
+        ("a.srl", "DATA { <x:a> <x:p> <x:b> }", false),
+        ("a.srl", "IMPORTS <b.srl>", false),
+    ];
+    let other = RuleFile { name: "b.srl".into(), text: "RULE { ?a <x:p> 1 } WHERE { ?a <x:q> 1 }".into() };
+    for (name, text, is_refused) in cases {
+        let files = [other.clone(), RuleFile { name: name.into(), text: text.into() }];
+        RuleSet::parse(&files).unwrap();
+        match RuleFile::check_none_idle(&files) {
+            Err(RuleError::NoRules(file)) => assert!(is_refused && file == name, "{text}"),
+            outcome => assert!(outcome.is_ok() && !is_refused, "{text}"),
+        }
+    }
+    assert_eq!(RuleSet::parse(&RuleFile::resolve_all(&["none"]).unwrap()).unwrap(), RuleSet::default());
 }
 
 #[test]

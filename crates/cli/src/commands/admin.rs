@@ -31,7 +31,7 @@ pub enum Args {
     },
     /// Change the rules from the next version on
     Rules {
-        /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, or .n3 or .srl files
+        /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, none, or .n3 or .srl files
         #[arg(required = true)]
         rules: Vec<String>,
         #[command(flatten)]

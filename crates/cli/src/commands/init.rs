@@ -12,7 +12,7 @@ pub struct Args {
     /// Wait until this many nodes have appeared
     #[arg(long, value_name = "N")]
     nodes: usize,
-    /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el or an .n3 or .srl file; may be repeated
+    /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, none or an .n3 or .srl file; may be repeated
     #[arg(long, value_name = "RULES", default_value = "owl-horst")]
     rules: Vec<String>,
     /// Copies of each batch [default: 3, or as many as there are machines]

@@ -18,7 +18,7 @@ pub struct Inputs {
     /// Where to write the closure, as N-Triples: .nt or .ttl, perhaps .gz, .zst, .bz2 or .xz
     #[arg(short, long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
-    /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el or an .n3 or .srl file; may be repeated
+    /// rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, none or an .n3 or .srl file; may be repeated
     #[arg(long, value_name = "RULES", default_value = "owl-horst")]
     pub rules: Vec<String>,
     /// Write each clique of equal terms as one member, not as all of them

@@ -37,7 +37,7 @@ pub struct Args {
     /// Reasoning threads for each node [default: an equal share of the cores]
     #[arg(long, value_name = "N")]
     pub workers: Option<NonZero<usize>>,
-    /// For a new cluster: rdfs, equality, owl-horst (the default), owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el or
+    /// For a new cluster: rdfs, equality, owl-horst (the default), owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, none or
     /// an .n3 or .srl file; may be repeated
     #[arg(long, value_name = "R")]
     pub rules: Vec<String>,

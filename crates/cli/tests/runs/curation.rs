@@ -54,6 +54,29 @@ fn a_run_and_reason_say_which_constructs_the_rules_ignore() {
 }
 
 #[test]
+fn the_side_of_an_expression_is_judged_anew_when_its_axiom_or_the_rules_change() {
+    let site = Site::start(1);
+    let listed = || {
+        let ignored = site.run_for_changes().1.ignored_constructs;
+        Vec::from_iter(ignored.into_iter().map(|it| it.construct).filter(|it| it.contains(" as a ")))
+    };
+    let [some, below] = ["2002/07/owl#someValuesFrom", "2000/01/rdf-schema#subClassOf"]
+        .map(|name| format!("<http://www.w3.org/{name}>"));
+    site.save("left", format!("_:r {some} <x:B> .\n_:r {below} <x:A> .\n").as_bytes());
+    assert_eq!(listed(), [""; 0]);
+    site.save("right", format!("_:r {some} <x:B> .\n<x:C> {below} _:r .\n").as_bytes());
+    assert_eq!(listed(), ["owl:someValuesFrom as a superclass"]);
+    site.save("data", b"<x:a> <x:p> <x:b> .\n");
+    assert_eq!(listed(), ["owl:someValuesFrom as a superclass"]);
+    site.tessera(&["withdraw", "right"]);
+    assert_eq!(listed(), [""; 0]);
+    site.save("union", b"<x:U> <http://www.w3.org/2002/07/owl#unionOf> <x:list> .\n");
+    assert_eq!(listed(), [""; 0]);
+    site.tessera(&["admin", "rules", "owl-rl"]);
+    assert_eq!(listed(), ["owl:unionOf as a superclass"]);
+}
+
+#[test]
 fn a_wrong_link_is_noticed_and_withdrawing_its_batch_parts_the_clique_again() {
     let site = Site::start(3);
     let names = |of: &str, count| -> String {

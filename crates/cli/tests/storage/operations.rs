@@ -34,6 +34,7 @@ fn nodes_serve_only_once_the_cluster_is_created() {
     let cases = [
         (r#"{"nodes": 2, "rules": [{"name": "/etc/passwd"}]}"#, 400),
         (r#"{"nodes": 2, "rules": [{"name": "mine.n3", "text": "{ oops"}]}"#, 400),
+        (r#"{"nodes": 2, "rules": [{"name": "mine.n3", "text": ""}]}"#, 400),
         (r#"{"nodes": 2, "rules": [{"name": "rdfs"}]}"#, 200),
         (r#"{"nodes": 2, "rules": [{"name": "rdfs"}]}"#, 200),
         (r#"{"nodes": 2}"#, 409),

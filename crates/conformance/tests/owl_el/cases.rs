@@ -96,6 +96,37 @@ pub const ENTAILED: &[(&str, &str)] = &[
         "A p A, A r A, A r C, C p C, C r C"),
     (":r owl:propertyChainAxiom (:p :q) ; rdfs:range :C . :B owl:disjointWith :C . \
         :x a owl:Thing ; :p :y . :y a [ owl:onProperty :q ; owl:someValuesFrom :B ]", "x p y, x violates el-inconsistent"),
+    // A value or a datatype may clash with a range, also one that is inherited, defined or an intersection.
+    (":p rdfs:subPropertyOf :q . :q rdfs:range [ owl:intersectionOf (:Dose xsd:decimal) ] . :Dose owl:equivalentClass xsd:integer . \
+        :A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue 1.5 ] . :x a owl:Thing ; :p 'high' . :y a owl:Thing ; :p 1.0 . :q a owl:DatatypeProperty",
+        "A p Dose, A p decimal, A p integer, A q Dose, A q decimal, A q integer, A subClassOf Nothing, A violates el-unsatisfiable, x violates el-inconsistent"),
+    (":p rdfs:range xsd:int . :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:token ] . \
+        :B rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:decimal ]",
+        "A p int, A p token, A subClassOf Nothing, A violates el-unsatisfiable, B p decimal, B p int"),
+    (":p a owl:DatatypeProperty ; rdfs:range [ owl:intersectionOf (xsd:long xsd:positiveInteger) ] . :x a owl:Thing ; :p 0",
+        "x violates el-inconsistent"),
+    (":p a owl:DatatypeProperty ; rdfs:range xsd:long . :q rdfs:subPropertyOf :p . :x a owl:Thing ; :q 'a'", "x violates el-inconsistent"),
+    // So may two that a functional property is to have.
+    (":p a owl:FunctionalProperty . :A rdfs:subClassOf _:one, [ owl:onProperty :p ; owl:hasValue 2 ] . _:one owl:onProperty :p ; owl:hasValue 1 . \
+        :B rdfs:subClassOf _:one, [ owl:onProperty :p ; owl:hasValue 1.0 ] . :x a _:one ; :p 2 . :y a _:one ; :p 01",
+        "A subClassOf Nothing, A violates el-unsatisfiable, x violates el-inconsistent"),
+    (":p a owl:FunctionalProperty . :A rdfs:subClassOf _:text, [ owl:onProperty :p ; owl:hasValue 2 ] . \
+        _:text owl:onProperty :p ; owl:someValuesFrom xsd:string . :x a _:text ; :p 2 . :y a _:text ; :p 'a'",
+        "A p string, A subClassOf Nothing, A violates el-unsatisfiable, x violates el-inconsistent"),
+    (":p a owl:FunctionalProperty . :A rdfs:subClassOf _:below, _:above . :x a _:below, _:above . \
+        _:below owl:onProperty :p ; owl:someValuesFrom xsd:negativeInteger . _:above owl:onProperty :p ; owl:someValuesFrom xsd:unsignedInt",
+        "A p negativeInteger, A p unsignedInt, A subClassOf Nothing, A violates el-unsatisfiable, x violates el-inconsistent"),
+    // A value or a narrower datatype meets a data restriction on the left.
+    ("[ owl:onProperty :p ; owl:someValuesFrom xsd:integer ] rdfs:subClassOf :C . :A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue 1 ] . \
+        :B rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:byte ] . :D rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue 1.5 ] . \
+        :x a [ owl:complementOf :C ] ; :p 1", "A subClassOf C, B p byte, B p integer, B subClassOf C, x violates el-inconsistent"),
+    ("[ owl:onProperty :p ; owl:someValuesFrom [ owl:intersectionOf (xsd:long xsd:nonNegativeInteger) ] ] rdfs:subClassOf :C . \
+        :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:unsignedInt ]",
+        "A p long, A p nonNegativeInteger, A p unsignedInt, A subClassOf C"),
+    ("[ owl:onProperty :p ; owl:someValuesFrom :Count ] rdfs:subClassOf :C . :Count owl:equivalentClass xsd:integer . \
+        :A rdfs:subClassOf [ owl:onProperty :p ; owl:someValuesFrom xsd:int ]", "A p Count, A p int, A p integer, A subClassOf C"),
+    ("[ owl:onProperty :p ; owl:someValuesFrom rdfs:Literal ] rdfs:subClassOf :C . :A rdfs:subClassOf [ owl:onProperty :p ; owl:hasValue 1 ]",
+        "A subClassOf C"),
     // The part of an axiom that is beyond OWL 2 EL is left out, and the rest is used.
     (":A owl:equivalentClass [ owl:intersectionOf (:B [ owl:onProperty :p ; owl:allValuesFrom :C ]) ]", "A subClassOf B"),
 ];
@@ -106,7 +137,7 @@ pub const IGNORED: &[(&str, &str)] = &[
     (":A rdfs:subClassOf [ owl:unionOf (:B :C) ] . [ owl:unionOf (:B :C) ] rdfs:subClassOf :D", "1 owl:unionOf as a superclass"),
     (":A owl:disjointUnionOf (:B :C)", "1 owl:unionOf as a superclass"),
     (":A rdfs:subClassOf [ owl:complementOf :B ] . [ owl:complementOf :C ] rdfs:subClassOf :D", "1 owl:complementOf as a subclass"),
-    (":p a owl:DatatypeProperty . :A owl:equivalentClass [ owl:onProperty :p ; owl:hasValue 1 ]", "1 data values in a subclass"),
+    (":A owl:equivalentClass [ owl:onProperty :p ; owl:hasValue 1 ], [ owl:onProperty :p ; owl:someValuesFrom xsd:int ]", "1 data values in a subclass"),
     (":A rdfs:subClassOf [ owl:onProperty owl:topObjectProperty ; owl:someValuesFrom :B ] . :p owl:propertyChainAxiom (:q owl:topObjectProperty) . \
         owl:topObjectProperty a owl:ObjectProperty ; rdfs:domain :C ; rdfs:range :D ; rdfs:subPropertyOf :r . \
         :p rdfs:subPropertyOf owl:topObjectProperty", "5 owl:topObjectProperty"),

@@ -1,6 +1,6 @@
 //! Counts the OWL constructs in a closure that its rules do not read, so that nothing is left out in silence.
 //!
-//! Segments count a range without reading it, so the cost does not grow with the closure.
+//! Segments count a range without reading it, and only so many axioms are read. So the cost does not grow with the closure.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -9,18 +9,38 @@ use tessera_api::IgnoredConstruct;
 use tessera_rules::{Construct, Coverage, RuleSet};
 use tessera_store::Id;
 
-use super::BUILT_IN_SETS;
+use super::{BUILT_IN_SETS, iri};
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::route;
-use crate::{Closure, Reply, Request, View};
+use crate::{Closure, Reply, Request, VersionPair, View};
 
 /// No more imports are examined.
 const IMPORTS_MAX: usize = 10_000;
 
+impl VersionPair<'_> {
+    /// [Those of the later version](Closure::ignored_constructs). Those of the `earlier`, under the same rules, only save work.
+    pub fn ignored_constructs(
+        self,
+        rules: &RuleSet,
+        earlier: Option<&[IgnoredConstruct]>,
+    ) -> Result<Vec<IgnoredConstruct>> {
+        let is_valid = earlier.is_some() && self.have_same_expressions()?;
+        self.to.1.ignored_since(rules, earlier.filter(|_| is_valid))
+    }
+}
+
 impl Closure {
     /// The constructs that the closure has and `rules` ignore, the most frequent first.
     pub fn ignored_constructs(&self, rules: &RuleSet) -> Result<Vec<IgnoredConstruct>> {
+        self.ignored_since(rules, None)
+    }
+
+    fn ignored_since(
+        &self,
+        rules: &RuleSet,
+        earlier: Option<&[IgnoredConstruct]>,
+    ) -> Result<Vec<IgnoredConstruct>> {
         let (constructs, mut ignored) = (Construct::all(), Vec::new());
         // Most are not even terms of the closure, and one round trip shows that.
         let terms = constructs.iter().map(|it| it.object.as_ref().unwrap_or(&it.predicate).as_bytes());
@@ -50,6 +70,7 @@ impl Closure {
             ignored.push(IgnoredConstruct { construct: construct.name, triples, used_by });
         }
         ignored.extend(self.omitted(rules)?);
+        ignored.extend(self.gaps(rules, earlier)?);
         ignored.extend(self.missing_imports()?);
         if !rules.checks_datatypes() {
             ignored.extend(self.unchecked_values()?);
@@ -79,8 +100,7 @@ impl Closure {
 
     /// The imports of ontologies that the closure says nothing about, and that are not the version of one either.
     fn missing_imports(&self) -> Result<Option<IgnoredConstruct>> {
-        let [imports, version] =
-            ["imports", "versionIRI"].map(|name| format!("<http://www.w3.org/2002/07/owl#{name}>"));
+        let [imports, version] = ["owl:imports", "owl:versionIRI"].map(iri);
         let keys = self.keys(View::Stored, &[imports.as_bytes(), version.as_bytes()])?;
         let objects_of = |predicate: Option<Id>| -> Result<Vec<Id>> {
             let patterns = Vec::from_iter(predicate.map(|predicate| [None, Some(predicate), None]));
@@ -98,7 +118,7 @@ impl Closure {
     }
 
     /// How many stored triples have `predicate`, and `object` if that is given.
-    fn count_with(&self, predicate: &str, object: Option<&String>) -> Result<u64> {
+    pub(super) fn count_with(&self, predicate: &str, object: Option<&String>) -> Result<u64> {
         let terms = [predicate].into_iter().chain(object.map(String::as_str));
         let keys = self.keys(View::Stored, &Vec::from_iter(terms.map(str::as_bytes)))?;
         let Some(keys) = Option::<Vec<Id>>::from_iter(keys) else { return Ok(0) };

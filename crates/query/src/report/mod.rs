@@ -2,9 +2,11 @@
 
 mod changes;
 mod contradictions;
+mod gaps;
 mod ignored;
 mod predicates;
 mod roots;
+mod sides;
 mod unchecked;
 
 use std::sync::LazyLock;
@@ -24,6 +26,16 @@ static BUILT_IN_SETS: LazyLock<[(&str, RuleSet); RuleFile::BUILT_IN_SETS.len()]>
     let parse = |name| RuleSet::parse(&RuleFile::resolve(name)?);
     RuleFile::BUILT_IN_SETS.map(|name| (name, parse(name).expect("the built-in rules are valid")))
 });
+
+/// The canonical text of a name with the prefix `rdf:`, `rdfs:` or `owl:`.
+fn iri(name: &str) -> String {
+    match name.split_once(':') {
+        Some(("rdf", local)) => format!("<http://www.w3.org/1999/02/22-rdf-syntax-ns#{local}>"),
+        Some(("rdfs", local)) => format!("<http://www.w3.org/2000/01/rdf-schema#{local}>"),
+        Some(("owl", local)) => format!("<http://www.w3.org/2002/07/owl#{local}>"),
+        _ => unreachable!("{name} has another prefix"),
+    }
+}
 
 /// As much of `term` as a report has.
 pub fn shortened(term: &[u8]) -> String {

@@ -8,13 +8,11 @@ use tessera_api::IgnoredConstruct;
 use tessera_rules::Slot;
 use tessera_store::Id;
 
-use super::BUILT_IN_SETS;
+use super::{BUILT_IN_SETS, iri};
 use crate::error::Result;
 use crate::{Closure, View};
 
 const SET: &str = "datatypes";
-const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
-const RANGE: &str = "<http://www.w3.org/2000/01/rdf-schema#range>";
 /// For each kind of axiom and each of its objects.
 const AXIOMS_MAX: usize = 1024;
 /// A data property has only literals, so few of its triples need to be seen.
@@ -23,10 +21,12 @@ const SAMPLED_TRIPLES: usize = 4;
 impl Closure {
     pub(crate) fn unchecked_values(&self) -> Result<Vec<IgnoredConstruct>> {
         let (ones, datatypes) = (listed("one", 2), listed("datatype", 0));
-        let functional = self.subjects(&[TYPE], &[&owl("FunctionalProperty")])?;
-        let at_most_one = self.subjects(&[&owl("maxCardinality"), &owl("maxQualifiedCardinality")], &ones)?;
-        let with_range = self.subjects(&[RANGE], &datatypes)?;
-        let only = self.subjects(&[&owl("allValuesFrom")], &datatypes)?;
+        let functional = self.subjects(&[&iri("rdf:type")], &[&iri("owl:FunctionalProperty")])?;
+        let mut at_most_one =
+            self.subjects(&[&iri("owl:maxCardinality"), &iri("owl:maxQualifiedCardinality")], &ones)?;
+        at_most_one.extend(self.subjects(&[&iri("owl:maxQualifiedCardinality")], &listed("zero", 2))?);
+        let with_range = self.subjects(&[&iri("rdfs:range")], &datatypes)?;
+        let only = self.subjects(&[&iri("owl:allValuesFrom")], &datatypes)?;
         let mut unchecked = Vec::new();
         for (construct, properties, restrictions) in [
             ("a data property with at most one value", functional, at_most_one),
@@ -60,7 +60,7 @@ impl Closure {
 
     /// The properties that `restrictions` are on.
     fn restricted(&self, restrictions: Vec<Id>) -> Result<Vec<Id>> {
-        let Some(on) = self.stored_key(&owl("onProperty"))? else {
+        let Some(on) = self.stored_key(&iri("owl:onProperty"))? else {
             return Ok(Vec::new());
         };
         let patterns = Vec::from_iter(restrictions.into_iter().map(|it| [Some(it), Some(on), None]));
@@ -69,12 +69,8 @@ impl Closure {
     }
 }
 
-fn owl(name: &str) -> String {
-    format!("<http://www.w3.org/2002/07/owl#{name}>")
-}
-
 /// The terms at one `place` of the facts that the set lists under `label`.
-fn listed(label: &str, place: usize) -> Vec<&'static str> {
+pub(super) fn listed(label: &str, place: usize) -> Vec<&'static str> {
     let rules = BUILT_IN_SETS.iter().filter(|(name, _)| *name == SET).flat_map(|(_, set)| &set.rules);
     let slots = rules.filter(|rule| rule.name == label).flat_map(|rule| &rule.head).map(|atom| &atom[place]);
     slots

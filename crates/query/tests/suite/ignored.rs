@@ -19,7 +19,10 @@ fn each_is_counted_and_has_the_sets_that_would_use_it() {
     };
     let set = |name| RuleFile::resolve(name).unwrap();
     let cases: [(_, &[&str]); 3] = [
-        (set("owl-rl"), &["2 owl:maxCardinality:", "1 owl:minCardinality:"]),
+        (
+            set("owl-rl"),
+            &["3 owl:maxCardinality as a subclass:", "2 owl:maxCardinality:", "1 owl:minCardinality:"],
+        ),
         (
             set("owl-horst"),
             &[

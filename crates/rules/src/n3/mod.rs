@@ -87,6 +87,12 @@ pub(crate) fn rules(file: &RuleFile, helpers: &mut Helpers) -> Located<Vec<Rule>
     }
 }
 
+/// Whether a valid file has nothing but plain facts, if anything.
+pub(crate) fn is_empty(file: &RuleFile) -> bool {
+    N3Document::read(&file.text)
+        .is_ok_and(|document| !document.top_level.iter().any(|statement| is(&statement.terms[1], IMPLIES)))
+}
+
 impl N3Document {
     fn read(text: &str) -> Located<Self> {
         let mut document = Self::default();

@@ -53,6 +53,11 @@ pub(crate) fn upper_layer(files: &[RuleFile]) -> Result<UpperLayer, RuleError> {
     Ok(UpperLayer { data, strata: strata::stratify(rules)? })
 }
 
+/// Whether a valid file has no rule, no `DATA` and no import.
+pub(crate) fn is_empty(file: &RuleFile) -> bool {
+    rules::read(file).is_ok_and(|it| it.rules.is_empty() && it.data.is_empty() && it.imports.is_empty())
+}
+
 /// The IRIs and literals that `file` writes, in full. It need not be valid beyond its tokens and declarations.
 pub(crate) fn terms_in(file: &RuleFile) -> Result<Vec<String>, RuleError> {
     let (mut reader, mut terms) = (TokenReader::new(&file.text), Vec::new());
