@@ -12,3 +12,5 @@ To replay with today's state machine and check against the history files was rej
 **Test.** `nothing_is_missing_if_all_its_nodes_were_killed`. Once, 85 directories on which 0.4 had been killed amid restores, drafts and purges were folded both by 0.4 and by the copy. They agreed in their revisions, and in their counts of jobs, batches and runs.
 
 **Cost.** Some 7,000 frozen lines, which depend on no other crate and so compile beside the rest. They can go with format 14.
+
+**Undone in 0.6.** See [one frozen state machine](../one-frozen-state-machine.md).

@@ -43,6 +43,22 @@ pub struct Replica {
     proposals: Vector<u64>,
 }
 
+/// What is read of the replica that another release has left. Its verdicts may be refusals that this release lacks, and no process is
+/// left that could repeat their proposals.
+#[derive(Deserialize)]
+pub struct Folded {
+    epoch: Epoch,
+    applied: Option<LogId>,
+    membership: StoredMembership,
+    catalog: Arc<Catalog>,
+}
+
+impl From<Folded> for Replica {
+    fn from(Folded { epoch, applied, membership, catalog }: Folded) -> Self {
+        Self { epoch, applied, membership, catalog, ..Self::default() }
+    }
+}
+
 impl LogEnd {
     pub(crate) fn new(epoch: Epoch, last: LogId, instances: &Membership<InstanceId, Location>) -> Self {
         let location = |id: &InstanceId| Some((*id, instances.get_node(id)?.clone()));

@@ -5,10 +5,9 @@
 //! only add to that one, so this crate needs to know nothing of the live types. `None` means that the bytes are not of format 13.
 //!
 //! An old log ends in commands, and does not say which of them were refused. Only the state machine that wrote it can tell, so
-//! `catalog` is a copy of that. `fourth` is the same for release 0.4, whose log ends so if it was killed. See `journal/catalog-format.md`.
+//! `catalog` is a copy of that. Later releases fold their logs when they stop, and need none. See `journal/catalog-format.md`.
 
 mod catalog;
-mod fourth;
 mod log;
 
 use std::sync::Arc;
@@ -17,7 +16,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Batch, Event, Label, Rules, Version};
-pub use crate::fourth::log::log_of_fourth_release;
 pub use crate::log::log;
 
 #[derive(Serialize, Deserialize)]
@@ -63,11 +61,6 @@ pub fn history_record(old: &[u8]) -> Option<Vec<u8>> {
 /// The note of where a history file ends.
 pub fn history_end(old: &[u8]) -> Option<Vec<u8>> {
     by_name(&by_position::<[u8; 16]>(old)?)
-}
-
-/// The note of the members' rooms for the catalog.
-pub fn rooms(old: &[u8]) -> Option<Vec<u8>> {
-    by_name(&by_position::<(Option<u64>, std::collections::BTreeMap<u32, u64>)>(old)?)
 }
 
 fn by_position<T: DeserializeOwned>(old: &[u8]) -> Option<T> {

@@ -5,7 +5,7 @@ use std::fs;
 
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
-use crate::third_release::{answers, assert_answers, last_closure, old, put, start, unpacked_from};
+use crate::third_release::{answers, assert_answers, last_closure, old, start, unpacked_from};
 use crate::{TESSERA, get, refused};
 
 const LAPSED: &str = "<http://example.org/Lapsed>";
@@ -14,7 +14,7 @@ const PAIR: &str =
     "<http://example.org/A> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <http://example.org/B>";
 
 /// The draft becomes the version that 0.4 has shown for it.
-fn assert_publishes_the_draft(cluster: &Cluster, source: &Cluster) {
+pub fn assert_publishes_the_draft(cluster: &Cluster, source: &Cluster) {
     cluster.tessera(&["draft", "publish", "open"]);
     let preview = answers(source)["/versions/latest/triples?draft=open"].clone();
     assert_answers(cluster, [("/versions/latest/triples".to_owned(), preview)]);
@@ -54,28 +54,6 @@ fn its_backup_its_archive_and_a_salvage_of_its_directories_are_restored() {
         assert_answers(&new, last_closure(&source));
         assert_publishes_the_draft(&new, &source);
     }
-}
-
-#[test]
-fn a_directory_on_which_it_was_killed_long_ago_catches_up() {
-    let mut cluster = unpacked_from("0.4", "curated", 3);
-    for comes_back_later in [false, true] {
-        if comes_back_later {
-            cluster.kill(2);
-        }
-        put(&cluster, "killed", 2);
-        start(&mut cluster);
-        assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
-        assert_eq!(fs::read_to_string(cluster.data(2).join("FORMAT")).unwrap(), "tessera data format 16\n");
-    }
-}
-
-#[test]
-fn nothing_is_missing_if_all_its_nodes_were_killed() {
-    let mut cluster = unpacked_from("0.4", "crashed", 3);
-    start(&mut cluster);
-    assert_answers(&cluster, answers(&cluster).into_iter().filter(|(path, _)| path != "/admin/backup"));
-    assert_publishes_the_draft(&cluster, &cluster);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod buckets;
 mod clones;
 mod erased;
 mod fourth_release;
+mod killed;
 mod older_erasures;
 mod places;
 mod repeats;

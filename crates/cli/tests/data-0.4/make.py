@@ -1,6 +1,7 @@
 """Makes the archives in this folder: `python3 make.py BINARY_OF_0.4 FIRST_PORT BINARY_OF_0.3`.
 
 They are laid out as those of `../data-0.3`, and `../backup/fourth_release.rs` opens them. Never make them again with a later build.
+`../data-0.5/crashed.tar.gz` is the story `crashed` as 0.5 tells it: give that binary first, and add the arguments `../data-0.5 crashed`.
 FIRST_PORT must be below 10000, such as 2100. The nodes call their old addresses, and would take in another test's empty nodes there.
 """
 
@@ -82,11 +83,27 @@ def curated(cluster: Any) -> None:
 
 
 def crashed(cluster: Any) -> None:
-    """The same, but all nodes are killed, so their logs end in commands."""
+    """The same, but all nodes are killed, so their logs end in commands. Each is then started alone, and stopped."""
     curated(cluster)
     cluster.kill([0, 1, 2])
-    for name in ["backup", "archive", "killed"]:
+    for name in ["backup", "archive"]:
         shutil.rmtree(cluster.folder / name)
+    for node in range(3):
+        cluster.copy(node, f"killed-{node}")
+    cluster.data(2).rename(cluster.folder / "latest")
+    (cluster.folder / "killed").rename(cluster.data(2))
+    fold(cluster, 2)
+    cluster.data(2).rename(cluster.folder / "long-ago")
+    (cluster.folder / "latest").rename(cluster.data(2))
+    for node in range(3):
+        fold(cluster, node)
+
+
+def fold(cluster: Any, node: int) -> None:
+    """Does what the manual says for a directory on which a node was killed."""
+    cluster.start([node])
+    third.wait_until(lambda: cluster.get("/healthz", node)[0] == 200)
+    stop(cluster)
 
 
 def stale(cluster: Any) -> None:
@@ -187,6 +204,7 @@ def behind(cluster: Any) -> None:
 
 
 def main() -> None:
+    folder, only = (Path(sys.argv[4]).resolve(), sys.argv[5]) if sys.argv[4:] else (HERE, None)
     os.environ["TESSERA_VOLUME_RECORDS"] = "3"
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
@@ -202,11 +220,13 @@ def main() -> None:
             (behind, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
+            if only not in (None, story.__name__):
+                continue
             third.BINARY = binary
             with third.Cluster(Path(scratch, story.__name__), size) as cluster:
                 story(cluster)
                 stop(cluster)
-            with tarfile.open(HERE / f"{story.__name__}.tar.gz", "w:gz") as archive:
+            with tarfile.open(folder / f"{story.__name__}.tar.gz", "w:gz") as archive:
                 archive.add(cluster.folder, ".")
 
 

@@ -6,7 +6,7 @@
 //! All that is synced together is one record. So a crash can tear only the last, which nobody was told of.
 //!
 //! What a command does may change with any release, so none replays another's entries. A node that is stopped [folds](fold) its
-//! log into a snapshot. The logs of releases up to 0.4 are replayed by frozen copies of their state machines.
+//! log into a snapshot. Releases up to 0.3 did not, so a frozen copy of their state machine replays their logs.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,7 +22,7 @@ use tessera_release::STATE_MACHINE;
 use crate::checked::{self, Sound};
 use crate::entry::Entry;
 use crate::record_file::{self, RecordFile};
-use crate::replica::Replica;
+use crate::replica::{Folded, Replica};
 
 /// A disk with less room than this is not given a log.
 const ROOM_BYTES_MIN: u64 = 1 << 20;
@@ -112,12 +112,12 @@ pub fn fold(path: &Path) -> io::Result<()> {
     load(path)?.map_or(Ok(()), |replica| save(path, replica))
 }
 
-/// A [`Write`] of any release since 0.4.
+/// A [`Write`] of any release since 0.4, whatever commands that has had.
 #[derive(Deserialize)]
-enum Outline {
+enum Outline<Snapshot = IgnoredAny> {
     Append(IgnoredAny),
     Truncate(IgnoredAny),
-    Replace { release: String },
+    Replace { release: String, snapshot: Option<Snapshot>, entries: Vec<IgnoredAny> },
 }
 
 struct Record {
@@ -132,78 +132,84 @@ fn read(path: &Path) -> io::Result<Vec<Option<Record>>> {
     })
 }
 
-fn parse(body: &[u8]) -> io::Result<Vec<Write>> {
-    checked::parse(body).map_err(|_| checked::unsupported(format!("it was killed here. {WAY_ON}")))
-}
-
 /// Whether the file is sound, and starts with a snapshot from the purge of `version` or later.
 pub fn starts_after_purge(path: &Path, version: u64) -> bool {
     let records = read(path).ok().and_then(Option::<Vec<_>>::from_iter).unwrap_or_default();
-    let writes = records.first().and_then(|it| parse(&it.body).ok()).unwrap_or_default();
+    let writes =
+        records.first().and_then(|it| checked::parse::<Vec<Write>>(&it.body).ok()).unwrap_or_default();
     matches!(writes.first(), Some(Write::Replace { snapshot: Some(it), .. }) if it.catalog.is_rid_of(version))
 }
 
 /// Fails if the file has entries that only another release can replay. It writes nothing, and leaves any damage for [`load`] to find.
 pub fn check_replayable(path: &Path) -> io::Result<()> {
-    let first = read(path).unwrap_or_default().into_iter().next().flatten().filter(|it| !it.is_of_format_13);
-    let outlines = first.and_then(|it| checked::parse::<Vec<Outline>>(&it.body).ok()).unwrap_or_default();
-    match outlines.first() {
-        Some(Outline::Replace { release }) if release != "0.4" => match load(path) {
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error),
-            _ => Ok(()),
-        },
+    match state_in(path) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error),
         _ => Ok(()),
     }
 }
 
 /// The state after every entry in the file, committed or not. `None` if the instance never had any.
-/// A file of a release up to 0.4 is converted, all at once. If that cannot be written, the old one still serves.
+/// A file of an earlier release is converted, all at once. If that cannot be written, the old one still serves.
 pub fn load(path: &Path) -> io::Result<Option<Replica>> {
-    let mut records = read(path)?;
-    records.truncate(records.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
-    let records =
-        Option::<Vec<_>>::from_iter(records).ok_or_else(|| damaged("a record fails its checksum"))?;
-    let Some(is_of_format_13) = records.first().map(|it| it.is_of_format_13) else { return Ok(None) };
-    let bodies = Vec::from_iter(records.into_iter().map(|it| it.body));
-    let converted = match is_of_format_13 {
-        true => tessera_legacy::log(&bodies),
-        false => match checked::parse::<Vec<Outline>>(&bodies[0])?.first() {
-            Some(Outline::Replace { release }) if release == "0.4" => {
-                tessera_legacy::log_of_fourth_release(&bodies)
-            }
-            Some(Outline::Replace { .. }) => {
-                let writes: io::Result<Vec<_>> = bodies.into_iter().map(|body| parse(&body)).collect();
-                return replay(writes?.into_iter().flatten());
-            }
-            _ => return Ok(None),
-        },
-    };
-    let replica: Option<Replica> = checked::parse_converted(converted)?;
-    let format = if is_of_format_13 { 13 } else { 14 };
-    match replica.clone().map(|replica| save(path, replica)) {
-        Some(Ok(())) => tracing::info!("converted the catalog's log from data format {format}"),
+    let (replica, is_converted) = state_in(path)?;
+    match replica.clone().filter(|_| is_converted).map(|replica| save(path, replica)) {
+        Some(Ok(())) => tracing::info!("converted the catalog's log from an earlier data format"),
         Some(Err(error)) => tracing::warn!(%error, "cannot store the catalog's log in the new format yet"),
         None => {}
     }
     Ok(replica)
 }
 
+/// Also says whether another release has written the file.
+fn state_in(path: &Path) -> io::Result<(Option<Replica>, bool)> {
+    let mut records = read(path)?;
+    records.truncate(records.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+    let records =
+        Option::<Vec<_>>::from_iter(records).ok_or_else(|| damaged("a record fails its checksum"))?;
+    let Some(is_of_format_13) = records.first().map(|it| it.is_of_format_13) else {
+        return Ok((None, false));
+    };
+    let bodies = Vec::from_iter(records.into_iter().map(|it| it.body));
+    if is_of_format_13 {
+        return Ok((checked::parse_converted(tessera_legacy::log(&bodies))?, true));
+    }
+    state_after(bodies)
+}
+
+/// The same for the records of any release since 0.4.
+fn state_after(bodies: Vec<Vec<u8>>) -> io::Result<(Option<Replica>, bool)> {
+    match &checked::parse::<Vec<Outline>>(&bodies[0])?[..] {
+        [Outline::Replace { release, .. }, ..] if release == STATE_MACHINE => {
+            let writes: io::Result<Vec<Vec<Write>>> =
+                bodies.into_iter().map(|it| checked::parse(&it)).collect();
+            Ok((replay(writes?.into_iter().flatten())?, false))
+        }
+        [Outline::Replace { release, snapshot: Some(_), entries }, later @ ..] => {
+            if !entries.is_empty() || !later.is_empty() || bodies.len() > 1 {
+                return Err(checked::unsupported(format!("release {release} was killed here. {WAY_ON}")));
+            }
+            match checked::parse::<Vec<Outline<Folded>>>(&bodies[0])?.pop() {
+                Some(Outline::Replace { snapshot, .. }) => Ok((snapshot.map(Replica::from), true)),
+                _ => unreachable!("it has just been read"),
+            }
+        }
+        _ => Ok((None, false)),
+    }
+}
+
 fn replay(writes: impl IntoIterator<Item = Write>) -> io::Result<Option<Replica>> {
-    let (mut written_by, mut first, mut later) = (String::new(), None, BTreeMap::new());
+    let (mut first, mut later) = (None, BTreeMap::new());
     let indexed = |entries: Vec<Entry>| entries.into_iter().map(|entry| (entry.log_id.index, entry));
     for write in writes {
         match write {
             Write::Append(appended) => later.extend(indexed(appended)),
             Write::Truncate(from) => drop(later.split_off(&from)),
-            Write::Replace { release, snapshot, entries } => {
-                (written_by, first, later) = (release, snapshot, indexed(entries).collect())
+            Write::Replace { snapshot, entries, .. } => {
+                (first, later) = (snapshot, indexed(entries).collect())
             }
         }
     }
     let Some(mut replica) = first else { return Ok(None) };
-    if written_by != STATE_MACHINE && !later.is_empty() {
-        return Err(checked::unsupported(format!("release {written_by} was killed here. {WAY_ON}")));
-    }
     for (index, entry) in later {
         if index != replica.position().index + 1 {
             return Err(damaged("the log has a hole"));
@@ -224,13 +230,29 @@ fn the_entries_of_another_release_are_never_replayed_and_a_folded_log_has_none()
     let blank =
         Entry { log_id: crate::entry::LogId::new_term_index(7, 1), payload: openraft::EntryPayload::Blank };
     let as_another_release = || {
-        let mut writes = parse(&read(&path).unwrap().pop().flatten().unwrap().body).unwrap();
+        let mut writes: Vec<Write> =
+            checked::parse(&read(&path).unwrap().pop().flatten().unwrap().body).unwrap();
         let Write::Replace { release, .. } = &mut writes[0] else { unreachable!() };
         *release = "0.0".into();
-        replay(writes)
+        RecordFile::create(&path.with_extension("other"), &[writes]).unwrap();
+        load(&path.with_extension("other"))
     };
     RecordFile::create(&path, &[[Write::replace(Some(Replica::default()), vec![blank])]]).unwrap();
     assert!(as_another_release().unwrap_err().to_string().contains("release 0.0 was killed"));
     fold(&path).unwrap();
     assert_eq!(as_another_release().unwrap().unwrap().catalog.runs.term(), 7);
+}
+
+#[test]
+fn a_folded_log_opens_although_it_remembers_a_refusal_that_this_release_lacks() {
+    let mut replica = Replica::default();
+    let command = tessera_catalog::SettingCommand::KeepVersions { count: 1, at_ms: 0 }.into();
+    let payload = openraft::EntryPayload::Normal(crate::entry::Proposal::new(0, command));
+    replica.apply(&Entry { log_id: crate::entry::LogId::new_term_index(7, 1), payload });
+    let write = Write::Replace { release: "0.0".into(), snapshot: Some(replica.into()), entries: Vec::new() };
+    let mut body = rmp_serde::to_vec_named(&[write]).unwrap();
+    let refusal = body.windows(10).position(|it| it == b"NotCreated").unwrap();
+    body[refusal] = b'M';
+    assert!(checked::parse::<Vec<Write>>(&body).is_err());
+    assert_eq!(state_after(vec![body]).unwrap().0.unwrap().position().index, 1);
 }
