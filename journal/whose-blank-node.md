@@ -15,3 +15,5 @@ The graph cannot settle it: `:ada :lives [ :street "High" ]` and `:ada :treats [
 
 The wrong guess was a list of words that make a node suspect: any word that it lacks costs data. A word that the second list lacks costs a question.
 A node with one value says nothing once its link is gone. Doubt spreads along links between blank nodes, in both directions: a cohort is unclear because its members are.
+
+Release 0.6 dropped these words, and [always asks](the-filter.md#whose-is-a-linked-node), unless the operator has named the path.

@@ -1055,7 +1055,8 @@ paths:
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
                   unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The other triples of whatever links to the terms, of the blank nodes that they link to, and of the blank nodes below all those." }
-                  links_to_unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: Up to 20 triples by which yet other nodes link to the unclear ones. }
+                  further_links: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes." }
+                  owned: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The IRIs of the records that the paths of `/admin/owns` lead to, each after the term that owns it. Their triples are among the `quads`." }
                   drafted_graphs: { $ref: "#/components/schemas/Names", description: Patterns of the graphs to which the draft's own batches may add any of the triples. }
                   only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
                   unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has, and that no erasure has found." }
@@ -1063,7 +1064,7 @@ paths:
                   within: { $ref: "#/components/schemas/Names", description: "Up to 20 longer terms in any batch that have the whole IRI of a term which the version lacks." }
                   similar: { $ref: "#/components/schemas/Names", description: "Up to 20 such terms, and as many records, that have only the last part of an IRI or the text of a literal." }
                   cluster: { type: integer, description: The cluster that answers. }
-        "422": { $ref: "#/components/responses/Problem", description: "There are over 100,000 triples." }
+        "422": { $ref: "#/components/responses/Problem", description: "There are more triples than the node has memory for, which is at least 100,000." }
         default: { $ref: "#/components/responses/Problem" }
   /admin/block:
     post:
@@ -1092,6 +1093,27 @@ paths:
       responses:
         "200": { description: How many terms are blocked now., content: { application/json: { schema: { type: integer } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/owns:
+    get:
+      summary: List the paths from a person to that person's records
+      security: [token: [admin]]
+      responses:
+        "200": { description: The paths., content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      summary: Add or remove such paths, which erasures and later releases follow
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/Turn"
+        - { name: remove, in: query, schema: { type: boolean }, description: Remove these paths. }
+      requestBody:
+        required: true
+        description: "IRIs between < and >, with / between them, each perhaps after ^ and before +."
+        content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } }
+      responses:
+        "200": { description: All paths., content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } } }
+        "400": { $ref: "#/components/responses/Problem", description: One of them is no such path. }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/erasures-repeated:
     post:
       summary: Say that the erasures which a release up to 0.5 made without a block have been repeated
@@ -1107,6 +1129,7 @@ paths:
       description: The run publishes a version, drops all earlier ones, and is `running` until every node that is up has erased. The batches so far can no longer be withdrawn.
       security: [token: [admin]]
       parameters:
+        - { name: Tessera-Request, in: header, schema: { type: integer }, description: "A random number that is the same in each try. A try after a lost answer then learns the run of the first, and starts no second purge." }
         - { name: drop-tags, in: query, schema: { type: boolean }, description: "Drops tagged versions too, with their tags." }
       responses:
         "409": { $ref: "#/components/responses/Problem", description: There are tags. }

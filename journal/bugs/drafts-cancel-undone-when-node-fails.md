@@ -7,7 +7,7 @@ It took no fault for a live run: an update or a publication that had waited for 
 
 **Cause.** To a node, each try was a new request.
 
-**Fix.** [Cancellations have numbers](../../crates/catalog/src/cancellations.rs). A client asks for the last one before its first try, and the catalog refuses to start for it what has been cancelled since.
+**Fix.** [Cancellations have numbers](../../crates/catalog/src/runs/cancellations.rs). A client asks for the last one before its first try, and the catalog refuses to start for it what has been cancelled since.
 That replaces the count which only drafts had. A cancelled live run stops an ordinary run only until its changes are published, or else a long publication could fail for a cancellation that somebody has long overruled.
 
 An independent test then found that a plain update, which had been queued behind another, still started the run again. So a write that names no cancellation gets the last one at its arrival. The commands that read a draft, and so may start its run, name one too.

@@ -172,14 +172,17 @@ pub struct Mentions {
     pub version: u64,
     /// Those of the terms that its files have, even if no triple does any more, and their aliases.
     pub terms: Vec<String>,
-    /// The triples that name any of those, or have a term as a datatype. Each is three terms,
+    /// The triples that name any of those, or have a term as a datatype, and those of the terms' records. Each is three terms,
     /// and a fourth for its graph unless that is the unnamed one.
     pub quads: Vec<Vec<String>>,
-    /// The other triples of whatever links to the terms, of the blank nodes that they link to, and of the blank nodes below all those.
-    pub unclear: Vec<Vec<String>>,
-    /// Up to 20 triples by which yet other nodes link to the unclear ones.
+    /// The IRIs of the records that the [paths](crate::OwningPath) lead to, each after the term that owns it.
     #[serde(default)]
-    pub links_to_unclear: Vec<Vec<String>>,
+    pub owned: Vec<[String; 2]>,
+    /// The other triples of whatever else links to the terms, of the blank nodes that they link to, and of the blank nodes below all those.
+    pub unclear: Vec<Vec<String>>,
+    /// Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes.
+    #[serde(default)]
+    pub further_links: Vec<Vec<String>>,
     /// The graphs to which a draft's own batches may add any of the triples.
     pub drafted_graphs: crate::GraphPatterns,
     /// The version's batches that added any of these triples, in order.

@@ -9,6 +9,7 @@ mod datasets;
 mod drafts;
 mod forks;
 mod names;
+mod owning;
 mod patterns;
 mod prefixes;
 mod queries;
@@ -30,6 +31,7 @@ pub use datasets::{Dataset, NewDataset};
 pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft};
 pub use forks::{DraftIds, Link, Overruled, PastPlace, VersionVector, first_after_fork};
 pub use names::check_name;
+pub use owning::{OwningPath, OwningStep};
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
@@ -50,7 +52,7 @@ pub const DATASET_HEADER: &str = "tessera-dataset";
 pub const BATCH_HEADER: &str = "tessera-batch";
 /// The header with which an operator's request says what `GET /admin/turn` answered before it was sent.
 pub const TURN_HEADER: &str = "tessera-turn";
-/// The header with a random number, which is the same in each try of a change to a draft.
+/// The header with a random number, which is the same in each try of a change to a draft, or of a purge.
 pub const REQUEST_HEADER: &str = "tessera-request";
 /// The header with which each try of a request says what `GET /runs/last-cancellation` answered before the first.
 pub const CANCELLATION_HEADER: &str = "tessera-last-cancellation";

@@ -24,6 +24,8 @@ pub enum SettingKind {
     Dataset,
     /// The name is that of a number such as `keep-versions`, and the value that number.
     Option,
+    /// The name is a [path](crate::OwningPath) from a person to that person's records.
+    Owns,
 }
 
 impl fmt::Display for SettingKind {
@@ -36,6 +38,7 @@ impl fmt::Display for SettingKind {
             Self::Revoked => "revocation",
             Self::Blocked => "blocked term",
             Self::Dataset => "dataset",
+            Self::Owns => "path of records",
             Self::Option => "setting",
         })
     }

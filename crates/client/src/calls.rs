@@ -206,9 +206,11 @@ impl Client {
 
     /// Has a purge accepted, and returns its run.
     pub fn start_purge(&self, drop_tags: bool) -> Result<u64, Error> {
-        let seen = self.last_cancellation()?;
+        let (seen, request) = (self.last_cancellation()?, fastrand::u64(..));
         let started: RunStarted = self.call(Method::POST, &["admin", "purge"], |it| {
-            it.header(CANCELLATION_HEADER, seen).query(&[("drop-tags", drop_tags.then_some(true))])
+            it.header(tessera_api::REQUEST_HEADER, request)
+                .header(CANCELLATION_HEADER, seen)
+                .query(&[("drop-tags", drop_tags.then_some(true))])
         })?;
         Ok(started.run)
     }

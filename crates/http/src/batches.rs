@@ -433,8 +433,10 @@ struct PurgeOptions {
 async fn start_purge(
     State(node): State<Arc<Node>>,
     Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
+    headers: HeaderMap,
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
-    let purge = InputCommand::Purge { at_ms: node.checked_ms().await, drop_tags }.into();
+    let request = crate::in_draft::number_in(&headers, tessera_api::REQUEST_HEADER)?;
+    let purge = InputCommand::Purge { at_ms: node.checked_ms().await, drop_tags, request }.into();
     crate::twins::withdraw_left_over(&node, &node.catalog().await?, &purge).await?;
     match node.propose(purge).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::Query;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api::SettingKind;
@@ -21,6 +21,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/block", post(block))
         .route("/admin/unblock", post(unblock))
+        .route("/admin/owns", get(crate::owning::list).patch(crate::owning::change))
         .route("/admin/erasures-repeated", post(note_repeated))
 }
 

@@ -30,6 +30,7 @@ mod in_dataset;
 mod in_draft;
 mod metrics;
 mod output;
+mod owning;
 mod parameters;
 mod pauses;
 mod problem;

@@ -28,6 +28,7 @@ const JSON_ROUTES: &[&str] = &[
     "/admin/block",
     "/admin/unblock",
     "/admin/protected",
+    "/admin/owns",
     "/admin/init",
     "/admin/rules",
     "/admin/copies",

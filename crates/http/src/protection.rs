@@ -34,7 +34,7 @@ pub(crate) async fn set(
 #[serde(deny_unknown_fields)]
 pub(crate) struct ChangeOptions {
     #[serde(default)]
-    remove: bool,
+    pub remove: bool,
 }
 
 /// Leaves the other patterns alone, so that two requests at once lose neither.

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
-use tessera_api::{Setting, SettingKind};
+use tessera_api::{OwningPath, Setting, SettingKind};
 use tessera_catalog::{Catalog, StandingSettings};
 use tessera_rdf::Chunk;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -122,6 +122,8 @@ impl Index {
 #[derive(Default)]
 pub struct Filter {
     lists: Vec<Arc<Setting>>,
+    /// They lead from a blocked term to its records.
+    pub(crate) paths: Vec<OwningPath>,
     /// Tells it from other filters.
     digest: u64,
     indexes: OnceLock<BTreeMap<u128, Index>>,
@@ -142,7 +144,7 @@ impl LastFilter {
         let mut last = self.0.lock();
         if !last.0.ptr_eq(catalog.settings.standing()) {
             last.0 = catalog.settings.standing().clone();
-            let filter = Filter::of(last.0.values().cloned());
+            let filter = Filter::of(last.0.values().cloned(), catalog.owning_paths());
             if filter != *last.1 {
                 last.1 = Arc::new(filter);
             }
@@ -152,11 +154,13 @@ impl LastFilter {
 }
 
 impl Filter {
-    fn of(settings: impl Iterator<Item = Arc<Setting>>) -> Self {
+    fn of(settings: impl Iterator<Item = Arc<Setting>>, paths: Vec<OwningPath>) -> Self {
         let lists =
             Vec::from_iter(settings.filter(|it| it.kind == SettingKind::Blocked && it.value.is_some()));
-        let digest = lists.iter().fold(0_u64, |sum, it| sum.wrapping_add(xxh3_64(it.name.as_bytes())));
-        Self { lists, digest, indexes: OnceLock::new() }
+        let names = lists.iter().map(|it| xxh3_64(it.name.as_bytes()));
+        let digest =
+            names.chain(paths.iter().map(|it| xxh3_64(it.to_string().as_bytes()))).fold(0, u64::wrapping_add);
+        Self { lists, paths, digest, indexes: OnceLock::new() }
     }
 
     /// Whether it passes every row.
@@ -164,7 +168,7 @@ impl Filter {
         self.lists.is_empty()
     }
 
-    /// What the record of a batch that has passed it says. That is 0 only if it is empty.
+    /// What the record of a batch that has passed it says. That is 0 only if it has nothing.
     pub(crate) fn short_digest(&self) -> u32 {
         (self.digest as u32).max(u32::from(!self.is_empty()))
     }
@@ -274,11 +278,8 @@ impl Filter {
         let mut lists = BTreeMap::from_iter(self.lists.iter().map(|it| (it.name.clone(), it.value.clone())));
         lists.extend(changes);
         let (kind, seen) = (SettingKind::Blocked, tessera_api::VersionVector::default);
-        Self::of(
-            lists
-                .into_iter()
-                .map(|(name, value)| Setting { kind, name, number: 1, value, seen: seen() }.into()),
-        )
+        let setting = |(name, value)| Setting { kind, name, number: 1, value, seen: seen() }.into();
+        Self::of(lists.into_iter().map(setting), Vec::new())
     }
 }
 

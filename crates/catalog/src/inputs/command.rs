@@ -44,7 +44,8 @@ pub enum InputCommand {
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
     /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
     /// If there are followers, waiting changes that may delete get a version of their own before it.
-    Purge { at_ms: u64, drop_tags: bool },
+    /// A `request` that has been accepted before only learns its run.
+    Purge { at_ms: u64, drop_tags: bool, request: Option<u64> },
     /// Somebody has asked for the latest changes, which count as followed until then.
     NoteFollowers { until_ms: u64 },
     /// So much of the followers' grace for this version has passed.
@@ -132,8 +133,15 @@ impl Catalog {
                 return last.map(Outcome::Version);
             }
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
+            C::Purge { request: Some(request), .. } if let Some(run) = self.purge_asked_by(*request) => {
+                return Ok(Outcome::Run(run));
+            }
             C::Purge { drop_tags: false, .. } if !self.settings.tags().is_empty() => self.check_untagged()?,
-            C::Purge { at_ms, .. } => return self.accept_purge(*at_ms).map(Outcome::Run),
+            C::Purge { at_ms, request, .. } => {
+                let run = self.accept_purge(*at_ms)?;
+                self.note_purge_request(run, *request);
+                return Ok(Outcome::Run(run));
+            }
             C::NoteFollowers { until_ms } => self.inputs.followers.note(*until_ms),
             C::NoteGrace { version, waited_ms } => self.note_grace(*version, *waited_ms),
             C::NoteKeyedHashes { run, hashes } => self.note_keyed_hashes(*run, hashes)?,

@@ -10,6 +10,7 @@ use crate::{Catalog, Checkpoint, JobId, Refusal, Slot};
 
 const REPORTS_MAX: usize = 64;
 const ATTEMPTS_MAX: usize = 100;
+const REQUESTS_MAX: usize = 100;
 const ROUNDS_MAX: usize = 2_000;
 
 /// The story of one run.
@@ -39,6 +40,9 @@ pub struct Report {
     pub changes: Option<String>,
     /// How many contradictions of each rule its version has, noted with `changes`. A purge keeps these, which quote no term.
     pub contradictions: Option<BTreeMap<String, u64>>,
+    /// If it is a purge, the numbers of the first requests that have asked for it.
+    #[serde(default)]
+    pub requests: Vec<u64>,
 }
 
 /// How a run stands.
@@ -163,6 +167,17 @@ impl Catalog {
         let reports = self.runs.reports.iter();
         self.runs.reports =
             reports.map(|(run, it)| (*run, if has_ended(it) { erased(it) } else { it.clone() })).collect();
+    }
+
+    /// The recent purge that has been accepted for a `request`. A try whose answer was lost must not lead to a second one.
+    pub(crate) fn purge_asked_by(&self, request: u64) -> Option<u64> {
+        self.runs.reports.iter().find(|(_, report)| report.requests.contains(&request)).map(|(run, _)| *run)
+    }
+
+    pub(crate) fn note_purge_request(&mut self, run: u64, request: Option<u64>) {
+        if let Some(report) = self.runs.reports.get_mut(&run).filter(|it| it.requests.len() < REQUESTS_MAX) {
+            Arc::make_mut(report).requests.extend(request);
+        }
     }
 
     /// The attempts of recent runs that ended without a version. No reader has known of their files.

@@ -70,11 +70,13 @@ impl crate::Command {
     /// Whether it says what clients may do. That must be as durable as a batch.
     pub fn changes_a_guard(&self) -> bool {
         use crate::SettingCommand::{Protect, Set, SetShapes};
-        use SettingKind::{Blocked, Grant, Protected, Revoked};
+        use SettingKind::{Blocked, Grant, Owns, Protected, Revoked};
         matches!(
             self,
             Self::Settings(
-                Set { kind: Grant | Revoked | Blocked | Protected, .. } | Protect { .. } | SetShapes { .. }
+                Set { kind: Grant | Revoked | Blocked | Owns | Protected, .. }
+                    | Protect { .. }
+                    | SetShapes { .. }
             )
         )
     }
@@ -106,6 +108,12 @@ impl Catalog {
         let of_kind =
             self.settings.standing.range((kind, String::new())..).take_while(move |(key, _)| key.0 == kind);
         of_kind.filter_map(|(_, it)| Some((it.name.as_str(), it.value.as_deref()?)))
+    }
+
+    /// The paths from a person to that person's records, in the order of their texts.
+    pub fn owning_paths(&self) -> Vec<tessera_api::OwningPath> {
+        let texts = std::collections::BTreeSet::from_iter(self.settings_of(SettingKind::Owns).map(|it| it.0));
+        texts.into_iter().filter_map(|text| tessera_api::OwningPath::parse(text, |_| None).ok()).collect()
     }
 
     /// Records that a setting has this value, or none. If it has that already, this counts only once after each recovery, since it
@@ -152,7 +160,7 @@ impl Catalog {
             SettingKind::Archive => self.follow_archive(),
             SettingKind::Tag => self.follow_tags(),
             SettingKind::Option => self.follow_options()?,
-            SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked => {
+            SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked | SettingKind::Owns => {
                 self.settings.access_changes += 1
             }
         }

@@ -86,7 +86,9 @@ pub enum Args {
     /// Refuse every token of a name from now on, and list the names that are revoked
     Revoke(super::access::RevokeArgs),
     /// Keep these terms out of every later write, as `tessera erase` does
-    Block(super::erase::BlockArgs),
+    Block(super::erase_filter::BlockArgs),
+    /// Say which records belong to a person, so that they are erased and kept out too, and list those paths
+    Owns(super::erase_filter::OwnsArgs),
     /// After an upgrade, say that the erasures which were made without --block have been repeated
     ErasuresRepeated {
         #[command(flatten)]
@@ -184,7 +186,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Args::Grant(args) => return super::access::grant(args),
         Args::Revoke(args) => return super::access::revoke(args),
-        Args::Block(args) => return super::erase::block(args),
+        Args::Block(args) => return super::erase_filter::block(args),
+        Args::Owns(args) => return super::erase_filter::owns(args),
         Args::Copies { batch, segment, connection } => {
             let counts = CopyCounts { batch, segment };
             connection.client()?.call(Method::PUT, &["admin", "copies"], |it| it.json(&counts))?

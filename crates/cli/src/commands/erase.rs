@@ -1,4 +1,4 @@
-//! `tessera erase` and `tessera admin block`
+//! `tessera erase`
 //!
 //! First the terms go into the filter, so that nothing can bring them from then on. Then one patch deletes what was shown, in a version of
 //! its own, and a purge takes it off the disks. A purge builds its version from nothing, so a term that it still knows is still named
@@ -12,14 +12,13 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
-use serde::Serialize;
-use tessera_api::{ERASURE_PREFIX, Mentions, Prefixes};
-use tessera_client::{Client, Method, Target};
+use tessera_api::{ERASURE_PREFIX, Mentions};
+use tessera_client::{Client, Target};
 use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
-use super::erase_search::{Found, Unclear, fits_a_request, mentions, portions, search};
-use super::explain::parse_prefix;
+use super::erase_filter::{Terms, change_block};
+use super::erase_search::{Found, Unclear, fits_a_request, mentions, search};
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::print;
@@ -28,60 +27,6 @@ use crate::table::table;
 use crate::units::count;
 
 const SENT_AGAIN: &str = "it was sent again meanwhile. Run this again";
-
-#[derive(clap::Args)]
-struct Terms {
-    /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or names with a --prefix
-    #[arg(required = true, value_name = "TERM")]
-    terms: Vec<String>,
-    /// A prefix for the terms; may be repeated. Those of the ingested files do not count here
-    #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
-    prefixes: Vec<(String, String)>,
-}
-
-impl Terms {
-    fn in_full(&self) -> anyhow::Result<Vec<String>> {
-        let prefixes = Prefixes(self.prefixes.iter().cloned().collect());
-        self.terms.iter().map(|term| in_full(term, &prefixes)).collect()
-    }
-}
-
-#[derive(clap::Args)]
-pub struct BlockArgs {
-    #[command(flatten)]
-    terms: Terms,
-    /// Accept these terms again, and the records that were erased with them
-    #[arg(long)]
-    undo: bool,
-    #[command(flatten)]
-    connection: Connection,
-}
-
-pub fn block(BlockArgs { terms, undo, connection }: BlockArgs) -> anyhow::Result<()> {
-    let blocked = change_block(
-        &connection.client()?,
-        if undo { "unblock" } else { "block" },
-        (None, false),
-        &terms.in_full()?,
-    )?;
-    print(format!("{} terms are blocked", count(blocked)))
-}
-
-/// The filter also keeps what is to become of the `unclear`, and whether the terms are being `erased`. Gives the number of terms that are
-/// blocked afterwards.
-fn change_block(
-    client: &Client,
-    route: &str,
-    (unclear, erased): (Option<Unclear>, bool),
-    terms: &[impl Serialize],
-) -> anyhow::Result<u64> {
-    let send = |_, terms| {
-        client.call(Method::POST, &["admin", route], |it| {
-            it.query(&[("unclear", unclear)]).query(&[("erased", erased.then_some(true))]).json(terms)
-        })
-    };
-    Ok(portions(terms).try_fold(0, send)?)
-}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -222,24 +167,6 @@ fn save_erasure(client: &Client, patch: &str) -> anyhow::Result<()> {
     Ok(client.upload_text(target, Format::Patch, |body| body.write_all(patch.as_bytes())).map(drop)?)
 }
 
-/// The cluster's prefixes are whatever some file seemed to declare first, and a purge forgets them. So they do not count here.
-fn in_full(term: &str, prefixes: &Prefixes) -> anyhow::Result<String> {
-    let is_given = |prefix| prefixes.0.contains_key(prefix);
-    match term.split_once(':') {
-        _ if term.starts_with(['<', '"']) || term.starts_with("_:") => Ok(term.to_owned()),
-        Some((prefix, _))
-            if is_given(prefix)
-                && let Some(iri) = prefixes.expand(term) =>
-        {
-            Ok(format!("<{iri}>"))
-        }
-        Some((scheme, rest)) if scheme == "urn" || rest.starts_with("//") => Ok(format!("<{term}>")),
-        _ => Err(bad_input(format!(
-            "nothing was erased, as {term} could mean several things: write '<IRI>' or '\"text\"', or give --prefix NAME=IRI"
-        ))),
-    }
-}
-
 fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
     if !left.similar.is_empty() {
         progress.line(format!(
@@ -276,8 +203,8 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Adds the triples of the unclear nodes to those that go, if that is the `choice`, and stops if there is none. Gives each IRI that
-/// goes so, after the term that it links to.
+/// Adds the triples of the unclear nodes to those that go, if that is the `choice`, and stops if there is none. Gives the IRI of
+/// each record that goes, after the term that it belongs to.
 fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow::Result<Vec<[String; 2]>> {
     let unclear = BTreeSet::from_iter(places.iter().flat_map(|found| &found.unclear));
     if choice.is_none() && !unclear.is_empty() {
@@ -285,7 +212,7 @@ fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow
         unclear.iter().for_each(|quad| eprintln!("{} .", quad.join(" ")));
         return Err(bad_input(
             "nothing was erased, as the nodes above are linked with these terms. They may be the person's records, or may be about others. \
-             Say --unclear keep or --unclear erase. To erase only some, add those to the terms, and keep the rest",
+             Say --unclear keep or --unclear erase. To erase only some, first give their paths to `tessera admin owns`, and keep the rest",
         ));
     }
     let nodes = BTreeSet::from_iter(unclear.iter().map(|quad| &quad[0]).filter(|it| it.starts_with('<')));
@@ -295,9 +222,15 @@ fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow
         let datatype = quad[2].rsplit_once("^^").map(|it| it.1).filter(|_| !terms.contains(&quad[2]));
         [datatype.unwrap_or(&quad[2]).to_owned(), quad[0].clone()]
     };
-    let records = BTreeSet::from_iter(links.map(record).filter(fits_a_request));
+    let owned = places.iter().flat_map(|found| &found.owned);
+    let records = BTreeSet::from_iter(links.map(record).chain(owned.cloned()).filter(fits_a_request));
     // A draft may link to a record that is live. The live graphs come last.
-    let mut everywhere = Vec::from_iter(unclear.into_iter().cloned());
+    let of_records = places.iter().flat_map(|found| {
+        let named = BTreeSet::from_iter(found.owned.iter().map(|[_, record]| record));
+        let quads = if named.is_empty() { &[] } else { &found.quads[..] };
+        quads.iter().filter(move |quad| named.contains(&quad[0]) || quad[0].starts_with("_:"))
+    });
+    let mut everywhere = Vec::from_iter(unclear.into_iter().chain(of_records).cloned());
     for found in places.into_iter().rev() {
         found.quads.append(&mut everywhere);
         found.quads.append(&mut found.unclear);
@@ -314,13 +247,14 @@ fn warn_of_what_stays(found: &Mentions, terms: &[String]) -> bool {
             "warning: a blank node has no name to block, so a later release may have it again. Tell its sender."
         );
     }
-    if !found.links_to_unclear.is_empty() {
+    if !found.further_links.is_empty() {
         eprintln!(
-            "warning: these stay, and link to a node that is linked with the terms. If they are the person's too, add that node to the terms:"
+            "warning: these stay, and link to a node that is linked with the terms. If they are the person's too, give their path to `tessera admin owns` before erasing, \
+             or erase them by name:"
         );
-        found.links_to_unclear.iter().for_each(|quad| eprintln!("  {} .", quad.join(" ")));
+        found.further_links.iter().for_each(|quad| eprintln!("  {} .", quad.join(" ")));
     }
-    found.links_to_unclear.is_empty()
+    found.further_links.is_empty()
 }
 
 fn patch_of(found: &Mentions) -> String {

@@ -64,8 +64,7 @@ pub fn search(
             live = Mentions { unknown, ..mentions(client, &Vec::from_iter(wanted.clone()), unclear)? };
             continue;
         }
-        for (_, Mentions { quads, unclear, links_to_unclear, drafted_graphs, terms, records, .. }) in
-            &mut drafts
+        for (_, Mentions { quads, unclear, further_links, drafted_graphs, terms, records, .. }) in &mut drafts
         {
             let graph = |quad: &[String]| {
                 quad.get(3).map_or(tessera_rdf::UNNAMED_GRAPH.into(), |it| it[1..it.len() - 1].to_owned())
@@ -73,7 +72,7 @@ pub fn search(
             for (own, live) in [(quads, &live.quads), (unclear, &live.unclear)] {
                 own.retain(|quad| live.binary_search(quad).is_err() || drafted_graphs.covers(&graph(quad)));
             }
-            merge(&mut live.links_to_unclear, links_to_unclear.clone());
+            merge(&mut live.further_links, further_links.clone());
             merge(&mut live.terms, terms.clone());
             merge(&mut live.records, records.clone());
         }
@@ -105,8 +104,9 @@ pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> 
         (all.version, all.cluster) = (found.version, found.cluster);
         merge(&mut all.terms, found.terms);
         merge(&mut all.quads, found.quads);
+        merge(&mut all.owned, found.owned);
         merge(&mut all.unclear, found.unclear);
-        merge(&mut all.links_to_unclear, found.links_to_unclear);
+        merge(&mut all.further_links, found.further_links);
         merge(&mut all.drafted_graphs.0, found.drafted_graphs.0);
         merge(&mut all.only_in_batches, found.only_in_batches);
         merge(&mut all.unknown, found.unknown);
@@ -117,7 +117,7 @@ pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> 
     }
     // One portion's terms may link to another's.
     all.unclear.retain(|quad| all.quads.binary_search(quad).is_err());
-    all.links_to_unclear
+    all.further_links
         .retain(|quad| [&all.quads, &all.unclear].iter().all(|it| it.binary_search(quad).is_err()));
     all.batches.sort_by_key(|it| it.batch.sequence);
     all.batches.dedup();

@@ -11,6 +11,7 @@ mod dataset;
 mod demo;
 mod draft;
 mod erase;
+mod erase_filter;
 mod erase_search;
 mod explain;
 mod export;

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tessera_testkit::cluster::{Cluster, Signal, retried, wait_until};
+use tessera_testkit::cluster::{Cluster, Signal, request, retried, wait_until};
 
 use super::TESSERA;
 use super::purge::files_with;
@@ -77,6 +77,23 @@ fn an_erasure_that_is_interrupted_after_its_purge_can_be_repeated() {
 }
 
 #[test]
+fn a_purge_whose_answer_was_lost_is_not_made_twice() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let ask = |number| {
+        let headers = [("tessera-request", number)];
+        retried(|| request("POST", &cluster.url(0, "/admin/purge"), &headers, b"")).json()["run"].clone()
+    };
+    let run = ask("7");
+    wait_until("the purge is done", || {
+        cluster.get(0, &format!("/runs/{run}")).text.contains("\"published\"")
+    });
+    save(&cluster, "later", "<x:a> <x:p> 1 .");
+    assert_eq!(ask("7"), run);
+    cluster.tessera(&["withdraw", "later"]);
+    assert_ne!(ask("8"), run);
+}
+
+#[test]
 fn a_name_that_stays_in_a_record_is_not_called_erased() {
     let cluster = Cluster::start(TESSERA, 1);
     save(&cluster, "consent?graph=x:donor-7", "<x:donor-7> <x:name> 'Ada' . <x:donor-8> <x:name> 'Bob' .");
@@ -145,10 +162,10 @@ fn a_datatype_with_too_many_triples_is_refused_before_anything_is_deleted() {
     save(
         &cluster,
         "many",
-        &String::from_iter((0..=100_000).map(|n| format!("<x:s> <x:p> {} .", literal(n)))),
+        &String::from_iter((0..=200_000).map(|n| format!("<x:s> <x:p> {} .", literal(n)))),
     );
-    assert_ends(&cluster, &["<x:donor>"], 2, "over 100000 triples");
-    assert_eq!(cluster.tessera(&["export"]).lines().count(), 100_001);
+    assert_ends(&cluster, &["<x:donor>"], 2, "triples or aliases are concerned");
+    assert_eq!(cluster.tessera(&["export"]).lines().count(), 200_001);
 }
 
 #[test]

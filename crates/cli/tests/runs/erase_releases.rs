@@ -71,6 +71,63 @@ fn later_records_follow_the_answer_and_erased_ones_need_no_link() {
 }
 
 #[test]
+fn an_erasure_and_later_releases_follow_the_paths_of_records() {
+    let cluster = Cluster::start(TESSERA, 3);
+    let records = |number| {
+        ":part# :in :tube# ; :says 'canary' . :bit# :in :part# ; :says 'canary' . :tube# :says 'canary' ; :in :visit# .
+         :lab# :says [ :it 'canary' ] . :visit# :result :lab#, 7 ; :patient :ada . :ada :lives [ :at 'canary' ] ."
+            .replace('#', number)
+    };
+    let others =
+        ":ben :knows :ada ; :lives [ :at 'kept' ] . :own :patient :ben ; :result :his . :his :says 'kept' .";
+    release(&cluster, "first?graph=x:g", &format!("{} {others}", records("1")));
+    let paths = cluster.tessera(&[
+        "admin",
+        "owns",
+        "--prefix",
+        "=x:",
+        "^:patient",
+        "^:patient/:result",
+        "^:patient/^<x:in>+",
+        ":lives",
+        ":knows",
+    ]);
+    assert!(paths.contains("^<x:patient>/^<x:in>+\n"), "{paths}");
+    assert_eq!(cluster.tessera(&["admin", "owns", "--remove", "<x:knows>"]).lines().count(), 4);
+    let said = erase(&cluster, &["<x:ada>"]).output().unwrap().stderr;
+    assert_eq!(String::from_utf8_lossy(&said).matches(" <x:g> .").count(), 2, "only Ben is unclear");
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ada>"], 0, "erased:");
+    let erased = asserted(&cluster, &[]);
+    assert_eq!(erased.len(), 5);
+
+    // An erased visit has a new result, and an erased tube has lost its link.
+    let more = "PREFIX me: <x:ada> :visit1 :result :lab3 ; :patient me: . :lab3 :says 'canary' . :tube1 :says 'canary' .";
+    let said = release(&cluster, "second?graph=x:g", &format!("{more} {} {others}", records("2")));
+    assert_eq!(
+        (said.as_str(), asserted(&cluster, &[])),
+        ("18 triples about erased or blocked terms", erased)
+    );
+    for (node, word) in (0..3).flat_map(|node| ["canary", "x:ada"].map(|word| (node, word))) {
+        assert_eq!(files_with(&cluster.data(node), word), [] as [PathBuf; 0]);
+    }
+}
+
+#[test]
+fn a_person_with_more_triples_than_a_small_node_lists_is_erased_by_a_larger_one() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "4GiB")]);
+    cluster.init();
+    let record = |it| format!(":record{it} :of :ada ; :has 1, 2, 3, 4, 5, 6, 7, 8, 9 .\n");
+    let text = String::from_iter((0..15_000).map(record));
+    release(&cluster, "first?graph=x:g", &text);
+    cluster.tessera(&["admin", "owns", "^<x:of>"]);
+    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased:");
+    let unlinked = text.replace(":of :ada ;", "") + ":ben :has 1 .";
+    assert!(release(&cluster, "second?graph=x:g", &unlinked).starts_with("135000 triples"));
+    assert_eq!(asserted(&cluster, &[]).len(), 1);
+}
+
+#[test]
 fn a_record_is_found_in_any_chunk_of_a_large_file() {
     let mut cluster = Cluster::stopped(TESSERA, 1);
     // So small a node cannot hold back all the blank nodes.

@@ -190,10 +190,13 @@ impl Uploads {
         }
 
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
-        let prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
+        let mut prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
         let find =
             Some(&self.find_graphs).filter(|_| !self.node.consensus.local().runs.datasets().is_empty());
-        let reach = Some(state.reached.take(source.graph.as_deref(), &opening, find).await);
+        let mut reach = state.reached.take(source.graph.as_deref(), &opening, find).await;
+        for (filter, declared) in state.blocked.iter().cycle().zip([&mut prefixes, &mut reach.prefixes]) {
+            declared.0.retain(|_, namespace| filter.marks(format!("<{namespace}>").as_bytes()).is_empty());
+        }
         let source = Source {
             saved_ms: now_ms(),
             prefixes,
@@ -205,7 +208,7 @@ impl Uploads {
                 numbers_by_graph,
                 drafted_after: draft.as_ref().and(state.new_through.max(1).try_into().ok()),
                 keyed_hash: Some(state.sent.keyed_hash(sent)),
-                reach,
+                reach: Some(reach),
                 is_erasure: state.is_erasure,
                 follows_block: state.is_erasure,
                 blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),

@@ -22,9 +22,11 @@ impl Uploads {
         (held, has_all_blank_nodes): (&mut Vec<Chunk>, bool),
     ) -> Result<(), Error> {
         let Some(sieve) = &state.content.sieve else { return Ok(()) };
-        for pass in [Pass::Descend, Pass::Share, Pass::Remove] {
-            let ([is_needed, is_for_all], mut nodes) = (sieve.needs(pass), None);
-            while is_needed && nodes.replace(sieve.nodes()) != nodes {
+        for pass in [Pass::Follow, Pass::Descend, Pass::Share, Pass::Remove] {
+            let mut nodes = None;
+            while let [true, is_for_all] = sieve.begin(pass)
+                && nodes.replace(sieve.nodes()) != nodes
+            {
                 if is_for_all || !has_all_blank_nodes {
                     *written = self.sift_written(state, (sieve, pass), std::mem::take(written)).await?;
                 }

@@ -96,14 +96,18 @@ impl Batches {
 
         let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
         let (version, node) = (reader.name.version, node.clone());
+        let paths = node.consensus.local().owning_paths();
         reader.mark_heavy();
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
             let literals = literals(&node, &reader, lists);
             let (found, [unclear, links], terms) = in_background(|| {
                 let terms = Vec::from_iter(&aliases_in(&closure, &wanted)? | &known);
-                let found = closure.mentions(&terms, literals)?;
-                let unclear = if lists_unclear { closure.unclear(&found)? } else { Default::default() };
+                let mut found = closure.mentions(&terms, literals, &paths)?;
+                if !lists_unclear {
+                    found.keep_unclear();
+                }
+                let unclear = closure.unclear(&found)?;
                 Ok::<_, QueryError>((found, unclear, terms))
             })?;
             terms.iter().for_each(|term| _ = absent.remove(term));
@@ -113,11 +117,9 @@ impl Batches {
                 out.write_all(opening.as_bytes()).map_err(Error::unavailable)?;
                 senders.extend(write_quads(&node, &reader, list, out)?);
             }
-            let mut links_to_unclear = Vec::new();
-            closure.for_each_mentioned(&links, |quads| {
-                links_to_unclear.extend(quads);
-                Ok(())
-            })?;
+            let further_links = texts_of(&closure, &links)?;
+            let owned = texts_of(&closure, &found.records())?;
+            let owned = owned.into_iter().map(|it| [0, 2].map(|place| it[place].clone())).collect();
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| {
                 let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
@@ -148,7 +150,8 @@ impl Batches {
                 terms,
                 quads,
                 unclear,
-                links_to_unclear,
+                further_links,
+                owned,
                 drafted_graphs,
                 batches,
                 only_in_batches,
@@ -230,7 +233,7 @@ fn may_give_aliases(
     let is_its_own = |quad: &Vec<String>| {
         dataset.definition.graphs.covers(quad.get(3).map_or(UNNAMED_GRAPH, |it| it.trim_matches(['<', '>'])))
     };
-    all.for_each_mentioned(&all.mentions(terms, [])?, |quads| {
+    all.for_each_mentioned(&all.mentions(terms, [], &[])?, |quads| {
         has_any |= quads.iter().any(is_its_own);
         Ok(())
     })?;
@@ -246,6 +249,15 @@ fn aliases_in(closure: &Closure, terms: &BTreeSet<String>) -> Result<BTreeSet<St
     let spelt =
         BTreeSet::from_iter(iris.flat_map(|iri| [format!("\"{iri}\""), format!("\"{iri}\"^^{ANY_URI}")]));
     Ok(find(spelt.iter().collect())?.into_iter().chain(aliases).collect())
+}
+
+fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, QueryError> {
+    let mut all = Vec::new();
+    closure.for_each_mentioned(found, |quads| {
+        all.extend(quads);
+        Ok(())
+    })?;
+    Ok(all)
 }
 
 /// Writes what was `found` as a JSON list, and returns the batches that added any of it.

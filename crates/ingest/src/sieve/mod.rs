@@ -1,7 +1,8 @@
 //! Takes what has been erased out of a release, as `tessera erase` would have taken it out of the graph.
 //!
 //! A row that the [filter](crate::filter) stops goes as its chunk is parsed, and reaches no disk. Such a row may show that further nodes
-//! belong to the erased term. Their rows may be anywhere in the release, so they go once all of it has come:
+//! belong to the erased term. Their rows may be anywhere in the release, so they go once all of it has come. Those are the
+//! records that the operator's [paths] lead to, with the blank nodes below them, and these:
 //!
 //! | the operator's answer | what goes too |
 //! |---|---|
@@ -10,6 +11,8 @@
 //! | none | the blank nodes below the term that nothing else links to |
 //!
 //! What is left depends only on the rows and on the filter, and not on their order or their chunks.
+
+mod paths;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -20,6 +23,7 @@ use tessera_node::Error;
 use tessera_rdf::{Chunk, ChunkBuilder, Kind};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
+use self::paths::{Link, Reached, Steps};
 use crate::blocking::stopping_term;
 use crate::filter::{Filter, Marks};
 
@@ -34,6 +38,7 @@ type Nodes = HashSet<u128>;
 /// The filter at work on one release.
 pub(crate) struct Sieve {
     filter: Arc<Filter>,
+    steps: Steps,
     seed: u64,
     nodes_max: usize,
     found: Mutex<Found>,
@@ -51,11 +56,16 @@ struct Found {
     shared: Nodes,
     /// The nodes that link to a term for which there is no answer.
     unclear: Nodes,
+    reached: Reached,
+    /// Those of the rows that have gone, by which a path may yet go on.
+    links: Vec<Link>,
 }
 
 /// One look at each chunk of a release that has come whole.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Pass {
+    /// Follows the paths beyond their first steps.
+    Follow,
     /// Finds the blank nodes below those that go.
     Descend,
     /// Finds those of them that something else links to.
@@ -68,7 +78,13 @@ impl Sieve {
     /// It keeps track of no more nodes than fit `memory_bytes`.
     pub fn new(filter: Arc<Filter>, memory_bytes: u64) -> Self {
         let nodes_max = (memory_bytes / NODE_BYTES) as usize;
-        Self { filter, seed: fastrand::u64(..), nodes_max, found: Mutex::default() }
+        Self {
+            steps: Steps::of(&filter.paths),
+            filter,
+            seed: fastrand::u64(..),
+            nodes_max,
+            found: Mutex::default(),
+        }
     }
 
     fn node(&self, term: &[u8]) -> u128 {
@@ -78,7 +94,8 @@ impl Sieve {
     /// What has been left out so far, if anything.
     pub fn filtered(&self) -> Option<Filtered> {
         let found = self.found.lock();
-        Some(Filtered { unclear: found.unclear.len() as u64, ..found.filtered }).filter(|it| it.triples > 0)
+        Some(Filtered { unclear: found.unclear.difference(&found.going).count() as u64, ..found.filtered })
+            .filter(|it| it.triples > 0)
     }
 
     /// The rows of a chunk that the filter passes.
@@ -92,6 +109,14 @@ impl Sieve {
         let left = without(&chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
             if stopping_term(&marked, graph, triple).is_none() {
                 return false;
+            }
+            for (link, [from, to]) in self.steps.links(&chunk, triple, |at| self.node(text(at))) {
+                let is_from_person = marks(from).contains(Marks::BLOCKED);
+                found.links.push(Link {
+                    is_from_person,
+                    is_to_iri: link.is_to_iri && marks(to).is_empty(),
+                    ..link
+                });
             }
             let mut note = |node, marks: Marks, undecided: &mut Nodes| {
                 if marks.intersects(Marks::ERASE_UNCLEAR | Marks::RECORD) {
@@ -116,6 +141,8 @@ impl Sieve {
         all.going.extend(found.going);
         all.hanging.extend(found.hanging);
         all.unclear.extend(found.unclear);
+        found.links.iter().for_each(|link| all.follow(&self.steps, link));
+        all.links.extend(found.links.into_iter().filter(|link| self.steps.may_follow(link)));
         self.check_size(&all).map(|()| left.unwrap_or(chunk))
     }
 
@@ -124,11 +151,21 @@ impl Sieve {
         self.found.lock().nodes()
     }
 
-    /// Whether a `pass` has anything to do, and whether that may be so even in a chunk without blank nodes.
-    pub fn needs(&self, pass: Pass) -> [bool; 2] {
-        let Found { going, hanging, has_iris, .. } = &*self.found.lock();
-        let is_needed = !hanging.is_empty() || (pass != Pass::Share && !going.is_empty());
-        [is_needed, pass == Pass::Remove && *has_iris]
+    /// Begins a `pass`. Says whether that has anything to do, and whether that may be so even in a chunk without blank nodes.
+    pub fn begin(&self, pass: Pass) -> [bool; 2] {
+        let found = &mut *self.found.lock();
+        let (links, mut nodes) = (std::mem::take(&mut found.links), None);
+        while pass == Pass::Follow && nodes.replace(found.nodes()) != nodes {
+            links.iter().for_each(|link| found.follow(&self.steps, link));
+        }
+        found.links = links;
+        let is_any_going = !found.hanging.is_empty() || !found.going.is_empty();
+        match pass {
+            Pass::Follow => [found.reached.nodes() > 0, true],
+            Pass::Descend => [is_any_going, false],
+            Pass::Share => [!found.hanging.is_empty(), false],
+            Pass::Remove => [is_any_going, found.has_iris],
+        }
     }
 
     /// Gives what is left of the `chunk`, if that is less.
@@ -139,6 +176,11 @@ impl Sieve {
         let found = &mut *self.found.lock();
         let Found { filtered, going, hanging, shared, .. } = found;
         match pass {
+            Pass::Follow => {
+                let links =
+                    chunk.triples.iter().flat_map(|&it| self.steps.links(chunk, it, |at| nodes[at as usize]));
+                links.for_each(|(link, _)| found.follow(&self.steps, &link));
+            }
             Pass::Descend => [going, hanging].into_iter().for_each(|nodes| descend(nodes, links.clone())),
             Pass::Share => {
                 let stays = |node| !going.contains(&node) && !hanging.contains(&node);
@@ -170,7 +212,19 @@ impl Sieve {
 
 impl Found {
     fn nodes(&self) -> usize {
-        self.going.len() + self.hanging.len() + self.shared.len() + self.unclear.len()
+        self.going.len()
+            + self.hanging.len()
+            + self.shared.len()
+            + self.unclear.len()
+            + self.reached.nodes()
+            + self.links.len()
+    }
+
+    fn follow(&mut self, steps: &Steps, link: &Link) {
+        if steps.take(&mut self.reached, link) {
+            self.going.insert(link.to);
+            self.has_iris |= link.is_to_iri;
+        }
     }
 }
 

@@ -1,0 +1,89 @@
+//! Follows the [paths to a person's records](OwningPath) through the rows of a release, which may come in any order.
+
+use std::collections::HashMap;
+
+use tessera_api::OwningPath;
+use tessera_rdf::{Chunk, Kind};
+
+use super::Nodes;
+
+struct Step {
+    is_inverse: bool,
+    repeats: bool,
+    is_first: bool,
+    is_last: bool,
+}
+
+/// The steps of all paths, in a row.
+pub(super) struct Steps {
+    all: Vec<Step>,
+    by_predicate: HashMap<Vec<u8>, Vec<usize>>,
+}
+
+/// A row by which a step may be taken.
+#[derive(Clone, Copy)]
+pub(super) struct Link {
+    pub step: usize,
+    pub from: u128,
+    /// Whether that is a blocked term, at which paths begin.
+    pub is_from_person: bool,
+    pub to: u128,
+    /// Whether that is an IRI whose rows the filter passes.
+    pub is_to_iri: bool,
+}
+
+/// For each step, the nodes that it has led to, if a path may go on from there.
+#[derive(Default)]
+pub(super) struct Reached(HashMap<usize, Nodes>);
+
+impl Steps {
+    pub fn of(paths: &[OwningPath]) -> Self {
+        let (mut all, mut by_predicate) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        for OwningPath(steps) in paths {
+            for (at, step) in steps.iter().enumerate() {
+                by_predicate.entry(step.predicate.clone().into_bytes()).or_default().push(all.len());
+                let (is_first, is_last) = (at == 0, at + 1 == steps.len());
+                all.push(Step { is_inverse: step.is_inverse, repeats: step.repeats, is_first, is_last });
+            }
+        }
+        Self { all, by_predicate }
+    }
+
+    /// Those of a `triple` of a `chunk`, each with the positions that it leads from and to. `node` hashes the term at a position.
+    pub fn links<'a>(
+        &'a self,
+        chunk: &'a Chunk,
+        [subject, predicate, object]: [u32; 3],
+        node: impl Fn(u32) -> u128 + 'a,
+    ) -> impl Iterator<Item = (Link, [u32; 2])> + 'a {
+        let steps = self.by_predicate.get(chunk.terms.get(predicate as usize)).into_iter().flatten();
+        steps.map(move |&step| {
+            let [from, to] = if self.all[step].is_inverse { [object, subject] } else { [subject, object] };
+            let is_to_iri = Kind::of(chunk.terms.get(to as usize)) == Kind::Iri;
+            (Link { step, from: node(from), is_from_person: false, to: node(to), is_to_iri }, [from, to])
+        })
+    }
+
+    /// Takes the step of a `link`, if a path has come to its start. Says whether it has led to a record.
+    pub fn take(&self, reached: &mut Reached, link: &Link) -> bool {
+        let Step { repeats, is_first, is_last, .. } = self.all[link.step];
+        let is_after = |step| reached.0.get(&step).is_some_and(|nodes| nodes.contains(&link.from));
+        let is_next = if is_first { link.is_from_person } else { is_after(link.step - 1) };
+        let is_taken = is_next || (repeats && is_after(link.step));
+        if is_taken && (repeats || !is_last) {
+            reached.0.entry(link.step).or_default().insert(link.to);
+        }
+        is_taken && is_last
+    }
+
+    /// Whether the step of a `link` may be taken only once others have been.
+    pub fn may_follow(&self, link: &Link) -> bool {
+        self.all[link.step].repeats || !self.all[link.step].is_first
+    }
+}
+
+impl Reached {
+    pub fn nodes(&self) -> usize {
+        self.0.values().map(Nodes::len).sum()
+    }
+}
