@@ -99,4 +99,5 @@ horned-owl still loses by its licence, and we found no crate for SSSOM. Both rea
 The OWL API wrote OBI, SIO and Wine in that syntax, and read them back. Compared with blank nodes all alike, we have each of its 127,459 triples, but that it spells five lists `owl:distinctMembers`.
 We have 225 more, which are symmetric axioms such as `DisjointWith:` that it writes in both frames and reads as one.
 
-SSSOM's own RDF has an `owl:Axiom` for each row, with its justification, author and confidence. That is about ten triples for each one that a rule would read, so only the mapping itself is kept.
+SSSOM's own RDF has an `owl:Axiom` for each row, with its justification, author and confidence. That is about ten triples for each one that a rule would read, so at first only the mapping itself was kept.
+That was [a mistake](bugs/sssom-lost-its-columns.md).

@@ -997,6 +997,26 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Problem" }
+  /obo-iris:
+    get:
+      x-confined: [graphs, datasets]
+      summary: Which IRIs the ids of OBO get in this cluster
+      responses:
+        "200":
+          description: While it is `undecided`, a file is refused if release 0.5 gave one of its ids another IRI.
+          content: { application/json: { schema: { enum: [current, former, undecided] } } }
+        default: { $ref: "#/components/responses/Problem" }
+  /admin/obo-iris:
+    parameters: [$ref: "#/components/parameters/Turn"]
+    put:
+      summary: Choose between those of the OWL API and those of release 0.5
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { enum: [current, former] } } }
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/versions-kept:
     parameters: [$ref: "#/components/parameters/Turn"]
     put:

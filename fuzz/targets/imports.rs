@@ -12,7 +12,7 @@ static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| {
     folder
 });
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: tessera_owl::install(), |bytes: &[u8]| {
     std::fs::write(FOLDER.path().join("catalog-v001.xml"), bytes).unwrap();
     match Imports::of(&[FOLDER.path().join("a.ofn")], &[]) {
         Ok(Imports { found, missing }) => assert!(found.len() + missing.len() <= 1),

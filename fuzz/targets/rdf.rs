@@ -3,7 +3,7 @@
 
 use tessera_rdf::{Budget, Chunk, Compression, Format, Pieces, Scope, from_text, to_text};
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: tessera_owl::install(), |bytes: &[u8]| {
     let plain = Format::ALL.map(|format| (format, Compression::None));
     let packed = [Compression::Gzip, Compression::Zstd].map(|packing| (Format::NTriples, packing));
     for (format, compression) in plain.into_iter().chain(packed) {

@@ -6,6 +6,6 @@
 
 **Fix.** Both errors end the command, before anything is saved.
 
-**Test.** `a_file_that_cannot_be_read_is_not_taken_to_import_nothing` in `rdf/tests/syntaxes/imports.rs`.
+**Test.** `a_file_that_cannot_be_read_is_not_taken_to_import_nothing` in `owl/tests/syntaxes/imports.rs`.
 
 **Cost.** None.

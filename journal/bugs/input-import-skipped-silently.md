@@ -6,6 +6,6 @@
 
 **Fix.** As in OWL's mapping, an ontology that another refers to (`owl:imports`, `owl:priorVersion` and the like) is not the file's own, and neither is its version IRI.
 
-**Test.** `an_ontology_that_a_file_only_refers_to_is_still_imported` in `rdf/tests/syntaxes/imports.rs`.
+**Test.** `an_ontology_that_a_file_only_refers_to_is_still_imported` in `owl/tests/syntaxes/imports.rs`.
 
 **Cost.** A merged file that still imports its parts has them reported as not found.

@@ -12,6 +12,6 @@ read as one, and an operand that they repeat counts once. Only a comment may fol
 Of 329 OBO files from the OWL API, ROBOT, OAK and RO, none is newly refused. One changes by its repeated stanzas, and two by those qualifiers.
 Of 170 from Uberon's history and pronto, three are newly refused: two for a quote within a quoted text, where 0.2 cut the text off, and one for a missing heading.
 
-**Tests.** The four in `rdf/tests/syntaxes/obo.rs`.
+**Tests.** The four in `owl/tests/syntaxes/obo.rs`.
 
 **Cost.** One more pass over the text, and 24 bytes for each stanza meanwhile.

@@ -9,6 +9,6 @@ line ends or attributes. Reading its source showed more of the kind: `rdf:about`
 **Fix.** The scanner writes each event anew: line ends as LF, white space in tags as spaces, CDATA as text, and no comments. OWL/XML gets the same.
 `rdf/document/xml_grammar` follows nodes and properties, and refuses with the line what the parser would drop. Two of those things are valid, and docs/input.md lists them.
 
-**Tests.** `rdf/tests/syntaxes/xml.rs`.
+**Tests.** `owl/tests/syntaxes/xml.rs`.
 
 **Cost.** Each tag's attributes are read twice. Literals that 0.2 saved with CR LF stay so until their file is sent again.

@@ -1,6 +1,6 @@
 # Keywords, scopes and markup were misread
 
-An independent test of the clients found the first three, and the review of 0.4 the last. The tests are in `rdf/tests/syntaxes`.
+An independent test of the clients found the first three, and the review of 0.4 the last. The tests are in `owl/tests/syntaxes`.
 
 | script | cause | fix | test |
 |---|---|---|---|

@@ -9,7 +9,7 @@ The export was then refused as input, and `erase` failed on its own patch. A rul
 It bounds each term as it is stored, and so does the limit on a rule's values. No bound on triples would do, since rules and equality join terms anew. So a line has room for four such terms.
 `STRDT` was checked already. A patch may delete the literal, and a term of any length, so `erase` works on what 0.2 saved.
 
-**Tests.** `an_update_adds_nothing_that_could_not_be_read_again` in `cli/tests/sparql/as_sent.rs`, `nothing_is_added_that_could_not_be_read_again` and `the_longest_terms_can_be_read_again_...` in `rdf/tests/syntaxes`, and a row each in
+**Tests.** `an_update_adds_nothing_that_could_not_be_read_again` in `cli/tests/sparql/as_sent.rs`, `nothing_is_added_that_could_not_be_read_again` and `the_longest_terms_can_be_read_again_...` in `owl/tests/syntaxes`, and a row each in
 `a_value_of_over_16_mib_fails_the_run`, `rules/tests/parse.rs` and `srl.rs`.
 
 **Cost.** A long line needs three times its size of the memory for uploads, and is refused if a node has less. Rules with such a literal are refused, and so is a `COPY` or `MOVE` of a graph in which 0.2 left one.

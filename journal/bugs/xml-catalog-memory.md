@@ -6,6 +6,6 @@
 
 **Fix.** The text and all those paths may take 32 MiB together. That also covers many entries under one long base.
 
-**Tests.** `a_catalog_whose_bases_would_fill_the_memory_is_refused` in `rdf/tests/syntaxes/imports.rs`.
+**Tests.** `a_catalog_whose_bases_would_fill_the_memory_is_refused` in `owl/tests/syntaxes/imports.rs`.
 
 **Cost.** A catalog of over some 100,000 entries is refused.

@@ -13,6 +13,6 @@ puts a reserved tag for the empty language, and hands on an XML literal as typed
 Of the W3C's 166 tests of RDF/XML, given their base, all pass but one that never names RDF's namespace, which is refused like an error page.
 
 **Tests.** `the_line_ends_of_an_entity_are_spaces_in_an_attribute`, `a_carriage_return_of_an_entity_...`, `only_the_first_real_declaration_of_an_entity_counts`, `an_xml_literal_is_canonical_and_keeps_its_comments` and
-`a_language_can_be_taken_back_and_a_base_be_relative` in `rdf/tests/syntaxes/xml.rs`.
+`a_language_can_be_taken_back_and_a_base_be_relative` in `owl/tests/syntaxes/xml.rs`.
 
 **Cost.** XML literals are other terms than those that 0.2 made of the same file. OWL/XML that declares an external entity is refused even if it does not use it, as RDF/XML was.

@@ -22,7 +22,7 @@ pub enum SettingKind {
     Archive,
     /// The name is that of a dataset, and the value its definition, as JSON.
     Dataset,
-    /// The name is that of a number such as `keep-versions`, and the value that number.
+    /// The name is that of an option such as `keep-versions`.
     Option,
     /// The name is a [path](crate::OwningPath) from a person to that person's records.
     Owns,

@@ -52,6 +52,8 @@ pub struct Traces {
     pub is_erasure: bool,
     /// Whether it is such a patch of a release that first puts the terms into the filter.
     pub follows_block: bool,
+    /// Goes up with each release that reads some files to other IRIs. Release 0.5 did not record it.
+    pub reading: u8,
     /// Stands for the blocked terms that it was found not to add, or is 0.
     pub blocked_digest: u32,
     /// If it is a release that has come with rows which the filter left out.

@@ -29,6 +29,7 @@ mod if_match;
 mod in_dataset;
 mod in_draft;
 mod metrics;
+mod obo_iris;
 mod output;
 mod owning;
 mod parameters;
@@ -108,6 +109,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .merge(console::routes())
         .merge(datasets::routes())
         .merge(drafts::routes())
+        .merge(obo_iris::routes())
         .merge(runs::routes())
         .merge(sparql::routes())
         .merge(validation::routes())

@@ -34,6 +34,7 @@ const JSON_ROUTES: &[&str] = &[
     "/admin/copies",
     "/admin/changes-kept",
     "/admin/versions-kept",
+    "/admin/obo-iris",
     "/admin/mentions",
 ];
 

@@ -23,6 +23,7 @@ mod group;
 mod history;
 mod labels;
 mod load;
+pub mod obo_iris;
 mod pace;
 mod packs;
 pub mod prefixes;
@@ -194,6 +195,9 @@ impl Uploads {
         compression: Compression,
     ) -> Result<(bool, Batch), Error> {
         let mut scope = new.scope()?;
+        if format.may_be_obo() {
+            scope.obo_iris = obo_iris::in_force(&self.node).await?;
+        }
         // A file that is called RDF/XML may be JSON-LD.
         if matches!(format, Format::TriG | Format::JsonLd | Format::RdfXml | Format::Obo)
             && self.was_saved_by_0_4(&new).await?

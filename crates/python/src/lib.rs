@@ -42,6 +42,12 @@ mod _native {
     use super::{PyClosure, imports, use_executable};
     #[pymodule_export]
     use crate::interrupt::{Error, InputError};
+
+    #[pymodule_init]
+    fn init(_: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        tessera_owl::install();
+        Ok(())
+    }
 }
 
 /// Names the `tessera` command, in whose processes documents and rules are then read.

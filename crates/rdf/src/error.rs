@@ -29,7 +29,8 @@ impl Error {
         Self::Syntax { file: UNNAMED.into(), line, column, message: message.to_string() }
     }
 
-    pub(crate) fn unusable(message: impl ToString) -> Self {
+    /// The input as a whole cannot be used.
+    pub fn unusable(message: impl ToString) -> Self {
         Self::Unusable { file: UNNAMED.into(), message: message.to_string() }
     }
 

@@ -104,6 +104,11 @@ impl Format {
         }
     }
 
+    /// Whether a text that is said to be in it is read as OBO if its first bytes say so.
+    pub fn may_be_obo(self) -> bool {
+        matches!(self, Self::RdfXml | Self::Functional | Self::OwlXml | Self::Manchester | Self::Obo)
+    }
+
     /// Whether each line stands alone, so that the text can be cut between any two.
     pub fn is_line_based(self) -> bool {
         matches!(self, Self::NTriples | Self::NQuads | Self::Patch)

@@ -29,6 +29,7 @@ mod piece;
 mod prefetch;
 mod ranking;
 mod rdf_12;
+pub mod reader;
 mod removals;
 mod scope;
 mod source;
@@ -38,6 +39,8 @@ mod term_table;
 mod text;
 mod turtle;
 mod unnamed;
+
+use reader::TERM_BYTES_MAX;
 
 pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt, PackedChunk, PackedTriples};
@@ -58,7 +61,7 @@ pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use prefetch::prefetch;
 pub use removals::{Deletions, Removals, Survivors};
-pub use scope::{Scope, file_iri};
+pub use scope::{OboIris, Scope, file_iri};
 pub use source::{BadLines, Source};
 pub use structures::{Relabelling, Structures};
 pub use term::{Kind, Terms, term_hash};
@@ -67,5 +70,3 @@ pub use unnamed::{DEFAULT_GRAPH_NAMES, UNNAMED_GRAPH, graph_hash, graph_iri, mea
 
 /// Some editors put it before UTF-8. It means nothing.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-/// The longest term that is added. It bounds a parser's memory.
-const TERM_BYTES_MAX: usize = 16 << 20;

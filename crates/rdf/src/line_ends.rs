@@ -10,6 +10,7 @@ pub struct LineFeeds<R> {
 }
 
 impl<R> LineFeeds<R> {
+    /// Reads `text`.
     pub fn new(text: R) -> Self {
         Self { text, ahead: Vec::new() }
     }

@@ -28,7 +28,21 @@ pub struct Scope {
     /// What a relative IRI is resolved against, until the file gives its own base.
     base: Option<Arc<str>>,
     /// Whether release 0.4 has saved the file, which must give the same triples as then wherever those were right.
-    pub(crate) is_of_0_4: bool,
+    pub is_of_0_4: bool,
+    /// What the ids stand for, if the file is in OBO.
+    pub obo_iris: OboIris,
+}
+
+/// Releases up to 0.5 gave some ids of OBO other IRIs than the OWL API does. See `journal/obo-iris.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OboIris {
+    /// Those of the OWL API.
+    Current,
+    /// Those of 0.5, each with an `owl:sameAs` to the current one.
+    Former,
+    /// A file with such an id is refused.
+    Undecided,
 }
 
 /// The terms of a chunk that 0.1 saved, whose labels lack the [`STORED`] prefix.
@@ -62,6 +76,7 @@ impl Scope {
             sent_prefix: None,
             base: None,
             is_of_0_4: false,
+            obo_iris: OboIris::Current,
         }
         .numbered_as_a_whole()
     }
@@ -76,6 +91,7 @@ impl Scope {
             sent_prefix: None,
             base: None,
             is_of_0_4: false,
+            obo_iris: OboIris::Current,
         }
     }
 

@@ -171,15 +171,6 @@ fn hostile_and_broken_documents_are_refused() {
         ("a.rdf", "</a>".into(), ":1:1: "),
         ("a.rdf", format!("{big_entity}<e:C {RDF} e:p=\"{}\"/>", "&e;".repeat(200)), "longer than 16 MiB"),
         ("a.rdf", format!("<!DOCTYPE r [<!ENTITY e SYSTEM \"file:/x\">]><e:C {RDF} e:p=\"&e;\"/>"), "ENTITY"),
-        (
-            "a.owx",
-            "<!DOCTYPE r [<!ENTITY e SYSTEM '/etc/passwd'>]><Ontology><Import>&e;</Import>".into(),
-            "entity",
-        ),
-        ("a.owx", format!("<Ontology>{}", "<ObjectComplementOf>".repeat(100_000)), "nest"),
-        ("a.ofn", format!("Ontology(SubClassOf(<e:A> {}", "ObjectComplementOf(".repeat(100_000)), "nest"),
-        ("a.omn", format!("Class: <e:A> SubClassOf: {}", "(not ".repeat(100_000)), "nest"),
-        ("a.omn", format!("Class: <e:A> SubClassOf: {}", "Annotations: ".repeat(100_000)), "nest"),
         ("a.csv", String::new(), "unknown format"),
     ];
     for (name, text, expected) in cases {
@@ -304,32 +295,6 @@ fn a_sound_archive_is_read_or_told_why_not() {
 }
 
 #[test]
-fn xml_is_read_in_the_encoding_that_it_declares() {
-    let rdf = format!("<r:Description {RDF} r:about='e:s'><e:p>*</e:p></r:Description>");
-    let owl = "<Ontology><AnnotationAssertion><AnnotationProperty IRI='e:p'/><IRI>e:s</IRI><Literal>*</Literal>\
-        </AnnotationAssertion></Ontology>";
-    let cases: [(_, &[u8], _); 8] = [
-        ("US-ASCII", b"caf&#233;", Some("caf\u{e9}")),
-        ("ISO-8859-1", b"caf\xe9 \xc3\xa9 \x80", Some("caf\u{e9} \u{c3}\u{a9} \u{80}")),
-        ("windows-1252", b"\x80", Some("\u{20ac}")),
-        ("Shift_JIS", b"\x82\xa0", Some("\u{3042}")),
-        ("Shift_JIS", b"\xff", None),
-        ("US-ASCII", b"caf\xe9", None),
-        ("UTF-8", b"caf\xe9", None),
-        ("made-up", b"a", None),
-    ];
-    for (before, after) in [&rdf, owl].map(|xml| xml.split_once('*').unwrap()) {
-        for (encoding, bytes, expected) in cases {
-            let start = format!("<?xml version='1.0' encoding='{encoding}'?>{before}");
-            let text = [start.as_bytes(), &bytes.repeat(9_000), after.as_bytes()].concat();
-            let triples = parse_document(text, Format::RdfXml).ok().map(|chunk| lines(&chunk));
-            let expected = expected.map(|it| format!("<e:s> <e:p> \"{}\"", it.repeat(9_000)));
-            assert!(triples.as_ref().and_then(|it| it.last()) == expected.as_ref(), "{encoding} in {before}");
-        }
-    }
-}
-
-#[test]
 fn rdf_12_is_told_that_it_is_not_supported() {
     let of_lines = ["<e:s> <e:p> <<( <e:s> <e:p> <e:o> )>> .", "<e:s> <e:p> \"a\"@en--rtl ."];
     let of_turtle = [
@@ -368,36 +333,6 @@ fn rdf_12_is_told_that_it_is_not_supported() {
     }
     let mistake = read(&[("a.nt", b"<<e:s> <e:p> <e:o> .")], BadLines::Refuse).unwrap_err();
     assert!(mistake.to_string().contains("--skip-bad-lines"), "{mistake}");
-}
-
-#[test]
-fn a_mapping_of_a_literal_has_no_triple() {
-    let row = "skos:a\tskos:b\tskos:c";
-    let header = "subject_id\tpredicate_id\tobject_id";
-    for (table, is_valid) in [
-        (format!("{header}\tsubject_type\n{row}\t\n\tskos:b\tskos:c\trdfs literal\n"), true),
-        (format!("# object_type: 'rdfs literal'\n{header}\n{row}\nskos:a\tskos:b\t\n"), true),
-        (format!("{header}\tobject_type\n{row}\t\n\tskos:b\tskos:c\trdfs literal\n"), false),
-    ] {
-        let triples = parse_document(&table, Format::Sssom).map(|chunk| chunk.triples.len());
-        assert_eq!(triples.ok(), is_valid.then_some(1), "{table}");
-    }
-}
-
-#[test]
-fn a_table_of_mappings_is_read_as_a_spreadsheet_saves_it() {
-    let read = |table: &str| lines(&parse_document(table, Format::Sssom).unwrap());
-    let plain = "#curie_map:\n#  A: http://a/\nsubject_id\tpredicate_id\tobject_id\tpredicate_modifier\n\
-        A:1\tA:p\tA:2\t\nA:1\tA:p\tA:3\tNot\n";
-    for (written, saved) in [
-        ("predicate_modifier", "Predicate Modifier"),
-        ("subject_id", "SUBJECT_ID"),
-        ("\t\n", "\t\n\t\t\t\n  \n"),
-        ("#curie_map:\n", "\"#comment: this, and that\"\t\t\t\n#curie_map:\t\t\t\n"),
-        ("#  A: http://a/\n", "\"#  A: \"\"http://a/\"\"\"\t\t\t\n\t\t\t\n"),
-    ] {
-        assert_eq!(read(&plain.replace(written, saved)), read(plain), "{saved}");
-    }
 }
 
 #[test]

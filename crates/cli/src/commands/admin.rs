@@ -105,6 +105,14 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Say which IRIs the ids of OBO get, in a cluster that has data from release 0.5 or earlier
+    OboIris {
+        /// `former` keeps the IRIs of 0.5, and links each to the current one. `current` gives those of the OWL API
+        #[arg(value_parser = ["former", "current"])]
+        choice: String,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Change how many of the latest versions can be queried, exported and compared
     KeepVersions {
         /// At least 2; a new cluster keeps 3
@@ -191,6 +199,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Copies { batch, segment, connection } => {
             let counts = CopyCounts { batch, segment };
             connection.client()?.call(Method::PUT, &["admin", "copies"], |it| it.json(&counts))?
+        }
+        Args::OboIris { choice, connection } => {
+            connection.client()?.call(Method::PUT, &["admin", "obo-iris"], |it| it.json(&choice))?
         }
         Args::KeepVersions { count, connection } => {
             connection.client()?.call(Method::PUT, &["admin", "versions-kept"], |it| it.json(&count))?

@@ -113,3 +113,32 @@ fn an_obo_file_that_an_earlier_release_has_saved_can_be_sent_again() {
     // That release did not declare the relation's target.
     assert_eq!(triples(&upgraded, "/batches/old-2?again=old") + 1, triples(&cluster, "/batches/new"));
 }
+
+#[test]
+fn data_of_an_earlier_release_keeps_the_classes_of_its_obo_file_until_the_operator_says_otherwise() {
+    let obo = "ontology: x\n\n[Term]\nid: HLA:A*01:01\nis_a: HLA:A\n";
+    let [former, current] =
+        [":01", "%3A01"].map(|it| format!("<http://purl.obolibrary.org/obo/HLA_A*01{it}>"));
+    let send = |cluster: &Cluster, id: &str| {
+        put(cluster, &format!("/batches/{id}?graph=x:hla&replace=true"), "application/rdf+xml", obo)
+    };
+    let carriers = |cluster: &Cluster| {
+        cluster.tessera(&["run"]);
+        let rows = cluster.tessera(&["query", "SELECT ?s { ?s a <http://purl.obolibrary.org/obo/HLA_A> }"]);
+        ["x:ann", "x:bo"].map(|it| rows.contains(it))
+    };
+    let [first, new] = [0; 2].map(|_| Cluster::start(TESSERA, 1));
+    for cluster in [&first, &new] {
+        put(cluster, "/batches/people", "text/turtle", &format!("<x:ann> a {former} . <x:bo> a {current} ."));
+    }
+    assert_eq!((send(&new, "a").status, carriers(&new)), (201, [false, true]));
+
+    let upgraded = crate::collisions::as_of_0_2_with(first, |_| {});
+    assert_eq!(put(&upgraded, "/batches/plain", "text/obo", "[Term]\nid: GO:1\n").status, 201);
+    let refusal = send(&upgraded, "a");
+    assert!(refusal.status == 400 && refusal.json()["detail"].as_str().unwrap().contains("admin obo-iris"));
+    for (choice, expected) in [("former", [true, true]), ("current", [false, true])] {
+        upgraded.tessera(&["admin", "obo-iris", choice]);
+        assert_eq!((send(&upgraded, choice).status, carriers(&upgraded)), (201, expected), "{choice}");
+    }
+}

@@ -152,6 +152,8 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("put /admin/copies", JSON, r#"{"segment": 1}"#, 200),
     ("get /admin/turn", "", "", 200),
     ("put /admin/changes-kept", JSON, "3600", 200),
+    ("put /admin/obo-iris", JSON, r#""current""#, 200),
+    ("get /obo-iris", "", "", 200),
     ("put /admin/versions-kept", JSON, "5", 200),
     ("put /batches/final", TURTLE, GENES, 201),
     ("post /admin/purge", "", "", 202),

@@ -51,7 +51,8 @@ impl Door {
             | ("GET" | "PUT" | "DELETE", ["batches", _])
             | ("PUT" | "POST" | "DELETE", ["store"])
             | ("POST", ["runs"] | ["batches", _, "resets"])
-            | ("DELETE", ["queries", _]) => Shows::Own,
+            | ("DELETE", ["queries", _])
+            | ("GET", ["obo-iris"]) => Shows::Own,
             (
                 "GET",
                 ["store" | "prefixes" | "graphs" | "explain"]

@@ -203,6 +203,7 @@ impl Uploads {
             imports: state.content.imports(imports),
             delivery,
             traces: Traces {
+                reading: crate::obo_iris::READING,
                 request,
                 transfer,
                 numbers_by_graph,

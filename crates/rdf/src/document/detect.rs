@@ -14,7 +14,7 @@ pub fn format_of(start: &[u8], named: Format) -> Result<Format, Error> {
             "it is in UTF-16, which is not read. Convert it to UTF-8, as `iconv` does",
         ));
     }
-    if matches!(named, Format::Turtle | Format::TriG | Format::JsonLd | Format::Sssom) {
+    if !named.may_be_obo() {
         return Ok(named);
     }
     let text = String::from_utf8_lossy(start);
@@ -49,12 +49,12 @@ fn format_in_angle_brackets(text: &str, first_line: &str, named: Format) -> Resu
     loop {
         match events.read_event() {
             Ok(Event::Start(root) | Event::Empty(root)) => {
-                // RDF/XML may begin with any node, `owl:Ontology` too, but then has `rdf:about`.
+                // RDF/XML may begin with any node, `owl:Ontology` too, but then has a name.
                 let is_node = root
                     .attributes()
                     .with_checks(false)
                     .map_while(Result::ok)
-                    .any(|it| it.key.0.ends_with(b":about"));
+                    .any(|it| matches!(it.key.local_name().into_inner(), b"about" | b"ID" | b"nodeID"));
                 return match root.local_name().into_inner() {
                     b"Ontology" if !is_node => Ok(Format::OwlXml),
                     // Nearly any XML could be read as RDF/XML, and give triples that nobody meant.

@@ -31,7 +31,7 @@ pub fn quads<'a>(text: impl Read, base: Option<&str>, left_out: LeftOut) -> Resu
     json_gaps::check(&document)?;
     json_gaps::check_integers(&text)?;
     let mut dropped = BTreeSet::new();
-    find_false_keywords(&document, &mut dropped);
+    find_false_keywords(&document, false, &mut dropped);
     // Written anew, so that the parser sees just what was checked.
     let text: Arc<[u8]> = document.to_string().into_bytes().into();
     let parser = JsonLdParser::new().with_base_iri(base.unwrap_or(NO_BASE)).expect("an absolute IRI");
@@ -95,38 +95,23 @@ fn check_left_out(
     )))
 }
 
-/// Lists the keys that only look like keywords, such as `@Type`. Even a lenient parser passes over those.
-fn find_false_keywords(value: &Value, found: &mut BTreeSet<String>) {
-    const KEYWORDS: [&str; 13] = [
-        "context",
-        "direction",
-        "graph",
-        "id",
-        "included",
-        "index",
-        "language",
-        "list",
-        "nest",
-        "none",
-        "reverse",
-        "set",
-        "type",
-    ];
+/// Lists the keys that only look like keywords, such as `@Type`, or `@Vocab` in a context. Even a lenient parser passes over those.
+fn find_false_keywords(value: &Value, is_in_context: bool, found: &mut BTreeSet<String>) {
+    const KEYWORDS: &str =
+        "context direction graph id included index language list nest none reverse set type";
+    const OF_CONTEXTS: &str = "base container import prefix propagate protected version vocab";
+    let is_false = |word: &str| {
+        let mut known = KEYWORDS.split(' ').chain(OF_CONTEXTS.split(' ').filter(|_| is_in_context));
+        !word.is_empty() && word.bytes().all(|it| it.is_ascii_alphabetic()) && !known.any(|it| it == word)
+    };
     match value {
-        Value::Array(items) => items.iter().for_each(|item| find_false_keywords(item, found)),
+        Value::Array(items) => items.iter().for_each(|item| find_false_keywords(item, is_in_context, found)),
         Value::Object(entries) => {
-            for (key, value) in
-                entries.iter().filter(|(key, _)| !["@context", "@value"].contains(&key.as_str()))
-            {
-                let is_false =
-                    |word: &str| word.bytes().all(|it| it.is_ascii_alphabetic()) && !KEYWORDS.contains(&word);
-                if found.len() <= LISTED_KEYS_MAX
-                    && key.len() > 1
-                    && key.strip_prefix('@').is_some_and(is_false)
-                {
+            for (key, value) in entries.iter().filter(|(key, _)| *key != "@value") {
+                if found.len() <= LISTED_KEYS_MAX && key.strip_prefix('@').is_some_and(is_false) {
                     found.insert(format!("`{key:.100}`"));
                 }
-                find_false_keywords(value, found);
+                find_false_keywords(value, is_in_context || key == "@context", found);
             }
         }
         _ => {}

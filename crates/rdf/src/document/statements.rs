@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNodeRef, Quad, TermRef};
 
 use super::text::Quads;
-use super::{LeftOut, Parse, detect, json, owl, turtle, xml, xml_encoding};
+use super::{LeftOut, Parse, detect, json, turtle, xml, xml_encoding};
 use crate::numbering::Numbering;
 use crate::text::write_text;
 use crate::{BYTE_ORDER_MARK, Error, Format, Scope, Terms, check_terms};
@@ -57,7 +57,7 @@ fn open<'a>(
         Format::RdfXml => Ok(xml::quads(text, base)),
         Format::JsonLd => json::quads(text, base.as_deref(), left_out),
         Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
-            owl::quads(text, format, scope, left_out)
+            crate::reader::installed()?(text, format, scope, left_out)
         }
         _ => Ok(turtle::quads(text, format, base.as_deref())),
     }

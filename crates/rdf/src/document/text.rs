@@ -6,6 +6,7 @@ use oxrdf::Quad;
 
 use crate::Error;
 
+/// The quads of a document, up to its first error.
 pub type Quads<'a> = Box<dyn Iterator<Item = Result<Quad, Error>> + Send + 'a>;
 
 /// For the formats in which the end of a document can change the meaning of its start.
@@ -22,11 +23,14 @@ pub fn read_whole(mut text: impl Read) -> Result<String, Error> {
 /// How far a text has been read.
 #[derive(Clone, Copy, Default)]
 pub struct Position {
+    /// Those that have ended.
     pub lines_before: u64,
+    /// Those of the line after them.
     pub bytes_before_in_line: u64,
 }
 
 impl Position {
+    /// Moves past `text`.
     pub fn advance(&mut self, text: &[u8]) {
         self.lines_before += memchr::memchr_iter(b'\n', text).count() as u64;
         self.bytes_before_in_line = match memchr::memrchr(b'\n', text) {
@@ -35,6 +39,7 @@ impl Position {
         };
     }
 
+    /// A mistake at this place.
     pub fn error(self, message: impl ToString) -> Error {
         Error::syntax(self.lines_before + 1, self.bytes_before_in_line + 1, message)
     }

@@ -51,6 +51,7 @@ pub fn quads<'a>(text: impl Read + Send + 'a, base: Option<oxiri::Iri<String>>) 
 pub struct Shared(Arc<Mutex<Position>>);
 
 impl Shared {
+    /// That of the latest event.
     pub fn position(&self) -> Position {
         *self.lock()
     }
@@ -60,6 +61,7 @@ impl Shared {
     }
 }
 
+/// Checks an XML document as it is read, and hands it on as XML says it is meant.
 pub struct Scanner<R> {
     events: NsReader<Recorder<LineFeeds<R>>>,
     event: Vec<u8>,
@@ -75,6 +77,7 @@ pub struct Scanner<R> {
 }
 
 impl<R: Read> Scanner<R> {
+    /// With what tells how far it has read.
     pub fn new(text: R) -> (Self, Shared) {
         let shared = Shared::default();
         let text = BufReader::new(LineFeeds::new(text));

@@ -2,14 +2,15 @@
 //!
 //! The parsers take whatever looks like the declaration of an entity for one, even in a comment, and pass over all else.
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use quick_xml::escape::{resolve_xml_entity, unescape};
 
 const MALFORMED: &str = "the DOCTYPE is malformed, or has an unpaired < or > in a comment or in quotes";
 
-/// `doctype`, which is without `<!DOCTYPE` and `>`, as a whole DOCTYPE in which each entity is declared once, in double quotes.
+/// `doctype`, which is without `<!DOCTYPE` and `>`, as a whole DOCTYPE in which each entity is declared once, in double quotes,
+/// and after those that it uses.
 pub fn rewritten(doctype: &str) -> Result<String, String> {
-    let (mut output, mut declared) = (String::from("<!DOCTYPE d ["), HashSet::new());
+    let (mut entities, mut declared) = (Vec::new(), HashSet::new());
     let (_, subset) = words_before('[', doctype)?;
     let mut rest = subset.unwrap_or("]").trim();
     while rest != "]" {
@@ -32,8 +33,7 @@ pub fn rewritten(doctype: &str) -> Result<String, String> {
                     let text = with_characters(&value[1..value.len() - 1])?;
                     // One with markup stays undeclared, since the parsers would take that for text.
                     if !text.contains('<') {
-                        let text = text.replace('"', "&#34;").replace('>', "&#62;");
-                        output += &format!("<!ENTITY {name} \"{text}\">");
+                        entities.push((name, text.replace('"', "&#34;").replace('>', "&#62;")));
                     }
                 }
                 ["<!ATTLIST", _, ref attributes @ ..] => {
@@ -49,7 +49,32 @@ pub fn rewritten(doctype: &str) -> Result<String, String> {
         }
         .trim_start();
     }
-    Ok(output + "]>")
+    let declarations = in_order_of_use(&entities).map(|(name, text)| format!("<!ENTITY {name} \"{text}\">"));
+    Ok(format!("<!DOCTYPE d [{}]>", String::from_iter(declarations)))
+}
+
+/// XML expands an entity where it is used, and the parsers where it is declared. So each must follow those in its text.
+/// One that cannot be expanded, since it leads to itself or to none, is left out, and is an error only where it is used.
+fn in_order_of_use<'a>(entities: &'a [(&'a str, String)]) -> impl Iterator<Item = &'a (&'a str, String)> {
+    let (mut users, mut awaited) = (HashMap::<_, Vec<_>>::new(), vec![0; entities.len()]);
+    for (index, (_, text)) in entities.iter().enumerate() {
+        for reference in text.split('&').skip(1) {
+            let name = reference.split_once(';').map_or("", |(name, _)| name);
+            if unescape(&format!("&{name};")).is_err() {
+                users.entry(name).or_default().push(index);
+                awaited[index] += 1;
+            }
+        }
+    }
+    let mut ready = Vec::from_iter((0..entities.len()).filter(|&index| awaited[index] == 0));
+    std::iter::from_fn(move || {
+        let entity = &entities[ready.pop()?];
+        for user in users.remove(entity.0).unwrap_or_default() {
+            awaited[user] -= 1;
+            ready.extend((awaited[user] == 0).then_some(user));
+        }
+        Some(entity)
+    })
 }
 
 /// The words and quoted texts before `end`, and what follows that if it is there.

@@ -30,6 +30,7 @@ impl Entities {
         Ok(())
     }
 
+    /// What a text with references stands for.
     pub fn unescape<'t>(&self, written: &'t [u8]) -> Result<Cow<'t, str>, String> {
         let written = str::from_utf8(written).map_err(|error| error.to_string())?;
         unescape_with(written, |name| self.value(name)).map_err(|error| error.to_string())

@@ -7,7 +7,9 @@ use quick_xml::name::ResolveResult;
 use super::xml_entities::Entities;
 use crate::rdf_12;
 
-const RDF: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
+pub const RDF: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
+/// The attributes that are RDF's even without a prefix (RDF/XML 1.1, section 6.1.4).
+pub const MAY_LACK_PREFIX: [&str; 5] = ["about", "ID", "resource", "parseType", "type"];
 
 /// What each open element may contain.
 #[derive(Default)]
@@ -23,6 +25,15 @@ enum Content {
     Xml,
 }
 
+/// What an element needs before the parser can read it.
+#[derive(Default)]
+pub struct Needs {
+    /// It is a property whose content is an XML literal.
+    pub literal: bool,
+    /// It has attributes that [lack their prefix](MAY_LACK_PREFIX).
+    pub prefixes: bool,
+}
+
 /// Which attributes an element has.
 #[derive(Default)]
 struct Attributes {
@@ -33,39 +44,43 @@ struct Attributes {
     rdf_type: bool,
     property: bool,
     parse_type: Option<String>,
+    lacks_prefix: bool,
 }
 
 impl Grammar {
-    /// Takes the `event` that the `reader` has just read. Says whether it begins a property whose content is an XML literal.
+    /// Takes the `event` that the `reader` has just read.
     pub fn check<R>(
         &mut self,
         event: &Event<'_>,
         reader: &NsReader<R>,
         entities: &Entities,
-    ) -> Result<bool, String> {
-        let mut has_literal = false;
+    ) -> Result<Needs, String> {
+        let mut needs = Needs::default();
         if let Event::Start(tag) | Event::Empty(tag) = event {
-            let attributes = || Attributes::of(tag, reader, entities);
+            let mut attributes = |is_envelope| {
+                Attributes::of(tag, reader, entities, is_envelope)
+                    .inspect(|it| needs.prefixes = it.lacks_prefix)
+            };
             let is_envelope = || {
                 let (namespace, name) = reader.resolve_element(tag.name());
                 name.as_ref() == b"RDF" && is_rdf(&namespace, entities)
             };
             let content = match self.0.last() {
-                None if is_envelope() => attributes().map(|_| Content::Nodes)?,
-                None | Some(Content::Nodes) => attributes()?.of_node()?,
-                Some(Content::Properties) => attributes()?.of_property()?,
+                None if is_envelope() => attributes(true).map(|_| Content::Nodes)?,
+                None | Some(Content::Nodes) => attributes(false)?.of_node()?,
+                Some(Content::Properties) => attributes(false)?.of_property()?,
                 Some(Content::Text) => {
                     return Err("a property with rdf:datatype cannot contain an element".into());
                 }
                 Some(Content::Xml) => Content::Xml,
             };
-            has_literal = content == Content::Xml && self.0.last() != Some(&Content::Xml);
+            needs.literal = content == Content::Xml && self.0.last() != Some(&Content::Xml);
             self.0.push(content);
         }
         if let Event::End(_) | Event::Empty(_) = event {
             self.0.pop();
         }
-        Ok(has_literal)
+        Ok(needs)
     }
 }
 
@@ -74,13 +89,29 @@ fn is_rdf(namespace: &ResolveResult<'_>, entities: &Entities) -> bool {
 }
 
 impl Attributes {
-    fn of<R>(tag: &BytesStart<'_>, reader: &NsReader<R>, entities: &Entities) -> Result<Self, String> {
-        let mut found = Self::default();
+    fn of<R>(
+        tag: &BytesStart<'_>,
+        reader: &NsReader<R>,
+        entities: &Entities,
+        is_envelope: bool,
+    ) -> Result<Self, String> {
+        let (mut found, mut counts) = (Self::default(), [0; MAY_LACK_PREFIX.len()]);
         // The names that begin with `xml` are not RDF's.
         let all = tag.attributes().with_checks(false).clone().map_while(Result::ok);
         for attribute in all.filter(|it| !it.key.0.starts_with(b"xml")) {
             let (namespace, name) = reader.resolve_attribute(attribute.key);
-            match if is_rdf(&namespace, entities) { name.into_inner() } else { b"" } {
+            let is_bare = attribute.key.prefix().is_none() && !is_envelope;
+            let own = if is_bare || is_rdf(&namespace, entities) { name.into_inner() } else { b"" };
+            match MAY_LACK_PREFIX.iter().position(|it| it.as_bytes() == own) {
+                Some(index) => counts[index] += 1,
+                None if is_bare => {
+                    let name = String::from_utf8_lossy(own);
+                    return Err(format!("the attribute `{name:.100}` needs a prefix, such as rdf:"));
+                }
+                None => {}
+            }
+            found.lacks_prefix |= is_bare;
+            match own {
                 b"ID" | b"bagID" => {}
                 b"about" => found.about = true,
                 b"resource" => found.resource = true,
@@ -93,7 +124,10 @@ impl Attributes {
                 _ => found.property = true,
             }
         }
-        Ok(found)
+        match counts.iter().position(|&count| found.lacks_prefix && count > 1) {
+            Some(index) => Err(format!("the attribute rdf:{} is repeated", MAY_LACK_PREFIX[index])),
+            None => Ok(found),
+        }
     }
 
     fn of_node(self) -> Result<Content, String> {

@@ -1,5 +1,5 @@
 //! Rewrites the RDF/XML that the parser would refuse or misread into what it reads rightly: a relative `xml:base`, an empty
-//! `xml:lang`, white space that entities bring into attributes, and XML literals.
+//! `xml:lang`, attributes without a prefix, white space that entities bring into attributes, and XML literals.
 
 use oxiri::Iri;
 use oxrdf::vocab::rdf;
@@ -8,11 +8,13 @@ use quick_xml::escape::minimal_escape;
 use quick_xml::events::{BytesStart, Event};
 
 use super::xml_entities::Entities;
-use super::xml_grammar::Grammar;
+use super::xml_grammar::{Grammar, MAY_LACK_PREFIX, RDF};
 use super::xml_literal::{XmlLiteral, written_attribute};
 
 /// What the parser is given for `xml:lang=""`. It must be taken off the literals again.
 pub const NO_LANGUAGE: &str = "x-tessera-none";
+/// The prefix that is declared for the attributes that lack one.
+const PREFIX: &str = "x-tessera-rdf";
 
 #[derive(Default)]
 pub struct Rewriter {
@@ -36,7 +38,7 @@ impl Rewriter {
         reader: &NsReader<R>,
         output: &mut Vec<u8>,
     ) -> Result<(), String> {
-        let has_literal = self.grammar.check(event, reader, &self.entities)?;
+        let needs = self.grammar.check(event, reader, &self.entities)?;
         if let Some(literal) = &mut self.literal
             && !(matches!(event, Event::End(_)) && literal.is_at_top())
         {
@@ -50,10 +52,11 @@ impl Rewriter {
             }
             Event::Start(tag) | Event::Empty(tag) => {
                 self.depth += 1;
-                self.literal = has_literal.then(XmlLiteral::default);
-                let must_change = has_literal || (self.entities.has_spaced() && tag.contains(&b'&'));
+                self.literal = needs.literal.then(XmlLiteral::default);
+                let must_change =
+                    needs.literal || needs.prefixes || (self.entities.has_spaced() && tag.contains(&b'&'));
                 if (must_change || tag.windows(4).any(|it| it == b"xml:"))
-                    && let Some(tag) = self.rewritten(tag, must_change)?
+                    && let Some(tag) = self.rewritten(tag, must_change, needs.prefixes)?
                 {
                     let end = if matches!(event, Event::Start(_)) { ">" } else { "/>" };
                     *output = format!("<{tag}{end}").into_bytes();
@@ -70,13 +73,22 @@ impl Rewriter {
     }
 
     /// The name and the attributes, if any of those must change.
-    fn rewritten(&mut self, tag: &BytesStart<'_>, mut is_changed: bool) -> Result<Option<String>, String> {
+    fn rewritten(
+        &mut self,
+        tag: &BytesStart<'_>,
+        mut is_changed: bool,
+        needs_prefixes: bool,
+    ) -> Result<Option<String>, String> {
         let text = |name| str::from_utf8(name).map_err(|error| error.to_string());
-        let mut attributes = Vec::new();
+        let mut attributes =
+            Vec::from_iter(needs_prefixes.then(|| (format!("xmlns:{PREFIX}"), RDF.to_owned())));
         for attribute in tag.attributes().with_checks(false) {
             let attribute = attribute.map_err(|error| error.to_string())?;
             let (mut name, mut value) =
                 (text(attribute.key.0)?.to_owned(), self.entities.attribute_value(&attribute.value)?);
+            if needs_prefixes && MAY_LACK_PREFIX.contains(&name.as_str()) {
+                name = format!("{PREFIX}:{name}");
+            }
             match (name.as_str(), self.bases.last()) {
                 ("xml:lang", _) if value.eq_ignore_ascii_case(NO_LANGUAGE) => {
                     return Err(format!("the language {NO_LANGUAGE} is reserved"));

@@ -4,6 +4,8 @@ use tessera_rdf::{Error, Format};
 
 use crate::read;
 
+const RDF: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#";
+
 /// The triples of `<e:s>` with these `properties`, which begin on line 3.
 fn described(properties: &str) -> Result<Vec<String>, Error> {
     let start = "<!DOCTYPE r:RDF [<!ENTITY r 'http://www.w3.org/1999/02/22-rdf-syntax-ns#'> <!ENTITY e 'e:'>]>\n\
@@ -186,4 +188,74 @@ fn markup_in_a_literal_of_owl_xml_is_refused() {
     let text = "<Ontology><AnnotationAssertion><AnnotationProperty IRI='e:p'/><IRI>e:s</IRI>\
         <Literal>is <b>not</b> infectious</Literal></AnnotationAssertion></Ontology>";
     assert!(read(text, Format::OwlXml).unwrap_err().to_string().contains("only text"));
+}
+
+#[test]
+fn xml_is_read_in_the_encoding_that_it_declares() {
+    let rdf =
+        format!("<r:Description xmlns:r='{RDF}' xmlns:e='e:' r:about='e:s'><e:p>*</e:p></r:Description>");
+    let owl = "<Ontology><AnnotationAssertion><AnnotationProperty IRI='e:p'/><IRI>e:s</IRI><Literal>*</Literal>\
+        </AnnotationAssertion></Ontology>";
+    let cases: [(_, &[u8], _); 8] = [
+        ("US-ASCII", b"caf&#233;", Some("caf\u{e9}")),
+        ("ISO-8859-1", b"caf\xe9 \xc3\xa9 \x80", Some("caf\u{e9} \u{c3}\u{a9} \u{80}")),
+        ("windows-1252", b"\x80", Some("\u{20ac}")),
+        ("Shift_JIS", b"\x82\xa0", Some("\u{3042}")),
+        ("Shift_JIS", b"\xff", None),
+        ("US-ASCII", b"caf\xe9", None),
+        ("UTF-8", b"caf\xe9", None),
+        ("made-up", b"a", None),
+    ];
+    for (before, after) in [&rdf, owl].map(|xml| xml.split_once('*').unwrap()) {
+        for (encoding, bytes, expected) in cases {
+            let start = format!("<?xml version='1.0' encoding='{encoding}'?>{before}");
+            let text = [start.as_bytes(), &bytes.repeat(9_000), after.as_bytes()].concat();
+            let triples = read(text, Format::RdfXml).ok();
+            let expected = expected.map(|it| format!("<e:s> <e:p> \"{}\"", it.repeat(9_000)));
+            let found = triples.and_then(|all| all.into_iter().find(|it| it.starts_with("<e:s>")));
+            assert!(found == expected, "{encoding} in {before}");
+        }
+    }
+}
+
+#[test]
+fn five_attributes_need_no_prefix() {
+    for properties in [
+        "<e:p><e:C @about='e:o' @type='e:D' e:q='a'/></e:p>",
+        "<e:p xml:base='http://e/' @ID='t'><e:C @ID='o'/></e:p>",
+        "<e:p @resource='e:o' @type='e:C'/>",
+        "<e:p xmlns='e:' @parseType='Resource'><q @resource='e:o'/></e:p>",
+        "<e:p @parseType='Collection'><e:C @about='&e;o'/></e:p>",
+        "<e:p @parseType='Literal'><a about='kept' lang='en'/></e:p>",
+    ] {
+        let [bare, prefixed] = ["", "r:"].map(|it| described(&properties.replace('@', it)).unwrap());
+        assert_eq!(bare, prefixed, "{properties}");
+    }
+    let root = format!("<Ontology xmlns='http://www.w3.org/2002/07/owl#' xmlns:r='{RDF}' about='e:o'/>");
+    assert!(read(root, Format::RdfXml).unwrap()[0].starts_with("<e:o> "));
+    for (properties, expected) in [
+        ("<e:p datatype='e:t'>a</e:p>", "`datatype` needs a prefix"),
+        ("<e:p resource='e:a' r:resource='e:b'/>", "rdf:resource is repeated"),
+        ("<e:p about='e:o'/>", "cannot have rdf:about"),
+    ] {
+        let error = described(properties).unwrap_err().to_string();
+        assert!(error.contains(":3:") && error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn entities_may_be_declared_in_any_order_and_a_faulty_one_matters_only_if_it_is_used() {
+    let entities = "<!ENTITY a '&b;&c;a'> <!ENTITY loop '&loop;'> <!ENTITY b '&c;b&amp;'> <!ENTITY open '&none;'> \
+        <!ENTITY text '&tag;'> <!ENTITY tag '<b/>'> <!ENTITY sign '&#38;'> <!ENTITY c 'e:'>";
+    for body in [
+        format!("<r:Description xmlns:r='{RDF}' r:about='&USED;' r:type='e:C'/>"),
+        "<Ontology><Declaration><Class IRI='&USED;'/></Declaration></Ontology>".into(),
+    ] {
+        let using =
+            |name| read(format!("<!DOCTYPE d [{entities}]>{}", body.replace("USED", name)), Format::RdfXml);
+        assert!(using("a").unwrap()[0].starts_with("<e:b&e:a> "), "{body}");
+        for name in ["loop", "open", "text", "sign"] {
+            assert!(using(name).unwrap_err().to_string().contains(name), "{name} in {body}");
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use hashbrown::{HashMap, HashSet};
 
 use super::lines::Stanza;
-use crate::term_hash;
+use tessera_rdf::term_hash;
 
 /// Stanzas are known by their offsets in the text.
 #[derive(Default)]

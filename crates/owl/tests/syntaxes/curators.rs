@@ -1,4 +1,4 @@
-//! Manchester syntax, tables of mappings, and what real files have that their standards do not foresee.
+//! Manchester syntax, and what real files have that their standards do not foresee.
 
 use tessera_rdf::Format;
 
@@ -23,46 +23,6 @@ fn manchester_syntax_says_what_functional_syntax_says() {
     for (text, expected) in refusals {
         let error = read(text, Format::Manchester).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
-    }
-}
-
-#[test]
-fn each_row_of_mappings_gives_or_denies_its_triple() {
-    let table = "# curie_map:\n#   A: http://a/\n#   'B': \"http://b/#\"\n# license: http://c/\n\
-        subject_id\tsubject_label\tpredicate_id\tpredicate_modifier\tobject_id\n\
-        A:1\t\"one\t\"\"1\"\"\nuno\"\tskos:exactMatch\t\tB:1\r\n\
-        A:2\t\towl:sameAs\tNot\tB:1\n\
-        A:3\t\tskos:exactMatch\t\tsssom:NoTermFound\n";
-    let turtle = "PREFIX : <http://www.w3.org/2002/07/owl#> <http://a/1> <http://www.w3.org/2004/02/skos/core#exactMatch> <http://b/#1> . \
-        [] a :NegativePropertyAssertion ; :sourceIndividual <http://a/2> ; :assertionProperty :sameAs ; :targetIndividual <http://b/#1> .";
-    assert_eq!(read(table, Format::Sssom).unwrap(), read(turtle, Format::Turtle).unwrap());
-    let error =
-        read(format!("{table}license:1\t\towl:sameAs\t\tB:1\n"), Format::Sssom).unwrap_err().to_string();
-    assert!(error.contains(":10:1: the prefix license: is not declared"), "{error}");
-}
-
-#[test]
-fn no_row_of_mappings_is_swallowed_or_taken_in_part() {
-    let table = "subject_id\tpredicate_id\tobject_id\tobject_label\tpredicate_modifier\tcomment\n\
-        owl:a\towl:sameAs\towl:b\tone\t\tfirst\n\
-        owl:c\towl:sameAs\towl:d\ttwo\tNot\tsecond\n";
-    let cases = [
-        (table.replace("one", "\"one"), ":2:1: a quote is not closed"),
-        (table.replace("first", "\"first"), ":2:1: a quote is not closed"),
-        (table.replace("one", "\"one").replace("two", "\"two"), ":2:1: a quote is not closed"),
-        (table.replace("one", "\"one").replace("two", "2\""), ":2:1: a quote is not closed"),
-        (table.replace("comment", "predicate_modifier"), ":1:1: the column predicate_modifier is repeated"),
-        (format!("#curie_map:\n#  A: e:one\n#  A: e:other\n{table}"), "the prefix `A` two meanings"),
-        (table.replace("comment", "\"comment"), ":1:1: a quote is not closed"),
-        (table.replace("\tNot\tsecond\n", ""), ":3:1: the row has 4 fields"),
-        (table.replace("two", "t\t\two").replace('\n', "\r\n"), ":3:1: the row has 8 fields"),
-    ];
-    for (text, expected) in cases {
-        let error = read(&text, Format::Sssom).expect_err(&text).to_string();
-        assert!(error.contains(expected), "{text}: {error}");
-    }
-    for text in [table.replace("one", "\"one\" of 5\""), table.replace("modifier", "modifier ")] {
-        assert_eq!(read(text, Format::Sssom), read(table, Format::Sssom));
     }
 }
 
@@ -124,17 +84,50 @@ fn four_datatypes_are_keywords_in_manchester_syntax() {
 }
 
 #[test]
-fn a_table_of_mappings_to_literals_is_told_so() {
-    let text =
-        "#object_type: rdfs literal\nsubject_id\tpredicate_id\tobject_label\nA:1\tskos:exactMatch\tticker\n";
-    assert!(read(text, Format::Sssom).unwrap_err().to_string().contains("literal"));
-}
-
-#[test]
 fn where_only_a_class_can_stand_the_name_of_a_datatype_is_a_class() {
     let text = "Prefix: : <e:> Ontology: <e:o> Class: Guitar SubClassOf: has exactly 6 #string, \
         has some (#string and (gauge some decimal)), not #float ObjectProperty: has Range: #string";
     let [bare, prefixed] = ["", ":"].map(|it| read(text.replace('#', it), Format::Manchester).unwrap());
     assert_eq!(bare, prefixed);
     assert!(bare.concat().contains("XMLSchema#decimal"));
+}
+
+#[test]
+fn a_bare_word_is_the_literal_or_the_individual_that_its_place_asks_for_or_is_refused() {
+    let read = |axiom: &str| {
+        let frames = "DataProperty: data ObjectProperty: object Individual: 17 Individual: i";
+        read(format!("Prefix: : <e:> Ontology: {frames} {axiom}"), Format::Manchester)
+    };
+    let places =
+        ["Facts: PROPERTY #", "Facts: not PROPERTY #", "Types: PROPERTY value #", "Types: PROPERTY some {#}"];
+    for place in places {
+        let with = |property, word| read(&place.replace("PROPERTY", property).replace('#', word));
+        for (property, word, meaning) in [
+            ("data", "INFf", r#""INF"^^xsd:float"#),
+            ("data", "-INFf", r#""-INF"^^xsd:float"#),
+            ("imported", "NaNf", r#""NaN"^^xsd:float"#),
+            ("data", "-1.5e3F", r#""-1.5e3"^^xsd:float"#),
+            ("data", "17", r#""17"^^xsd:integer"#),
+            ("object", "17", ":17"),
+            ("object", "True", ":True"),
+            ("imported", "bob", ":bob"),
+        ] {
+            assert_eq!(with(property, word).unwrap(), with(property, meaning).unwrap(), "{place}: {word}");
+        }
+        for (property, word) in [
+            ("data", "True"),
+            ("data", "unknown"),
+            ("data", "<e:o>"),
+            ("imported", "2020-01-01"),
+            ("imported", "FALSE"),
+            ("imported", "-INF"),
+            ("object", "18"),
+            ("object", "\"bob\""),
+        ] {
+            assert!(with(property, word).unwrap_err().to_string().contains("literal"), "{place}: {word}");
+        }
+    }
+    for axiom in ["SameAs: 18", "Annotations: rdfs:comment 2020-01-01", "Types: data some integer[< many]"] {
+        assert!(read(axiom).unwrap_err().to_string().contains("literal"), "{axiom}");
+    }
 }

@@ -1,8 +1,11 @@
 //! JSON-LD and the syntaxes of OWL against the same in Turtle; telling them apart; and following imports.
+//! Only this crate has all the readers, so those of RDF/XML and JSON-LD are compared here too.
 
 mod curators;
 mod imports;
+mod mappings;
 mod obo;
+mod obo_names;
 mod xml;
 
 use std::path::{Path, PathBuf};
@@ -20,8 +23,13 @@ const PAIRS: [(Format, &str, &str); 4] = [
 
 /// The sorted triples, with canonical blank nodes, as a node with little memory reads them.
 fn read(text: impl AsRef<[u8]>, format: Format) -> Result<Vec<String>, Error> {
+    read_in(Scope::of_file(0), text, format)
+}
+
+fn read_in(scope: Scope, text: impl AsRef<[u8]>, format: Format) -> Result<Vec<String>, Error> {
+    tessera_owl::install();
     let (mut graph, budget) = (Graph::new(), Budget::new(64 << 20));
-    for piece in Pieces::new(text.as_ref(), format, Compression::None, Scope::of_file(0), &budget) {
+    for piece in Pieces::new(text.as_ref(), format, Compression::None, scope, &budget) {
         for triple in piece?.parse()?.iter() {
             let [subject, predicate, object] = triple.map(|term| from_text(term).unwrap());
             graph.insert(&Triple::from_terms(subject, predicate, object).unwrap());
@@ -143,7 +151,7 @@ fn a_document_that_is_cut_short_is_refused() {
 
 #[test]
 fn refusals_say_what_is_wrong() {
-    let cases: [(&[u8], &str); 13] = [
+    let cases: [(&[u8], &str); 15] = [
         (b"<!DOCTYPE html><html><body>Not found", "does not declare the namespace of RDF"),
         (b"[Term]\nid: X:1\nname: M\xfcller cell\n", ":3:8: the text is not UTF-8"),
         (b"<Ontology><Declaration><Class IRI='e:A' \xfc=''/></Declaration></Ontology>", "invalid utf-8"),
@@ -154,6 +162,8 @@ fn refusals_say_what_is_wrong() {
         (b"{\n\"@id\": }", ":2:8: expected value"),
         (b"Ontology(\nSubClassOf(x:A x:B))", ":2:15: the prefix x: is not declared"),
         (b"Ontology(\n\nSubClassOf(<e:A>))", ":3:18: `SubClassOf` is unknown here, or has the wrong"),
+        (b"Ontology(DataPropertyAssertion(<e:p> <e:s> 5))", "a literal needs quotes"),
+        (b"<!DOCTYPE r [<!ENTITY e SYSTEM 'e.xml'>]><Ontology><Import>&e;</Import>", "entity"),
         (b"Ontology(ClassAssertion(<e:A> \"a\"))", "a literal cannot be a subject"),
         (b"<Ontology>\n<Declaration><Class IRI='A'/></Declaration></Ontology>", "not an absolute IRI"),
         (b"ontology: o\n\n[Term]\nid: A:1\ndef: \"open", ":5:1: a quote is not closed"),
@@ -162,6 +172,34 @@ fn refusals_say_what_is_wrong() {
         let error = read(text, Format::RdfXml).unwrap_err();
         assert!(error.is_bad_input() && error.to_string().contains(expected), "{error}, not {expected}");
     }
+}
+
+#[test]
+fn expressions_cannot_nest_without_end() {
+    for (start, level) in [
+        ("<Ontology>", "<ObjectComplementOf>"),
+        ("Ontology(SubClassOf(<e:A> ", "ObjectComplementOf("),
+        ("Class: <e:A> SubClassOf: ", "(not "),
+        ("Class: <e:A> SubClassOf: ", "Annotations: "),
+    ] {
+        let error = read(start.to_owned() + &level.repeat(100_000), Format::RdfXml).unwrap_err();
+        assert!(error.is_bad_input() && error.to_string().contains("nest"), "{error}");
+    }
+}
+
+#[test]
+fn a_misspelt_keyword_in_a_context_is_named() {
+    let text =
+        r#"{"@context": {"@Language": "de", "@vocab": "e:", "p": {"@container": "@set"}}, "p": "Leber"}"#;
+    let mut pieces = Pieces::new(
+        text.as_bytes(),
+        Format::JsonLd,
+        Compression::None,
+        Scope::of_file(0),
+        &Budget::unlimited(),
+    );
+    pieces.by_ref().for_each(|piece| drop(piece.unwrap()));
+    assert!(pieces.left_out.get().unwrap().ends_with(": `@Language`"));
 }
 
 #[test]
@@ -296,6 +334,7 @@ fn json_ld_that_the_parser_would_misread_is_refused() {
 
 #[test]
 fn imports_are_followed_through_the_catalog() {
+    tessera_owl::install();
     let folder = tempfile::tempdir().unwrap();
     let write = |name: &str, text: &str| {
         let path = folder.path().join(name);
@@ -327,6 +366,7 @@ fn imports_are_followed_through_the_catalog() {
 
 #[test]
 fn an_import_cannot_leave_the_folder_of_the_input() {
+    tessera_owl::install();
     let outside = tempfile::tempdir().unwrap();
     let (secret, folder) = (outside.path().join("secret.ttl"), outside.path().join("ontology"));
     let main = folder.join("main.ofn");

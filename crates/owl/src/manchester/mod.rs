@@ -5,6 +5,7 @@
 
 mod expressions;
 mod tokens;
+mod values;
 
 use std::io::Read;
 
@@ -12,9 +13,10 @@ use hashbrown::HashSet;
 use oxrdf::Term;
 
 use self::tokens::Tokens;
-use crate::Error;
-use crate::document::owl::axioms::{Fault, Node, Prefixes, Reader, fault, iri};
-use crate::document::text::{Position, read_whole};
+use self::values::Expected;
+use crate::axioms::{Fault, Node, Prefixes, Reader, fault, iri};
+use tessera_rdf::Error;
+use tessera_rdf::reader::{Position, read_whole};
 
 const FRAMES: [&str; 6] =
     ["Class:", "ObjectProperty:", "DataProperty:", "AnnotationProperty:", "Individual:", "Datatype:"];
@@ -52,6 +54,8 @@ pub struct Manchester {
     prefixes: Prefixes,
     data_properties: HashSet<Term>,
     object_properties: HashSet<Term>,
+    /// Those whose names resemble literals, as they are written in their frames.
+    individuals: HashSet<String>,
     /// The [`DATATYPES`], but for those that the file has as names of its own.
     datatypes: Vec<&'static str>,
 }
@@ -66,6 +70,7 @@ impl Manchester {
             prefixes,
             data_properties: HashSet::new(),
             object_properties: HashSet::new(),
+            individuals: HashSet::new(),
             datatypes: DATATYPES.into(),
         })
     }
@@ -89,6 +94,9 @@ impl Manchester {
             let frame = tokens.take();
             if frame != "Datatype:" && FRAMES.contains(&frame) {
                 self.datatypes.retain(|it| *it != tokens.peek());
+            }
+            if frame == "Individual:" && values::resembles_literal(tokens.peek()) {
+                self.individuals.insert(tokens.peek().to_owned());
             }
             if frame == "DataProperty:" || frame == "ObjectProperty:" {
                 let name = match tokens.peek().strip_prefix('<') {
@@ -118,6 +126,7 @@ impl Reader for Manchester {
             prefixes,
             data_properties,
             object_properties: &self.object_properties,
+            individuals: &self.individuals,
             datatypes: &self.datatypes,
             may_be_data: false,
         };
@@ -142,6 +151,7 @@ struct Parser<'a> {
     prefixes: &'a Prefixes,
     data_properties: &'a HashSet<Term>,
     object_properties: &'a HashSet<Term>,
+    individuals: &'a HashSet<String>,
     datatypes: &'a [&'static str],
     /// Whether what is read as a class are the values of a property that may have literals.
     may_be_data: bool,
@@ -169,8 +179,8 @@ impl Parser<'_> {
             return Ok(vec![Node::call("Import", [Node::term(self.name()?)])]);
         } else if let Some(&(_, keyword)) = UNFRAMED.iter().find(|it| self.tokens.skip(it.0)) {
             let annotations = self.annotations(0)?;
-            let members =
-                self.list(",", |it| if keyword.contains("Individual") { it.term() } else { it.class() })?;
+            let members = self
+                .list(",", |it| if keyword.contains("Individual") { it.individual() } else { it.class() })?;
             return Ok(vec![Node::call(keyword, annotations.into_iter().chain(members))]);
         } else if token == "Rule:" {
             return Err(fault(
@@ -181,7 +191,7 @@ impl Parser<'_> {
         let frame =
             frame.ok_or_else(|| fault(format!("expected a frame, such as `Class:`, and not `{token}`")))?;
         self.may_be_data = frame == "Datatype:";
-        let subject = if frame == "Individual:" { self.term()? } else { self.class()? };
+        let subject = if frame == "Individual:" { self.individual()? } else { self.class()? };
         let entity = if frame == "Individual:" { "NamedIndividual" } else { frame.trim_end_matches(':') };
         let is_named = matches!(subject, Node::Term(Term::NamedNode(_)));
         let mut axioms = Vec::from_iter(
@@ -208,7 +218,9 @@ impl Parser<'_> {
         self.may_be_data = (frame, section) == ("AnnotationProperty:", "Range:");
         let is_property = frame.ends_with("Property:");
         let (keyword, arguments) = match (frame, section) {
-            (_, "Annotations:") => ("AnnotationAssertion", vec![self.property()?, subject, self.term()?]),
+            (_, "Annotations:") => {
+                ("AnnotationAssertion", vec![self.property()?, subject, self.value(Expected::Either)?])
+            }
             ("Class:", "SubClassOf:") => ("SubClassOf", vec![subject, self.class()?]),
             ("Class:", "EquivalentTo:") => ("EquivalentClasses", vec![subject, self.class()?]),
             ("Class:", "DisjointWith:") => ("DisjointClasses", vec![subject, self.class()?]),
@@ -245,17 +257,18 @@ impl Parser<'_> {
                 return Ok((format!("{}ObjectProperty", self.tokens.take()), vec![subject]));
             }
             ("Individual:", "Types:") => ("ClassAssertion", vec![self.class()?, subject]),
-            ("Individual:", "SameAs:") => ("SameIndividual", vec![subject, self.term()?]),
-            ("Individual:", "DifferentFrom:") => ("DifferentIndividuals", vec![subject, self.term()?]),
-            ("Individual:", "Facts:") => match (self.tokens.skip("not"), self.property()?, self.term()?) {
-                (false, property, value) => ("ObjectPropertyAssertion", vec![property, subject, value]),
-                (true, property, value @ Node::Term(Term::Literal(_))) => {
-                    ("NegativeDataPropertyAssertion", vec![property, subject, value])
-                }
-                (true, property, value) => {
-                    ("NegativeObjectPropertyAssertion", vec![property, subject, value])
-                }
-            },
+            ("Individual:", "SameAs:") => ("SameIndividual", vec![subject, self.individual()?]),
+            ("Individual:", "DifferentFrom:") => ("DifferentIndividuals", vec![subject, self.individual()?]),
+            ("Individual:", "Facts:") => {
+                let (is_denied, property) = (self.tokens.skip("not"), self.property()?);
+                let value = self.value_of(&property)?;
+                let keyword = match value {
+                    _ if !is_denied => "ObjectPropertyAssertion",
+                    Node::Term(Term::Literal(_)) => "NegativeDataPropertyAssertion",
+                    _ => "NegativeObjectPropertyAssertion",
+                };
+                (keyword, vec![property, subject, value])
+            }
             _ => return Err(fault(format!("`{frame}` cannot have `{section} {}`", self.tokens.peek()))),
         };
         Ok((keyword.to_owned(), arguments))

@@ -8,8 +8,8 @@ use super::axioms::{
     Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
     standard,
 };
-use crate::TERM_BYTES_MAX;
-use crate::document::text::Position;
+use tessera_rdf::reader::Position;
+use tessera_rdf::reader::TERM_BYTES_MAX;
 
 pub struct Functional<R> {
     text: BufReader<R>,
@@ -86,19 +86,25 @@ impl<R: Read> Functional<R> {
             Some(_) => match self.word()? {
                 word if word.starts_with("_:") => anonymous_individual(&word)?,
                 word if word.contains(':') => Node::term(self.prefixes.expand(&word)?),
-                word if word.starts_with(|it: char| it.is_ascii_digit()) => cardinality(&word)?,
+                word if word.starts_with(|it: char| it.is_ascii_digit()) => {
+                    return Err(fault(format!("a literal needs quotes, as in \"{word:.100}\"^^xsd:integer")));
+                }
                 keyword => {
-                    return Ok(Some(Node::Call(keyword.into(), self.arguments(depth + 1)?)));
+                    let arguments = self.arguments(&keyword, depth + 1)?;
+                    return Ok(Some(Node::Call(keyword.into(), arguments)));
                 }
             },
         };
         Ok(Some(node))
     }
 
-    fn arguments(&mut self, depth: usize) -> Result<Vec<Node>, Fault> {
+    fn arguments(&mut self, keyword: &str, depth: usize) -> Result<Vec<Node>, Fault> {
         check_depth(depth)?;
         self.expect(b'(')?;
         let mut arguments = Vec::new();
+        if keyword.ends_with("Cardinality") {
+            arguments.push(cardinality(&self.word()?)?);
+        }
         while let Some(node) = self.node(depth)? {
             match node {
                 // `HasKey` has its properties in brackets without a keyword.

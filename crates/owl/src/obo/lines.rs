@@ -1,6 +1,6 @@
 //! Cuts OBO text into stanzas, and their lines into values.
 
-use crate::document::owl::axioms::{Fault, fault};
+use crate::axioms::{Fault, fault};
 
 /// `[Term]` and its lines, or the lines before the first such heading, whose `kind` is empty.
 pub struct Stanza<'a> {
@@ -46,13 +46,29 @@ impl<'a> Stanza<'a> {
         self.lines().filter_map(move |(number, line)| Some((number, values(line)?)))
     }
 
+    /// The same with the lines that have an [older](modern) spelling of `tag`.
+    pub fn tagged(&self, tag: &'a str) -> impl Iterator<Item = Values<'a>> {
+        let pairs = self.lines().filter_map(|(_, line)| line.split_once(':'));
+        pairs.filter(move |(own, _)| modern(own.trim_end()) == tag).map(|(_, values)| Values(values))
+    }
+
     /// The first word after the first `tag:`.
     pub fn word(&self, tag: &'a str) -> Option<String> {
         self.values(tag).next()?.word()
     }
 
     pub fn says(&self, tag: &'a str) -> bool {
-        self.values(tag).any(|mut values| values.word().is_some_and(|word| word == "true"))
+        self.values(tag).any(|mut values| values.flag().is_ok_and(|it| it))
+    }
+}
+
+/// What OBO 1.4 calls a tag of earlier versions.
+pub fn modern(tag: &str) -> &str {
+    match tag {
+        "xref_analog" | "xref_unknown" => "xref",
+        "inverse_of_on_instance_level" => "inverse_of",
+        "instance_level_is_transitive" => "is_transitive",
+        other => other,
     }
 }
 
@@ -63,6 +79,9 @@ pub struct Values<'a>(pub &'a str);
 /// A cross-reference, and its description.
 pub type Xref = (String, Option<String>);
 
+/// Names and their values.
+pub type Qualifiers = Vec<(String, String)>;
+
 impl Values<'_> {
     pub fn word(&mut self) -> Option<String> {
         self.nonempty_until(&[' ', '\t', '!', '{', '[', '"'])
@@ -70,6 +89,11 @@ impl Values<'_> {
 
     pub fn id(&mut self) -> Result<String, Fault> {
         self.word().ok_or_else(|| fault("expected an identifier"))
+    }
+
+    pub fn flag(&mut self) -> Result<bool, Fault> {
+        let word = self.word().unwrap_or_default().to_ascii_lowercase();
+        word.parse().map_err(|_| fault("expected `true` or `false`"))
     }
 
     /// All that comes before the qualifiers and the comment.
@@ -114,24 +138,42 @@ impl Values<'_> {
         Ok((id, self.quoted()?))
     }
 
-    /// `[A:1 "description", B:2]`, if it is there.
-    pub fn xrefs(&mut self) -> Result<Vec<Xref>, Fault> {
-        let mut xrefs = Vec::new();
+    /// `[A:1 "description", B:2 {name="value"}]`, if it is there.
+    pub fn xrefs(&mut self) -> Result<(Vec<Xref>, Qualifiers), Fault> {
+        let (mut xrefs, mut qualifiers) = (Vec::new(), Vec::new());
         let mut has_more = self.skip('[');
         while has_more {
-            let (id, description) = (self.nonempty_until(&['"', ',', ']', '{']), self.quoted()?);
+            let (id, description) = (self.listed_id(), self.quoted()?);
             xrefs.extend(id.map(|id| (id, description)));
-            self.qualifiers()?;
+            qualifiers.extend(self.qualifiers()?);
             has_more = self.skip(',');
             if !has_more && !self.skip(']') {
                 return Err(fault("a list of cross-references is not closed"));
             }
         }
-        Ok(xrefs)
+        Ok((xrefs, qualifiers))
+    }
+
+    /// Addresses and chemical names often have commas. One ends the id only before a space, or before a prefix and its colon.
+    fn listed_id(&mut self) -> Option<String> {
+        const ENDS: [char; 4] = ['"', ',', ']', '{'];
+        let mut id = self.nonempty_until(&ENDS)?;
+        while let Some(rest) = self.0.strip_prefix(',')
+            && !rest.starts_with(|it: char| it.is_whitespace() || ENDS.contains(&it))
+            && !rest
+                .trim_start_matches(|it: char| it.is_alphanumeric() || "_.-".contains(it))
+                .starts_with(':')
+            && !rest.is_empty()
+        {
+            self.0 = rest;
+            id.push(',');
+            id += self.until(&ENDS).trim_end();
+        }
+        Some(id)
     }
 
     /// `{name="value", ...}`, if it is there.
-    fn qualifiers(&mut self) -> Result<Vec<(String, String)>, Fault> {
+    fn qualifiers(&mut self) -> Result<Qualifiers, Fault> {
         let mut qualifiers = Vec::new();
         if !self.skip('{') {
             return Ok(qualifiers);
@@ -147,7 +189,7 @@ impl Values<'_> {
     }
 
     /// The qualifiers at the end of the line. Only a comment may follow them.
-    pub fn end(mut self) -> Result<Vec<(String, String)>, Fault> {
+    pub fn end(mut self) -> Result<Qualifiers, Fault> {
         let qualifiers = self.qualifiers()?;
         match self.0.trim_start() {
             rest if rest.is_empty() || rest.starts_with('!') => Ok(qualifiers),

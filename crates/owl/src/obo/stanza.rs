@@ -3,9 +3,10 @@
 use hashbrown::HashSet;
 use oxrdf::{Literal, Term};
 
-use super::lines::{Stanza, Values, Xref};
+use super::lines::{Qualifiers, Stanza, Values, Xref, modern};
 use super::names::{Names, OBO, obo};
-use crate::document::owl::axioms::{Fault, Node, cardinality, fault, iri, literal};
+use super::restrictions::{characteristic, property_axiom, restriction};
+use crate::axioms::{Fault, Node, fault, iri, literal};
 
 /// Qualifiers that change what a line means. The others annotate it.
 const LOGICAL_QUALIFIERS: [&str; 7] =
@@ -18,6 +19,29 @@ enum StanzaKind {
     ObjectProperty,
     AnnotationProperty,
     Individual,
+}
+
+impl StanzaKind {
+    fn entity(self) -> &'static str {
+        match self {
+            Self::Header => "Ontology",
+            Self::Class => "Class",
+            Self::ObjectProperty => "ObjectProperty",
+            Self::AnnotationProperty => "AnnotationProperty",
+            Self::Individual => "NamedIndividual",
+        }
+    }
+
+    /// Whether the value of `tag` is `true` or `false`.
+    fn has_flag(self, tag: &str) -> bool {
+        let of_relations = ["is_anti_symmetric", "is_cyclic", "is_metadata_tag", "is_class_level"];
+        match self {
+            Self::Header => false,
+            _ if ["is_obsolete", "is_anonymous", "builtin"].contains(&tag) => true,
+            Self::Class | Self::Individual => false,
+            _ => of_relations.contains(&tag) || characteristic(tag).is_some(),
+        }
+    }
 }
 
 struct Translation<'a> {
@@ -35,7 +59,7 @@ pub fn axioms(stanza: &Stanza<'_>, names: &Names, line: &mut u64) -> Result<Vec<
     for (number, text) in stanza.lines() {
         *line = number;
         let (tag, values) = text.split_once(':').ok_or_else(|| fault("expected `tag: value`"))?;
-        translation.line(tag.trim_end(), Values(values))?;
+        translation.line(modern(tag.trim_end()), Values(values))?;
     }
     let Translation { subject, mut axioms, definitions, .. } = translation;
     for (keyword, (mut operands, annotations)) in
@@ -79,7 +103,7 @@ impl<'a> Translation<'a> {
             axioms: vec![axiom],
             definitions: Default::default(),
         };
-        let (kind, entity) = match stanza.kind {
+        let kind = match stanza.kind {
             "" => {
                 let (name, ontology) = (&names.ontology, ontology_iri(&names.ontology)?);
                 let version = stanza.word("data-version").map(|it| format!("{OBO}{name}/{it}/{name}.owl"));
@@ -87,19 +111,17 @@ impl<'a> Translation<'a> {
                 let axiom = Node::call("Ontology", [ontology.clone()].into_iter().chain(version));
                 return Ok(new(StanzaKind::Header, ontology, axiom));
             }
-            "Term" => (StanzaKind::Class, "Class"),
-            "Typedef" if stanza.says("is_metadata_tag") => {
-                (StanzaKind::AnnotationProperty, "AnnotationProperty")
-            }
-            "Typedef" => (StanzaKind::ObjectProperty, "ObjectProperty"),
-            "Instance" => (StanzaKind::Individual, "NamedIndividual"),
+            "Term" => StanzaKind::Class,
+            "Typedef" if stanza.says("is_metadata_tag") => StanzaKind::AnnotationProperty,
+            "Typedef" => StanzaKind::ObjectProperty,
+            "Instance" => StanzaKind::Individual,
             other => {
                 return Err(fault(format!("a stanza is [Term], [Typedef] or [Instance], not [{other}]")));
             }
         };
         let id = stanza.word("id").ok_or_else(|| fault("the stanza has no `id:`"))?;
         let subject = names.node(&id)?;
-        let mut translation = new(kind, subject.clone(), declaration(entity, subject.clone()));
+        let mut translation = new(kind, subject.clone(), declaration(kind.entity(), subject.clone()));
         if names.relation(&id).full_id.is_some() {
             translation.annotate(&subject, "shorthand", string(id))?;
         }
@@ -133,14 +155,17 @@ impl<'a> Translation<'a> {
             (StanzaKind::ObjectProperty, "transitive_over" | "holds_over_chain" | "equivalent_to_chain") => {
                 let first = if tag == "transitive_over" { subject.clone() } else { next(&mut values)? };
                 let chain = Node::call("ObjectPropertyChain", [first, next(&mut values)?]);
-                ("SubObjectPropertyOf", vec![chain, subject])
+                let reversible = (tag == "equivalent_to_chain").then(|| {
+                    Node::call("Annotation", [obo("IAO_isReversiblePropertyChain"), string("true")])
+                });
+                ("SubObjectPropertyOf", reversible.into_iter().chain([chain, subject]).collect())
             }
             (StanzaKind::ObjectProperty, _) if let Some(keyword) = property_axiom(tag) => {
                 (keyword, vec![subject, next(&mut values)?])
             }
             (StanzaKind::ObjectProperty, _)
                 if let Some(keyword) = characteristic(tag)
-                    && { values }.word().is_some_and(|word| word == "true") =>
+                    && { values }.flag()? =>
             {
                 values.word();
                 (keyword, vec![subject])
@@ -215,7 +240,14 @@ impl<'a> Translation<'a> {
 
     fn annotation_line(&mut self, tag: &str, mut values: Values<'_>) -> Result<(), Fault> {
         let (names, mut annotations) = (self.names, Vec::new());
-        let mut property = names.property(tag)?;
+        let mut property = names.property(match tag {
+            "remark" if self.kind == StanzaKind::Header => "comment",
+            "exact_synonym" => "EXACT",
+            "narrow_synonym" => "NARROW",
+            "broad_synonym" => "BROAD",
+            "related_synonym" | "synonym" => "RELATED",
+            other => other,
+        })?;
         let value = match tag {
             "def" | "expand_expression_to" | "expand_assertion_to" => {
                 let text = values.string()?;
@@ -246,13 +278,9 @@ impl<'a> Translation<'a> {
                 property_value(names, &mut values)?
             }
             "subset" | "replaced_by" | "consider" => names.node(&values.id()?)?,
-            "alt_id" => string(self.merged_id(values.id()?)?),
-            _ => match values.text() {
-                flag if tag.starts_with("is_") && matches!(&*flag, "true" | "false") => {
-                    Node::term(Literal::from(flag == "true"))
-                }
-                text => string(text),
-            },
+            "alt_id" if self.kind != StanzaKind::Header => string(self.merged_id(values.id()?)?),
+            _ if self.kind.has_flag(tag) => Node::term(Literal::from(values.flag()?)),
+            _ => string(values.text()),
         };
         annotations.extend(self.annotations(values.end()?)?);
         self.add_annotation(annotations, property, value);
@@ -262,8 +290,7 @@ impl<'a> Translation<'a> {
     /// Says that the term `id` is obsolete, having been merged into this one.
     fn merged_id(&mut self, id: String) -> Result<String, Fault> {
         let old = self.names.node(&id)?;
-        let entity = if self.kind == StanzaKind::Class { "Class" } else { "ObjectProperty" };
-        self.axioms.push(declaration(entity, old.clone()));
+        self.axioms.push(declaration(self.kind.entity(), old.clone()));
         self.annotate(&old, "is_obsolete", Node::term(Literal::from(true)))?;
         self.annotate(&old, "replaced_by", self.subject.clone())?;
         self.axioms.push(Node::call("AnnotationAssertion", [obo("IAO_0000231"), old, obo("IAO_0000227")]));
@@ -305,17 +332,18 @@ impl<'a> Translation<'a> {
         Ok(Node::call("Annotation", [self.names.property(tag)?, value]))
     }
 
-    fn annotations(&self, qualifiers: Vec<(String, String)>) -> Result<Vec<Node>, Fault> {
+    fn annotations(&self, qualifiers: Qualifiers) -> Result<Vec<Node>, Fault> {
         let others = qualifiers.into_iter().filter(|(name, _)| !LOGICAL_QUALIFIERS.contains(&name.as_str()));
         others.map(|(name, value)| self.annotation(&name, string(value))).collect()
     }
 
-    fn xrefs(&self, xrefs: Vec<Xref>) -> Result<Vec<Node>, Fault> {
+    /// The qualifiers in the list annotate the whole line, as in the OWL API.
+    fn xrefs(&self, (xrefs, qualifiers): (Vec<Xref>, Qualifiers)) -> Result<Vec<Node>, Fault> {
         let annotation = |(id, description): Xref| {
             let label = description.map(|it| self.annotation("name", string(it))).transpose()?;
             Ok(Node::call("Annotation", label.into_iter().chain([self.names.property("xref")?, string(id)])))
         };
-        xrefs.into_iter().map(annotation).collect()
+        xrefs.into_iter().map(annotation).chain(self.annotations(qualifiers)?.into_iter().map(Ok)).collect()
     }
 }
 
@@ -337,59 +365,4 @@ fn property_value(names: &Names, values: &mut Values<'_>) -> Result<Node, Fault>
         _ if is_quoted => Ok(string(text)),
         _ => names.node(&text),
     }
-}
-
-fn restriction<'q>(
-    names: &Names,
-    relation: &str,
-    filler: &str,
-    qualifier: impl Fn(&str) -> Option<&'q str>,
-) -> Result<Node, Fault> {
-    let (property, filler) = (names.node(relation)?, names.node(filler)?);
-    let plain = |keyword| Node::call(keyword, [property.clone(), filler.clone()]);
-    let counted = |keyword, name| {
-        let number = qualifier(name).map(cardinality).transpose()?;
-        Ok::<_, Fault>(number.map(|number| Node::call(keyword, [number, property.clone(), filler.clone()])))
-    };
-    if [qualifier("cardinality"), qualifier("maxCardinality")].contains(&Some("0")) {
-        return Ok(Node::call("ObjectAllValuesFrom", [property, Node::call("ObjectComplementOf", [filler])]));
-    }
-    let mut parts = Vec::new();
-    parts.extend(counted("ObjectExactCardinality", "cardinality")?);
-    parts.extend(counted("ObjectMinCardinality", "minCardinality")?);
-    parts.extend(counted("ObjectMaxCardinality", "maxCardinality")?);
-    if qualifier("all_only") == Some("true") {
-        parts.push(plain("ObjectAllValuesFrom"));
-        parts.extend((qualifier("all_some") == Some("true")).then(|| plain("ObjectSomeValuesFrom")));
-    }
-    Ok(match parts.len() {
-        0 if names.relation(relation).is_class_level => plain("ObjectHasValue"),
-        0 => plain("ObjectSomeValuesFrom"),
-        1 => parts.remove(0),
-        _ => Node::call("ObjectIntersectionOf", parts),
-    })
-}
-
-fn property_axiom(tag: &str) -> Option<&'static str> {
-    Some(match tag {
-        "is_a" => "SubObjectPropertyOf",
-        "inverse_of" => "InverseObjectProperties",
-        "equivalent_to" => "EquivalentObjectProperties",
-        "disjoint_from" => "DisjointObjectProperties",
-        "domain" => "ObjectPropertyDomain",
-        "range" => "ObjectPropertyRange",
-        _ => return None,
-    })
-}
-
-fn characteristic(tag: &str) -> Option<&'static str> {
-    Some(match tag {
-        "is_transitive" => "TransitiveObjectProperty",
-        "is_reflexive" => "ReflexiveObjectProperty",
-        "is_symmetric" => "SymmetricObjectProperty",
-        "is_asymmetric" => "AsymmetricObjectProperty",
-        "is_functional" => "FunctionalObjectProperty",
-        "is_inverse_functional" => "InverseFunctionalObjectProperty",
-        _ => return None,
-    })
 }

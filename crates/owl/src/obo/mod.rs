@@ -3,9 +3,11 @@
 //! The text is held whole and read twice, since a `[Typedef]` at its end says what `part_of` means at its start.
 //! Stanzas of the same kind and id are read as one, at the place of the first.
 
+mod former;
 mod lines;
 mod names;
 mod repeats;
+mod restrictions;
 mod stanza;
 
 use std::io::{Cursor, Read};
@@ -14,10 +16,10 @@ use self::lines::Stanza;
 use self::names::Names;
 use self::repeats::Repeats;
 use super::functional::Functional;
-use crate::Error;
-use crate::document::owl::axioms::{Fault, Node, Reader};
-use crate::document::text::{Position, read_whole};
-use crate::line_ends::LineFeeds;
+use crate::axioms::{Fault, Node, Reader};
+use tessera_rdf::reader::LineFeeds;
+use tessera_rdf::reader::{Position, read_whole};
+use tessera_rdf::{Error, Scope};
 
 const HEADINGS: [&str; 3] = ["[Term]", "[Typedef]", "[Instance]"];
 
@@ -30,6 +32,8 @@ pub struct Obo {
     line: u64,
     names: Names,
     repeats: Repeats,
+    /// The header's `logical-definition-view-relation`.
+    view: Option<Node>,
     /// The header's `owl-axioms` that are still to be read, with their lines and the next one last: what OBO cannot say, in
     /// functional syntax.
     unread: Vec<(u64, String)>,
@@ -37,7 +41,7 @@ pub struct Obo {
 }
 
 impl Obo {
-    pub fn new(text: impl Read, declares_targets: bool) -> Result<Self, Error> {
+    pub fn new(text: impl Read, scope: &Scope) -> Result<Self, Error> {
         let text = read_whole(LineFeeds::new(text))?;
         // Any `word: text` is a line of a header, so that alone is no sign of OBO.
         let header = Stanza::first_of(&text, 0);
@@ -48,8 +52,7 @@ impl Obo {
         {
             return Err(Error::unusable("it is no ontology: OBO has a `format-version:` or a [Term]"));
         }
-        let (mut names, repeats) = (Names::new(), Repeats::of(&text));
-        names.declares_targets = declares_targets;
+        let (mut names, repeats) = (Names::new(scope), Repeats::of(&text));
         for (offset, stanza) in repeats::stanzas(&text) {
             let position = Position { lines_before: stanza.lines_before, bytes_before_in_line: 0 };
             if let Some(stanza) = repeats.joined(&text, offset, stanza) {
@@ -59,7 +62,10 @@ impl Obo {
         let unread = header.numbered_values("owl-axioms").filter(|_| header.kind.is_empty());
         let mut unread = Vec::from_iter(unread.map(|(line, values)| (line, values.rest())));
         unread.reverse();
-        Ok(Self { text, offset: 0, lines_before: 0, line: 0, names, repeats, unread, embedded: None })
+        let view = header.word("logical-definition-view-relation").filter(|_| header.kind.is_empty());
+        let view =
+            view.map(|id| names.node(&id)).transpose().map_err(|fault| fault.at(Position::default()))?;
+        Ok(Self { text, offset: 0, lines_before: 0, line: 0, names, repeats, view, unread, embedded: None })
     }
 
     fn next_embedded(&mut self) -> Result<Option<Vec<Node>>, Fault> {
@@ -75,10 +81,8 @@ impl Obo {
             (self.line, self.embedded) = (line, Some(Functional::new(Cursor::new(written))));
         }
     }
-}
 
-impl Reader for Obo {
-    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
+    fn next_as_written(&mut self) -> Result<Option<Vec<Node>>, Fault> {
         if self.offset > 0
             && let Some(axioms) = self.next_embedded()?
         {
@@ -96,6 +100,17 @@ impl Reader for Obo {
         };
         let axioms = stanza::axioms(&stanza, &self.names, &mut self.line)?;
         self.line = stanza.lines_before;
+        Ok(Some(axioms))
+    }
+}
+
+impl Reader for Obo {
+    fn next_axioms(&mut self) -> Result<Option<Vec<Node>>, Fault> {
+        let Some(mut axioms) = self.next_as_written()? else { return Ok(None) };
+        if let Some(relation) = &self.view {
+            axioms.iter_mut().for_each(|axiom| restrictions::apply_view(relation, axiom));
+        }
+        axioms.append(self.names.links.get_mut());
         Ok(Some(axioms))
     }
 

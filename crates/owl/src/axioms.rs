@@ -6,8 +6,8 @@ use hashbrown::HashMap;
 use oxrdf::vocab::rdf;
 use oxrdf::{BlankNode, Literal, NamedNode, Term};
 
-use crate::Error;
-use crate::document::text::Position;
+use tessera_rdf::Error;
+use tessera_rdf::reader::Position;
 
 /// How deep expressions may nest. Reading, mapping and dropping them all recurse.
 pub const DEPTH_MAX: usize = 100;

@@ -1,12 +1,10 @@
-//! Names, literals, annotations and class expressions.
+//! Names, annotations and class expressions.
 
 use oxrdf::NamedNode;
 
+use super::values::Expected;
 use super::{Parser, is_keyword};
-use crate::document::owl::axioms::{
-    Fault, Node, anonymous_individual, cardinality, check_depth, fault, iri, literal, standard,
-};
-use crate::document::owl::functional::unescape;
+use crate::axioms::{Fault, Node, cardinality, check_depth, fault, iri, standard};
 
 const RESTRICTIONS: [&str; 7] = ["some", "only", "value", "Self", "min", "max", "exactly"];
 
@@ -26,44 +24,6 @@ impl Parser<'_> {
         Ok(name)
     }
 
-    /// A name, an anonymous individual or a literal.
-    pub fn term(&mut self) -> Result<Node, Fault> {
-        let token = self.tokens.peek();
-        let digits = token.strip_prefix(['+', '-']).unwrap_or(token);
-        let (text, datatype) = match token {
-            _ if token.starts_with(['"']) => return self.string(),
-            _ if token.starts_with("_:") => return self.taken(anonymous_individual(token)?),
-            "true" | "false" => (token, "xsd:boolean"),
-            _ if !digits.starts_with(|it: char| it.is_ascii_digit() || it == '.') => {
-                return self.name().map(Node::term);
-            }
-            _ if digits.bytes().all(|it| it.is_ascii_digit()) => (token, "xsd:integer"),
-            _ if let Some(number) = token.strip_suffix(['f', 'F']).filter(|it| it.parse::<f64>().is_ok()) => {
-                (number, "xsd:float")
-            }
-            _ if token.parse::<f64>().is_ok() => {
-                (token, if token.contains(['e', 'E']) { "xsd:double" } else { "xsd:decimal" })
-            }
-            _ => return self.name().map(Node::term),
-        };
-        self.taken(literal(text.to_owned(), None, Some(standard(datatype)))?)
-    }
-
-    /// Takes the token that `node` was made of.
-    fn taken(&mut self, node: Node) -> Result<Node, Fault> {
-        self.tokens.take();
-        Ok(node)
-    }
-
-    fn string(&mut self) -> Result<Node, Fault> {
-        let written =
-            self.tokens.peek()[1..].strip_suffix('"').ok_or_else(|| fault("a quote is not closed"))?;
-        self.tokens.take();
-        let language = self.tokens.peek().starts_with('@').then(|| &self.tokens.take()[1..]);
-        let datatype = self.tokens.skip("^^").then(|| self.name()).transpose()?;
-        literal(unescape(written), language, datatype)
-    }
-
     /// Those of the item that comes next. There may be none.
     pub fn annotations(&mut self, depth: usize) -> Result<Vec<Node>, Fault> {
         check_depth(depth)?;
@@ -72,7 +32,7 @@ impl Parser<'_> {
         }
         self.list(",", |parser| {
             let nested = parser.annotations(depth + 1)?;
-            let pair = [Node::term(parser.name()?), parser.term()?];
+            let pair = [Node::term(parser.name()?), parser.value(Expected::Either)?];
             Ok(Node::call("Annotation", nested.into_iter().chain(pair)))
         })
     }
@@ -119,7 +79,12 @@ impl Parser<'_> {
             let inner = self.expression(sort, depth + 1)?;
             return self.expect(")").map(|()| inner);
         } else if self.tokens.skip("{") {
-            let members = self.list(",", Self::term)?;
+            let expected = match sort {
+                "Data" => Expected::Literal,
+                _ if self.may_be_data => Expected::Either,
+                _ => Expected::Individual,
+            };
+            let members = self.list(",", |it| it.value(expected))?;
             return self.expect("}").map(|()| call(sort, "OneOf", members));
         }
         let first =
@@ -130,7 +95,7 @@ impl Parser<'_> {
         if self.tokens.skip("[") {
             let mut arguments = vec![first];
             while arguments.len() == 1 || self.tokens.skip(",") {
-                arguments.extend([self.facet()?, self.term()?]);
+                arguments.extend([self.facet()?, self.value(Expected::Literal)?]);
             }
             self.expect("]").map(|()| Node::call("DatatypeRestriction", arguments))
         } else if RESTRICTIONS.contains(&self.tokens.peek()) {
@@ -168,7 +133,7 @@ impl Parser<'_> {
             "some" if self.tokens.skip("Self") => return Ok(call(sort, "HasSelf", vec![property])),
             "some" => return Ok(call(sort, "SomeValuesFrom", vec![property, self.primary(sort, depth)?])),
             "only" => return Ok(call(sort, "AllValuesFrom", vec![property, self.primary(sort, depth)?])),
-            "value" => return Ok(call(sort, "HasValue", vec![property, self.term()?])),
+            "value" => return self.value_of(&property).map(|it| call(sort, "HasValue", vec![property, it])),
             "Self" => return Ok(call(sort, "HasSelf", vec![property])),
             "min" => "MinCardinality",
             "max" => "MaxCardinality",

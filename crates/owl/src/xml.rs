@@ -13,9 +13,9 @@ use super::axioms::{
     Fault, Node, Prefixes, Reader, anonymous_individual, cardinality, check_depth, fault, iri, literal,
 };
 use super::signature::Signed;
-use crate::document::text::Position;
-use crate::document::xml::{Scanner, Shared};
-use crate::document::xml_entities::Entities;
+use tessera_rdf::reader::Entities;
+use tessera_rdf::reader::Position;
+use tessera_rdf::reader::{Scanner, Shared};
 
 pub struct OwlXml<R> {
     events: quick_xml::Reader<BufReader<Scanner<Signed<R>>>>,

@@ -16,21 +16,26 @@ mod xml;
 
 use std::io::Read;
 
+use tessera_rdf::reader::Quads;
+use tessera_rdf::{Error, Format, LeftOut, Scope};
+
 use self::axioms::Reader;
 use self::mapping::Mapping;
-use super::LeftOut;
-use super::text::Quads;
-use crate::{Error, Format, Scope};
 
-pub fn quads<'a>(
-    text: impl Read + Send + 'a,
+/// Has [`tessera_rdf`] read these formats too, in this process.
+pub fn install() {
+    tessera_rdf::reader::install(quads);
+}
+
+fn quads<'a>(
+    text: Box<dyn Read + Send + 'a>,
     format: Format,
     scope: &Scope,
     left_out: LeftOut,
 ) -> Result<Quads<'a>, Error> {
     let mut reader: Box<dyn Reader + Send + 'a> = match format {
         Format::OwlXml => Box::new(xml::OwlXml::new(text)),
-        Format::Obo => Box::new(obo::Obo::new(text, !scope.is_of_0_4)?),
+        Format::Obo => Box::new(obo::Obo::new(text, scope)?),
         Format::Manchester => Box::new(manchester::Manchester::new(text)?),
         Format::Sssom => Box::new(sssom::Sssom::new(text)?),
         _ => Box::new(functional::Functional::new(text)),

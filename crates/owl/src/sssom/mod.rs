@@ -1,23 +1,21 @@
 //! A table of mappings in [SSSOM/TSV](https://mapping-commons.github.io/sssom/spec-formats-tsv/).
 //!
 //! Each row gives its triple, or denies it if its `predicate_modifier` is `Not`. A mapping of a literal has no triple.
-//! The other columns are not read.
-//! But every row must have all columns, since one that is cut short or shifted may have lost its `Not`.
+//! The other columns annotate that axiom.
+//! Every row must have all columns, since one that is cut short or shifted may have lost its `Not`.
 
-use std::collections::HashMap;
+mod columns;
+mod metadata;
+
 use std::io::{Cursor, Read};
 
-use super::axioms::{Fault, Node, Prefixes, Reader, fault};
-use crate::Error;
-use crate::document::text::{Position, read_whole};
-use crate::line_ends::LineFeeds;
+use self::columns::{Column, PROPAGATED, entity};
+use self::metadata::Metadata;
+use crate::axioms::{Fault, Node, Prefixes, Reader, fault};
+use tessera_rdf::Error;
+use tessera_rdf::reader::LineFeeds;
+use tessera_rdf::reader::{Position, read_whole};
 
-/// Those that need no declaration, beside the standard ones of OWL.
-const BUILT_IN_PREFIXES: [(&str, &str); 3] = [
-    ("skos", "http://www.w3.org/2004/02/skos/core#"),
-    ("semapv", "https://w3id.org/semapv/vocab/"),
-    ("sssom", "https://w3id.org/sssom/"),
-];
 /// In the order of an assertion's arguments.
 const COLUMNS: [&str; 3] = ["predicate_id", "subject_id", "object_id"];
 const TYPES: [&str; 2] = ["subject_type", "object_type"];
@@ -30,31 +28,29 @@ pub struct Sssom {
     modifier_column: Option<usize>,
     /// For the subject and the object: the column of its type, and whether the metadata says that all are literals.
     types: [(Option<usize>, bool); 2],
+    /// The other columns, each after its position.
+    annotating: Vec<(usize, Column)>,
+    /// What the metadata says of all rows.
+    common: Vec<Node>,
     prefixes: Prefixes,
     metadata_lines: u64,
     rows_of_literals: u64,
+    rows_without_term: u64,
 }
 
 impl Sssom {
     pub fn new(text: impl Read) -> Result<Self, Error> {
-        let (mut text, mut prefixes) = (read_whole(LineFeeds::new(text))?, Prefixes::default());
+        let mut text = read_whole(LineFeeds::new(text))?;
         // The library miscounts lines that end in CR LF.
         text.retain(|character| character != '\r');
         // A spreadsheet pads each line with tabs, and puts one with a comma or a quote in quotes.
         let is_metadata =
             |line: &&str| line.starts_with('#') || line.starts_with("\"#") || line.trim().is_empty();
-        let lines = Vec::from_iter(text.split_inclusive('\n').take_while(is_metadata));
-        let (bytes, metadata_lines) =
-            (lines.iter().map(|line| line.len()).sum::<usize>(), lines.len() as u64);
-        let metadata = Vec::from_iter(
-            lines.iter().filter_map(|line| Some(line.split_once('#')?.1.trim_end().trim_end_matches('"'))),
-        );
-        declare(&mut prefixes, &metadata).map_err(|fault| fault.at(Position::default()))?;
-        let are_literals = TYPES.map(|name| {
-            let mut pairs = metadata.iter().filter_map(|line| line.split_once(':'));
-            pairs.any(|(key, value)| key.trim() == name && is_literal(value))
-        });
-        text.drain(..bytes);
+        let bytes: usize = text.split_inclusive('\n').take_while(is_metadata).map(str::len).sum();
+        let opening = String::from_iter(text.drain(..bytes));
+        let (metadata, metadata_lines) = (Metadata::new(&opening), opening.lines().count() as u64);
+        let prefixes = metadata.prefixes().map_err(|fault| fault.at(Position::default()))?;
+        let are_literals = TYPES.map(|name| metadata.field(name).is_some_and(|it| is_literal(&it)));
         let mut rows =
             csv::ReaderBuilder::new().delimiter(b'\t').flexible(true).from_reader(Cursor::new(text));
         let header = rows.headers().map_err(Error::unusable)?;
@@ -79,7 +75,23 @@ impl Sssom {
         }
         let (columns, modifier_column) = ([predicate, subject, object], column("predicate_modifier"));
         let types = [0, 1].map(|side| (column(TYPES[side]), are_literals[side]));
+        let extensions = metadata.extensions();
+        let others = (0..fields).filter(|at| !columns.contains(at) && Some(*at) != modifier_column);
+        let annotating = Vec::from_iter(others.map(|at| {
+            let defined = |key| extensions.get(header[at].trim())?.get(key).copied();
+            let property = defined("property").and_then(|it| entity(it, &prefixes));
+            let name = if names[at].is_empty() { &format!("column_{}", at + 1) } else { &names[at] };
+            (at, Column::new(name, property, defined("type_hint")))
+        }));
+        let mut common = Vec::new();
+        for name in PROPAGATED.split(' ').filter(|name| column(name).is_none()) {
+            let field = metadata.field(name).unwrap_or_default();
+            common.extend(Column::new(name, None, None).annotations(&field, &prefixes));
+        }
         Ok(Self {
+            annotating,
+            common,
+            rows_without_term: 0,
             rows,
             row: Default::default(),
             fields,
@@ -93,28 +105,8 @@ impl Sssom {
     }
 }
 
-/// The lines of the `metadata` are YAML. Only its `curie_map` is read, with one prefix on each line.
-fn declare(prefixes: &mut Prefixes, metadata: &[&str]) -> Result<(), Fault> {
-    BUILT_IN_PREFIXES.iter().for_each(|(name, namespace)| prefixes.declare(name, namespace));
-    let indent = |line: &str| line.len() - line.trim_start().len();
-    let mut lines = metadata.iter().filter(|line| !line.is_empty());
-    let Some(heading) = lines.find(|line| line.trim() == "curie_map:") else { return Ok(()) };
-    let mut declared = HashMap::new();
-    for line in lines.take_while(|line| indent(line) > indent(heading)) {
-        let pair = line
-            .split_once(": ")
-            .ok_or_else(|| fault(format!("expected `prefix: IRI`, and not `{line}`")))?;
-        let [name, namespace] = [pair.0, pair.1].map(|it| it.trim().trim_matches(['"', '\'']));
-        if declared.insert(name, namespace).is_some_and(|earlier| earlier != namespace) {
-            return Err(fault(format!("the curie_map gives the prefix `{name}` two meanings")));
-        }
-        prefixes.declare(name, namespace);
-    }
-    Ok(())
-}
-
 fn is_literal(entity_type: &str) -> bool {
-    matches!(entity_type.trim().trim_matches(['"', '\'']), "rdfs literal" | "rdfs:Literal")
+    matches!(entity_type, "rdfs literal" | "rdfs:Literal")
 }
 
 /// A quote that is left open runs on to the next quote, or to the end of the text, and makes one field of the rows between.
@@ -148,7 +140,9 @@ impl Reader for Sssom {
             id.is_empty() && (are_all || column.map(field).is_some_and(is_literal))
         });
         self.rows_of_literals += u64::from(is_of_literal);
-        if is_of_literal || ids.contains(&"sssom:NoTermFound") {
+        let lacks_term = !is_of_literal && ids.contains(&"sssom:NoTermFound");
+        self.rows_without_term += u64::from(lacks_term);
+        if is_of_literal || lacks_term {
             return Ok(Some(Vec::new()));
         }
         let keyword = match self.modifier_column.map_or("", field) {
@@ -160,11 +154,19 @@ impl Reader for Sssom {
             true => self.prefixes.expand(id).map(Node::term),
             false => Err(fault(format!("expected an identifier such as GO:0005634, and not `{id}`"))),
         };
-        Ok(Some(vec![Node::call(keyword, ids.into_iter().map(term).collect::<Result<Vec<_>, _>>()?)]))
+        let own =
+            self.annotating.iter().flat_map(|(at, column)| column.annotations(field(*at), &self.prefixes));
+        let arguments = own.chain(self.common.iter().cloned()).map(Ok).chain(ids.map(term));
+        Ok(Some(vec![Node::call(keyword, arguments.collect::<Result<Vec<_>, _>>()?)]))
     }
 
     fn left_out(&self) -> Option<String> {
-        (self.rows_of_literals > 0).then(|| format!("its mappings of literals: {}", self.rows_of_literals))
+        let counts = [
+            ("mappings of literals", self.rows_of_literals),
+            ("rows with sssom:NoTermFound", self.rows_without_term),
+        ];
+        let parts = counts.iter().filter(|it| it.1 > 0).map(|(what, count)| format!("its {what}: {count}"));
+        Some(Vec::from_iter(parts).join("; ")).filter(|it| !it.is_empty())
     }
 
     fn position(&self) -> Position {
