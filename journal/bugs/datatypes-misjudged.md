@@ -4,7 +4,7 @@
 
 **Cause.** The lexical spaces were left to the parsers of oxsdatatypes and of Rust.
 
-**Fix.** Each datatype now follows the grammar of XML Schema 1.1, part 2. Dates, times and durations have a parser of their own (`rules/calendar`), for any number of digits.
+**Fix.** Each datatype now follows the grammar of XML Schema 1.1, part 2. Dates, times and durations have a parser of their own (now `expression/calendar/temporal`), for any number of digits.
 That also mended names with characters that XML forbids, strings with U+0000, `P1Y0D` as a `yearMonthDuration`, and malformed dates with over twelve digits in a row. The two zeros of
 floats and doubles are now different values, as OWL 2 says. Spaces around a number or date are still forgiven.
 

@@ -25,7 +25,7 @@ mod value;
 mod xpath;
 
 pub use aggregate::{Accumulator, Aggregate};
-pub use calendar::start_of_part;
+pub use calendar::{Temporal, start_of_part};
 pub use cast::INTEGERS;
 pub use compile::CompileOptions;
 pub use error::{CompileError, OverLimit};

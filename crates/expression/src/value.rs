@@ -7,7 +7,7 @@ use oxsdatatypes::{Boolean, Date, DateTime, DayTimeDuration, Decimal, Duration, 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::decimal::{parse_decimal, write_decimal};
-use crate::{INTEGERS, Numeral};
+use crate::{INTEGERS, Numeral, Temporal};
 
 pub(crate) const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 const INTEGER_SUFFIX: &[u8] = b"\"^^<http://www.w3.org/2001/XMLSchema#integer>";
@@ -137,14 +137,10 @@ impl<'a> Value<'a> {
             "float" => Value::Float(parse_binary(lexical)?),
             "double" => Value::Double(parse_binary(lexical)?),
             "boolean" => Value::Boolean(lexical.parse::<Boolean>().ok()?.into()),
-            "dateTime" | "dateTimeStamp" => Value::DateTime(lexical.parse().ok()?),
-            "date" => Value::Date(lexical.parse().ok()?),
-            "time" => Value::Time(lexical.parse().ok()?),
-            "duration" => Value::Duration(lexical.parse().ok()?),
-            "yearMonthDuration" => Value::YearMonthDuration(lexical.parse().ok()?),
-            "dayTimeDuration" => Value::DayTimeDuration(lexical.parse().ok()?),
             _ => {
-                let &(_, least, greatest) = INTEGERS.iter().find(|kind| kind.0 == name)?;
+                let Some(&(_, least, greatest)) = INTEGERS.iter().find(|kind| kind.0 == name) else {
+                    return Temporal::of(lexical, name)??.value(name);
+                };
                 let integer =
                     lexical.parse().ok().map(Value::Integer).or_else(|| Value::long(lexical, true))?;
                 let beyond = if lexical.starts_with('-') { i128::MIN } else { i128::MAX };

@@ -8,9 +8,7 @@ use std::str::FromStr;
 use std::sync::LazyLock;
 
 use regex::{Regex, RegexSet};
-use tessera_expression::{INTEGERS, Value};
-
-use crate::calendar::Temporal;
+use tessera_expression::{INTEGERS, Temporal, Value};
 
 /// The characters that may begin a name in XML, but for the colon, and those that may only follow.
 const NAME_START: &str = r"A-Z_a-z\xC0-\xD6\xD8-\xF6\xF8-\u02FF\u0370-\u037D\u037F-\u1FFF\u200C\u200D\u2070-\u218F\u2C00-\u2FEF\u3001-\uD7FF\uF900-\uFDCF\uFDF0-\uFFFD\u{10000}-\u{EFFFF}";

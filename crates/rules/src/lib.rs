@@ -9,7 +9,6 @@
 //! ```
 
 mod atom;
-mod calendar;
 mod constructs;
 mod cost;
 mod datatypes;

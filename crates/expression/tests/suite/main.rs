@@ -1,6 +1,7 @@
 //! Expressions and aggregates, against Oxigraph's evaluator and against the standards' own examples.
 
 mod aggregates;
+mod calendar;
 mod exact;
 mod examples;
 mod oracle;

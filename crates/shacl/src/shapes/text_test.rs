@@ -2,10 +2,8 @@
 
 use std::cmp::Ordering;
 use std::ops::RangeInclusive;
-use std::str::FromStr;
 
-use oxsdatatypes::{GDay, GMonth, GMonthDay, GYear, GYearMonth};
-use tessera_expression::{Formula, OverLimit, Value};
+use tessera_expression::{Formula, OverLimit, Temporal, Value};
 
 #[derive(Debug)]
 pub(crate) enum TextTest {
@@ -43,9 +41,6 @@ impl TextTest {
 /// The order of two terms, if they have one. It is that of queries, but for what SHACL's tests and other validators require: a time
 /// without a zone has no order with a time in a zone that is within 14 hours of it, and years and months have an order.
 pub(crate) fn compare(left: &[u8], right: &[u8]) -> Option<Ordering> {
-    fn parsed<T: FromStr + PartialOrd>(left: &str, right: &str) -> Option<Ordering> {
-        left.parse::<T>().ok()?.partial_cmp(&right.parse().ok()?)
-    }
     match (Value::parse(left).interpreted(), Value::parse(right).interpreted()) {
         (Value::Iri(_) | Value::Blank(_), _) => None,
         (Value::String { language, .. }, _) if !language.is_empty() => None,
@@ -53,14 +48,9 @@ pub(crate) fn compare(left: &[u8], right: &[u8]) -> Option<Ordering> {
         (Value::Date(left), Value::Date(right)) => left.partial_cmp(&right),
         (Value::Time(left), Value::Time(right)) => left.partial_cmp(&right),
         (Value::Typed { lexical: left, datatype }, Value::Typed { lexical: right, datatype: other }) => {
-            match datatype.strip_prefix("http://www.w3.org/2001/XMLSchema#").filter(|_| datatype == other)? {
-                "gYear" => parsed::<GYear>(&left, &right),
-                "gYearMonth" => parsed::<GYearMonth>(&left, &right),
-                "gMonth" => parsed::<GMonth>(&left, &right),
-                "gMonthDay" => parsed::<GMonthDay>(&left, &right),
-                "gDay" => parsed::<GDay>(&left, &right),
-                _ => None,
-            }
+            let name =
+                datatype.strip_prefix("http://www.w3.org/2001/XMLSchema#").filter(|_| datatype == other)?;
+            Temporal::of(&left, name)??.order(&Temporal::of(&right, name)??)
         }
         (left, right) => left.compare(&right),
     }

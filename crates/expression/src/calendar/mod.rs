@@ -1,9 +1,12 @@
 //! Dates, times and durations, as in XPath. SPARQL 1.1 has only `xsd:dateTime`, and the others follow its proposal SEP-0002.
 
+mod temporal;
+
 use std::{cmp::Ordering, sync::LazyLock};
 
-use oxsdatatypes::{Date, DateTime, Decimal, Duration, GYear, GYearMonth, Time, TimezoneOffset};
+use oxsdatatypes::{Date, DateTime, Decimal, Duration, Time, TimezoneOffset};
 
+pub use self::temporal::Temporal;
 use crate::{
     Value,
     decimal::{quotient, units},
@@ -79,15 +82,8 @@ pub(crate) fn compare_durations(left: Duration, right: Duration) -> Option<Order
 /// For a year, or a month of a year: the seconds from 1970 to its start.
 pub fn start_of_part(value: &Value) -> Option<Decimal> {
     let Value::Typed { lexical, datatype } = value else { return None };
-    let (year, month, zone) = match datatype.strip_prefix(XSD)? {
-        "gYear" => lexical.parse().map(|it: GYear| (it.year(), 1, it.timezone_offset())).ok()?,
-        "gYearMonth" => {
-            lexical.parse().map(|it: GYearMonth| (it.year(), it.month(), it.timezone_offset())).ok()?
-        }
-        _ => return None,
-    };
-    let (sign, zone) = (if year < 0 { "-" } else { "" }, zone.map(|it| it.to_string()).unwrap_or_default());
-    Value::Date(format!("{sign}{:04}-{month:02}-01{zone}", year.unsigned_abs()).parse().ok()?).seconds()
+    let name = datatype.strip_prefix(XSD).filter(|it| ["gYear", "gYearMonth"].contains(it))?;
+    Temporal::of(lexical, name)??.since_1970()
 }
 
 /// Two years, or two months of years. The index of values does not know those, so two spellings of one are not found equal.
