@@ -66,7 +66,7 @@ paths:
         "202": { $ref: "#/components/responses/Batch", description: "With `hold`: the batch is not saved yet, and its `sequence` is 0." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content. If that could no longer be read, this has refilled it." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
-        "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind." }
+        "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind, or another draft has it." }
         "410": { $ref: "#/components/responses/Problem", description: "The batch is lost, and only a backup can refill it." }
         "412": { $ref: "#/components/responses/Changed" }
         "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
@@ -79,6 +79,7 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Batch" }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+        "409": { $ref: "#/components/responses/Problem", description: "With `draft`: another draft has this id." }
         "410": { $ref: "#/components/responses/Problem", description: The batch is lost. }
         default: { $ref: "#/components/responses/Problem" }
     delete:

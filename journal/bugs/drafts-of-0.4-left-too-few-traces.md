@@ -12,8 +12,12 @@ It then raises the alarm and comes back like any other.
 
 **Test.** `a_withdrawal_or_rules_that_its_drafts_were_published_without_raise_the_alarm_and_come_back`.
 
-**What is left.** A discarded draft would have taken the change with it, so that needs no alarm. If the draft was published with other rules, the disks are just as if those
-had been set while the third node was away, and an alarm would stop a sound cluster. That is `storage-lost-rules-of-old-draft-raise-no-alarm`.
+**What is left.** A discarded draft would have taken the change with it, so that needs no alarm.
+
+**A draft that was published with other rules** at first raised no alarm, since the disks were just as if those had been set while the third node was away. We took that for beyond mending, but only the returning node had been asked.
+The cluster knows at the publication which rules the draft has ever had. For a draft with changes of 0.4, the version's record now lists them, and any other rules are lost.
+To refuse an upgrade while drafts are open would have done too, but drafts are to come over whole. Positions are not compared, because a restore changes them. A draft that 0.5 has already published has no such list.
+The test is `lost_rules_raise_the_alarm_even_if_their_draft_was_published_with_others`.
 
 **Sealed records** were not searched at first, so a node that stayed away for long raised no alarm. It now reads the volumes from the last version that it knows, if it has such a change of a draft
 that has ended (`consensus/history/sealed`). The test is `they_do_so_even_once_the_versions_and_the_batch_are_sealed`.

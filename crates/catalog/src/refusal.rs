@@ -46,6 +46,10 @@ pub enum Refusal {
     NotErased(NodeId),
     #[error("batch {0} was saved before with other content")]
     Conflict(String),
+    #[error(
+        "batch {batch} is in draft {draft}, and an id lives in one place. Publish or discard that draft, or send this under another id"
+    )]
+    InDraft { batch: String, draft: String },
     #[error("version {0} is not the latest with every saved batch and withdrawal")]
     Changed(u64),
     #[error("nothing was saved, as an import is no longer held for this release. Send them again")]
@@ -222,6 +226,7 @@ impl Refusal {
                 | Self::Removed
                 | Self::TooFewMachines { .. }
                 | Self::Conflict(_)
+                | Self::InDraft { .. }
                 | Self::Purged(_)
                 | Self::PurgeNeeds(_)
                 | Self::Changed(_)

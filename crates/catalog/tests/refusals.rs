@@ -1280,22 +1280,6 @@ fn an_update_that_was_tested_before_a_refill_is_refused_if_that_has_changed_labe
 }
 
 #[test]
-fn a_withdrawal_takes_a_twin_that_its_node_did_not_know_of() {
-    let mut catalog = running();
-    for (job, id, content) in [(1, "a-again-1-1", 0), (2, "a-again-2-1", 2)] {
-        let upload = Upload { content_hash: [content; 32], ..Upload::default() }.into();
-        catalog.apply(&InputCommand::SaveBatch { job: JobId(job), batch: id.into(), upload }.into()).unwrap();
-    }
-    catalog
-        .apply(
-            &InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None }
-                .into(),
-        )
-        .unwrap();
-    assert!(catalog.live_batches().eq(["a-again-2-1"]));
-}
-
-#[test]
 fn a_dataset_whose_failure_may_pass_is_tried_again_unasked_and_ever_more_rarely() {
     fn begin_attempt(catalog: &mut Catalog) -> (u64, JobId) {
         let run = catalog.run(Slot::Live).unwrap().id;

@@ -331,6 +331,9 @@ async fn look_up(
     (Extension(caller), draft): (Extension<Arc<Caller>>, InDraft),
 ) -> Result<Json<Batch>, Problem> {
     let catalog = uploads.node.catalog_with_batch(&id).await?;
+    if draft.0.is_some() && catalog.batch_seen_from(draft.name(), &id).is_none() {
+        catalog.check_not_in_other_draft(draft.name(), &id)?;
+    }
     let batch = match caller.batch(&catalog, draft.name(), &id)? {
         _ if confirmed => uploads.acknowledge_again(&catalog, draft.name(), &id).await?,
         batch if catalog.is_batch_lost(batch) => return Err(uploads.unreadable(&id, "").into()),
@@ -437,7 +440,6 @@ async fn start_purge(
 ) -> Result<(StatusCode, Json<RunStarted>), Problem> {
     let request = crate::in_draft::number_in(&headers, tessera_api::REQUEST_HEADER)?;
     let purge = InputCommand::Purge { at_ms: node.checked_ms().await, drop_tags, request }.into();
-    crate::twins::withdraw_left_over(&node, &node.catalog().await?, &purge).await?;
     match node.propose(purge).await? {
         Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),

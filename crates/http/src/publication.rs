@@ -160,7 +160,7 @@ impl Publication<'_> {
 
     async fn command(&self, [job, checker]: [Option<tessera_catalog::JobId>; 2], preview: u64) -> Command {
         let (name, published_by) = (self.name.to_owned(), self.caller.sender());
-        let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force };
+        let draft = PublishedDraft { name, id: self.id, published_by, forced: self.force, rules: None };
         let kept_ms = self.node.config.keep_named.as_millis() as u64;
         DraftCommand::PublishDraft {
             job,
@@ -227,6 +227,7 @@ impl Publication<'_> {
             self.check_rules(&catalog).await?;
             self.check_labels(&catalog, &mut tries.checked).await?;
             self.check_updates(&catalog).await?;
+            self.check_conflicts(&catalog).await?;
         }
         let reader = self
             .reads

@@ -18,7 +18,6 @@ use tessera_rdf::{Scope, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::{Prospect, Reads};
 
 use crate::publication::Publication;
-use crate::twins::{idle_twins, withdraw_all};
 use crate::{Caller, InDraft, Problem};
 
 /// A graph, after all the batches that a caller's next one would follow.
@@ -170,7 +169,6 @@ impl Publication<'_> {
     pub(crate) async fn settle_releases(&self, catalog: &Arc<Catalog>) -> Result<bool, Problem> {
         let (draft, view) = (catalog.draft(self.name)?, catalog.clone().with_draft(Some(self.name)));
         let (contents, batches) = (draft.contents(), &self.reads.batches);
-        let idle = idle_twins(self.node, catalog, draft, u64::MAX).await?;
         let (mut going, mut staying, mut needed) = (BTreeSet::new(), Vec::new(), None);
         for &(id, _) in &contents.batches {
             let batch = view.batch(id)?;
@@ -179,9 +177,8 @@ impl Publication<'_> {
             if batch.withdrawn.is_some() {
                 continue;
             }
-            let mut goes = idle.contains(id);
-            if !goes
-                && part != Part::Own
+            let mut goes = false;
+            if part != Part::Own
                 && let Some((other, _)) = batches.by_hand(&self.before(catalog, batch)).await?
             {
                 goes = part == Part::Dropped;
@@ -215,13 +212,12 @@ impl Publication<'_> {
             going.extend(batches.emptying_needed(&view, first_removing, |_| true).await?);
         }
         if !self.force {
-            self.check_final_twins(draft, &staying)?;
             self.check_withdrawn_imports(catalog, &view).await?;
             self.check_passed_over_imports(catalog, &staying).await?;
             self.check_tenths(catalog, &staying).await?;
             self.check_repeats(catalog, &staying).await?;
         }
-        withdraw_all(self.node, (self.name, draft), going).await.map_err(Problem::from)
+        Ok(self.withdraw_all(draft, going).await?)
     }
 
     fn before<'a>(&'a self, catalog: &'a Arc<Catalog>, batch: &'a Batch) -> Prospect<'a> {

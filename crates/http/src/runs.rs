@@ -52,7 +52,7 @@ async fn start(
         }
         None => start_run(&node, rebuild).await?,
         Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
-        Some(name) => crate::twins::run_on_latest(&node, name).await?,
+        Some(name) => tessera_read::start_draft_run(&node, name, true, None).await?,
     };
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run })))
 }

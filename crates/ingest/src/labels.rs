@@ -105,8 +105,8 @@ fn waiting_for<'a>(catalog: &'a Catalog, graph: Option<&[u8]>) -> Vec<&'a Batch>
     batches
 }
 
-/// The last replacement of `graph` in each other draft than that of the `view`. One whose nodes may get into another graph counts only for its twin, `id`.
-fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'a String, &'a Arc<Batch>)> {
+/// The last replacement of `graph` in each other draft than that of the `view`. One whose nodes may get into another graph does not count.
+fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>) -> Vec<(&'a String, &'a Arc<Batch>)> {
     let iri = graph.map(|term| &term[1..term.len() - 1]);
     let last = view.drafts.open().values().filter_map(|draft| {
         let DraftContents { batches, withdrawn, .. } = draft.contents();
@@ -115,7 +115,7 @@ fn drafted_for<'a>(view: &'a Catalog, graph: Option<&[u8]>, id: &str) -> Vec<(&'
                 && it.source.graph.as_ref().map(String::as_bytes) == iri
                 && !withdrawn.contains(other)
         })?;
-        let is_free = other == id || !batches.iter().any(|(_, it)| may_name_stored_nodes(it));
+        let is_free = !batches.iter().any(|(_, it)| may_name_stored_nodes(it));
         (is_free && !view.inputs.batches().contains_key(other) && !view.is_batch_lost(batch))
             .then_some((other, batch))
     });
@@ -168,9 +168,9 @@ impl Uploads {
         let waiting = waiting_for(&catalog, graph.as_deref());
         let none = || (catalog.latest().version, Structures::default());
         let keeps_none = catalog.is_read_without_others(&graph_iri(graph.as_deref()));
-        let mut drafted = drafted_for(&catalog, graph.as_deref(), id);
+        let mut drafted = drafted_for(&catalog, graph.as_deref());
         if !drafted.is_empty() && !self.has_releases(&graph_iri(graph.as_deref())).await.unwrap_or(false) {
-            drafted.retain(|(other, _)| *other == id);
+            drafted.clear();
         }
         let (version, stored) = match keeps_none {
             true => none(),

@@ -285,7 +285,7 @@ pub fn without_ending(id: &str) -> &str {
     id.rsplit_once('~').filter(|(_, rest)| is_ending(rest)).map_or(id, |(chosen, _)| chosen)
 }
 
-/// For a batch in a backup, which may be a twin and so have a longer id.
+/// For a batch in a backup, which may have been renamed and so have a longer id.
 pub(crate) fn check_stored_id(id: &str) -> Result<(), Error> {
     let firsts =
         std::iter::successors(Some(id), |id| tessera_catalog::Batch::first_id(id).filter(|it| it.len() > 2));

@@ -28,7 +28,6 @@ use tessera_node::Node;
 use tessera_node::files::Readers;
 use tessera_sandbox::{Entry, entry};
 
-pub use self::batches::name_nodes_of_twin;
 #[cfg(feature = "fuzzing")]
 pub use self::change_log::NetChanges;
 pub use self::{

@@ -172,30 +172,6 @@ impl Draft {
         }
         self.changes.insert(self.changes.len(), change);
     }
-
-    pub(super) fn rename(&mut self, old: &str, new: &str) {
-        let Some(first) = self.positions.remove(old) else { return };
-        self.positions.insert(new.to_owned(), first);
-        for position in first..self.changes.len() {
-            let mut change = DraftChange::clone(&self.changes[&position]);
-            if let DraftChange::Batch { id, .. } | DraftChange::Withdrawal(id) = &mut change
-                && id == old
-            {
-                new.clone_into(id);
-                self.changes.insert(position, Arc::new(change));
-            }
-        }
-    }
-}
-
-/// Another id for a batch of a draft, whose own is that of a live batch too.
-pub(super) fn renamed(id: &str, draft: u64, number: u64) -> String {
-    format!("{id}-again-{draft}-{number}")
-}
-
-/// As much of an id as release 0.4 kept in that of a twin.
-pub(super) fn start_of(id: &str) -> &str {
-    &id[..id.floor_char_boundary(200)]
 }
 
 impl Catalog {
@@ -235,7 +211,7 @@ impl Catalog {
             return self.repeat_batch(job, id, &before, upload);
         }
         self.check_id_is_new(upload)?;
-        self.check_unlike_drafts(id, upload)?;
+        self.check_not_in_other_draft(Some(&to.name), id)?;
         if upload.hold.is_some() {
             return self.hold(Some(&to.name), (job, id), upload);
         }
@@ -295,8 +271,7 @@ impl Catalog {
             self.give_up_in_draft(&to.name, id);
             return Ok(());
         }
-        let is_own_twin = batch.is_in_draft() && Batch::first_id(id).is_some();
-        if batch.purged.is_some() && batch.withdrawn.is_none() && !is_own_twin {
+        if batch.purged.is_some() && batch.withdrawn.is_none() {
             return Err(Refusal::Purged(id.clone()));
         }
         if self.inputs.purge().is_some() {
@@ -413,42 +388,6 @@ impl Catalog {
         self.forget_rewritten(id);
         self.drop_old_versions();
         Ok(draft)
-    }
-
-    /// Refuses an id under which some draft has other content.
-    pub(crate) fn check_unlike_drafts(&self, id: &str, upload: &Upload) -> Result<(), Refusal> {
-        let mut namesakes = self.drafts.open.values().filter_map(|draft| draft.batch(id));
-        match namesakes.any(|other| other.content_hash != upload.content_hash) {
-            true => Err(Refusal::Conflict(id.to_owned())),
-            false => Ok(()),
-        }
-    }
-
-    /// A draft's batch has been saved as a live one too, with this `sequence`. It is still one of the draft's changes, and
-    /// may come after others there, so it takes another id.
-    pub(crate) fn free_id_in_drafts(&mut self, id: &str, sequence: u64) {
-        for (name, draft) in self.drafts.open.clone().iter().filter(|(_, draft)| draft.batch(id).is_some()) {
-            let mut others = (sequence..).map(|number| renamed(id, draft.id, number));
-            let is_free = |other: &String| {
-                !self.inputs.batches().contains_key(other)
-                    && self.drafts.open.values().all(|it| it.batch(other).is_none())
-            };
-            let other = others.find(is_free).expect("an endless range");
-            if self.is_running(name) {
-                self.end_attempt(crate::Slot::Side, "one of its batches was saved outside the draft too");
-            }
-            self.draft_mut(name).rename(id, &other);
-            for loading in
-                self.draft_runs_mut().filter(|it| it.draft == *name).flat_map(|it| &mut it.run.loading)
-            {
-                let crate::Changeset { batches, forgotten, .. } = &mut Arc::make_mut(loading).changeset;
-                batches
-                    .iter_mut()
-                    .chain(forgotten)
-                    .filter(|it| *it == id)
-                    .for_each(|it| it.clone_from(&other));
-            }
-        }
     }
 
     pub(crate) fn draft_mut(&mut self, name: &str) -> &mut Draft {

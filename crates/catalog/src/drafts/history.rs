@@ -11,7 +11,7 @@ use tessera_api::{DraftIds, Link};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::runs::edition::renewed;
-use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, ToDraft, Version};
+use crate::{Batch, Catalog, Draft, DraftChange, Event, JobId, Label, RulesId, ToDraft, Version};
 
 /// No job has an id from here on.
 const FIRST_MADE_UP_LINK: u64 = 1 << 62;
@@ -30,7 +30,7 @@ pub struct DraftRecord {
     pub link: Option<Link>,
     /// The draft's [`replaced_rules`](Draft::replaced_rules).
     #[serde(default)]
-    pub replaced_rules: Option<crate::RulesId>,
+    pub replaced_rules: Option<RulesId>,
     /// The change.
     pub change: Arc<DraftChange>,
     /// Those of its chunks.
@@ -42,6 +42,17 @@ impl DraftRecord {
     pub fn event(&self) -> Event {
         let Self { id, position, link, .. } = *self;
         Event::of_drafted(&self.draft.name, id, (position, link), self.change.saved_ms())
+    }
+}
+
+impl Draft {
+    /// See [`PublishedDraft::rules`](crate::PublishedDraft::rules).
+    pub(super) fn rules_if_older(&self) -> Option<Vec<RulesId>> {
+        let rules = self.changes.values().filter_map(|change| match &**change {
+            DraftChange::Rules(rules) => Some(RulesId::of(rules)),
+            _ => None,
+        });
+        (self.links.len() < self.changes.len()).then(|| rules.collect())
     }
 }
 
@@ -202,7 +213,7 @@ impl Catalog {
             DraftChange::Batch { .. } => None,
             DraftChange::Withdrawal(id) => {
                 let (version, batch) = (versions.find(from_draft)?, self.inputs.batches().get(id)?);
-                // The draft may have withdrawn its own twin of the batch.
+                // The draft may have withdrawn its own batch of that id, since renamed.
                 let is_it = |other: &String| {
                     other == id || Batch::first_id(other).is_some_and(|it| id.starts_with(it))
                 };
@@ -213,7 +224,17 @@ impl Catalog {
                 )
             }
             DraftChange::Rules(rules) => {
-                let (version, before) = (versions.find(from_draft)?, versions.next()?);
+                let version = versions.find(from_draft)?;
+                if version
+                    .draft
+                    .as_ref()?
+                    .rules
+                    .as_ref()
+                    .is_some_and(|all| !all.contains(&RulesId::of(rules)))
+                {
+                    return Some(true);
+                }
+                let before = versions.next()?;
                 // A version may have taken over the date of the one before. Any other date is no later than its change of rules.
                 let date = version.published_ms.filter(|date| Some(*date) > before.published_ms)?;
                 let are_overruled =

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use tessera_api::{BatchKind, DraftIds, Link};
 
+use super::ids::{renamed, start_of};
 use super::restoring::{Planned, PlannedChange, RestoredDrafts};
-use super::{renamed, start_of};
 use crate::{BackedUpChange, Batch, Catalog, DraftChange, DraftRecord, Event, History, ToDraft};
 
 struct Merge<'a> {
@@ -91,11 +91,7 @@ impl Catalog {
             HashMap::<_, _>::from_iter(old.batches.iter().map(|(id, it)| ((id, it.source.saved_ms), it)));
         let in_open_drafts = ours.iter().filter(|&(&(draft, id), &(batch, withdrawal))| {
             let live = live_there.get(&(id, batch.source.saved_ms));
-            // A twin can be withdrawn after a purge, so only one since the fork tells against that.
-            let is_twin = Batch::first_id(id).is_some();
             match withdrawal {
-                Some(_) if is_twin && self.lost_purge().is_none() => false,
-                None if is_twin && !self.is_since_fork(self.drafts.last_purge, old) => false,
                 Some(is_new) => is_new && live.is_some_and(|it| it.has_removed_for_good()),
                 None => {
                     batch.has_removed_for_good()
@@ -226,7 +222,7 @@ impl<'a> Merge<'a> {
     /// Awaits what a lost purge has left of the batches that both sides have. Returns what the backup lacks of that.
     fn take_purged(&mut self, old: &History) -> Vec<Event> {
         let (lost_purge, mut missing) = (self.catalog.lost_purge(), Vec::new());
-        // A batch without a link may have got another id, as a twin.
+        // A batch without a link may have been renamed.
         let identity = |link: Option<Link>, id: &str, batch: &Batch| {
             link.map(|it| it.id).ok_or_else(|| {
                 (start_of(Batch::first_id(id).unwrap_or(id)).to_owned(), batch.source.saved_ms)

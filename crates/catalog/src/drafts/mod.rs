@@ -1,14 +1,15 @@
 //! Drafts: lists of changes that no version holds until they are published.
 //!
 //! Invariants: a draft's batches are not among the catalog's `batches`, so no live run, list or read comes upon them. Its changes
-//! are only ever appended, so their number says which it has. An id has one content, in all drafts and outside them, since the id
-//! is the scope of the batch's blank nodes. No draft has the id of a live batch.
+//! are only ever appended, so their number says which it has. No draft has the id of a live batch, which is the scope of
+//! that batch's blank nodes.
 
 mod catching_up;
 mod command;
 mod draft;
 mod edits;
 mod history;
+mod ids;
 mod lost_publications;
 mod merging;
 mod parts;
@@ -19,7 +20,6 @@ mod queue;
 mod restoring;
 mod runs;
 mod scratch;
-mod twins;
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ use imbl::OrdMap;
 use imbl::OrdSet;
 
 pub use self::command::DraftCommand;
-use self::draft::{DRAFTS_MAX, renamed, start_of};
+use self::draft::DRAFTS_MAX;
 pub use self::draft::{Draft, DraftChange, DraftContents, DraftUpdate, ToDraft};
 pub use self::history::DraftRecord;
 pub use self::parts::DraftPart;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Slot::Live;
-use crate::{Batch, Catalog, Draft, JobId, Outcome, Purpose, Refusal, Report, Run, RunState};
+use crate::{Batch, Catalog, Draft, JobId, Outcome, Purpose, Refusal, Report, RulesId, Run, RunState};
 
 /// Why the run of a publication has made no version, if the draft need only be checked and published again.
 const DRAFT_OVERTAKEN: &str =
@@ -30,6 +30,9 @@ pub struct PublishedDraft {
     pub published_by: String,
     /// Whether its checks were skipped.
     pub forced: bool,
+    /// If release 0.4 began the draft, all rules that were ever set in it. Those have no links, so nothing else would show that some are lost.
+    #[serde(default)]
+    pub rules: Option<Vec<RulesId>>,
 }
 
 impl From<&PublishedDraft> for tessera_api::PublishedDraft {
@@ -42,7 +45,7 @@ impl PublishedDraft {
     /// As a backup has it, perhaps with its [public id](public_draft_id).
     pub fn restored(record: tessera_api::PublishedDraft, id: Option<u64>) -> Self {
         let tessera_api::PublishedDraft { draft, published_by, forced } = record;
-        Self { name: draft, id: id.unwrap_or(u64::MAX), published_by, forced }
+        Self { name: draft, id: id.unwrap_or(u64::MAX), published_by, forced, rules: None }
     }
 }
 
@@ -122,7 +125,8 @@ impl Catalog {
         if let Some(rules) = self.drafts.open[&published.name].contents().rules {
             self.check_own_id(rules)?;
         }
-        self.runs.set_next_draft(published, preview);
+        let rules = self.drafts.open[&published.name].rules_if_older();
+        self.runs.set_next_draft(&PublishedDraft { rules, ..published.clone() }, preview);
         let report = Report { version: self.next_version(), started_ms: at_ms, ..Report::default() };
         let run = self.add_report(report);
         self.renew_rules();
@@ -248,7 +252,6 @@ impl Catalog {
             ..Report::clone(draft.reports.get(&preview.run).unwrap_or(&self.runs.reports()[&run.id]))
         };
         self.runs.put_report(run.id, report);
-        self.withdraw_twins_in_drafts(None);
         self.keep_published(draft.base, at_ms);
         self.keep_published(version, at_ms);
         self.drop_old_versions();

@@ -123,13 +123,8 @@ impl Catalog {
             C::Withdraw { batch, along, if_match, if_after } => {
                 self.check_none_after(*if_after)?;
                 let version = self.withdraw(batch, *if_match)?;
-                // A draft may have published one since the node looked.
-                let twins = self.open_twins(batch);
-                let last = along
-                    .iter()
-                    .chain(&twins)
-                    .try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
-                self.withdraw_twins_in_drafts(Some(batch));
+                let last =
+                    along.iter().try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
                 return last.map(Outcome::Version);
             }
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,

@@ -16,7 +16,7 @@ impl Catalog {
         let erased =
             BTreeSet::from_iter(drafted().filter(|(_, (_, it))| it.source.traces.is_erasure).map(|it| it.0));
         let drafted = drafted().filter(|(draft, _)| erased.contains(draft)).map(|(_, batch)| batch);
-        // A batch may have got another id, as a twin.
+        // A batch may have been renamed.
         let upload = |id: &'a String, it: &Batch| (Batch::first_id(id).unwrap_or(id), it.source.saved_ms);
         let drafted = BTreeMap::from_iter(drafted.map(|(id, it)| (upload(id, it), it)));
         let live = BTreeMap::from_iter(old.batches.iter().map(|(id, it)| (id, it)));

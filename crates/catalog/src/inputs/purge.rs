@@ -195,7 +195,6 @@ impl Catalog {
                 Purged { triples_sent: batch.triples(), triples_left: batch.triples(), version: None };
             self.inputs.batches.insert(id, Arc::new(Batch { purged: Some(purged), ..Batch::clone(&batch) }));
         }
-        self.withdraw_twins_in_drafts(None);
         self.make_sealed_final();
         self.inputs.purge = Some(Purge {
             run,

@@ -57,14 +57,12 @@ fn its_backup_its_archive_and_a_salvage_of_its_directories_are_restored() {
 }
 
 #[test]
-fn a_draft_that_went_live_too_and_was_purged_comes_back_onto_its_old_disks() {
+fn a_draft_that_was_purged_comes_back_onto_its_old_disks() {
     let mut cluster = unpacked_from("0.4", "stale", 1);
-    let [place, file] = ["archive", "late.ttl"].map(|name| old(&cluster, name));
+    let place = old(&cluster, "archive");
     start(&mut cluster);
     cluster.tessera(&["admin", "archive", &place]);
     cluster.copy_disks(&[0]);
-    fs::write(&file, "PREFIX : <http://example.org/> :s9 a :Blood ; :donor :cy .").unwrap();
-    cluster.tessera(&["ingest", &file, "--id", "late"]);
     cluster.tessera(&["admin", "purge"]);
     cluster.start_on_copied_disks(&[0]);
     crate::archive_faults::wait_for_refusal(&cluster, "tessera restore");
@@ -240,6 +238,17 @@ fn a_withdrawal_or_rules_that_its_drafts_were_published_without_raise_the_alarm_
 #[test]
 fn they_do_so_even_once_the_versions_and_the_batch_are_sealed() {
     take_back_changes_of_published_drafts(16);
+}
+
+#[test]
+fn lost_rules_raise_the_alarm_even_if_their_draft_was_published_with_others() {
+    let mut cluster = unpacked_from("0.4", "forked", 3);
+    cluster.set_seeds(2);
+    (0..2).for_each(|node| cluster.start_node(node, &[]));
+    cluster.tessera(&["admin", "rules", "owl-horst", "--draft", "rules"]);
+    cluster.tessera(&["draft", "publish", "rules"]);
+    cluster.start_node(2, &[]);
+    wait_until("the alarm is raised", || cluster.get(0, "/status").text.contains("of draft rules"));
 }
 
 fn take_back_changes_of_published_drafts(later_versions: usize) {

@@ -41,8 +41,8 @@ fn a_chunk_that_is_spoilt_as_it_is_salvaged_is_in_no_backup() {
     assert_eq!(exported(&restored(&place)).len(), 2);
 }
 
-/// Restores a backup during which the release in the draft `night` has gone live too.
-fn restored_after_twin(is_published: bool) -> Cluster {
+#[test]
+fn a_backup_does_not_take_a_draft_that_is_published_meanwhile_for_a_discarded_one() {
     let (cluster, _folder, place) = with_a_batch();
     let file = cluster.directory().join("release.ttl");
     fs::write(&file, "<x:drug> <x:has> [ <x:dose> 1 ] .").unwrap();
@@ -51,24 +51,11 @@ fn restored_after_twin(is_published: bool) -> Cluster {
     cluster.tessera(&["update", "--draft=first", "INSERT DATA { <x:a> <x:b> <x:c> }"]);
     cluster.tessera(&[&release[..], &["--draft=night"]].concat());
     let backup = stopped_at(&cluster, "backup-after-write=stop@1", &["backup", &place]);
-    cluster.tessera(&release);
-    if is_published {
-        cluster.tessera(&["draft", "publish", "night"]);
-    }
+    cluster.tessera(&["draft", "publish", "night"]);
     if !resume(backup).status.success() {
         back_up(&cluster, &[&place]);
     }
-    restored(&place)
-}
-
-#[test]
-fn a_backup_does_not_leave_out_a_draft_whose_batch_goes_live_meanwhile() {
-    assert!(restored_after_twin(false).tessera(&["draft", "list"]).contains("night"));
-}
-
-#[test]
-fn a_backup_does_not_take_a_draft_that_is_published_meanwhile_for_a_discarded_one() {
-    let cluster = restored_after_twin(true);
+    let cluster = restored(&place);
     let (drafts, batches) = (cluster.tessera(&["draft", "list"]), cluster.tessera(&["batches"]));
     assert!(drafts.contains("night") || batches.contains("release.ttl"), "{drafts}{batches}");
 }

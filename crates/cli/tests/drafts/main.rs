@@ -8,6 +8,7 @@ mod datasets;
 mod forked_histories;
 mod gate;
 mod histories;
+mod ids;
 mod isolation;
 mod jobs;
 mod keeping;
@@ -25,7 +26,6 @@ mod settings;
 mod short_jobs;
 mod steps;
 mod tags;
-mod twins;
 mod undo;
 mod updates;
 

@@ -235,25 +235,3 @@ fn a_dated_name_is_no_change_and_a_patch_follows_the_file_before_it() {
         assert_eq!(site.select("", "?x :is :here"), expected);
     }
 }
-
-#[test]
-fn a_batch_that_goes_live_amid_the_loading_of_its_draft_hides_no_other() {
-    let mut site = Site(Cluster::stopped(TESSERA, 1));
-    site.environment.push(("TESSERA_PORTION_TRIPLES".into(), "1".into()));
-    site.environment.push(("TESSERA_FAILPOINTS".into(), "worker-after-round=sleep:150".into()));
-    site.start_all();
-    site.init();
-    let put = |id: &str, text: &str| {
-        assert_eq!(site.ask("PUT", &format!("/batches/{id}"), "text/turtle", text).status, 201)
-    };
-    (0..8).for_each(|number| put(&format!("own{number}?draft=night"), &format!("<x:own> <x:is> {number} .")));
-    put("empty?draft=night", "");
-    (0..9).for_each(|number| put(&format!("live{number}"), "<x:live> <x:is> 1 ."));
-    let run = format!("/runs/{}", site.json("POST", "/runs?draft=night")["run"]);
-    wait_until("a portion is loaded", || site.json("GET", &run)["rounds"][0].is_object());
-    // It gets the number that the draft's next batch has in its closure.
-    put("empty", "");
-    wait_until("the run ends", || site.json("GET", &run)["state"] == "published");
-    put("last?draft=night", "<x:last> <x:is> <x:here> .");
-    assert_eq!(site.select("--draft night", "?x :is :here"), "last");
-}

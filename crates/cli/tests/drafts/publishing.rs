@@ -44,21 +44,6 @@ fn a_night_goes_live_as_one_version_and_a_retry_changes_nothing() {
 }
 
 #[test]
-fn a_batch_that_is_also_saved_elsewhere_keeps_its_place_in_the_draft() {
-    let site = Site::start(1);
-    let file = site.file("a.ttl", ":a a :Gene .");
-    site.update("--draft one", "DELETE DATA { :a a :Gene }");
-    ["--draft one", "--draft two"]
-        .into_iter()
-        .for_each(|to| _ = site.ok(&format!("ingest --id a {to}"), &file));
-    assert!(site.fails("ingest --id a", &site.file("b.ttl", ":b a :Gene .")).contains("other content"));
-    site.ok("draft publish two", "");
-    site.ok("draft publish one", "");
-    assert_eq!(site.select("", "?x a :Gene"), "a");
-    site.ok("verify", "");
-}
-
-#[test]
 fn an_update_is_published_only_if_it_would_still_do_the_same() {
     let site = Site::start(3);
     site.update("", "INSERT DATA { :Gene rdfs:subClassOf :Locus . :a a :Gene }");

@@ -183,30 +183,6 @@ fn a_confined_token_is_held_to_what_others_have_saved() {
 }
 
 #[test]
-fn a_withdrawal_reaches_a_file_wherever_it_was_sent() {
-    let site = Site::with_imports();
-    // A deletion before it in the draft makes it take effect there again.
-    for (name, steps) in [
-        ("a", ["draft publish two", "withdraw a"]),
-        ("b", ["withdraw b --draft two", "draft publish two"]),
-        ("c", ["withdraw c", "draft publish two"]),
-    ] {
-        site.update("--draft two", &format!("DELETE DATA {{ :{name} :is :here }}"));
-        let file = site.file("file.ttl", &format!(":{name} :is :here ."));
-        ["one", "two"]
-            .iter()
-            .for_each(|draft| drop(site.ok(&format!("ingest --id {name} --draft {draft}"), &file)));
-        site.ok("draft publish one", "");
-        steps.iter().for_each(|step| drop(site.ok(step, "")));
-        assert_eq!(site.here(), "", "{steps:?}");
-    }
-    ["--draft=old", ""].iter().for_each(|option| drop(site.ontology("g", "g1", "", option)));
-    site.update("", "INSERT DATA { GRAPH :g { :edit :is :here } }");
-    site.ok("draft publish old", "");
-    assert_eq!(site.here(), "edit g1");
-}
-
-#[test]
 fn each_import_that_is_asserted_has_its_triples_and_no_edit_goes() {
     for seed in seeds() {
         let (site, mut random) = (Site::with_imports(), Rng::with_seed(seed));

@@ -1,6 +1,4 @@
-//! Restored drafts beside absent nodes, twins and later edits.
-
-use tessera_testkit::cluster::wait_until;
+//! Restored drafts beside absent nodes and later edits.
 
 use crate::Site;
 use crate::restores::TAKE_BACK;
@@ -35,35 +33,13 @@ fn an_update_has_not_read_the_version_that_has_the_number_of_a_lost_one() {
 }
 
 #[test]
-fn a_lost_erasure_reaches_a_twin() {
-    let in_both = |site: &Site, command: &str, last: &str| {
-        ["night", "trial"].into_iter().for_each(|name| _ = site.ok(&format!("{command} {name}"), last));
-    };
-    let (site, place) = Site::forked(
-        |site| {
-            in_both(
-                site,
-                "update --id people --draft",
-                "INSERT DATA { <x:leaver> a <x:Gene> . <x:b> a <x:Gene> }",
-            )
-        },
-        |site| drop(site.ok("erase --yes <x:leaver>", "")),
-        |site| in_both(site, "draft publish", ""),
-    );
-    site.ok(TAKE_BACK, &place);
-    wait_until("no disk has the term", || site.on_disk("leaver").is_empty());
-}
-
-#[test]
-fn a_backup_refills_a_batch_in_every_draft_that_has_it() {
+fn a_backup_refills_the_batch_of_a_draft() {
     let mut site = Site::start(1);
-    for name in ["night", "trial"] {
-        site.update(&format!("--id lab --draft {name}"), "INSERT DATA { :lab :is 'only-in-the-chunk' }");
-    }
+    site.update("--id lab --draft night", "INSERT DATA { :lab :is 'only-in-the-chunk' }");
     site.ok("backup", &site.path("backup"));
     site.lose_batch("lab", "only-in-the-chunk");
     let advice = site.status(0)["lost_batches"]["ways_out"].to_string();
-    assert!(site.draft_names().iter().all(|name| advice.contains(&format!("lab, add `--draft {name}`"))));
+    assert!(advice.contains("lab, add `--draft night`"));
     site.ok("restore", &site.path("backup"));
     assert!(site.status(0)["lost_batches"].is_null());
 }

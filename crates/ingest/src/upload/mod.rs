@@ -280,6 +280,9 @@ impl Uploads {
             None => catalog.draft_that_lost(id).map(str::to_owned),
         };
         let saved = catalog.batch_seen_from(draft.as_deref(), id);
+        if new.is_some() && saved.is_none() {
+            catalog.check_not_in_other_draft(draft.as_deref(), id)?;
+        }
         let unreadable = match saved {
             Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),
             _ => None,

@@ -12,7 +12,6 @@ mod records;
 mod resets;
 mod senders;
 mod spellings;
-mod twins;
 mod undone;
 mod withdrawals;
 
@@ -25,4 +24,3 @@ pub use self::origins::Batches;
 pub(crate) use self::origins::replay;
 pub use self::resets::{Asker, Findings};
 pub(crate) use self::senders::Senders;
-pub use self::twins::name_nodes_of_twin;

@@ -117,14 +117,12 @@ impl Remains {
     pub async fn of(
         node: &Node,
         catalog: Arc<Catalog>,
-        own @ (_, batch): (&str, &Batch),
+        (_, batch): (&str, &Batch),
         before: u64,
     ) -> Result<Vec<Self>, Error> {
         let (mut pages, mut removing) = (node.pages(catalog, batch.sequence), Vec::new());
         while let Some(mut page) = pages.next().await? {
-            page.retain(|(id, other)| {
-                other.sequence < before && may_undo(other, batch) && !other.is_twin_of(id, own)
-            });
+            page.retain(|(_, other)| other.sequence < before && may_undo(other, batch));
             for (_, other) in page {
                 removing.extend(other.chunks.iter().filter(|it| other.may_remove_in(it)));
             }

@@ -1,6 +1,6 @@
 //! The batches that a withdrawal takes along, so that it takes back all that its own batch did.
 //!
-//! Those are its twins, the imports that came with it unless another release counts on them, and the batches that have emptied an import
+//! Those are the imports that came with it unless another release counts on them, and the batches that have emptied an import
 //! which is needed again.
 
 use std::collections::BTreeMap;
@@ -34,20 +34,10 @@ impl Batches {
     /// The ids of those that go with the batch `id`, which is in the `view`.
     pub async fn going_with(&self, view: &Arc<Catalog>, id: &str) -> Result<Vec<String>, Error> {
         let batch = view.batch(id)?;
-        let (mut pages, mut going) = (self.versions.node.pages(view.clone(), batch.sequence), Vec::new());
-        while let Some(mut page) = pages.next().await? {
-            page.retain(|(other, it)| {
-                // One that a purge has made final has the withdrawal refused, unless that is the way out for a lost batch.
-                it.withdrawn.is_none()
-                    && (it.purged.is_none() || !view.is_batch_lost(batch))
-                    && it.is_twin_of(other, (id, batch))
-            });
-            going.extend(page.into_iter().map(|(twin, _)| twin));
-        }
         if batch.source.kind == BatchKind::Add || batch.withdrawn.is_some() {
-            return Ok(going);
+            return Ok(Vec::new());
         }
-        let stays = |other: &str| other != id && !going.iter().any(|it| it == other);
+        let stays = |other: &str| other != id;
         let releases = self.releases(view, stays).await?;
         // An earlier withdrawal may have left an import only for the sake of this batch.
         let is_own = |import: &Batch| {
@@ -70,8 +60,7 @@ impl Batches {
             .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it));
         let own = Vec::from_iter(own.map(|(id, it)| (id.as_str(), &**it)));
         let kept = self.counted_on(view, &own, stays).await?;
-        let imports = Vec::from_iter(own.iter().filter(|it| !kept.contains(&it.0)).map(|it| it.0.to_owned()));
-        going.extend(imports);
+        let going = Vec::from_iter(own.iter().filter(|it| !kept.contains(&it.0)).map(|it| it.0.to_owned()));
 
         let earlier = releases.get(&batch.source.graph).into_iter().flatten().map(|it| it.1.sequence);
         let since = match batch.source.kind {
@@ -112,15 +101,9 @@ impl Batches {
         for &(id, import) in imports {
             let Some(graph) = &import.source.graph else { continue };
             let later = others.values().flatten().map(|it| &it.1).filter(|it| it.sequence > import.sequence);
-            // A draft's twin of the same release goes with that.
-            let is_of_another = |(other, it): &&(&String, &Arc<Batch>)| {
-                ![Batch::first_id(other), it.source.release()].contains(&import.source.release())
-            };
-            let drafted = Vec::from_iter(drafted.iter().filter(is_of_another));
             let drafted_later =
                 drafted.iter().map(|it| it.1).filter(|it| it.source.saved_ms >= import.source.saved_ms);
-            let mut is_kept = later.chain(drafted_later).any(|it| it.source.imports.contains(graph))
-                || drafted.iter().any(|(other, it)| it.is_twin_of(other, (id, import)));
+            let mut is_kept = later.chain(drafted_later).any(|it| it.source.imports.contains(graph));
             if !is_kept
                 && kept.iter().all(|(_, it): &(_, &Batch)| it.source.graph != import.source.graph)
                 && !can_go_back(import)

@@ -146,7 +146,7 @@ impl Catalog {
             return Err(Refusal::Restoring);
         }
         if restored.is_none() {
-            self.check_unlike_drafts(id, upload)?;
+            self.check_not_in_other_draft(None, id)?;
         }
         self.check_unchanged(if_match)?;
         self.check_unsealed()?;

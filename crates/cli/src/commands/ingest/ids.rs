@@ -44,10 +44,17 @@ impl Ingest {
             return self.choose_named(upload, id);
         }
         let (mut ids, mut saved) = (self.possible_ids(upload)?, Vec::new());
+        let listed = self.client.batches_beginning(self.derived_id(upload)?)?;
+        let number = |id: &str| id.rsplit_once('-').and_then(|it| it.1.parse::<u32>().ok()).unwrap_or(1);
+        let last_number = listed.iter().map(|it| number(&it.batch.batch)).max().unwrap_or(0);
         let unused = loop {
             let id = ids.next().expect("derived ids have no end");
-            let Some(batch) = self.client.batch(&id)? else { break id };
-            saved.push(batch);
+            match self.client.batch(&id) {
+                // Another draft has it.
+                Err(error) if error.status() == Some(409) => {}
+                Ok(None) if number(&id) > last_number => break id,
+                found => saved.extend(found?),
+            }
         };
         if saved.is_empty() {
             self.check_new_is_not_erased(upload, &unused)?;

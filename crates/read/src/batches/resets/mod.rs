@@ -126,7 +126,7 @@ impl Batches {
         let (mut followers, mut last_left_out) = (Vec::new(), 0);
         let is_import = file.source.part(id) == Part::Import;
         while let Some(mut page) = pages.next().await? {
-            page.retain(|(other, it)| it.withdrawn.is_none() && !it.is_twin_of(other, (id, &file)));
+            page.retain(|(_, it)| it.withdrawn.is_none());
             for (id, batch) in page {
                 let sender = match asker.sender_of(&batch, &file) {
                     // An import belongs to all who need it, so it has no job of its own.
