@@ -150,7 +150,7 @@ Two full checks of the release build after the last fixes, with the seeds 11101 
 Its second reader (see 3af2d0b) wrote it, and a third has compared it with the one before. It held: the [purge that waits](bugs/purges-around-a-fork.md) did not strike, but is still open and still breaks P60 and P90.
 
 - **P63**, only with several old disks. Mostly in the known ways below. But once **an acknowledged batch was gone**, and its `sequence` was given again. It was sent 17 ms after the scene had begun to stop one node of five,
-  and was saved before the other four were stopped and rolled back. So no disk had its record, and nothing could tell that it was missing. [No program can mend this](../known_issues/storage-loss-that-no-disk-knows.py). The judge saw only the number, since no later version was published.
+  and was saved before the other four were stopped and rolled back. So no disk had its record, and nothing could tell that it was missing. No program can mend this. The judge saw only the number, since no later version was published.
 - **P53**, where a checkpoint's holders stayed away for 50 s, and twice where two disks were emptied. Known.
 - **P61**, once. With a wrong MTU on one node, nothing was published for 100 s. That takes [18 s to notice in an attempt](bugs/leader-that-could-not-be-called-stayed.md), and the check's own clients
   ended every attempt sooner: they cancelled all 11 runs, and set some back by a withdrawal. So a steady stream of cancels can keep such a node in the runs. It is not new: with six more seeds the scene took 39 to 80 s, at 3af2d0b and here alike to within a second.

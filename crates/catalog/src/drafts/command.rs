@@ -10,7 +10,7 @@ use crate::{Catalog, JobId, NewChunk, Outcome, PublishedDraft, Refusal, Remainin
 pub enum DraftCommand {
     /// Creates a draft without changes, unless it exists.
     CreateDraft { draft: ToDraft },
-    /// As [`SaveBatch`](Self::SaveBatch), but the batch goes to a draft, and its version is 0. An update that reads brings its `request`.
+    /// As [`SaveBatch`](crate::InputCommand::SaveBatch), but the batch goes to a draft, and its version is 0. An update that reads brings its `request`.
     SaveInDraft { draft: ToDraft, job: JobId, batch: String, upload: Box<Upload>, request: Option<String> },
     /// Leaves a batch out of a draft's closure, and out of the version that publishes the draft.
     /// With `if_id`, it is for the draft of that id alone, and creates none.

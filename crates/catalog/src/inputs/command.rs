@@ -87,7 +87,7 @@ pub enum InputCommand {
         rules: Option<Rules>,
         at_ms: u64,
     },
-    /// Adds to the job of a [`Purpose::Restore`] some of a history that is too long for one command.
+    /// Adds to the job of a [`Purpose::Restore`](crate::Purpose::Restore) some of a history that is too long for one command.
     RestorePart { job: JobId, part: Arc<History> },
 }
 

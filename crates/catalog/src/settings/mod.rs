@@ -95,7 +95,7 @@ impl Settings {
         &self.former_archives
     }
 
-    /// The version that each tag keeps. The settings also have the [lost tags](Self::lost_tags).
+    /// The version that each tag keeps. The settings also have the [lost tags](crate::Catalog::lost_tags).
     pub fn tags(&self) -> &BTreeMap<String, u64> {
         &self.tags
     }
