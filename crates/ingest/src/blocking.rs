@@ -19,6 +19,7 @@ pub struct BlockedRow {
     pub term: String,
     /// In canonical text.
     pub triple: [Vec<u8>; 3],
+    action: Action,
 }
 
 /// The position of a term for which the filter stops a row, given the terms of its chunk that are `marked`.
@@ -51,12 +52,13 @@ impl Filter {
         let marked = self.marks_in(chunk);
         let is_any = !marked.is_empty();
         let changes = chunk.changes().filter(move |&(action, graph, _)| is_any && counts(action, graph));
-        let rows = changes.flat_map(|(_, graph, triples)| triples.iter().map(move |triple| (*triple, graph)));
-        rows.filter_map(move |(triple, graph)| {
+        let rows = changes
+            .flat_map(|(action, graph, triples)| triples.iter().map(move |triple| (action, graph, *triple)));
+        rows.filter_map(move |(action, graph, triple)| {
             let term = chunk.terms.get(stopping_term(&marked, graph, triple)? as usize);
             let term = datatype_of(term).filter(|it| self.marks(it).contains(Marks::BLOCKED)).unwrap_or(term);
             let triple = triple.map(|at| chunk.terms.get(at as usize).to_vec());
-            Some(BlockedRow { term: String::from_utf8_lossy(term).into_owned(), triple })
+            Some(BlockedRow { term: String::from_utf8_lossy(term).into_owned(), triple, action })
         })
     }
 }
@@ -160,15 +162,24 @@ impl Uploads {
             emptied.extend(cleared);
         }
         for (graph, chunks) in self.chunks_filling(catalog, emptied, batch.sequence).await? {
+            let mut held = HashMap::new();
             for chunk in &chunks {
                 let (blocked, graph) = (blocked.clone(), graph.clone());
                 let find = move |chunk: Chunk| {
                     Vec::from_iter(blocked.rows_in(&chunk, |action, to| {
-                        action == Action::Add && iri_of(&chunk, to).as_deref() == graph.as_deref()
+                        action == Action::DeleteEverywhere
+                            || iri_of(&chunk, to).as_deref() == graph.as_deref()
                     }))
                 };
-                rows.extend(self.with_chunk(chunk, find).await?);
+                // What an erasure had deleted by then does not come back.
+                for row in self.with_chunk(chunk, find).await? {
+                    match row.action {
+                        Action::Add => held.insert(row.triple.clone(), row),
+                        _ => held.remove(&row.triple),
+                    };
+                }
             }
+            rows.extend(held.into_values());
         }
         Ok(rows)
     }

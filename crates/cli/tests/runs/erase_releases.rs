@@ -206,6 +206,17 @@ fn a_file_that_only_a_draft_had_brings_nobody_back_after_two_erasures() {
 }
 
 #[test]
+fn a_release_that_follows_an_erasure_can_be_withdrawn_before_the_purge() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "first?graph=x:g", ":ada :age 1 . :ben :age 1 .");
+    assert_ends(&cluster, &["--no-purge", "<x:ada>"], 0, "deleted");
+    let erased = asserted(&cluster, &[]);
+    release(&cluster, "second?graph=x:g", ":ada :age 2 . :ben :age 2 .");
+    cluster.tessera(&["withdraw", "second"]);
+    assert_eq!(asserted(&cluster, &[]), erased);
+}
+
+#[test]
 fn the_filter_is_in_place_before_anything_is_deleted() {
     let cluster = Cluster::start(TESSERA, 1);
     release(&cluster, "first?graph=x:g", ":ada :age 1 . :ben :age 1 .");
