@@ -43,6 +43,7 @@ on a crowded machine. Stages that had not changed took between 6% less and 17% m
 | A client's thread makes all its chunks in the same memory: page faults | 1,200 | 1,400 |
 
 `twox-hash` also checksums files, with AVX2 where the processor has it. Rows travel as columns. Neither was timed by itself.
+`twox-hash` has [since gone](one-of-each.md#xxh3).
 Two later changes are in no figure here: a reader merges its stretches as merges do, and a merge copies the blocks of a predicate that only one run has.
 
 ## Wrong guesses

@@ -8,8 +8,7 @@
 
 use tessera_api::{BatchKind, Source};
 use tessera_rdf::{Action, Chunk, Scope};
-use twox_hash::XxHash3_128;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::comparison::KeyedSum;
 
@@ -37,9 +36,8 @@ impl ContentHash {
     }
 
     pub fn of(chunk: &Chunk, kind: BatchKind, keyed: KeyedSum) -> Self {
-        let hash = |term| {
-            XxHash3_128::oneshot(Scope::without_stored_prefix(term).as_deref().unwrap_or(term)).to_le_bytes()
-        };
+        let hash =
+            |term| xxh3_128(Scope::without_stored_prefix(term).as_deref().unwrap_or(term)).to_le_bytes();
         let terms: Vec<_> = chunk.terms.iter().map(hash).collect();
         let (mut sum, mut weight) = (0_u128, 1_u128);
         let mut add_row = |row: u128| {
@@ -57,10 +55,7 @@ impl ContentHash {
                 add_row(operation);
             }
             for triple in triples {
-                add_row(XxHash3_128::oneshot_with_seed(
-                    seed,
-                    triple.map(|term| terms[term as usize]).as_flattened(),
-                ));
+                add_row(xxh3_128_with_seed(triple.map(|term| terms[term as usize]).as_flattened(), seed));
             }
         }
         Self { sum, weight, triples: chunk.triples.len() as u64, keyed }
