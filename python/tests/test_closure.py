@@ -194,7 +194,7 @@ def test_an_import_from_another_folder_needs_that_to_be_named(closure: tessera.C
 
 
 def test_erasing_what_is_not_there_fails(url: str) -> None:
-    with pytest.raises(tessera.InputError, match="nothing was erased, as no batch has a triple with <e:misspelt>"):
+    with pytest.raises(tessera.InputError, match="no batch has a triple with <e:misspelt>.*Nothing was erased"):
         tessera.connect(url).erase("<e:misspelt>")
 
 
