@@ -222,7 +222,7 @@ fn a_document_ends_at_its_limits() {
         ("text/owl-functional", format!("Ontology(SameIndividual({annotations} {}))", "<e:a> ".repeat(3000))),
         ("text/turtle", format!("<e:s> <e:p> {}", "(".repeat(1 << 20))),
         ("text/owl-functional", format!("Ontology(Import({}))", "A()".repeat(2_000_000))),
-        ("text/obo", format!("[Term]\nid: A:1\ndef: \"\" [{}]", "a,".repeat(1_000_000))),
+        ("text/obo", format!("[Term]\nid: A:1\ndef: \"\" [{}]", "a, ".repeat(1_000_000))),
         ("text/owl-manchester", format!("Prefix: : <e:{long}> DisjointClasses: {} a", "a,".repeat(1000))),
         ("text/obo", format!("[Term]\nid: A:{long}\n{}", "is_a: A:0\n".repeat(1000))),
     ];
