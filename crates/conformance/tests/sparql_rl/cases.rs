@@ -29,6 +29,14 @@ const CASES: &[[&str; 4]] = &[
         ":x a :B",
     ],
     [
+        "case makes no difference in a language tag",
+        "RULE { ?x :direct 1 } WHERE { ?x :label ?l FILTER(LANG(?l) = 'en-GB') }
+         RULE { ?x :set 1 } WHERE { ?x :label ?l SET(?t := LANG(?l)) FILTER(?t IN ('en-GB') && ?t = 'en-gb') }
+         RULE { ?x :wanted 1 } WHERE { ?x :label ?l . :c :wants ?t FILTER(LANG(?l) = ?t) }",
+        ":a :label 'tumour'@en-GB . :b :label 'tumor'@en-US . :c :wants 'en-GB'",
+        ":a :direct 1 ; :set 1 ; :wanted 1",
+    ],
+    [
         "STR is the text of the canonical member",
         "RULE { :all :name ?t } WHERE { ?x :p 1 SET(?t := STR(?x)) }",
         ":z :p 1 . :z = :b",

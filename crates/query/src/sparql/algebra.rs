@@ -1,15 +1,19 @@
 //! Questions about a parsed query that need no data.
 
 use indexmap::IndexSet;
-use oxrdf::{Variable, vocab::rdf};
+use oxrdf::{NamedNodeRef, Variable, vocab::rdf};
 use spargebra::algebra::{
     AggregateExpression, Expression, Function, GraphPattern, OrderExpression, PropertyPathExpression as Path,
 };
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+use tessera_expression::operands;
+pub(super) use tessera_expression::operands_mut;
 
 pub(super) const SEARCH: &str = "urn:tessera:search";
 /// In `VALUES`, this and a label name a blank node of the data, which standard SPARQL cannot.
 pub(super) const STORED_BLANK: &str = "urn:tessera:blank:";
+/// The function that gives the canonical name of an IRI. No query can name it.
+pub(super) const CANONICAL_NAME: NamedNodeRef = NamedNodeRef::new_unchecked("canonical name");
 
 /// Any part of a query. What is inside a `SERVICE` is for another endpoint, and is no part of this one.
 #[derive(Clone, Copy)]
@@ -144,42 +148,6 @@ fn pattern_children(pattern: &GraphPattern) -> Vec<Subtree<'_>> {
         .collect()
 }
 
-/// Lists the operands of `$expression` through whichever kind of reference it is.
-macro_rules! operands {
-    ($expression:expr) => {{
-        use Expression::*;
-        match $expression {
-            NamedNode(_) | Literal(_) | Variable(_) | Bound(_) | Exists(_) => Vec::new(),
-            UnaryPlus(a) | UnaryMinus(a) | Not(a) => vec![a as _],
-            Or(a, b)
-            | And(a, b)
-            | Equal(a, b)
-            | SameTerm(a, b)
-            | Greater(a, b)
-            | GreaterOrEqual(a, b)
-            | Less(a, b)
-            | LessOrEqual(a, b)
-            | Add(a, b)
-            | Subtract(a, b)
-            | Multiply(a, b)
-            | Divide(a, b) => {
-                vec![a as _, b as _]
-            }
-            If(a, b, c) => vec![a as _, b as _, c as _],
-            In(a, list) => [a as _].into_iter().chain(list).collect(),
-            Coalesce(list) | FunctionCall(_, list) => list.into_iter().collect(),
-        }
-    }};
-}
-
-fn operands(expression: &Expression) -> Vec<&Expression> {
-    operands!(expression)
-}
-
-pub(super) fn operands_mut(expression: &mut Expression) -> Vec<&mut Expression> {
-    operands!(expression)
-}
-
 /// The variables that a solution of `pattern` may bind.
 pub(super) fn in_scope(pattern: &GraphPattern) -> IndexSet<&Variable> {
     let mut variables = IndexSet::new();
@@ -294,6 +262,16 @@ pub(super) fn as_exists(test: &Expression) -> Option<(&GraphPattern, bool)> {
     match test {
         Expression::Exists(pattern) => Some((pattern, true)),
         Expression::Not(inner) => as_exists(inner).map(|(pattern, is_wanted)| (pattern, !is_wanted)),
+        _ => None,
+    }
+}
+
+/// The argument of a call of [`CANONICAL_NAME`].
+pub(super) fn to_be_renamed(expression: &Expression) -> Option<&Expression> {
+    match expression {
+        Expression::FunctionCall(Function::Custom(name), operands) if *name == CANONICAL_NAME => {
+            operands.first()
+        }
         _ => None,
     }
 }

@@ -13,6 +13,7 @@ mod hostile;
 mod ignored;
 mod influence;
 mod labels;
+mod languages;
 mod paging;
 mod planning;
 mod random;

@@ -4,7 +4,7 @@
 
 use spargebra::algebra::GraphPattern;
 use spargebra::{Query, SparqlParser};
-use tessera_expression::{CompileOptions, Formula};
+use tessera_expression::{CompileOptions, Formula, gives_tag, ignore_case_of_tags};
 
 use super::parser::SrlParser;
 use super::tokens::{Parsed, Token, TokenKind, token_at};
@@ -59,15 +59,15 @@ impl<'a> SrlParser<'a> {
             return Err(start.instead_of("an expression in brackets, or a call"));
         }
         self.part(&mut rewritten, body)?;
-        let mut condition = self.finish(rewritten, start)?;
+        let mut condition = self.finish(rewritten, start)?.0;
         if !is_call {
             condition.text = condition.text[1..condition.text.len() - 1].trim().to_owned();
         }
         Ok(condition)
     }
 
-    /// Takes the expression of a `SET`, up to its closing bracket.
-    pub(super) fn value(&mut self, body: &mut Vec<Element>) -> Parsed<Expression> {
+    /// Takes the expression of a `SET`, up to its closing bracket. Also says whether it gives a language tag.
+    pub(super) fn value(&mut self, body: &mut Vec<Element>) -> Parsed<(Expression, bool)> {
         let (start, mut rewritten) = (self.reader.next, Rewritten::default());
         if is_among(start, MAKE_IRIS) {
             let call = self.call(body)?;
@@ -162,14 +162,14 @@ impl<'a> SrlParser<'a> {
         call.pieces.insert(0, ("COALESCE(".to_owned(), start));
         call.pieces.push((", false)".to_owned(), start));
         let variable = self.variables.anonymous();
-        body.push(Element::Set(variable, self.finish(call, start)?));
+        body.push(Element::Set(variable, self.finish(call, start)?.0));
         let piece = format!("IRI({})", rewritten.input(Slot::Variable(variable)));
         rewritten.pieces.push((piece, start));
         Ok(())
     }
 
-    /// Parses the expression that begins at `start` and has just been taken.
-    fn finish(&self, rewritten: Rewritten, start: Token) -> Parsed<Expression> {
+    /// Parses the expression that begins at `start` and has just been taken. Also says whether it gives a language tag.
+    fn finish(&self, rewritten: Rewritten, start: Token) -> Parsed<(Expression, bool)> {
         let Rewritten { pieces, inputs, .. } = rewritten;
         let (mut query, mut starts) = ("ASK { FILTER((".to_owned(), Vec::new());
         let mut column = 1 + query.len();
@@ -190,12 +190,16 @@ impl<'a> SrlParser<'a> {
         let Query::Ask { pattern: GraphPattern::Project { inner, .. }, .. } = query else {
             unreachable!("an ASK")
         };
-        let GraphPattern::Filter { expr: tree, .. } = *inner else { unreachable!("only a FILTER") };
+        let GraphPattern::Filter { expr: mut tree, .. } = *inner else { unreachable!("only a FILTER") };
+        let input = |name: &str| inputs[name.parse::<usize>().expect("a number")].clone();
+        let holds_tag = |it: &oxrdf::Variable| matches!(input(it.as_str()), Slot::Variable(it) if self.variables.tags.contains(&it));
+        let is_tag = gives_tag(&tree, &holds_tag);
+        ignore_case_of_tags(&mut tree, &holds_tag);
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
         let formula = Formula::compile(&tree, &CompileOptions { base_iri, now: None, is_limited: true })
             .map_err(|refusal| start.error(SrlError::Invalid("expression", refusal.to_string())))?;
-        let input = |name: &String| inputs[name.parse::<usize>().expect("a number")].clone();
-        let inputs = formula.variables().iter().map(input).collect();
-        Ok(Expression { formula, inputs, text: self.reader.text[start.offset..self.reader.end].to_owned() })
+        let inputs = formula.variables().iter().map(|it| input(it)).collect();
+        let text = self.reader.text[start.offset..self.reader.end].to_owned();
+        Ok((Expression { formula, inputs, text }, is_tag))
     }
 }

@@ -154,8 +154,10 @@ impl SrlParser<'_> {
         self.reader.expect("(")?;
         let variable = self.reader.expect_kind(TokenKind::Variable, "a variable")?;
         self.reader.expect(":=")?;
-        let value = self.value(body)?;
-        body.push(Element::Set(self.variables.assigned(variable)?, value));
+        let (value, is_tag) = self.value(body)?;
+        let variable = self.variables.assigned(variable)?;
+        self.variables.tags.extend(is_tag.then_some(variable));
+        body.push(Element::Set(variable, value));
         self.reader.expect(")")
     }
 
@@ -194,8 +196,11 @@ impl SrlParser<'_> {
             written.push((variable, self.aggregate()?));
         }
         self.variables.leave(&before, &keys);
-        let assign = |(variable, (function, argument))| {
-            Ok(Aggregation { result: self.variables.assigned(variable)?, function, argument })
+        let assign = |(variable, (function, argument)): (_, (_, Option<usize>))| {
+            let (result, tags) = (self.variables.assigned(variable)?, &mut self.variables.tags);
+            let chooses = matches!(function, Aggregate::Min | Aggregate::Max);
+            tags.extend(argument.is_some_and(|it| chooses && tags.contains(&it)).then_some(result));
+            Ok(Aggregation { result, function, argument })
         };
         Ok(Group { keys, body, aggregations: written.into_iter().map(assign).collect::<Parsed<_>>()? })
     }

@@ -19,6 +19,8 @@ pub(super) struct Variables {
     /// Without the `?`. Those that stand for blank nodes, or were not written at all, begin with `_:`.
     pub names: Vec<String>,
     pub states: Vec<VariableState>,
+    /// Those that are given a language tag.
+    pub tags: Vec<usize>,
     numbers: HashMap<String, usize>,
     /// How many there were when the current run of triple patterns began. Earlier blank nodes cannot be used in it.
     before_patterns: usize,

@@ -11,7 +11,7 @@ use super::compiler::Compiler;
 use super::cost::MANY_ROWS;
 use crate::View;
 use crate::error::Result;
-use crate::sparql::algebra::{Subtree, as_exists, compared, is_inequality, operands_mut};
+use crate::sparql::algebra::{Subtree, as_exists, compared, is_inequality, operands_mut, to_be_renamed};
 use crate::sparql::plan::{Computation, Input, Match, Step};
 use crate::sparql::row::{Var, Vars, some_term_of};
 
@@ -133,6 +133,12 @@ impl Compiler<'_> {
         expression: &mut Expression,
         extracted: &mut Extracted,
     ) -> Result<()> {
+        if let Some(written) = to_be_renamed(expression) {
+            let variable = self.operand(plan, written)?;
+            extracted.decoded.insert(variable);
+            *expression = extracted.add(Input::Renamed(variable));
+            return Ok(());
+        }
         operands_mut(expression)
             .into_iter()
             .try_for_each(|operand| self.extract(plan, operand, extracted))?;

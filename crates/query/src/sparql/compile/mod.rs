@@ -25,6 +25,7 @@ mod sample;
 mod search;
 mod service;
 mod statistics;
+mod tags;
 mod top_k;
 
 use std::collections::HashMap;

@@ -26,6 +26,7 @@ const ALTERNATIVES_MAX: usize = 16;
 
 pub(super) fn rewritten(pattern: &GraphPattern) -> GraphPattern {
     let (mut pattern, mut markers) = (pattern.clone(), Markers(0));
+    super::tags::follow_tags(&mut pattern);
     let mut waiting = vec![(&mut pattern, false)];
     while let Some((part, is_in_exists)) = waiting.pop() {
         if let GraphPattern::Path { subject, path, object } = part

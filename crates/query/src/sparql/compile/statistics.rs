@@ -18,7 +18,7 @@ use crate::{Closure, Error, Estimate, Pattern, View};
 
 /// How many predicates a closure is assumed to have.
 const PREDICATES: f64 = 100.0;
-const DEPTH_MAX: usize = 1000;
+pub(super) const DEPTH_MAX: usize = 1000;
 const PATTERNS_MAX: usize = 1000;
 
 pub(super) struct Statistics<'a> {

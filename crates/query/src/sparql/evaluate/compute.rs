@@ -1,9 +1,12 @@
 //! `FILTER` and `BIND`: applies a formula to each row of a batch.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tessera_expression::Value as Argument;
 
 use super::terms::bare_key;
 use super::{Evaluator, Sink};
+use crate::View;
 use crate::error::Result;
 use crate::sparql::plan::{Computation, Input};
 use crate::sparql::row::{Row, Term, Value, Var, some_term_of};
@@ -53,22 +56,54 @@ impl Evaluator<'_> {
             _ => Ok(Vec::new()),
         };
         let found: Vec<Vec<bool>> = computation.inputs.iter().map(found).collect::<Result<_>>()?;
+        let names = self.canonical_names(computation, rows)?;
         let (mut arguments, mut results) = (Vec::new(), Vec::with_capacity(rows.len()));
         for (position, row) in rows.iter().enumerate() {
             arguments.clear();
-            arguments.extend(computation.inputs.iter().zip(&found).map(|(input, found)| match input {
-                Input::Read(variable) => row.values[*variable].term().map(Term::value),
-                Input::Kind(variable) => row.values[*variable].kind().map(some_term_of),
-                Input::Compared(variable) => match &row.values[*variable] {
-                    Value::Key(key) => Some(Argument::Integer(key.bits() as i64)),
-                    decoded => decoded.term().map(Term::value),
-                },
-                Input::Exists(_) => Some(Argument::Boolean(found[position])),
+            arguments.extend(computation.inputs.iter().zip(&found).map(|(input, found)| {
+                match input {
+                    Input::Read(variable) => row.values[*variable].term().map(Term::value),
+                    Input::Kind(variable) => row.values[*variable].kind().map(some_term_of),
+                    Input::Compared(variable) => match &row.values[*variable] {
+                        Value::Key(key) => Some(Argument::Integer(key.bits() as i64)),
+                        decoded => decoded.term().map(Term::value),
+                    },
+                    Input::Exists(_) => Some(Argument::Boolean(found[position])),
+                    Input::Renamed(variable) => row.values[*variable]
+                        .term()
+                        .map(|it| Argument::parse(names.get(&*it.text).map_or(&it.text, Vec::as_slice))),
+                }
             }));
             results.push(apply(&arguments)?);
             self.budget.tick()?;
         }
         Ok(results)
+    }
+
+    /// Those of the terms in `rows` that `computation` wants renamed, as far as the closure has them.
+    fn canonical_names<'r>(
+        &self,
+        computation: &Computation,
+        rows: &'r [Row],
+    ) -> Result<BTreeMap<&'r [u8], Vec<u8>>> {
+        let variables = computation
+            .inputs
+            .iter()
+            .filter_map(|it| if let Input::Renamed(it) = it { Some(*it) } else { None });
+        let terms =
+            variables.flat_map(|variable| rows.iter().filter_map(move |row| row.values[variable].term()));
+        let texts = Vec::from_iter(BTreeSet::from_iter(terms.map(|it| &*it.text)));
+        if texts.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        // The key of a canonical name is its clique's representative.
+        let keys = self.closure.keys(View::Stored, &texts)?;
+        let names = self.closure.names(View::Canonical, keys.iter().flatten().copied().collect())?;
+        Ok(texts
+            .into_iter()
+            .zip(keys)
+            .filter_map(|(text, key)| Some((text, names.one(key?).to_vec())))
+            .collect())
     }
 }
 

@@ -153,7 +153,7 @@ impl Step {
     pub fn only_reads(&self) -> Option<Vec<Var>> {
         let read = |input: &Input| match input {
             Input::Read(variable) | Input::Kind(variable) | Input::Compared(variable) => Some(*variable),
-            Input::Exists(_) => None,
+            Input::Exists(_) | Input::Renamed(_) => None,
         };
         match self {
             Self::Decode(variables) => Some(variables.clone()),
@@ -385,6 +385,8 @@ pub(super) enum Input {
     /// After [`Step::DecodeAlike`]: its term, or else a number that differs if the key does.
     Compared(Var),
     Exists(Plan),
+    /// The canonical name of the term of a decoded variable.
+    Renamed(Var),
 }
 
 impl Computation {

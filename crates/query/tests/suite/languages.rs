@@ -1,0 +1,55 @@
+//! Case makes no difference in a language tag.
+
+use tessera_query::View;
+
+use crate::fixture::{LIMITS, Metered, ask, chunk};
+
+#[test]
+fn a_tag_is_found_however_it_is_written() {
+    let data =
+        ":uk :label 'tumour'@en-GB ; :speaks 'en-GB' . :us :label 'tumor'@en-US . :odd :code 'en-GB' .";
+    let closure = Metered::build(&[chunk(data)], 2, 1000).reader();
+    let rows = |query: &str| ask(&closure, View::Expanded, LIMITS, query).unwrap();
+    let british = rows("SELECT ?s { ?s :label 'tumour'@en-GB }");
+    assert!(british.concat().contains("uk"));
+    for pattern in [
+        "FILTER(LANG(?l) = $TAG)",
+        "FILTER(!($TAG != STR(LANG(?l))))",
+        "FILTER(sameTerm(LANG(?l), $TAG))",
+        "FILTER(LANG(?l) IN ('de', $TAG, 1))",
+        "FILTER($TAG IN ('de', LANG(?l)))",
+        "FILTER(STRSTARTS(LANG(?l), $TAG) && REGEX(LANG(?l), $TAG) && STRAFTER(LANG(?l), '-') = SUBSTR($TAG, 4))",
+        "FILTER(?l = STRLANG('tumour', $TAG))",
+        "VALUES ?t { $TAG } FILTER(LANG(?l) = ?t)",
+        "BIND(COALESCE(LANG(?l), '') AS ?t) BIND(?t AS ?u) FILTER(?u = $TAG)",
+        "BIND(LANG(?l) AS ?t) VALUES ?t { $TAG 'de' }",
+        "BIND(LANG(?l) AS ?t) ?who :speaks ?t . :odd :code ?t",
+        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :speaks ?t }",
+        "BIND(LANG(?l) AS ?t) FILTER EXISTS { FILTER(?t = $TAG) }",
+        "BIND(LANG(?l) AS ?t) OPTIONAL { ?who :speaks ?t } FILTER BOUND(?who)",
+        "BIND(LANG(?l) AS ?t) MINUS { VALUES ?t { 'en-US' } }",
+        "VALUES ?t { $TAG } FILTER EXISTS { ?s :label ?other BIND(LANG(?other) AS ?t) }",
+        "VALUES ?t { $TAG } { SELECT ?s (MIN(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s }",
+        "{ SELECT ?s { ?s :label ?l } GROUP BY ?s (LANG(?l) AS ?t) HAVING(?t = $TAG) }",
+    ] {
+        for tag in ["'en-GB'", "'en-gb'"] {
+            let query = format!("SELECT ?s {{ ?s :label ?l {} }}", pattern.replace("$TAG", tag));
+            assert_eq!(rows(&query), british, "{query}");
+        }
+    }
+    // Other strings keep their case, and a joined value its spelling.
+    for (pattern, expected) in [
+        (
+            "{ ?s :code ?t } UNION { ?s :label ?l BIND(LANG(?l) AS ?t) } FILTER(?s = :odd && ?t != 'en-gb')",
+            "'en-GB'",
+        ),
+        ("?s :label ?l BIND(LANG(?l) AS ?t) ?s :speaks ?t", "'en-GB'"),
+        (":uk :label ?l BIND(LANG(?l) AS ?t) OPTIONAL { :us :speaks ?t }", "'en-gb'"),
+    ] {
+        assert_eq!(
+            rows(&format!("SELECT ?t {{ {pattern} }}")),
+            rows(&format!("SELECT ({expected} AS ?t) {{}}")),
+            "{pattern}"
+        );
+    }
+}
