@@ -63,12 +63,14 @@ class Closure(ABC):
                 raise
         return Proof.from_json(self._explain([*terms[:2], stored]))
 
-    def validate(self, shapes: Data = (), *, infer: bool = False) -> Report:
+    def validate(self, shapes: Data | None = None, *, infer: bool = False) -> Report:
         """Checks what is asserted against SHACL `shapes`, by default a cluster's standing ones.
 
         With `infer`, the canonical form of the closure is checked instead.
         """
-        with as_files(shapes) as files:
+        with as_files(() if shapes is None else shapes) as files:
+            if shapes is not None and not files:
+                raise InputError("the list of shapes is empty, so nothing would be validated")
             return Report(self._validate(files, infer))
 
     @abstractmethod

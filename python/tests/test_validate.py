@@ -21,6 +21,12 @@ def test_a_closure_is_validated_against_shapes(closure):
         closure.validate(rdflib.Graph().parse(data=SHAPES.read_text().replace("minCount", "mincount")))
 
 
+def test_shapes_that_would_validate_nothing_are_refused(closure):
+    for shapes in ([], rdflib.Graph(), SAMPLES):
+        with pytest.raises(tessera.InputError, match="shape"):
+            closure.validate(shapes)
+
+
 def test_files_are_validated_without_rules():
     assert len(tessera.validate(SAMPLES, SHAPES).results()) == 3
 

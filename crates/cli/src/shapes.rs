@@ -33,6 +33,7 @@ pub(crate) fn read_with(options: &Options, files: &[PathBuf], data: &[PathBuf]) 
         let source = source.after_files(data.iter().position(is_same).unwrap_or(FIRST_SCOPE + position));
         // In a cluster, such an IRI would match nothing.
         let source = if data.is_empty() { source } else { source.at_own_addresses() };
+        let start = text.len();
         while let Some(chunk) = source.next_chunk()? {
             wanted.extend(imports_in(&chunk));
             for triple in chunk.iter() {
@@ -41,6 +42,10 @@ pub(crate) fn read_with(options: &Options, files: &[PathBuf], data: &[PathBuf]) 
             if text.len() > BYTES_MAX {
                 return Err(bad_input(format!("{} is too large for shapes: is it data?", file.display())));
             }
+        }
+        // The other files may have targets, and would hide that this one has been lost.
+        if text.len() == start {
+            return Err(bad_input(format!("{} holds no shapes, as it has no triples", file.display())));
         }
         source.notices().iter().for_each(crate::output::tell);
     }

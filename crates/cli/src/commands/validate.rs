@@ -74,9 +74,6 @@ fn validate_files(args: &Args, threads: usize, out: &mut Report) -> anyhow::Resu
     let files = Vec::from_iter(args.paths.iter().cloned().chain(imported));
     let shapes =
         &Shapes::parse(&shapes::read_with(&args.imports, &args.shapes, &files)?).map_err(bad_input)?;
-    if !shapes.have_targets() {
-        tell("No shape has a target, so nothing is validated.");
-    }
     // The process ends soon after, which frees the closure faster than dropping it would.
     let closure = &std::mem::ManuallyDrop::new(load(args, &files, threads)?);
     let memory_bytes = args.machine.memory.unwrap_or_else(host::memory_budget_bytes) as usize / 2;

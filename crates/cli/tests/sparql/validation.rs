@@ -45,6 +45,10 @@ fn files_are_validated_together_and_each_result_names_its_file() {
     let report = validate(&[&faulty, "--shapes", &shapes], 1);
     assert_has(&report, &["sh:value <e:bob>", "/a%20delivery.trig>", "Results: 1."]);
     validate(&[&faulty, "--shapes", &shapes, "--infer"], 0);
+    let [empty, aimless] =
+        [("empty.ttl", "# nothing"), ("aimless.ttl", RANGE)].map(|it| file(&place, it.0, it.1));
+    assert_has(&validate(&["--shapes", &aimless], 2), &["no shape has a target"]);
+    assert_has(&validate(&["--shapes", &shapes, "--shapes", &empty], 2), &["empty.ttl holds no shapes"]);
     let misspelt = file(&place, "misspelt.ttl", &SHAPES.replace("minCount", "mincount"));
     assert_has(&validate(&["--shapes", &misspelt], 2), &["sh:mincount"]);
     validate(&[&file(&place, "broken.ttl", "<e:a> oops"), "--shapes", &shapes], 2);

@@ -64,9 +64,6 @@ impl Task for ShapesPacking {
     fn run(self, _: Parent) -> Self::Outcome {
         let text = Shapes::labelled(&self.0).map_err(refusal)?;
         let shapes = Shapes::parse(&text).map_err(refusal)?;
-        if !shapes.have_targets() {
-            return Err(refusal("no shape has a target, so nothing would be validated"));
-        }
         match zstd::encode_all(text.as_bytes(), 9).expect("it is in memory") {
             packed if packed.len() <= PACKED_BYTES_MAX => Ok(StandingShapes {
                 packed: packed.into(),

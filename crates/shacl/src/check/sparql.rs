@@ -18,7 +18,7 @@ pub(crate) fn bound<'a>(solution: &'a Solution, name: &str) -> Option<&'a Term> 
 impl Batch<'_> {
     pub(super) fn query(&self, constraint: &SparqlConstraint) -> Result<Vec<Finding>> {
         let data = self.data;
-        let (query, parameters) = self.in_names_of_data(constraint)?;
+        let (query, parameters) = self.as_evaluated(constraint)?;
         let values = if query.is_ask { self.nodes() } else { &[] };
         let texts = data.texts(self.focus.iter().chain(values).copied())?;
         let term = |node: &Node| tessera_rdf::from_text(texts.of(*node)).expect("a term in canonical text");
@@ -57,29 +57,25 @@ impl Batch<'_> {
         self.blame_values(&mut findings).map(|()| findings)
     }
 
-    /// The query and the parameters, with the canonical name in the place of each alias.
-    fn in_names_of_data(&self, constraint: &SparqlConstraint) -> Result<(PreboundQuery, Vec<Term>)> {
-        let (data, iris) = (self.data, &constraint.iris);
-        let (mut query, mut parameters) = (constraint.query.clone(), constraint.parameters.clone());
-        if data.view == View::Canonical {
-            let texts = data.texts(iris.values().map(|&it| data.constants[it]))?;
-            let rename = |iri: &mut NamedNode| {
-                if let Ok(Term::NamedNode(name)) = tessera_rdf::from_text(texts.of(data.constants[iris[iri]]))
-                {
-                    *iri = name;
-                }
-            };
-            query.for_each_iri(rename);
-            for (parameter, variable) in
-                parameters.iter_mut().rev().zip(constraint.query.prebound().iter().rev())
-            {
-                if let Term::NamedNode(iri) = parameter {
-                    query.spell_out(variable, iri);
-                    rename(iri);
-                }
+    /// The query and the values of its parameters. In the canonical form, any name of a thing stands for it.
+    fn as_evaluated(&self, constraint: &SparqlConstraint) -> Result<(PreboundQuery, Vec<Term>)> {
+        let (data, SparqlConstraint { query, parameters, iris, .. }) = (self.data, constraint);
+        let mut values = parameters.clone();
+        if data.view != View::Canonical {
+            return Ok((query.clone(), values));
+        }
+        let texts = data.texts(iris.values().map(|&it| data.constants[it]))?;
+        let rename = |iri: &mut NamedNode| {
+            if let Ok(Term::NamedNode(name)) = tessera_rdf::from_text(texts.of(data.constants[iris[iri]])) {
+                *iri = name;
+            }
+        };
+        for value in &mut values {
+            if let Term::NamedNode(iri) = value {
+                rename(iri);
             }
         }
-        Ok((query, parameters))
+        Ok((query.with_aliases(parameters, rename), values))
     }
 
     /// A query does not say which triples it has used. Those that link the focus node to the `?value` are taken to be at fault.

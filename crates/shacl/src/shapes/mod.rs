@@ -159,11 +159,15 @@ impl Shapes {
     /// The class of the imported ontologies that a shapes graph holds whole.
     pub const INCLUDED: &str = "<urn:tessera:Included>";
 
-    /// Reads a shapes graph in Turtle.
+    /// Reads a shapes graph in Turtle. One without a target is refused, since all data would conform.
     pub fn parse(turtle: &str) -> Result<Self> {
         let graph = graph::Graph::parse(turtle)?;
         admission::check(&graph)?;
-        parse::shapes(&graph)
+        let shapes = parse::shapes(&graph)?;
+        if shapes.targets.is_empty() {
+            return Err(ShapesError("no shape has a target, so nothing would be validated".into()));
+        }
+        Ok(shapes)
     }
 
     /// The same for shapes that this release or an earlier one has accepted.
@@ -174,11 +178,6 @@ impl Shapes {
     /// The same graph as sorted N-Triples. Every blank node then has a label, so each reading gives shapes of the same names.
     pub fn labelled(turtle: &str) -> Result<String> {
         Ok(graph::Graph::parse(turtle)?.to_string())
-    }
-
-    /// Whether any node can be a focus node. If not, all data conforms.
-    pub fn have_targets(&self) -> bool {
-        !self.targets.is_empty()
     }
 
     /// Whether the results follow from the triples near each focus node, so that watched nodes can be carried to the next version.

@@ -140,7 +140,7 @@ impl<'a> Parser<'a> {
         {
             return Err(refusal(&format!("two of its parameters would be ${name}")));
         }
-        let mut query = PreboundQuery::parse(&(prefixes(graph, node)? + &text), &names)
+        let query = PreboundQuery::parse(&(prefixes(graph, node)? + &text), &names)
             .map_err(|error| refusal(&error))?;
         if query.is_ask != (form == "ask") {
             return Err(refusal(&"it is another form of query"));
@@ -155,11 +155,15 @@ impl<'a> Parser<'a> {
         try_on_nothing(&query, own.len(), &parameters).map_err(|error| refusal(&error))?;
         let mut iris = BTreeMap::new();
         let mut note = |iri: &NamedNode| _ = iris.insert(iri.clone(), self.constant(&iri.to_string()));
-        query.for_each_iri(|iri| note(iri));
+        let computes_aliases = query.with_aliases(&parameters, |iri| note(iri)).computes_aliases();
         for parameter in &parameters {
             if let Term::NamedNode(iri) = parameter {
                 note(iri);
             }
+        }
+        if computes_aliases {
+            // Shapes that name this are validated anew when any clique changes.
+            self.constant(tessera_rules::SAME_AS);
         }
         let mut read = |Chain { start, paths }| {
             let whole = paths.into_iter().reduce(|all, next| SparqlPath::Sequence(all.into(), next.into()));

@@ -96,6 +96,15 @@ fn in_the_canonical_form_a_shape_may_use_any_name_of_a_thing() {
         select("$this :consent2+ ?it FILTER(?it IN (:refused2))"),
         select("FILTER NOT EXISTS { $this :consent2 :given2 }"),
         select("$this :age2 ?it FILTER(DATATYPE(?it) = <http://www.w3.org/2001/XMLSchema#integer>)"),
+        select("BIND(<http://www.w3.org/2001/XMLSchema#integer> AS ?t) $this :age ?it BIND(DATATYPE(?it) AS ?d) FILTER(?d = ?t && ?d != :int)"),
+        select(r#"BIND(:refused2 AS ?a) BIND(?a AS ?b) $this :consent ?b FILTER STRENDS(STR(?b), "2")"#),
+        select(r#"$this :consent ?it BIND(IF(true, :refused2, 1) AS ?a) FILTER(?a = ?it && STRENDS(STR(COALESCE(?a)), "2"))"#),
+        select(r#"{ SELECT $this ?a { BIND(:refused2 AS ?a) } } FILTER EXISTS { $this :consent ?a FILTER STRENDS(STR(?a), "2") }"#),
+        select(r#"{ SELECT $this (MIN(:refused2) AS ?a) {} GROUP BY $this } $this :consent ?a FILTER STRENDS(STR(?a), "2")"#),
+        select(r#"{ SELECT $this (GROUP_CONCAT(STR(?a)) AS ?all) { BIND(:refused2 AS ?a) $this ?p ?a } GROUP BY $this ?a } FILTER STRENDS(?all, "2")"#),
+        select(r#"BIND(IRI(CONCAT(STR(:refused), "2")) AS ?a) $this :consent ?a"#),
+        select(r#"$this :consent ?it FILTER(?it = IRI("http://e/refused2"))"#),
+        own(":refused2", r#"BIND($never AS ?a) FILTER NOT EXISTS { $value ?p ?a FILTER STRENDS(STR(?a), "2") }"#),
     ] {
         let shapes = shapes(&format!(":S {turtle} .")).unwrap();
         let found = results(&threads(&shapes, &data, View::Canonical), None);

@@ -4,8 +4,8 @@
 //! joined in their place. Every solution then carries its row, so solutions of different rows never meet, and one evaluation serves all.
 //! Only a `LIMIT` or an `OFFSET` would count across rows, so such a query is given one row at a time.
 
+mod aliases;
 mod amounts;
-mod iris;
 mod reads;
 
 use std::mem::take;
@@ -18,7 +18,7 @@ use spargebra::term::GroundTerm;
 
 pub use self::amounts::{SelectedAmount, is_condition};
 pub use self::reads::Chain;
-use super::algebra::{SEARCH, STORED_BLANK, Subtree, has_predicate};
+use super::algebra::{SEARCH, STORED_BLANK, Subtree, has_predicate, to_be_renamed};
 use super::budget::{Budget, Limits};
 use super::chance::stop_clock;
 use super::compile::{Purpose, compile, parts_mut};
@@ -110,24 +110,23 @@ impl PreboundQuery {
         &self.prebound
     }
 
-    /// Lets `visit` see, or change, each IRI by which it names a thing of the data.
-    pub fn for_each_iri(&mut self, mut visit: impl FnMut(&mut NamedNode)) {
-        iris::for_each_iri(&mut self.pattern, &mut |place| {
-            if let iris::Use::Thing(iri) = place {
-                visit(iri);
-            }
-        });
+    /// The query to evaluate on the canonical form, where any name of a thing is to stand for it. `rename` is shown each IRI that does so, and gives
+    /// it its canonical name. The last pre-bound variables are for these `parameters`, and a row must have the canonical names of those too.
+    #[must_use]
+    pub fn with_aliases(&self, parameters: &[Term], mut rename: impl FnMut(&mut NamedNode)) -> Self {
+        let iris =
+            self.prebound.iter().rev().zip(parameters.iter().rev()).filter_map(
+                |(variable, term)| match term {
+                    Term::NamedNode(iri) => Some((variable.clone(), iri.clone())),
+                    _ => None,
+                },
+            );
+        Self { pattern: aliases::resolved(&self.pattern, iris.collect(), &mut rename), ..self.clone() }
     }
 
-    /// Writes `iri` in the place of a pre-bound variable, wherever that counts as text or as a datatype.
-    pub fn spell_out(&mut self, variable: &Variable, iri: &NamedNode) {
-        iris::for_each_iri(&mut self.pattern, &mut |place| {
-            if let iris::Use::Text(operand) = place
-                && matches!(operand, Expression::Variable(it) if it == variable)
-            {
-                *operand = iri.clone().into();
-            }
-        });
+    /// Whether it looks for the canonical name of an IRI that it has computed, and so may depend on any clique.
+    pub fn computes_aliases(&self) -> bool {
+        self.parts().any(|it| matches!(it, Subtree::Expression(it) if to_be_renamed(it).is_some()))
     }
 
     /// Whether it uses the variable of this name.
