@@ -75,7 +75,7 @@ use tessera_peer::Secret;
 use tessera_read::Reads;
 
 pub(crate) use self::access::Caller;
-pub use self::access::{Rights, Role, issue_token, provider_url, token_of_the_secret};
+pub use self::access::{Rights, Role, check_token_name, issue_token, provider_url, token_of_the_secret};
 pub(crate) use self::in_dataset::Reading;
 pub(crate) use self::in_draft::InDraft;
 pub(crate) use self::problem::Problem;

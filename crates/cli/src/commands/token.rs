@@ -30,9 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let rights = args.rights.checked().map_err(bad_input)?;
     // Nothing else tells a renewed token, which must keep its batches, from another writer's, which must not get them.
     if args.name.is_none() && rights.role >= Role::Write && !rights.datasets.is_empty() {
-        return Err(bad_input(
-            "a token that writes to a dataset needs a --name, which owns its batches. To renew one that had none, give the name that `tessera batches` shows",
-        ));
+        return Err(bad_input("a token that writes to a dataset needs a --name, which owns its batches"));
     }
     let mut output = Output::stdout();
     writeln!(output, "{}", issue_token(&secret, rights, args.name, args.expires_in))?;
@@ -43,7 +41,8 @@ pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
     Secret::read(path).map_err(|error| bad_input(format!("{}: {error}", path.display())))
 }
 
-fn parse_name(text: &str) -> Result<String, &'static str> {
+fn parse_name(text: &str) -> Result<String, String> {
+    tessera_http::check_token_name(text)?;
     let is_plain = (1..=64).contains(&text.len()) && !text.contains(char::is_control);
-    is_plain.then(|| text.to_owned()).ok_or("a name has 1 to 64 bytes, and no control characters")
+    is_plain.then(|| text.to_owned()).ok_or("a name has 1 to 64 bytes, and no control characters".into())
 }

@@ -43,7 +43,7 @@ use self::rights::{Entitlement, Identity};
 pub use self::rights::{Rights, Role};
 pub(crate) use self::routes::routes;
 use self::tokens::OwnTokens;
-pub use self::tokens::{issue_token, token_of_the_secret};
+pub use self::tokens::{check_token_name, issue_token, token_of_the_secret};
 use crate::Problem;
 use crate::connection::ClientConnection;
 use crate::in_dataset::InDataset;
