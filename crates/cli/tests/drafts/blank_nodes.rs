@@ -219,3 +219,19 @@ fn jobs_that_share_a_staging_graph_are_all_published_with_nodes_of_their_own() {
         assert_eq!(site.select("", "?x a :Sample").split(' ').count(), 2 * night);
     }
 }
+
+#[test]
+fn nor_do_labels_follow_the_order_of_the_solutions() {
+    let labels = |is_reversed: bool| {
+        let site = Site::start(1);
+        let mut cases =
+            Vec::from_iter((0..20).map(|it| format!("(:donor{it} {})", usize::from(is_reversed) + it)));
+        is_reversed.then(|| cases.reverse());
+        let template = "GRAPH :hidden { [] :case ?case } GRAPH :study { [] :of ?donor ; :at [] }";
+        let update =
+            format!("INSERT {{ {template} }} WHERE {{ VALUES (?donor ?case) {{ {} }} }}", cases.concat());
+        site.update("--id visits", &update);
+        site.select("", "?visit :of ?donor ; :at ?place BIND(IF(?donor IN (:donor0, :donor7), ?visit, ?place) AS ?x) FILTER(?donor IN (:donor0, :donor3, :donor7))")
+    };
+    assert_eq!(labels(false), labels(true));
+}

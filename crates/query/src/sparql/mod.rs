@@ -14,6 +14,7 @@ mod dataset;
 mod describe;
 mod evaluate;
 mod footprint;
+mod new_nodes;
 mod parse;
 mod plan;
 mod prebound;

@@ -17,9 +17,10 @@ use super::algebra::Subtree;
 use super::budget::{Budget, Limits};
 use super::chance::Made;
 use super::dataset::Dataset;
+use super::new_nodes::Labeller;
 use super::parse::{UpdateStatement, parse_update};
 use super::transfer::{delete_only_what_is_moved, has_source, nodes_to_keep, resolve_unnamed_graph};
-use super::update_rows::{BatchBuilder, hex_labels};
+use super::update_rows::BatchBuilder;
 use crate::error::Result;
 use crate::{Closure, Error, Footprint, View};
 
@@ -165,12 +166,7 @@ impl Update<'_> {
             made: (!setting.is_last).then(|| setting.made.clone()),
             digest: Some(0),
             deletes_only_unnamed: self.deletes_only_unnamed,
-            numbering: if setting.numbers_by_graph {
-                setting.made.numbering.clone()
-            } else {
-                Default::default()
-            },
-            hex_labels: hex_labels(self.text),
+            labeller: Labeller::new(setting, self.text),
             kept: None,
             chunk: ChunkBuilder::default(),
             take,
@@ -199,7 +195,7 @@ impl Update<'_> {
         }
         batch.flush()?;
         if let Some(made) = &mut batch.made {
-            made.numbering = batch.numbering;
+            made.numbering = batch.labeller.numbering;
         }
         Ok((batch.digest, batch.made.unwrap_or_default()))
     }
