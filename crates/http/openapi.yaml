@@ -1258,7 +1258,7 @@ components:
     Version: { name: version, in: path, required: true, schema: { type: integer } }
     VersionOrTag: { name: version, in: path, required: true, schema: { type: [integer, string] }, description: "Its number, a tag, or `latest`." }
     PinnedVersion: { name: version, in: query, schema: { type: [integer, string] }, description: "Its number or a tag. By default the latest. A version stays for ten minutes after a read has named its number." }
-    At: { name: at, in: query, schema: { type: string, format: date-time }, description: "Reads the last version that was published by then, and is a 410 if that is gone." }
+    At: { name: at, in: query, schema: { type: string, format: date-time }, description: "Reads the last version that was published by then, and is a 410 if that is gone, and a 404 if there was none." }
     Draft: { name: draft, in: query, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,99}$" }, description: "A change goes to this draft, and creates it if need be. A read sees the draft with every change that it has had, and any `version` must be its base. A run first makes the latest version its base. It needs the role write. A change may have a random number in the header Tessera-Request. It then gets 409 once a draft that has had that number is discarded." }
     DraftId: { name: id, in: query, schema: { type: string }, description: "The id of the draft that is meant. With it, a repeated publication gets the first answer, and a late request cannot reach a later draft of that name." }
     IfChanges: { name: if-changes, in: query, schema: { type: integer }, description: "How many changes the sender has seen in the draft. The request gets 409 if the draft has another number." }
@@ -1347,12 +1347,12 @@ components:
     Copies: { type: [integer, "null"], minimum: 1, description: "If left out, as it is or by default." }
     RuleSets:
       type: array
-      description: None means owl-horst.
+      description: An empty list means owl-horst, and the set none means no rules. A file without a rule is refused.
       items:
         type: object
         required: [name]
         properties:
-          name: { type: string, description: "rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, or the name of a file of yours." }
+          name: { type: string, description: "rdfs, equality, owl-horst, owl-rl, owl-rl-restrictions, consistency, datatypes, owl-el, none, or the name of a file of yours." }
           text: { type: [string, "null"], description: "That file's text: SPARQL-RL if its name ends in .srl, or else Notation3. What it imports must be among the files." }
     Problem:
       type: object

@@ -36,6 +36,7 @@ fn bad_input_is_explained_and_leaves_no_output() {
         ("latin.nt", "latin.nt:1:17: ", "UTF-8"),
         ("short.nt.zst --skip-bad-lines", "short.nt.zst: ", "whole copy"),
         ("good.nt missing.nt", "missing.nt: ", "Check its name"),
+        ("https://e.example/go.owl", "go.owl: ", "Download it"),
         ("table.csv", "table.csv: ", ".ttl"),
         (".", ".: ", "Name the files"),
         ("good.nt --rules unsafe.n3", "unsafe.n3:2", "?c"),

@@ -163,7 +163,7 @@ fn a_curator_goes_from_files_to_answers_and_back() {
     cluster.tessera(&["withdraw", "schema"]);
     assert_eq!(json(&cluster.tessera(&["run", "--rebuild", "--json"]))["version"], 2);
     let (select, ask) = ("SELECT ?x { ?x a <e:Locus> }", "ASK { ?x a <e:Locus> }");
-    let cases: [(&[&str], &str); 8] = [
+    let cases: [(&[&str], &str); 9] = [
         (&[select], "?x\n"),
         (&[select, "--version=1"], "?x\n<e:tp53>\n"),
         (&[select, "--version=1", "--no-infer"], "?x\n"),
@@ -171,6 +171,7 @@ fn a_curator_goes_from_files_to_answers_and_back() {
         (&[&format!("PREFIX g: <e:> {select}"), "--version=1", "--format=table"], "?x\n──────\ng:tp53\n"),
         (&[ask, "--version=1", "--format=table"], "true\n"),
         (&[ask, "--format=table"], "false\n"),
+        (&[ask], "false\n"),
         (&["CONSTRUCT { ?x <e:is> ?c } { ?x a ?c }"], "<e:tp53> <e:is> <e:Gene> .\n"),
     ];
     for (arguments, expected) in cases {

@@ -34,6 +34,17 @@ impl Error {
         Self::Unusable { file: UNNAMED.into(), message: message.to_string() }
     }
 
+    /// For a file that cannot be opened.
+    pub(crate) fn unopened(path: &std::path::Path, error: &std::io::Error) -> Self {
+        let is_scheme = |it: &str| it.len() > 1 && it.bytes().all(|byte| byte.is_ascii_alphanumeric());
+        match path.to_string_lossy().split_once("://").is_some_and(|(start, _)| is_scheme(start)) {
+            true => {
+                Self::unusable("it is a URL, and tessera fetches nothing. Download it, and name the file")
+            }
+            false => Self::unusable(format!("cannot open it: {error}. Check its name and permissions")),
+        }
+    }
+
     /// The same error, in the file `name`.
     #[must_use]
     pub fn in_file(mut self, name: &str) -> Self {

@@ -114,9 +114,7 @@ impl Header {
     fn of(path: &Path, whole: bool) -> Result<Self, Error> {
         let (format, compression) = Format::of_path(path)?;
         let explain = |error: Error| error.in_file(&path.to_string_lossy()).with_advice(format);
-        let file = File::open(path).map_err(|error| {
-            explain(Error::unusable(format!("cannot open it: {error}. Check its name and permissions")))
-        })?;
+        let file = File::open(path).map_err(|error| explain(Error::unopened(path, &error)))?;
         let pieces = Pieces::new(file, format, compression, Scope::of_file(0).at(path), &Budget::unlimited());
         let count = if format == Format::Patch {
             0

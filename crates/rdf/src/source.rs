@@ -339,8 +339,7 @@ impl Source {
 impl Input {
     fn new(path: &Path, scope: Scope) -> Result<Self, Error> {
         let unusable = |message: String| Error::unusable(message).in_file(&name(path));
-        let cannot_open =
-            |error| unusable(format!("cannot open it: {error}. Check its name and permissions"));
+        let cannot_open = |error| Error::unopened(path, &error).in_file(&name(path));
         let bytes = match (!is_stdin(path)).then(|| path.metadata()).transpose().map_err(cannot_open)? {
             Some(found) if found.is_dir() => {
                 return Err(unusable("it is a folder. Name the files in it".into()));

@@ -132,7 +132,17 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
 /// Writes an answer to stdout as it is.
 pub fn copy(mut answer: Stream) -> anyhow::Result<()> {
     let mut output = Output::stdout();
-    io::copy(&mut answer, &mut output)?;
+    let mut last = b'\n';
+    while let piece @ [.., end] = answer.fill_buf()? {
+        output.write_all(piece)?;
+        let length;
+        (last, length) = (*end, piece.len());
+        answer.consume(length);
+    }
+    // The formats of results have no line end after a boolean, or after their last bracket.
+    if last != b'\n' {
+        writeln!(output)?;
+    }
     output.finish()
 }
 

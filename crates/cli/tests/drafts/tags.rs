@@ -46,7 +46,7 @@ fn a_tag_keeps_its_version_and_a_time_never_means_a_neighbour() {
         "version=study",
         "version=other",
     ];
-    assert_eq!(others.map(|it| read(it.to_owned())), [7, 0, 400, 1, 404]);
+    assert_eq!(others.map(|it| read(it.to_owned())), [7, 404, 400, 1, 404]);
     assert_eq!(site.select(&format!("--at {}", site.date_of(5)), ":a :is ?x"), "1 2 3 4 5");
 
     site.ok("tag recent", "");

@@ -38,15 +38,20 @@ async fn published_by(node: &Node, time_ms: u64) -> Result<u64, Error> {
     let date = |catalog: &Catalog, version| catalog.version(version).and_then(|record| record.published_ms);
     let is_earlier = |version: &&u64| date(&catalog, **version).is_some_and(|published| published <= time_ms);
     let version = catalog.runs.main().closures.keys().rfind(is_earlier).copied().unwrap_or(0);
+    // Version 0 is the empty start, and was never published.
+    let found = match version {
+        0 => Err(Error::NotFound("no version had been published by that time".into())),
+        _ => Ok(version),
+    };
     if version == catalog.latest().version && !catalog.is_restoring() {
-        return Ok(version);
+        return found;
     }
     let next = version + 1;
     match date(&*node.with_version(catalog, next).await?, next) {
         Some(date) if date > node.last_checked_ms() + AHEAD_MS_MAX => Err(Error::Conflict(format!(
             "version {next} is dated in the future, so a clock is or was wrong; name the version by its number"
         ))),
-        Some(date) if date > time_ms => Ok(version),
+        Some(date) if date > time_ms => found,
         _ => Err(Error::Gone(
             "the version that was the latest at that time has been dropped, or has no date".into(),
         )),

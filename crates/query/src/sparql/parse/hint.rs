@@ -38,6 +38,9 @@ pub(super) fn hint(before: &[Token], culprit: Option<Token>) -> String {
     let terms_before = before.iter().rev().take_while(|it| is_term(it)).count();
     let word = text.to_uppercase();
     let is_like = |keyword: &&str| strsim::osa_distance(keyword, &word) <= usize::from(word.len() > 3);
+    if let Some(why) = beyond_the_standard(before, culprit) {
+        return why;
+    }
     let advice = match (kind, text, closer) {
         (_, "}" | ")" | "]", None) => "there is no bracket to close".to_owned(),
         (_, "}" | ")" | "]" | "{", Some(closer)) if text != closer => {
@@ -65,6 +68,24 @@ pub(super) fn hint(before: &[Token], culprit: Option<Token>) -> String {
         }
     };
     format!("unexpected `{:.40}`: {advice}", text.lines().next().unwrap_or_default())
+}
+
+/// Names what other engines have, if the parser has met that. It often gives up only at the end of such a part.
+fn beyond_the_standard(before: &[Token], culprit: Option<Token>) -> Option<String> {
+    // In lower case, most would rather be names that lack their prefix.
+    const OF_1_2: &str =
+        "VERSION TRIPLE isTRIPLE SUBJECT PREDICATE OBJECT LANGDIR STRLANGDIR hasLANG hasLANGDIR";
+    const OF_OTHERS: &str = "LATERAL lateral LET UNFOLD DEFINE define OPTION INCLUDE";
+    let read = Vec::from_iter(before.iter().chain(&culprit).map(|it| it.text));
+    let among = |words: &'static str| words.split(' ').find(|word| read.contains(word));
+    if read.windows(2).any(|pair| pair == ["<", "<"]) {
+        return Some(
+            "triple terms and reified triples are from SPARQL 1.2, and tessera has only 1.1".to_owned(),
+        );
+    }
+    let of_1_2 = among(OF_1_2).map(|word| format!("{word} is from SPARQL 1.2, and tessera has only 1.1"));
+    of_1_2
+        .or(among(OF_OTHERS).map(|word| format!("{word} is not in SPARQL 1.1, and tessera does not have it")))
 }
 
 /// The part of `line` around a column, counted from 0, and under it a caret.
