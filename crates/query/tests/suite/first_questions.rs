@@ -202,7 +202,7 @@ fn a_mistake_gets_a_caret_and_a_hint() {
         ("SELECT * { ?s ?p ?o§", "a `}` is missing"),
         ("SELECT * { ?s ?p ?o §?s :p 1 }", "is a `.` missing"),
         ("SELECT * { <<?s ?p ?o§>> ?a ?b }", "SPARQL 1.2"),
-        ("SELECT * { ?s a ?c LATERAL { ?s ?p ?o } §}", "LATERAL is not in SPARQL 1.1"),
+        ("SELECT * { ?s a ?c LATERAL { ?s ?p ?o §} }", "LATERAL is not in SPARQL 1.1"),
         ("SELECT * { ?s a §}", "a triple needs"),
         ("SELECT * { ?s a §Gene . ?s :p 'é' } LIMIT 10", "a name needs a prefix"),
         ("SELECT * { ?s :p 'é'^^xsd:string FILTER(?s && (true || 1) §} LIMIT 1", "is a `)` missing"),
