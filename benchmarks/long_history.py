@@ -102,7 +102,7 @@ def main(options: argparse.Namespace) -> int:
         print(json.dumps(figures), flush=True)
 
     cluster.tessera("run")
-    reference = [options.binary, "reference", "--rules", "rdfs", "-"]
+    reference = [options.binary, "reference", "--rules", "rdfs", "-", "--unframed"]
     closure = subprocess.run(reference, input=asserted(done).encode(), stdout=subprocess.PIPE, check=True).stdout
     assert cluster.status()["batches"] == done * CURATORS + 1, "batches are missing"
     assert sorted(cluster.tessera("export").splitlines()) == sorted(closure.splitlines()), "the closure is wrong"

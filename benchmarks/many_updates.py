@@ -133,7 +133,7 @@ def main(options):
         ports = cluster.ports()
         await asyncio.gather(*(curate(ports[n % len(ports)], n, steps) for n in range(CURATORS)))
 
-    reference = [options.binary, "reference", "--rules", "rdfs", "-"]
+    reference = [options.binary, "reference", "--rules", "rdfs", "-", "--unframed"]
     closure = subprocess.run(reference, input=asserted(steps).encode(), stdout=subprocess.PIPE, check=True).stdout
     closure = sorted(closure.splitlines())
 

@@ -104,4 +104,4 @@ def perhaps_derived(rng, batches, kind):
 def generated(binary, seed, night, triples=4000):
     hard = {2: ["--hard", "ontology"], 4: ["--hard", "merge"]}.get(night % 5, [])
     command = [binary, "generate", "--triples", str(triples), "--seed", str(seed), "--night", str(night), *hard]
-    return subprocess.run(command, check=True, capture_output=True).stdout
+    return subprocess.run(command, check=True, capture_output=True).stdout.removesuffix(b"# end\n")

@@ -43,8 +43,8 @@ def closure(binary, folder, contents, rules, graph):
         texts = [text for _, text in uploads] + [edited]
         return b"".join(dict.fromkeys(line for text in texts for line in text.splitlines(keepends=True)))
     options = [f"--rules={name}" for name in rules] + (["--canonical"] if graph == "canonical" else [])
-    command = [binary, "reference", *options, *(path for path, _ in uploads), "-"]
-    return subprocess.run(command, input=edited, check=True, capture_output=True).stdout
+    command = [binary, "reference", *options, *(path for path, _ in uploads), "-", "--unframed"]
+    return subprocess.run(command, input=edited, check=True, capture_output=True).stdout.removesuffix(b"# end\n")
 
 
 def expected(binary, folder, contents, rules, questions):

@@ -1,5 +1,7 @@
 # When a file that has been saved is applied anew
 
+All of this is history: [a write is now judged only by the request and the present state](sources-and-edits.md). The last commit with these rules is d254f7dd.
+
 **The problem.** 0.4 sent a file again whenever any later batch had undone some of it, or might have. So a quiet night took back a curator's edit, a correction or an erasure, with
 status 0. Three scripts of the review showed it. After a purge, or after 10,000 batches, "might have" was every batch.
 
@@ -64,7 +66,7 @@ The guide's own job held: an independent test ran it for 30 nights on 8 nodes at
 In each, a case that the rules above did not recognise fell through to passing the file over, or to publishing it. Four mechanisms each looked for one reason to send a file: resets, companions, earlier files of the command, and steps before a patch.
 
 Now the node gives every later batch that undoes the file in a graph a *bearing*: step, edit or unclear. The command sends the file if all are steps, passes it over if all are edits, and otherwise refuses it.
-The sections above are history where they differ from [the manual's table](../docs/guides/loading.md#ingest-the-same-file-again).
+The sections above are history where they differ from that.
 
 The hard choice was a partial change by the job's own token. After "file, deletion", the file comes again. The deletion may be a correction by hand, last night's last step, or tonight's first, and the records are the same.
 

@@ -24,7 +24,6 @@ paths:
         - { name: prefix, in: query, schema: { type: string }, description: Only those whose id begins with this. }
         - { name: since, in: query, schema: { type: integer }, description: Only those with a higher sequence. }
         - { name: adds-to, in: query, schema: { type: string }, description: "Only those that add to one of these named graphs and are not withdrawn. IRIs, with spaces between them. It reads the batches, so give `since` too." }
-        - { name: read-imports, in: query, schema: { type: boolean, default: false }, description: "Reads the last replacement of each graph, and adds to its `imports` any replaced graph that it imports and its record lacks." }
       responses:
         "200":
           description: "The latest first. A list of over 256 KiB is streamed, which needs HTTP/1.1, and one of over 1,000 batches waits its turn among the exports."
@@ -43,19 +42,22 @@ paths:
       parameters:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
-        - { name: replace, in: query, schema: { type: boolean }, description: That graph holds exactly this afterwards. }
+        - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph. If the source's head has the same rows, nothing changes, and the answer is a 200 that names the head." }
+        - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it is saved even if it has not changed, and the graph then holds exactly this." }
+        - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
+        - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }
+        - { name: prefixes, in: query, schema: { type: string }, description: "Declarations as in Turtle, which count in place of those of the body." }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
         - { name: erasure, in: query, schema: { type: boolean }, description: "It is the patch of `tessera erase`, which needs the role `admin`. It may only delete, and reaches protected graphs too." }
-        - { name: again, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
-        - { name: since, in: query, schema: { type: integer }, description: "With `replace`, a sequence. It is a 412 if a later batch adds to the graph, or if the body is empty and a later replacement has imports." }
-        - { name: repeats, in: query, schema: { type: string }, description: "The last batch of the same file, which the client has found due again. It is a 412 if a batch after `judged` is an erasure, or may be an edit that this one would undo." }
-        - { name: judged, in: query, schema: { type: integer }, description: "With `repeats`, what `GET /sequence` answered before the client asked about that batch." }
+        - { name: first, in: query, schema: { type: string }, description: "The id under which the same file was first sent. Its blank nodes are then those of that batch, and not new ones." }
+        - { name: in-force, in: query, schema: { type: boolean }, description: "The batch has been saved. It is a 412 unless, after all saved batches, each quad that it adds is asserted and none that it deletes. Graphs that the token may not read do not count." }
+        - { name: followers, in: query, schema: { type: string }, description: "With `in-force`, ids with spaces between them. The quads that those batches have rows for do not count." }
         - { name: part, in: query, schema: { enum: [own, import, dropped] }, description: "With `replace`, what the batch is to a release. For `import` and `dropped` it is a 409 if the graph holds triples that no import put there, and for `dropped` also if any graph or draft imports it." }
         - { name: release, in: query, schema: { type: string }, description: "With such a `part`, the id of the release's own batch. Withdrawing that withdraws its imports too." }
         - { name: hold, in: query, schema: { type: integer }, description: "A random number. The import is not saved yet, but held for up to 12 hours, for a request that gives that number as `with`." }
         - { name: with, in: query, schema: { type: integer }, description: "The imports of the same release that are held under this number are saved together with this batch." }
         - { name: held, in: query, schema: { type: integer, default: 0 }, description: "How many those are. It is a 412 if they must be sent again." }
-        - { name: tenth, in: query, schema: { type: boolean }, description: "With `replace`: a 409 if the batch would leave under a tenth of its graph. In a draft, publishing gets that answer." }
+        - { name: tenth, in: query, schema: { type: boolean, default: true }, description: "With `replace`: a 409 if the batch would leave under a tenth of its graph, as a failed download would. In a draft, publishing gets that answer." }
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
@@ -66,7 +68,7 @@ paths:
         "202": { $ref: "#/components/responses/Batch", description: "With `hold`: the batch is not saved yet, and its `sequence` is 0." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content. If that could no longer be read, this has refilled it." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
-        "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind, or another draft has it." }
+        "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind, or another draft has it; a plain file has a row for a source's graph; or a release may be a failed download." }
         "410": { $ref: "#/components/responses/Problem", description: "The batch is lost, and only a backup can refill it." }
         "412": { $ref: "#/components/responses/Changed" }
         "415": { $ref: "#/components/responses/Problem", description: An unknown format or compression. }
@@ -122,7 +124,7 @@ paths:
     get:
       x-confined: [graphs, datasets]
       summary: The later batches that remove something that a batch adds, or add something that it removes
-      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry, which says only whether there has been an erasure. Anybody gets such an entry for the id of a batch that an erasure may have cut in a draft.
+      description: If a purge has taken rows out of the batch, or there is too much to read, all that might do so are listed. After a purge it is not known which graphs a patch has cleared. For a batch that has lost rows, a token that is confined to datasets gets one entry without an id.
       parameters: [{ name: limit, in: query, schema: { type: integer } }]
       responses:
         "200":
@@ -130,33 +132,28 @@ paths:
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } } } }
         "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
         default: { $ref: "#/components/responses/Problem" }
-  /batches/{id}/resets:
-    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
-    post:
+  /sources:
+    parameters: [$ref: "#/components/parameters/Draft"]
+    get:
       x-confined: [graphs, datasets]
-      summary: What the later batches mean for sending a file again
-      description: It changes nothing. `tessera ingest` asks this before it sends a file again.
-      security: [token: [write]]
-      requestBody:
-        description: The IRIs of the graphs. An empty list means those of the batch.
-        content: { application/json: { schema: { type: array, items: { type: string } } } }
+      summary: The sources, each with its latest release
+      description: Batches count that no version has yet. A source is left out if the token may not see its head.
+      parameters:
+        - { name: graph, in: query, schema: { type: string }, description: Only the source that owns the graph with this IRI. }
       responses:
         "200":
-          description: For each graph, by its IRI, the batches that have undone some of this one, in order. Edits may be left out where they decide nothing. The whole is null if no graph was named, and the batch's record does not list its graphs.
+          description: In the order of their names.
           content:
             application/json:
               schema:
-                type: [object, "null"]
-                additionalProperties:
-                  type: array
-                  items:
-                    type: object
-                    required: [batch, saved_ms, bearing]
-                    properties:
-                      batch: { type: string, description: Its id. Empty if the token may not know it. }
-                      saved_ms: { type: integer, description: "When it was saved, if it makes the file due or has changed the whole graph. Otherwise 0." }
-                      bearing: { enum: [release, reset, step, edit, unclear], description: "The first three make the file due. An edit must stay, and an unclear batch may be either." }
-        "404": { $ref: "#/components/responses/Problem", description: No such batch was saved. }
+                type: array
+                items:
+                  type: object
+                  required: [source, graphs, head]
+                  properties:
+                    source: { type: string, description: Its name. }
+                    graphs: { type: array, items: { type: string }, description: The IRIs of the graphs that it owns. }
+                    head: { $ref: "#/components/schemas/ListedBatch" }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]
@@ -196,15 +193,6 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Graphs" } } }
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
-        default: { $ref: "#/components/responses/Problem" }
-  /sequence:
-    get:
-      x-confined: [graphs, datasets]
-      summary: A number that stands for all batches on record, for the condition `judged`
-      responses:
-        "200":
-          description: The sequence of the last batch. A token that is confined to datasets gets a number that counts no hidden ones.
-          content: { application/json: { schema: { type: integer } } }
         default: { $ref: "#/components/responses/Problem" }
   /uploads:
     get:
@@ -1422,7 +1410,7 @@ components:
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
-        delivery: { type: [object, "null"], description: "The parameters `part`, `release` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, and `is_edit` if it came through /store." }
+        delivery: { type: [object, "null"], description: "The parameters `part`, `release`, `files` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, and `is_edit` if it came through /store." }
         traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
     Dataset:
       type: object

@@ -51,8 +51,10 @@ def lines(t: Any, draft: str = "") -> list[bytes]:
 
 
 def closure(t: Any, text: bytes) -> list[bytes]:
-    done = subprocess.run([t.cluster.binary, "reference", "-"], input=text, check=True, capture_output=True)
-    return sorted(done.stdout.splitlines())
+    done = subprocess.run(
+        [t.cluster.binary, "reference", "-", "--unframed"], input=text, check=True, capture_output=True
+    )
+    return sorted(done.stdout.removesuffix(b"# end\n").splitlines())
 
 
 def during(t: Any, fault: Callable[[Any, Any], None], work: Callable[[], Any]) -> Any:

@@ -1,6 +1,5 @@
 """What a closure offers, wherever it is."""
 
-import hashlib
 import os
 import re
 from abc import ABC, abstractmethod
@@ -19,7 +18,6 @@ from ._report import Report
 
 Path: TypeAlias = str | os.PathLike[str]
 Data: TypeAlias = Path | rdflib.Graph | Iterable[Path | rdflib.Graph]
-_LABEL = re.compile(rb"(?<!\S)_:\S+")
 """A file in any syntax that tessera reads, an rdflib graph or dataset, or several of those."""
 
 
@@ -148,18 +146,10 @@ def _to_file(item: Path | rdflib.Graph, folder: str) -> str:
             ending = f" {name.n3()} .\n".encode()
             lines = [line.removesuffix(ending) + b" .\n" if line.endswith(ending) else line for line in lines]
     os.mkdir(folder)
-    path = os.path.join(folder, f"{_name_of(lines)}.{extension}")
+    path = os.path.join(folder, f"rdflib-0.{extension}")
     with open(path, "wb") as file:
         file.writelines(lines)
     return path
-
-
-def _name_of(lines: list[bytes]) -> str:
-    """A file is known by its name and its content. Each parse gives blank nodes new labels, so the name tells what stays the same."""
-    unlabelled = [_LABEL.sub(b"", line) for line in lines]
-    if unlabelled == lines:
-        return "rdflib-0"
-    return f"rdflib-blank-{hashlib.sha256(b''.join(sorted(unlabelled))).hexdigest()[:32]}"
 
 
 def _plain(value: object) -> object:

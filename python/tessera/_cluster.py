@@ -84,33 +84,42 @@ class Cluster(Closure):
         """
         options = _options(no_infer=not infer, canonical=canonical, only_unnamed=only_unnamed, no_wait=not wait)
         options += _options(if_version=if_version, id=batch, timeout=self._timeout)
-        return dict(json.loads(self._change(["update", "-", "--json", *options], sparql).stdout))
+        return dict(json.loads(self._change(["update", "-", "--unframed", "--json", *options], sparql).stdout))
 
-    def extend(self, data: Data, *, graph: str | None = None, imports: bool | Path = True, again: bool = False) -> None:
+    def extend(
+        self, data: Data, *, graph: str | None = None, imports: bool | Path = True, again: bool = False, edit: bool = False
+    ) -> None:
         """Adds `data`, as `Closure.extend` does.
 
-        A file that has been saved before, and edited since, is passed over with a warning, unless `again`.
-        An rdflib graph is passed over or refused only if it might bring back what has been erased.
+        Rows for a graph that `replace` has filled are an `InputError`, unless they are an `edit`.
+        So is a file that has been saved before and is no longer all asserted, unless `again`. An rdflib graph is always added.
         """
         items = as_list(data)
         with as_files(items) as files:
-            options = _options(again=again) + _over_edits(items, files)
+            options = _options(again=again, edit=edit) + _again_for(items, files)
             self._ingest(files, None if graph is None else str(graph), imports, options)
         self._take_effect()
 
     def replace(
-        self, graph: str, data: Path | rdflib.Graph, *, imports: bool | Path = True, force: bool = False, again: bool = False
+        self,
+        graph: str,
+        data: Data,
+        *,
+        imports: bool | Path = True,
+        force: bool = False,
+        again: bool = False,
+        one_scope: bool = False,
     ) -> None:
-        """Makes `graph` hold exactly `data`, and each of its imports the graph of its own IRI.
+        """Makes all of `data` together the release of the source `graph`. Each of its imports replaces the graph of its own IRI.
 
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
-        `again` is as for `extend`.
+        The same release again changes nothing, unless `again` ends the edits since.
+        With `one_scope`, a blank node's label means the same node in all files.
         """
-        items = as_list(data)
-        with as_files(items) as files:
+        with as_files(data) as files:
             if not files:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
-            options = _options(replace=True, force=force, again=again) + _over_edits(items, files)
+            options = _options(replace=True, force=force, again=again, one_scope=one_scope)
             self._ingest(files, str(graph), imports, options)
         self._take_effect()
 
@@ -189,6 +198,10 @@ class Cluster(Closure):
         """The record of each batch, in the order in which they take effect."""
         return pandas.DataFrame(map(json.loads, self._lines("batches", "--json")))
 
+    def sources(self) -> pandas.DataFrame:
+        """Each source's graphs, and the record of its head."""
+        return pandas.DataFrame(map(json.loads, self._lines("sources", "--json")))
+
     def graphs(self) -> pandas.DataFrame:
         """The graphs and their sizes. The unnamed one has no `graph`."""
         listed = map(json.loads, self._lines("graphs", "--json", *self._version))
@@ -210,7 +223,7 @@ class Cluster(Closure):
         return self._printed(*arguments[:1], *(self._version if is_read else []), *arguments[1:])
 
     def _printed(self, *arguments: str) -> str:
-        return self._run(list(arguments)).stdout.decode()
+        return _unframed(self._run(list(arguments)).stdout)
 
     def _require_whole(self, method: str, *, may_be_pinned: bool = False) -> None:
         """Refuses a method that would reach beyond this draft, dataset or version."""
@@ -224,7 +237,7 @@ class Cluster(Closure):
 
     def _query(self, sparql: str, infer: bool, canonical: bool) -> str:
         options = self._version + _options(timeout=self._timeout, no_infer=not infer, canonical=canonical)
-        return self._run(["query", "-", *options], sparql).stdout.decode()
+        return _unframed(self._run(["query", "-", *options], sparql).stdout)
 
     def _explain(self, terms: list[str]) -> str:
         return self._printed("explain", "--json", *self._version, "--", *terms)
@@ -266,7 +279,7 @@ class Cluster(Closure):
         if done.returncode != 0:
             message = ("\n" + done.stderr.decode()).split("\nerror: ", 1)[-1].strip()
             if arguments[0] == "ingest":
-                message = message.replace("--again", "again=True")
+                message = message.replace("--again", "again=True").replace("--edit,", "edit=True,")
             raise (InputError if done.returncode == 2 else Error)(message)
         return done
 
@@ -325,6 +338,11 @@ class Dataset(Cluster):
         return super()._run([arguments[0], f"--dataset={self.name}", *arguments[1:]], stdin)
 
 
+def _unframed(output: bytes) -> str:
+    """Without the last line by which RDF in a pipe shows that it is whole."""
+    return re.sub(r"(?m)^# end\n\Z", "", output.decode())
+
+
 def _warn(stderr: str) -> None:
     # An indented line continues the one before.
     for line in re.split(r"\n(?! )", stderr):
@@ -332,8 +350,8 @@ def _warn(stderr: str) -> None:
             warnings.warn(line.replace("--again", "again=True"), stacklevel=5)
 
 
-def _over_edits(items: list[Path | rdflib.Graph], files: list[str]) -> list[str]:
-    return [f"--over-edits={file}" for item, file in zip(items, files, strict=True) if isinstance(item, rdflib.Graph)]
+def _again_for(items: list[Path | rdflib.Graph], files: list[str]) -> list[str]:
+    return [f"--again-for={file}" for item, file in zip(items, files, strict=True) if isinstance(item, rdflib.Graph)]
 
 
 def _options(**values: str | int | bool | None) -> list[str]:

@@ -46,7 +46,7 @@ def test_query_explain_extend_and_export(closure: tessera.Closure, tmp_path: Pat
     closure.export(tmp_path / "closure.nt.gz")
     exported = sorted(gzip.decompress((tmp_path / "closure.nt.gz").read_bytes()).splitlines())
     reference: list[str | Path] = [COMMAND, "reference", DRUGS, more, *(f"--rules={name}" for name in RULES)]
-    assert exported == sorted(subprocess.check_output(reference).splitlines())
+    assert exported == sorted(subprocess.check_output(reference).removesuffix(b"# end\n").splitlines())
     assert len(closure) == len(exported) == len(closure.to_rdflib()) > len(closure.to_rdflib(canonical=True))
 
 
@@ -254,7 +254,7 @@ def test_a_cluster_is_edited(url: str) -> None:
     assert cluster.changes()[["object", "added"]].values.tolist() == [[2, False], [1, True]]
     assert cluster.changes(since=1).empty and cluster.graphs().values.tolist() == [[str(EX.g), 2]]
     with pytest.raises(tessera.InputError, match="empty rdflib.Graph"):
-        cluster.replace(EX.g, [])  # type: ignore[arg-type]
+        cluster.replace(EX.g, [])
     with pytest.raises(tessera.InputError, match="under a tenth"):
         cluster.replace(EX.g, rdflib.Graph())
 

@@ -97,7 +97,7 @@ def test_an_rdflib_graph_is_written_whatever_was_sent_before(url):
     data = rdflib.Graph().parse(data=f"{fact} [] a <x:Form> .")
     for graph, write in [
         ("x:a", lambda: cluster.extend(data, graph="x:a")),
-        ("x:b", lambda: cluster.replace("x:b", data)),
+        ("x:b", lambda: cluster.replace("x:b", data, again=True)),
     ]:
         write()
         for deletion in (f"DELETE DATA {{ {fact} }}", "DELETE WHERE { ?s ?p ?o }"):
@@ -119,6 +119,17 @@ def test_an_unchanged_file_is_not_passed_over_in_silence(url, tmp_path):
     assert cluster.ask(f"ASK {{ {fact} }}")
 
 
+def test_a_release_has_several_files_and_another_file_must_be_an_edit(url):
+    cluster = tessera.connect(url)
+    one, two, more = (rdflib.Graph().parse(data=f"<x:{name}> <x:is> <x:here> .") for name in ("ann", "ben", "cy"))
+    cluster.replace("x:lab", [one, two])
+    with pytest.raises(tessera.InputError, match="edit=True"):
+        cluster.extend(more, graph="x:lab")
+    cluster.extend(more, graph="x:lab", edit=True)
+    assert len(cluster.query("CONSTRUCT WHERE { ?who <x:is> <x:here> }")) == 3
+    assert list(cluster.sources()["source"]) == ["x:lab"]
+
+
 def test_a_command_that_reads_keeps_to_the_pinned_version(url):
     live = tessera.connect(url)
     pinned = tessera.connect(url, version=live.update("INSERT DATA { <x:s> <x:note> 'early' }")["version"])
@@ -133,36 +144,10 @@ def test_the_same_rdflib_graph_brings_back_nobody_who_was_erased(url):
     data = rdflib.Graph().parse(data="<x:ann> <x:has> <x:gout> . <x:ben> <x:has> <x:flu> .")
     cluster.replace("x:donors", data)
     cluster.erase("<x:ann>", purge=False)
-    with pytest.warns(UserWarning, match="before an erasure"):
-        cluster.replace("x:donors", data)
-    assert not cluster.ask("ASK { <x:ann> ?p ?o }")
-
-
-@pytest.mark.parametrize("method", ["extend", "replace"])
-@pytest.mark.parametrize("is_by_purge", [False, True])
-@pytest.mark.parametrize("address", ["<x:elm>", "[ <x:street> 'Elm' ]"])
-def test_a_file_that_is_parsed_anew_brings_back_nobody_who_was_erased(url, method, is_by_purge, address):
-    cluster, ann = tessera.connect(url), f"<x:ann-{method}-{is_by_purge}-{len(address)}>"
-
-    def send(**options):
-        data = rdflib.Graph().parse(data=f"{ann} <x:has> <x:gout> . <x:ben> <x:lives> {address} .")
-        getattr(cluster, method)(data=data, graph="x:parsed", **options)
-
-    send()
-    send()
-    if is_by_purge:
-        cluster.update(f"DELETE WHERE {{ {ann} ?p ?o }}")
-        cluster.command("admin", "purge")
-    else:
-        cluster.erase(ann, purge=False)
-    with pytest.raises(tessera.InputError, match="again=True") if "[" in address else pytest.warns(match="again=True"):
-        send()
-    assert not cluster.ask(f"ASK {{ {ann} ?p ?o }}")
-    cluster.command("admin", "block", "--undo", ann)
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
-        send(again=True)
-    assert cluster.ask(f"ASK {{ {ann} ?p ?o }}")
+        cluster.replace("x:donors", data)
+    assert not cluster.ask("ASK { <x:ann> ?p ?o }")
 
 
 def test_a_routine_purge_stops_no_job_whose_graph_has_blank_nodes(url):
@@ -172,22 +157,6 @@ def test_a_routine_purge_stops_no_job_whose_graph_has_blank_nodes(url):
         cluster.update("MOVE <x:stage> TO <x:lab>")
         cluster.command("admin", "purge")
         assert len(cluster.query("SELECT * { GRAPH <x:lab> { ?s ?p ?o } }")) == 2
-
-
-def test_an_erasure_beside_a_draft_stops_a_graph_with_blank_nodes_only_once(url):
-    def data():
-        return rdflib.Graph().parse(data="<x:ben> <x:lives> [ <x:street> 'Elm' ] .")
-
-    cluster = tessera.connect(url)
-    cluster.update("INSERT DATA { GRAPH <x:other> { <x:zed> <x:has> <x:flu> } }")
-    draft = cluster.draft("week")
-    for _ in range(2):
-        draft.replace("x:lab", data())
-    cluster.erase("<x:zed>")
-    draft.publish()
-    cluster.replace("x:lab", data(), again=True)
-    cluster.replace("x:lab", data())
-    assert len(cluster.query("SELECT * { GRAPH <x:lab> { ?s ?p ?o } }")) == 2
 
 
 def test_a_graph_and_its_patch_are_repeated_together(url, tmp_path):
@@ -216,19 +185,6 @@ def test_a_query_may_begin_with_a_byte_order_mark_and_have_a_prefix_after_a_sign
 def test_an_http_query_may_begin_with_a_byte_order_mark(url):
     with urlopen(f"{url}/sparql?query=%EF%BB%BFASK%7B%7D") as answer:
         assert b"true" in answer.read()
-
-
-def test_each_rdflib_graph_of_a_list_is_judged_alone(url):
-    cluster = tessera.connect(url)
-    texts = ["<x:shelf> <x:stock> 17 .", "<x:cy> <x:has> <x:gout> . <x:di> <x:has> <x:flu> ."]
-    night = [rdflib.Graph().parse(data=text) for text in texts]
-    for graph in night:
-        cluster.extend(graph, graph="x:night")
-    cluster.erase("<x:cy>")
-    cluster.update("DELETE WHERE { ?shelf <x:stock> ?count }")
-    with pytest.warns(UserWarning, match="before an erasure"):
-        cluster.extend(night, graph="x:night")
-    assert cluster.ask("ASK { <x:shelf> <x:stock> 17 }") and not cluster.ask("ASK { <x:cy> ?p ?o }")
 
 
 def test_an_rdflib_dataset_is_sent_again_whole(url):

@@ -74,7 +74,7 @@ pub struct ListedBatch {
     #[serde(flatten)]
     pub batch: Batch,
     /// How it was sent.
-    #[serde(flatten, serialize_with = "crate::source::ListedSource::serialize")]
+    #[serde(flatten, serialize_with = "crate::source::InList::serialize")]
     pub source: Source,
     /// The size of one copy of its files.
     pub bytes: u64,
@@ -85,43 +85,6 @@ pub struct ListedBatch {
     /// Whether it is among the [`LostBatches`](crate::LostBatches).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
-}
-
-/// The answer to `POST /batches/{id}/resets`: for each graph, by its IRI, the later batches that bear on sending the file again, in order.
-pub type Resets = std::collections::BTreeMap<String, Vec<Later>>;
-
-/// A batch that has undone some of an earlier one in a graph, or may have.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Later {
-    /// Its id. That is empty if the asker may not know it.
-    pub batch: String,
-    /// When it was saved, in Unix time, if it makes the file due or has changed the whole graph. Otherwise 0.
-    pub saved_ms: u64,
-    /// What it means for the file.
-    pub bearing: Bearing,
-}
-
-/// What a later batch means for a file that has not changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Bearing {
-    /// Another file has replaced the graph.
-    Release,
-    /// The job has emptied the graph, or filled it anew.
-    Reset,
-    /// It is another file of the job, which this one is meant to undo.
-    Step,
-    /// It must stay.
-    Edit,
-    /// It may be the job's doing, or an edit.
-    Unclear,
-}
-
-impl Bearing {
-    /// Whether it calls for the file to be applied anew.
-    pub fn is_due(self) -> bool {
-        matches!(self, Self::Release | Self::Reset | Self::Step)
-    }
 }
 
 /// The answer to `DELETE /batches/{id}`, and from then on to `GET /batches/{id}/withdrawal`.

@@ -21,8 +21,8 @@ mod status;
 
 pub use backup::{History, PastBatch, PastPurge, PastShapes, PastVersion, Restore, RestorePart, RuleChange};
 pub use batches::{
-    Batch, BatchKind, Bearing, Effect, Graphs, Later, ListedBatch, ListedGraph, Mentions, Purged, Resets,
-    UploadLoad, Withdrawal, Written,
+    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, UploadLoad, Withdrawal,
+    Written,
 };
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PatchForm, PredicateChange, Unconcluded,
@@ -35,7 +35,7 @@ pub use owning::{OwningPath, OwningStep};
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
-pub use releases::{Delivery, Holdings, Part, first_derived_id, leaves_a_tenth};
+pub use releases::{Delivery, Holdings, ListedSource, Part, first_derived_id, leaves_a_tenth};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
@@ -62,8 +62,6 @@ pub const ERASURE_PREFIX: &str = "erase-";
 pub const IMPORT_PREFIX: &str = "owl-imports-";
 /// What it puts before such an id, for the batch that empties that graph.
 pub const DROPPED_PREFIX: &str = "dropped-";
-/// What it puts between an id of the user's and a number, for a batch that applies that file anew.
-pub const REPEAT_INFIX: &str = "-again-0-";
 /// An id that `ingest` derives from a file ends in a hash of so many digits.
 pub const ID_DIGITS: usize = 36;
 /// The same for release 0.3.

@@ -31,6 +31,19 @@ pub struct Delivery {
     pub repeats: u64,
     /// Whether it came through `/store`, as from an editor.
     pub is_edit: bool,
+    /// How many files it was made of, if the sender has said.
+    pub files: Option<u32>,
+}
+
+/// One of the sources that `GET /sources` lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedSource {
+    /// Its name, which is the IRI of its graph.
+    pub source: String,
+    /// The IRIs of the graphs that it owns.
+    pub graphs: Vec<String>,
+    /// Its latest release, published or not.
+    pub head: crate::ListedBatch,
 }
 
 /// The answer to `GET /holdings`: what a graph will hold once all saved batches have taken effect.

@@ -31,11 +31,6 @@ impl Source {
     pub fn is_erasure(&self, id: &str) -> bool {
         self.kind == BatchKind::Patch && id.starts_with(crate::ERASURE_PREFIX)
     }
-
-    /// The name of its sender's token.
-    pub fn token_name(&self) -> Option<&str> {
-        Some(self.sender.rsplit_once(" at ")?.0)
-    }
 }
 
 /// What later requests need to know of a batch.
@@ -54,6 +49,8 @@ pub struct Traces {
     pub follows_block: bool,
     /// Goes up with each release that reads some files to other IRIs. Release 0.5 did not record it.
     pub reading: u8,
+    /// Whether it was sent to a draft as a plain file, and not as an edit. It is then not published into a source's graph.
+    pub is_plain: bool,
     /// Stands for the blocked terms that it was found not to add, or is 0.
     pub blocked_digest: u32,
     /// If it is a release that has come with rows which the filter left out.
@@ -169,7 +166,7 @@ pub struct KeyedHash {
 /// What lists of batches show of a [`Source`].
 #[derive(Serialize)]
 #[serde(remote = "Source")]
-pub(crate) struct ListedSource {
+pub(crate) struct InList {
     kind: BatchKind,
     graph: Option<String>,
     sender: String,

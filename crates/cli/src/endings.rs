@@ -26,6 +26,11 @@ pub enum Content {
 }
 
 impl Content {
+    /// Whether a command may read it again.
+    pub fn is_rdf(self) -> bool {
+        matches!(self, Self::Triples | Self::Turtle | Self::Patch)
+    }
+
     /// The compression that the name of `path` asks for. Fails if that name promises other content.
     pub fn compression_in(self, path: &Path) -> anyhow::Result<Compression> {
         let name = path.file_name().unwrap_or_default().to_string_lossy().to_ascii_lowercase();

@@ -11,9 +11,9 @@ use anyhow::Context;
 use bzip2::write::BzEncoder;
 use flate2::write::GzEncoder;
 use liblzma::write::XzEncoder;
-use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::fs::{FileType, XattrFlags, fremovexattr, fsetxattr, fstat, getxattr};
 use tempfile::TempPath;
-use tessera_rdf::Compression;
+use tessera_rdf::{Compression, END_LINE};
 
 pub use crate::endings::Content;
 use crate::exit::{STDOUT_CLOSED, bad_input};
@@ -62,6 +62,8 @@ pub struct Output {
     sink: BufWriter<Unended<Sink>>,
     /// The file being written, and the name that it gets at the end.
     rename: Option<(TempPath, PathBuf)>,
+    /// Whether it is RDF for a pipe, whose reader needs a last line to know that it is whole.
+    is_framed: bool,
 }
 
 impl Output {
@@ -80,11 +82,12 @@ impl Output {
     /// Writes `content` to `path`, compressed as its name says. `-` is stdout.
     pub fn create(path: &Path, content: Content) -> anyhow::Result<Self> {
         if path == Path::new("-") {
-            return Ok(Self::stdout());
+            return Ok(Self { is_framed: content.is_rdf() && is_pipe(io::stdout()), ..Self::stdout() });
         }
         let compression = content.compression_in(path)?;
         let (file, rename) =
             open(path).map_err(|error| bad_input(format!("cannot write {}: {error}", path.display())))?;
+        let is_framed = content.is_rdf() && compression == Compression::None && is_pipe(&file);
         let sink = match compression {
             Compression::None => Sink::Plain(file),
             Compression::Gzip => Sink::Gzip(Box::new(GzEncoder::new(file, flate2::Compression::fast()))),
@@ -92,11 +95,14 @@ impl Output {
             Compression::Bzip2 => Sink::Bzip2(BzEncoder::new(file, bzip2::Compression::fast())),
             Compression::Xz => Sink::Xz(Box::new(XzEncoder::new(file, 1))),
         };
-        Ok(Self::new(sink, rename))
+        Ok(Self { is_framed, ..Self::new(sink, rename) })
     }
 
     /// Writes what is still buffered, and gives the file its name.
-    pub fn finish(self) -> anyhow::Result<()> {
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        if self.is_framed {
+            writeln!(self, "{END_LINE}")?;
+        }
         let file = match self.sink.into_inner().map_err(io::IntoInnerError::into_error)?.end()? {
             Sink::Plain(file) => file,
             Sink::Gzip(encoder) => encoder.finish()?,
@@ -110,7 +116,7 @@ impl Output {
     }
 
     fn new(sink: Sink, rename: Option<(TempPath, PathBuf)>) -> Self {
-        Self { sink: BufWriter::with_capacity(BUFFER_BYTES, Unended::new(sink)), rename }
+        Self { sink: BufWriter::with_capacity(BUFFER_BYTES, Unended::new(sink)), rename, is_framed: false }
     }
 }
 
@@ -128,6 +134,11 @@ impl Write for Output {
     fn flush(&mut self) -> io::Result<()> {
         self.sink.flush()
     }
+}
+
+fn is_pipe(file: impl AsFd) -> bool {
+    fstat(file)
+        .is_ok_and(|it| matches!(FileType::from_raw_mode(it.st_mode), FileType::Fifo | FileType::Socket))
 }
 
 fn open(path: &Path) -> io::Result<(File, Option<(TempPath, PathBuf)>)> {
@@ -235,7 +246,7 @@ fn a_file_appears_only_when_it_is_finished() {
 fn what_cannot_be_taken_back_ends_within_a_triple_unless_it_is_finished() {
     use std::os::fd::AsRawFd;
     for (finished, expected) in
-        [(false, "<a> <b> <c> .\n<d> <e> <f>"), (true, "<a> <b> <c> .\n<d> <e> <f> .\n")]
+        [(false, "<a> <b> <c> .\n<d> <e> <f>"), (true, "<a> <b> <c> .\n<d> <e> <f> .\n# end\n")]
     {
         let (reader, writer) = io::pipe().unwrap();
         let mut output =

@@ -59,7 +59,7 @@ fn bad_input_is_explained_and_leaves_no_output() {
         }
         let skipping =
             tessera(folder.path(), &format!("{command} syntax.nt --skip-bad-lines")).output().unwrap();
-        assert!(skipping.status.success() && skipping.stdout == GOOD.as_bytes());
+        assert!(skipping.status.success() && skipping.stdout == format!("{GOOD}# end\n").as_bytes());
         assert!(String::from_utf8_lossy(&skipping.stderr).contains("skipped syntax.nt:2:13: "));
     }
 }

@@ -64,8 +64,9 @@ fn ingest_sends_only_what_is_missing_and_explains_refusals() {
     }
     assert_eq!(json(&cluster.tessera(&["status", "--json"]))["batches"], 3);
 
-    cluster.tessera(&["withdraw", "a/b c"]);
-    let (status, message) = failure(&cluster, &["ingest", &good, "--id", "a/b c"]);
+    cluster.tessera(&["ingest", &other, "--id", "other"]);
+    cluster.tessera(&["withdraw", "other"]);
+    let (status, message) = failure(&cluster, &["ingest", &other, "--id", "other"]);
     assert!(status == 2 && message.contains("withdrawn"), "{message}");
 }
 
@@ -135,7 +136,7 @@ fn stdin_is_saved_whole_though_its_node_dies_or_pauses_halfway() {
         let cluster = Cluster::start(TESSERA, 4);
         let text = cluster.tessera(&["generate", "--triples", "300k"]);
         let (first, second) = text.as_bytes().split_at(text.len() / 2);
-        let mut ingest = cluster.command(&["ingest", "-", "--id", "piped", "--json"]);
+        let mut ingest = cluster.command(&["ingest", "-", "--id", "piped", "--json", "--unframed"]);
         let mut ingest = ingest.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         ingest.stdin.as_mut().unwrap().write_all(first).unwrap();
         cluster.signal(0, signal);

@@ -8,12 +8,19 @@ fn generate(options: &str) -> Output {
     Command::new(env!("CARGO_BIN_EXE_tessera")).arg("generate").args(options.split(' ')).output().unwrap()
 }
 
+fn framed(text: &[u8]) -> Vec<u8> {
+    [text, b"# end\n"].concat()
+}
+
 #[test]
 fn options_choose_the_triples() {
     let mut expected = Vec::new();
     let graph = Graph::new(50_000, 7).with_hard_night(2, Hard::Merge).with_owl_rl();
     graph.write(2, "0/3".parse().unwrap(), &mut expected).unwrap();
-    assert!(generate("--triples 50k --seed 7 --night 2 --part 0/3 --hard merge --owl-rl").stdout == expected);
+    assert!(
+        generate("--triples 50k --seed 7 --night 2 --part 0/3 --hard merge --owl-rl").stdout
+            == framed(&expected)
+    );
 }
 
 #[test]
@@ -25,9 +32,10 @@ fn a_deletion_or_a_source_is_written_instead_of_the_night() {
     graph.write_release(part, &mut release).unwrap();
     let options = "--triples 50k --night 2 --part 1/3";
     assert!(
-        generate(&format!("{options} --delete 1-3:random --delete link --delete 1:flood")).stdout == patch
+        generate(&format!("{options} --delete 1-3:random --delete link --delete 1:flood")).stdout
+            == framed(&patch)
     );
-    assert!(generate(&format!("{options} --source 5k --release 4")).stdout == release);
+    assert!(generate(&format!("{options} --source 5k --release 4")).stdout == framed(&release));
 }
 
 #[test]

@@ -164,5 +164,5 @@ fn succeed(command: &mut Command) -> String {
     let output = command.output().unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
     assert!(output.status.success(), "{command:?}\n{stdout}{stderr}");
-    stdout
+    stdout.strip_suffix("# end\n").unwrap_or(&stdout).to_owned()
 }

@@ -136,9 +136,9 @@ impl Client {
         self.call(Method::GET, &["batches", id, "undone-by"], |request| request.query(&[("limit", limit)]))
     }
 
-    /// The last reset of each of these `graphs` after the batch `id`. If none is named they are the batch's own, and `None` says that those are not on record.
-    pub fn resets(&self, id: &str, graphs: &[String]) -> Result<Option<tessera_api::Resets>, Error> {
-        self.call(Method::POST, &["batches", id, "resets"], |request| request.json(graphs))
+    /// The sources, or else only that which owns a `graph`.
+    pub fn sources(&self, graph: Option<&str>) -> Result<Vec<tessera_api::ListedSource>, Error> {
+        self.call(Method::GET, &["sources"], |request| request.query(&[("graph", graph)]))
     }
 
     /// A page of the graphs of `version`, or of the latest. The first is `from` 0.
@@ -147,13 +147,6 @@ impl Client {
         self.call(Method::GET, &["graphs"], |request| {
             after(seen, request).query(&[("version", version), ("from", Some(from))])
         })
-    }
-
-    /// The batches after the sequence `since` that add to any of the named `graphs`, and have not been withdrawn.
-    pub fn adding_to(&self, graphs: &[&str], since: u64) -> Result<Vec<ListedBatch>, Error> {
-        let parameters =
-            [("adds-to", graphs.join(" ")), ("since", since.to_string()), ("limit", usize::MAX.to_string())];
-        self.call(Method::GET, &["batches"], |request| request.query(&parameters))
     }
 
     /// The datasets that the token is confined to, if it is.

@@ -179,7 +179,7 @@ impl Client {
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(dataset).extend(path);
         let takes_a_draft = match path {
             ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,
-            ["explain" | "graphs" | "holdings" | "prefixes" | "runs" | "validation"] => true,
+            ["explain" | "graphs" | "holdings" | "prefixes" | "runs" | "sources" | "validation"] => true,
             // `version_at` asks by GET, about the live versions.
             ["sparql"] => method == Method::POST,
             _ => false,

@@ -1,7 +1,6 @@
 //! Streams a batch to the cluster, from the start again if a node fails on the way.
 
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
 
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
@@ -41,10 +40,16 @@ pub struct Target<'a> {
     pub is_erasure: bool,
     /// The IRIs of the graphs that were replaced along with it, for its record.
     pub imports: &'a [String],
+    /// Whether it is an edit, and so may add to a source's graph.
+    pub is_edit: bool,
+    /// Whether a release is saved even if the head has the same rows.
+    pub again: bool,
     /// The id under which the same file was first sent. It then gets no new blank nodes.
-    pub again: Option<&'a str>,
-    /// The file's last batch, and the [`Client::last_sequence`] from before it was found due again. It is a 412 if a later batch speaks against that.
-    pub repeats: Option<(&'a str, u64)>,
+    pub first: Option<&'a str>,
+    /// It has been saved, and it is a 412 if its rows are not in force, but for those that these batches have changed.
+    pub in_force_but_for: Option<&'a [String]>,
+    /// Declarations of the prefixes of the files that it was made of, as in Turtle.
+    pub prefixes: Option<&'a str>,
     /// What the cluster is to judge a replacement by.
     pub delivery: Option<&'a tessera_api::Delivery>,
     /// It is an import that is to wait for its release, under this random number.
@@ -63,8 +68,11 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             replace: false,
             is_erasure: false,
             imports: &[],
-            again: None,
-            repeats: None,
+            is_edit: false,
+            again: false,
+            first: None,
+            in_force_but_for: None,
+            prefixes: None,
             delivery: None,
             hold: None,
             with: None,
@@ -74,8 +82,9 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
 }
 
 impl Target<'_> {
-    fn scope(&self) -> io::Result<Scope> {
-        Ok(Scope::of_batch(self.again.unwrap_or(self.id)).in_graph(self.graph)?)
+    /// What its blank node labels and its default graph stand for.
+    pub fn scope(&self) -> io::Result<Scope> {
+        Ok(Scope::of_batch(self.first.unwrap_or(self.id)).in_graph(self.graph)?)
     }
 }
 
@@ -111,33 +120,35 @@ impl Client {
         self.put_batch(target.into(), (format.media_type(), compression), content)
     }
 
-    /// Saves a file of N-Triples or N-Quads by parsing it here, on so many `threads`, and sending its chunks. `on_progress` is told
+    /// Saves the source that `open` gives by parsing it here, on so many `threads`, and sending its chunks. `on_progress` is told
     /// which share of it has been read, and last of all `None`. If that fails, nothing is saved.
     ///
-    /// The result is `None` if the file must go as text: the settings forbid compression, or the node has refused the chunks,
+    /// The result has the source's notices too. It is `None` if the file must go as text: the settings forbid compression, or the node has refused the chunks,
     /// as one with very little memory may.
     pub fn upload_parsed(
         &self,
         target: Target<'_>,
-        (path, threads): (&Path, usize),
+        (open, threads): (impl Fn(Scope) -> Result<Source, tessera_rdf::Error>, usize),
         mut on_progress: impl FnMut(Option<f64>) -> io::Result<()>,
-    ) -> Result<Option<Saved>, Error> {
+    ) -> Result<Option<(Saved, Vec<String>)>, Error> {
         if self.settings.compress == Some(false) {
             return Ok(None);
         }
+        let mut notices = Vec::new();
         let saved = self.upload_chunks(target, |body| {
-            let source = Source::of_batch(path, target.scope()?)?;
+            let source = open(target.scope()?)?;
             let send = |bytes: Vec<u8>| {
                 body.write_all(&bytes)?;
                 body.flush()?;
                 on_progress(source.fraction_read().or(Some(0.0)))
             };
             let sent = source.for_each_to_send(threads, send);
+            notices = source.notices();
             on_progress(None).and(sent)
         });
         match saved {
             Err(error) if error.status() == Some(400) => Ok(None),
-            saved => saved.map(Some),
+            saved => saved.map(|saved| Some((saved, notices))),
         }
     }
 
@@ -182,45 +193,37 @@ impl Client {
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let Target {
-            id,
-            graph,
-            replace,
-            is_erasure,
-            imports,
-            again,
-            repeats,
-            delivery,
+        let Target { id, graph, delivery, imports, hold, with, .. } = target;
+        let [hold, with, held, files] = [
             hold,
-            with,
-            is_large,
-        } = target;
-        let [hold, with, held, judged] =
-            [hold, with.map(|it| it.0), with.map(|it| it.1 as u64), repeats.map(|it| it.1)]
-                .map(|it| it.map(|it| it.to_string()));
+            with.map(|it| it.0),
+            with.map(|it| it.1 as u64),
+            delivery.and_then(|it| it.files).map(u64::from),
+        ]
+        .map(|it| it.map(|it| it.to_string()));
+        let followers = target.in_force_but_for.map(|ids| ids.join(" "));
         let part = delivery.map(|it| serde_json::to_value(it.part)).transpose()?;
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
             ("graph", graph),
-            ("replace", replace.then_some("true")),
-            ("erasure", is_erasure.then_some("true")),
+            ("replace", target.replace.then_some("true")),
+            ("erasure", target.is_erasure.then_some("true")),
+            ("edit", target.is_edit.then_some("true")),
+            ("again", target.again.then_some("true")),
+            ("first", target.first),
+            ("in-force", followers.as_ref().map(|_| "true")),
+            ("followers", followers.as_deref()),
+            ("files", files.as_deref()),
+            ("prefixes", target.prefixes),
             ("imports", imports.as_deref()),
-            ("again", again),
-            ("repeats", repeats.map(|it| it.0)),
-            ("judged", judged.as_deref()),
             ("part", part.as_ref().and_then(|it| it.as_str())),
             ("release", delivery.and_then(|it| it.release.as_deref())),
             ("hold", hold.as_deref()),
             ("held", held.as_deref()),
             ("with", with.as_deref()),
-            ("tenth", delivery.filter(|it| it.tenth).map(|_| "true")),
+            ("tenth", delivery.filter(|it| !it.tenth).map(|_| "false")),
         ];
-        self.put(self.node_for_upload(is_large), &["batches", id], &parameters, coding, content)
-    }
-
-    /// A number that stands for all the batches that are on record now.
-    pub fn last_sequence(&self) -> Result<u64, Error> {
-        self.call(crate::Method::GET, &["sequence"], |request| request)
+        self.put(self.node_for_upload(target.is_large), &["batches", id], &parameters, coding, content)
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.

@@ -7,10 +7,8 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header::USER_AGENT};
 use sha2::{Digest, Sha256};
 use tessera_api::Source;
-use tessera_api::{ID_DIGITS, ID_DIGITS_OF_0_3};
 use tessera_ingest::{ENDING_DIGITS, check_id, without_ending};
 use tessera_node::{Error, Node};
 
@@ -61,40 +59,6 @@ impl Caller {
     pub fn shown_id<'a>(&self, id: &'a str) -> &'a str {
         self.ending().filter(|_| self.is_confined()).and_then(|ending| id.strip_suffix(&ending)).unwrap_or(id)
     }
-}
-
-/// Refuses a file from the command of release 0.3, if a later command has saved one of that name. The two derive other ids from the
-/// same file, so it would be saved twice. Only the command sends no `User-Agent`.
-pub(crate) async fn check_not_of_old_command(
-    node: &Node,
-    caller: &Caller,
-    id: &str,
-    headers: &HeaderMap,
-) -> Result<(), Problem> {
-    let Some(name) =
-        file_name(id, ID_DIGITS_OF_0_3).filter(|it| it.contains('.') && !headers.contains_key(USER_AGENT))
-    else {
-        return Ok(());
-    };
-    let (mut pages, mut later) = (node.pages(node.catalog().await?, 0), None);
-    while let Some(page) = pages.next().await? {
-        for other in page.iter().filter(|(_, it)| caller.knows(&it.source)).map(|it| caller.shown_id(&it.0)) {
-            if other == id {
-                return Ok(());
-            } else if file_name(other, ID_DIGITS) == Some(name) {
-                later = Some(other.to_owned());
-            }
-        }
-    }
-    later.map_or(Ok(()), |other| Err(Problem::conflict(format!(
-        "nothing was saved, as this command is too old to tell whether batch {other} is of the same file. Upgrade `tessera` on this machine"
-    ))))
-}
-
-/// What comes before the hash of so many `digits` that `ingest` puts at the end of an id.
-fn file_name(id: &str, digits: usize) -> Option<&str> {
-    let (name, hash) = id.rsplit_once('-')?;
-    (hash.len() == digits && hash.bytes().all(|it| it.is_ascii_hexdigit())).then_some(name)
 }
 
 /// The batch in a request's path, as the catalog calls it.

@@ -1,33 +1,29 @@
-//! Saving, listing and withdrawing batches, and starting a purge.
+//! Listing and withdrawing batches, and starting a purge.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use axum::body::Body;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Query, State};
 use axum::handler::Handler;
-use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
-use axum::http::{HeaderMap, StatusCode, Version};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, Delivery, ListedBatch, Part, Prefixes, RunStarted, Withdrawal};
+use tessera_api::{Batch, BatchKind, Prefixes, RunStarted, Withdrawal};
 use tessera_catalog::{DraftCommand, InputCommand, Outcome};
-use tessera_ingest::{Condition, NewBatch, Uploads, prefixes};
+use tessera_ingest::{Uploads, prefixes};
 use tessera_node::Node;
-use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
 
 use crate::batch_ids::StoredId;
-use crate::body::{check_length, in_turn, while_wanted};
 use crate::guards::under_same_guards;
 use crate::if_match::if_match;
 use crate::output::body;
-use crate::releases::Target;
 use crate::sequences::Sequences;
 use crate::undo::withdraw_unless_undone;
 use crate::{Caller, InDraft, Problem, Reading, Role};
@@ -37,12 +33,14 @@ const LISTED_BY_DEFAULT: usize = 200;
 pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/batches", get(list))
-        .route("/batches/{id}", put(save).get(look_up).delete(withdraw.layer(from_fn(under_same_guards))))
+        .route(
+            "/batches/{id}",
+            put(crate::save::save).get(look_up).delete(withdraw.layer(from_fn(under_same_guards))),
+        )
         .route("/batches/{id}/withdrawal", get(look_up_withdrawal))
         .route("/batches/{id}/content", get(content))
-        .route("/batches/{id}/undone-by", get(crate::repeats::undone_by))
-        .route("/batches/{id}/resets", post(crate::repeats::resets))
-        .route("/sequence", get(crate::sequences::last))
+        .route("/batches/{id}/undone-by", get(crate::undo::undone_by))
+        .route("/sources", get(crate::sources::list))
         .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))
@@ -55,208 +53,6 @@ async fn load(
 ) -> Result<impl IntoResponse, Problem> {
     caller.confirm(&uploads.node).await?;
     Ok(Json(uploads.load()))
-}
-
-/// A misspelt parameter must not turn a replacement into an addition.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SaveOptions {
-    graph: Option<String>,
-    #[serde(default)]
-    replace: bool,
-    #[serde(default)]
-    erasure: bool,
-    /// IRIs, with spaces between them.
-    #[serde(default)]
-    imports: String,
-    again: Option<String>,
-    /// The sequence of the last batch that the client knew when it chose to replace the graph.
-    since: Option<u64>,
-    #[serde(default)]
-    part: Part,
-    release: Option<String>,
-    #[serde(default)]
-    tenth: bool,
-    hold: Option<u64>,
-    /// The `hold` of the imports that go with it, and how many those are.
-    with: Option<u64>,
-    #[serde(default)]
-    held: usize,
-    /// The file's last batch, and what `/sequence` was before the client found that the file is due again.
-    repeats: Option<String>,
-    judged: Option<u64>,
-}
-
-async fn save(
-    Extension(uploads): Extension<Arc<Uploads>>,
-    Extension(reads): Extension<Arc<Reads>>,
-    Extension(caller): Extension<Arc<Caller>>,
-    Path(id): Path<String>,
-    Query(SaveOptions {
-        graph,
-        replace,
-        erasure,
-        imports,
-        again,
-        since,
-        part,
-        release,
-        tenth,
-        hold,
-        with,
-        held,
-        repeats,
-        judged,
-    }): Query<SaveOptions>,
-    (version, headers, draft): (Version, HeaderMap, InDraft),
-    body: Body,
-) -> Result<(StatusCode, Json<Batch>), Problem> {
-    check_length(version, &headers)?;
-    caller.role.require(if erasure { Role::Admin } else { Role::Write })?;
-    if replace && graph.is_none() {
-        return Err(Problem::bad_request("`replace` needs a `graph`"));
-    }
-    // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
-    let graph = graph.filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
-    let kind = if replace { BatchKind::Replace } else { BatchKind::Add };
-    let imports = imports.split_whitespace().map(str::to_owned).collect();
-    let own = caller.id_to_save(&uploads.node, &id).await?;
-    crate::batch_ids::check_not_of_old_command(&uploads.node, &caller, &id, &headers).await?;
-    let release = match release {
-        Some(id) => Some(caller.id_to_save(&uploads.node, &id).await?),
-        None => None,
-    };
-    let with = held_imports(&uploads.node, (with, held), &draft, &own).await?;
-    if (part == Part::Own && release.is_some())
-        || (hold.is_some() && (release.is_none() || part != Part::Import || !with.is_empty()))
-    {
-        return Err(Problem::bad_request(
-            "`release` needs a `part`, and `hold` is for an import with a `release`",
-        ));
-    }
-    let is_of_release = part != Part::Own || !with.is_empty();
-    let target = |graph| Target {
-        uploads: uploads.clone(),
-        reads: reads.clone(),
-        caller: caller.clone(),
-        draft: draft.clone(),
-        graph,
-    };
-    let is_judged_now = tenth && replace && part != Part::Dropped && draft.0.is_none();
-    let size_test = is_judged_now.then(|| target(graph.clone()).size_test());
-    let condition = match (if_match(&headers)?, since, graph.clone().filter(|_| replace)) {
-        (None, None, graph) if is_of_release && replace && (graph.is_some() || part == Part::Own) => {
-            Some(target(graph).condition(part, release.as_ref().unwrap_or(&own).clone(), with.clone()))
-        }
-        _ if is_of_release => {
-            return Err(Problem::bad_request(
-                "`part` and `with` are for replacing a graph, without If-Match or `since`",
-            ));
-        }
-        (version, None, _) => version.map(Condition::Unchanged),
-        (None, Some(sequence), Some(graph)) if draft.0.is_none() => {
-            let (node, caller, reads) = (&uploads.node, caller.clone(), reads.clone());
-            let sequence = Sequences::of(&caller, node, node.catalog().await?, 0).await?.real(sequence);
-            let test = move |sequence, new: &tessera_catalog::Upload| {
-                let empties = new.chunks.iter().all(|chunk| chunk.triples == 0);
-                let (reads, graph, caller) = (reads.clone(), graph.clone(), caller.clone());
-                async move {
-                    let knows = |source: &_| caller.knows(source);
-                    let is_readable = caller.readable.has(Some(&graph));
-                    reads.batches.check_replaceable(&graph, sequence, empties, knows, is_readable).await
-                }
-                .boxed()
-            };
-            Some(Condition::Since(sequence, Box::new(test)))
-        }
-        _ => {
-            return Err(Problem::bad_request(
-                "`since` is for replacing a named graph, without If-Match or a draft",
-            ));
-        }
-    };
-    let condition = match (repeats, judged) {
-        (None, None) => condition,
-        (Some(id), Some(judged)) => Some(target(graph.clone()).still_due(&id, judged, condition).await?),
-        _ => return Err(Problem::bad_request("`repeats` and `judged` go together")),
-    };
-    let (sender, sent_as) = (caller.sender(), Some(again.as_ref().unwrap_or(&id).clone()));
-    let again = match again {
-        Some(first) => Some(caller.stored_id(&uploads.node, &first).await?),
-        None => None,
-    };
-    let new = NewBatch {
-        delivery: Delivery { part, release, tenth, ..Delivery::default() },
-        id: own,
-        hold,
-        with,
-        sent_as,
-        kind,
-        graph,
-        sender,
-        imports,
-        again,
-        condition,
-        size_test,
-        is_patient: false,
-        is_erasure: erasure,
-        writable: caller.writable.clone(),
-        draft: draft.0,
-        ..caller.new_batch(String::new(), BatchKind::Add)
-    };
-    let (created, batch) = save_body(&uploads, new, &headers, body).await?;
-    if hold.is_some() && created {
-        return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })));
-    }
-    let batch = caller.acknowledgement(&uploads.node, batch).await?;
-    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
-}
-
-/// The ids of the imports that are `held` for the batch `id`, under a `ticket`.
-async fn held_imports(
-    node: &Node,
-    (ticket, held): (Option<u64>, usize),
-    draft: &InDraft,
-    id: &str,
-) -> Result<Vec<String>, Problem> {
-    let with = match ticket {
-        Some(ticket) => Vec::from_iter(node.catalog().await?.held_under(ticket)),
-        None => Vec::new(),
-    };
-    // A retry finds them saved.
-    if with.len() != held && node.catalog_with_batch(id).await?.batch_seen_from(draft.name(), id).is_none() {
-        return Err(tessera_catalog::Refusal::NotHeld.into());
-    }
-    Ok(with)
-}
-
-/// Saves the body of a request as a batch, and says whether that is new.
-pub(crate) async fn save_body(
-    uploads: &Arc<Uploads>,
-    new: NewBatch,
-    headers: &HeaderMap,
-    body: Body,
-) -> Result<(bool, Batch), Problem> {
-    let (body, _until_answered) = while_wanted(body);
-    if headers.get(CONTENT_TYPE).is_some_and(|it| it == Chunk::MEDIA_TYPE)
-        && !headers.contains_key(CONTENT_ENCODING)
-    {
-        let (turn, chunks) = in_turn(uploads, &new.sender, body).await?;
-        return Ok(uploads.save_encoded(turn, new, chunks).await?);
-    }
-    let (format, compression) = encoding(headers)?;
-    let (turn, text) = in_turn(uploads, &new.sender, body).await?;
-    Ok(uploads.save_text(turn, new, text, (format, crate::parameters::charset(headers)), compression).await?)
-}
-
-fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
-    let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-    let unsupported = |detail: String| Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail);
-    let format = header(CONTENT_TYPE).and_then(Format::from_media_type).ok_or_else(|| {
-        unsupported(format!("Content-Type must be one of {}", Format::ALL.map(Format::media_type).join(", ")))
-    })?;
-    let compression = header(CONTENT_ENCODING).map_or(Some(Compression::None), Compression::from_encoding);
-    Ok((format, compression.ok_or_else(|| unsupported("Content-Encoding may be gzip or zstd".into()))?))
 }
 
 #[derive(Deserialize)]
@@ -272,8 +68,6 @@ struct ListOptions {
     /// A sequence.
     #[serde(default)]
     since: u64,
-    #[serde(default, rename = "read-imports")]
-    read_imports: bool,
 }
 
 /// The batches that were saved or withdrawn most recently.
@@ -281,7 +75,7 @@ async fn list(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Query(ListOptions { limit, kind, prefix, adds_to, since, read_imports }): Query<ListOptions>,
+    Query(ListOptions { limit, kind, prefix, adds_to, since }): Query<ListOptions>,
     draft: InDraft,
     http: axum::http::Version,
 ) -> Result<impl IntoResponse, Problem> {
@@ -303,14 +97,7 @@ async fn list(
         of_batch: |batch| Reverse((batch.changed_in(), batch.sequence)),
         of_volume: |volume| Reverse((volume.changed_in, volume.through.sequence)),
     };
-    let mut imported =
-        if read_imports { reads.batches.imported_graphs(&catalog).await? } else { BTreeMap::new() };
-    let view = move |mut listed: ListedBatch| {
-        let mut unrecorded = imported.remove(&listed.batch.batch).unwrap_or_default();
-        unrecorded.retain(|iri| !listed.source.imports.contains(iri));
-        listed.source.imports.extend(unrecorded);
-        caller.view_of(listed, &sequences)
-    };
+    let view = move |listed| caller.view_of(listed, &sequences);
     let list = reads
         .batches
         .list((catalog, since), wanted, ranking, limit.unwrap_or(LISTED_BY_DEFAULT), view)

@@ -13,6 +13,7 @@ mod batches;
 mod blocking;
 mod body;
 mod body_room;
+mod command_release;
 mod confinement;
 mod connection;
 mod console;
@@ -40,12 +41,13 @@ mod protection;
 mod publication;
 mod publishers;
 mod releases;
-mod repeats;
 mod reservation;
 mod runs;
+mod save;
 mod sequences;
 mod server;
 mod socket;
+mod sources;
 mod sparql;
 mod status;
 mod store;
@@ -148,6 +150,7 @@ pub fn routes(
             unread::make_room,
         ))
         .layer((
+            middleware::map_request(command_release::check),
             middleware::map_request(parameters::check_head),
             middleware::map_request(in_draft::take_parameter),
             middleware::map_request_with_state(node.clone(), in_dataset::confine_writes),

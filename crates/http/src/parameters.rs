@@ -94,7 +94,6 @@ fn check_body(head: &Parts, body: &Body) -> Result<(), Problem> {
     // Such a body would be taken for options, or for the triples to delete. But some clients send `{}` for nothing.
     let may_mean_something = path == "/store" || header(head, CONTENT_TYPE).starts_with("application/json");
     let takes_json = (JSON_ROUTES.contains(&path) && !head.method.is_safe())
-        || (path.starts_with("/batches/") && path.ends_with("/resets") && head.method == Method::POST)
         || (head.method == Method::PUT
             && ["/admin/grants/", "/admin/datasets/"].iter().any(|it| path.starts_with(it)));
     if !reads_body && !takes_json && may_mean_something && body.size_hint().lower() > 2 {

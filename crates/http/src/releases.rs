@@ -10,7 +10,7 @@ use axum::extract::Query;
 use axum::{Extension, Json};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{BatchKind, Holdings, Part, Source, first_derived_id, leaves_a_tenth};
+use tessera_api::{BatchKind, Holdings, Part, Source, leaves_a_tenth};
 use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_ingest::{Condition, SizeTest, Uploads};
 use tessera_node::Error;
@@ -60,7 +60,8 @@ impl Target {
                 return Ok(());
             }
             Err(Error::Conflict(format!(
-                "it would leave {left} triples in place of {held}, which is under a tenth. Is it a failed download?"
+                "it would leave {left} triples in place of {held}, which is under a tenth. Is it a failed download? \
+                 If it is meant, pass --force, or over HTTP `tenth=false`"
             )))
         };
         Box::new(move |left| test(left).boxed())
@@ -100,16 +101,6 @@ impl Target {
             self.uploads.node.with_batch(catalog.clone(), id).await?.inputs.batches().contains_key(id);
         if is_used || !self.caller.writable.has(source.graph.as_deref()) {
             return Err(Refusal::NotHeld.into());
-        }
-        // Its sender is to judge an import again that repeats a file from before an erasure.
-        let chosen = tessera_ingest::without_ending(id);
-        if first_derived_id(chosen).is_some_and(|first| first != chosen) {
-            let mut pages = self.uploads.node.pages(catalog.clone(), tested);
-            while let Some(page) = pages.next().await? {
-                if page.iter().any(|(other, it)| it.source.is_erasure(other)) {
-                    return Err(Refusal::NotHeld.into());
-                }
-            }
         }
         Self { graph: source.graph.clone(), ..self.clone() }.check(catalog, Part::Import, tested).await?;
         self.uploads.check_labels(catalog, &held, tested).await
@@ -215,7 +206,7 @@ impl Publication<'_> {
             self.check_withdrawn_imports(catalog, &view).await?;
             self.check_passed_over_imports(catalog, &staying).await?;
             self.check_tenths(catalog, &staying).await?;
-            self.check_repeats(catalog, &staying).await?;
+            self.check_plain_files(catalog, &staying).await?;
         }
         Ok(self.withdraw_all(draft, going).await?)
     }

@@ -6,13 +6,11 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
-use axum::{Extension, Json};
 use tessera_api::Batch;
 use tessera_catalog::Catalog;
 use tessera_node::{Error, Node};
 
-use crate::{Caller, Problem};
+use crate::Caller;
 
 const NUMBERS_PER_VERSION: u64 = 1_000_000;
 
@@ -56,36 +54,7 @@ impl Sequences {
     }
 }
 
-/// A number that stands for all the batches on record. If some are hidden, it stands for the known ones and for the latest version.
-pub(crate) async fn last(
-    State(node): State<Arc<Node>>,
-    Extension(caller): Extension<Arc<Caller>>,
-) -> Result<Json<u64>, Problem> {
-    let catalog = node.catalog().await?;
-    let next = catalog.latest().version + 1;
-    let shown =
-        Sequences::of(&caller, &node, catalog.clone(), next).await?.shown(catalog.inputs.last_sequence());
-    Ok(Json(if caller.datasets.is_some() { shown.max(next * NUMBERS_PER_VERSION) } else { shown }))
-}
-
 impl Caller {
-    /// The real sequence of the last batch that a number from [`last`] stands for.
-    pub(crate) async fn last_of(&self, node: &Node, shown: u64) -> Result<u64, Error> {
-        if self.datasets.is_none() {
-            return Ok(shown);
-        }
-        let (catalog, version) = (node.catalog().await?, shown / NUMBERS_PER_VERSION);
-        let mut last = Sequences::of(self, node, catalog.clone(), 0).await?.real(shown);
-        let mut pages = node.pages(catalog, last);
-        while let Some(page) = pages.next().await? {
-            last = page
-                .iter()
-                .filter(|it| it.1.version < version)
-                .fold(last, |last, it| last.max(it.1.sequence));
-        }
-        Ok(last)
-    }
-
     /// What it is shown of the acknowledgement of a batch that this node's catalog has.
     pub async fn acknowledgement(&self, node: &Node, batch: Batch) -> Result<Batch, Error> {
         let sequences = Sequences::of(self, node, node.consensus.local(), batch.version).await?;

@@ -18,11 +18,11 @@ use tessera_node::{Error, Node};
 use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::Reads;
 
-use crate::batches::save_body;
 use crate::body::check_length;
 use crate::draft_checks::ONLY_EMPTIES;
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
+use crate::save::save_body;
 use crate::tags::named;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{InDraft, Problem, Reading, sparql};

@@ -1,19 +1,58 @@
-//! `unless-undone`: a withdrawal takes effect only if no later batch has changed the same triples by then.
+//! Which later batches have undone one. With `unless-undone`, a withdrawal takes effect only if no later batch has changed the same triples by then.
 //!
 //! To withdraw a correction that has itself been corrected would leave both the oldest value and the newest.
 
 use std::sync::Arc;
 
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use serde::Deserialize;
 use tessera_api::BatchKind;
-use tessera_catalog::{Catalog, InputCommand, Outcome, Refusal};
+use tessera_catalog::{Batch, Catalog, InputCommand, Outcome, Refusal};
 use tessera_node::{Error, Node};
 use tessera_read::Reads;
 
-use crate::Caller;
+use crate::batch_ids::StoredId;
+use crate::confinement::unknown_batch;
+use crate::output::body;
 use crate::publication::Publication;
+use crate::sequences::Sequences;
+use crate::{Caller, InDraft, Problem};
 
 /// Each try reads only the batches that have come since the one before.
 const TRIES_MAX: usize = 500;
+
+#[derive(Deserialize)]
+pub(crate) struct UndoneOptions {
+    limit: Option<usize>,
+}
+
+pub(crate) async fn undone_by(
+    State(node): State<Arc<Node>>,
+    draft: InDraft,
+    Extension(reads): Extension<Arc<Reads>>,
+    StoredId(id): StoredId,
+    Query(UndoneOptions { limit }): Query<UndoneOptions>,
+    Extension(caller): Extension<Arc<Caller>>,
+    http: axum::http::Version,
+) -> Result<impl IntoResponse, Problem> {
+    let catalog = node.catalog().await?.with_draft(draft.name());
+    let batch = caller.batch(&*node.with_batch(catalog.clone(), &id).await?, None, &id)?.clone();
+    let is_purged = batch.has_lost_triples() && caller.datasets.is_some();
+    if is_purged || (caller.writes_unseen() && !caller.reads_all_of(&node, &batch).await?) {
+        // To list the later batches would count the hidden ones, or tell what they did to a hidden graph.
+        return Ok(Json(Vec::from_iter((limit != Some(0)).then(unknown_batch))).into_response());
+    }
+    let (sequences, viewer) = (Sequences::of(&caller, &node, catalog.clone(), 0).await?, caller.clone());
+    let is_known = move |other: &Batch| viewer.knows(&other.source);
+    let list = reads
+        .batches
+        .undoing(catalog, &id, limit, is_known, move |it| caller.view_of(it, &sequences))
+        .await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body(list, http)?).into_response())
+}
 
 /// Refuses the withdrawal of `id` if a batch after the sequence `since` has undone some of it, or may have.
 async fn check(

@@ -52,6 +52,8 @@ impl Caller {
             hold: None,
             with: Vec::new(),
             delivery: tessera_api::Delivery { is_edit: true, ..Default::default() },
+            intent: tessera_ingest::Intent::default(),
+            prefixes: None,
             again: None,
             sent_as: None,
             request: None,

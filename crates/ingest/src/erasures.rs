@@ -10,30 +10,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tessera_api::{BatchKind, SettingKind, first_derived_id};
+use tessera_api::{BatchKind, SettingKind};
 use tessera_catalog::{Batch, Catalog, Refusal, SettingCommand};
 use tessera_consensus::GuardCheck;
 use tessera_node::{Error, now_ms};
 
-use crate::{Uploads, without_ending};
+use crate::Uploads;
 
-/// The Python package names the file of such a graph so, and then by a hash that leaves out their labels.
-pub const GRAPH_WITH_BLANK_NODES: &str = "rdflib-blank-";
 const NOTE_PREFIX: &str = "erase-file-";
 /// The setting which says that the older erasures have been repeated.
 const REPEATED: &str = "erasures-repeated";
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-
-/// The id of the empty erasure which notes that the file of a draft's batch `id` may have what was erased.
-/// It has the file's hash, or else a hash of the name by which the file is known.
-pub fn note_id(id: &str) -> String {
-    let name = match first_derived_id(without_ending(id)).and_then(|first| first.rsplit_once('-')) {
-        Some((name, _)) if name.starts_with(GRAPH_WITH_BLANK_NODES) => name,
-        Some((_, hash)) => return format!("{NOTE_PREFIX}{hash}"),
-        None => id,
-    };
-    format!("{NOTE_PREFIX}{:016x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
-}
 
 /// Refuses any change once an erasure has been saved that `catalog` lacks.
 pub fn same_erasures(catalog: &Catalog) -> GuardCheck {

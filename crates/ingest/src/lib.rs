@@ -38,6 +38,7 @@ mod seal;
 mod shared;
 mod sieve;
 mod siphash;
+mod sources;
 mod spool;
 mod sums;
 mod turns;
@@ -65,6 +66,7 @@ pub use self::shared::Uploads;
 pub use self::spool::Spool;
 pub use self::turns::Turn;
 use self::turns::Turns;
+pub use self::upload::plain_file_refusal;
 
 const ID_BYTES_MAX: usize = 255;
 /// An id may go on with an *ending*, which says whose it is: `~` and so many hexadecimal digits.
@@ -97,6 +99,10 @@ pub struct NewBatch {
     pub hold: Option<u64>,
     /// The ids of the held batches that are saved with it.
     pub with: Vec<String>,
+    /// What its sender means by it.
+    pub intent: Intent,
+    /// Declarations of the prefixes of the files that the client has parsed, as in Turtle.
+    pub prefixes: Option<String>,
     /// The id under which the same file was first sent, so that its blank nodes are the same ones.
     pub again: Option<String>,
     /// What its sender calls that id, or else its own, if the sender may have made chunks.
@@ -121,6 +127,31 @@ pub struct NewBatch {
     pub draft: Option<ToDraft>,
     /// If it is an update that reads a draft: the request, as JSON.
     pub update: Option<DescribeUpdate>,
+}
+
+/// What a request means by its batch.
+#[derive(Clone, Default)]
+pub struct Intent {
+    /// It is not said to be an edit, so it is refused if it only adds, and has a row for a source's graph.
+    pub is_plain: bool,
+    /// It is a release that changes nothing if the head has the same rows. Only a head whose record passes this test counts.
+    pub unless_head: Option<RecordTest>,
+    /// It is a repeat that is refused unless its rows are in force.
+    pub in_force: Option<InForceTest>,
+    /// It is an update for which all graphs are only those of a dataset or a token.
+    pub sees_only_some_graphs: bool,
+}
+
+/// Says something of a batch.
+pub type RecordTest = Arc<dyn Fn(&tessera_api::Source) -> bool + Send + Sync>;
+
+/// See [`Intent::in_force`].
+#[derive(Clone)]
+pub struct InForceTest {
+    /// The batches that are meant to come after it. The quads that they have rows for do not count.
+    pub followers: Vec<String>,
+    /// The graphs of which its sender may be told. The rows of any other count as in force.
+    pub readable: Graphs,
 }
 
 /// See [`NewBatch::size_test`].
@@ -175,6 +206,7 @@ impl Uploads {
             slow_nodes: Mutex::default(),
             filter: filter::LastFilter::default(),
             older_erasures: 0.into(),
+            known_sources: sources::KnownSources::default(),
             groups: group::Groups::default(),
         });
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
@@ -252,8 +284,9 @@ impl Uploads {
         let _cancel = scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed));
         let (_counted, room) = (self.receiving.one_more(), pieces.room());
         let left_out = pieces.left_out.clone();
+        let opening = new.prefixes.as_deref().map_or_else(|| pieces.opening.clone(), Opening::of_text);
         let (is_new, batch) = tokio::select! {
-            saved = self.upload(new, pieces.opening.clone(), pieces.map(|piece| Ok(piece?))) => saved,
+            saved = self.upload(new, opening, pieces.map(|piece| Ok(piece?))) => saved,
             error = pace.until_in_the_way(room) => Err(error),
         }?;
         let left_out = left_out.get().cloned().into_iter().chain(batch.left_out.clone());

@@ -52,6 +52,11 @@ impl Reached {
         }
     }
 
+    /// Those that its rows have named so far.
+    pub fn graphs(&self) -> GraphPatterns {
+        self.graphs.lock().clone()
+    }
+
     /// For the record of a batch whose request named this `graph`. To `find` graphs only spares work, so it may fail.
     pub async fn take(
         &self,

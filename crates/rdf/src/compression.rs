@@ -48,6 +48,17 @@ impl Compression {
         }
     }
 
+    /// What the first bytes of a stream say.
+    pub(crate) fn of_start(start: &[u8]) -> Self {
+        match start {
+            [0x1f, 0x8b, ..] => Self::Gzip,
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Self::Zstd,
+            [b'B', b'Z', b'h', b'1'..=b'9', ..] => Self::Bzip2,
+            [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Self::Xz,
+            _ => Self::None,
+        }
+    }
+
     /// The compression that a `Content-Encoding` names, among those that a node takes.
     pub fn from_encoding(encoding: &str) -> Option<Self> {
         let named = |compression: &Self| compression.encoding().eq_ignore_ascii_case(encoding.trim());

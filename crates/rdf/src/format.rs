@@ -1,5 +1,6 @@
 //! The formats that are read, and how files and requests name them.
 
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -52,7 +53,7 @@ impl Format {
         Self::Patch,
     ];
 
-    /// What the ending of `path` says. `-`, which is stdin, is N-Triples.
+    /// What the ending of `path` says. `-`, which is stdin, is N-Triples, and so is a pipe whose name does not say.
     pub fn of_path(path: &Path) -> Result<(Self, Compression), Error> {
         let name = path.to_string_lossy().to_ascii_lowercase();
         let (compression, name) = Compression::of_name(&name);
@@ -70,6 +71,9 @@ impl Format {
             Some((_, "omn")) => Self::Manchester,
             Some((_, "tsv")) => Self::Sssom,
             Some((_, "rdfp")) => Self::Patch,
+            _ if name == "/dev/stdin" || path.metadata().is_ok_and(|it| it.file_type().is_fifo()) => {
+                Self::NTriples
+            }
             _ => {
                 let message = "unknown format. Give the file a name that ends in .nt, .nq, .ttl, .trig, \
                                .rdf, .owl, .jsonld, .ofn, .owx, .omn, .obo, .sssom.tsv or .rdfp, and then in .gz, \

@@ -46,6 +46,11 @@ impl Opening {
         Ok(opening)
     }
 
+    /// That of a `text`.
+    pub fn of_text(text: &str) -> Self {
+        Self(Arc::new(Mutex::new(text.bytes().take(OPENING_BYTES).collect())))
+    }
+
     /// Each prefix that has been read so far, with its namespace.
     pub fn prefixes(&self) -> Vec<(String, String)> {
         let text = self.0.lock().expect("no reader panicked");

@@ -20,6 +20,8 @@ pub struct Scope {
     /// What is put before each label. Made of letters and digits only, so that the mark after it keeps
     /// different scopes, and the kinds of label within one, from ever meeting.
     prefix: String,
+    /// What is put before a label that the file has given, if other files share those.
+    shared_prefix: Option<String>,
     graph: Option<Arc<[u8]>>,
     /// The blank nodes without a label that the file has before the part that is read.
     pub(crate) numbering: Numbering,
@@ -71,6 +73,7 @@ impl Scope {
     pub fn of_file(index: usize) -> Self {
         Self {
             prefix: format!("f{index}"),
+            shared_prefix: None,
             graph: None,
             numbering: Numbering::default(),
             sent_prefix: None,
@@ -86,6 +89,7 @@ impl Scope {
         let hash = xxhash_rust::xxh3::xxh3_128(id.as_bytes()) >> 32;
         Self {
             prefix: format!("{STORED}b{hash:024x}"),
+            shared_prefix: None,
             graph: None,
             numbering: Numbering::default(),
             sent_prefix: None,
@@ -112,6 +116,27 @@ impl Scope {
         if let [b'_', b':', label @ ..] = term {
             label[..self.prefix.len()].copy_from_slice(self.prefix.as_bytes());
         }
+    }
+
+    /// The `terms` of another batch, with the labels that they would have in this one.
+    pub fn adopt_all(&self, terms: &Terms) -> Terms {
+        let (mut adopted, mut start) = (terms.clone(), 0);
+        terms
+            .ends
+            .iter()
+            .for_each(|&end| self.adopt(&mut adopted.text[std::mem::replace(&mut start, end)..end]));
+        adopted
+    }
+
+    /// For a file that is sent as a part of the batch with that scope. Its labels stay apart from those of the other files.
+    pub(crate) fn within(self, batch: &Self) -> Self {
+        let within = |prefix| format!("{}_{prefix}", batch.prefix);
+        Self { prefix: within(self.prefix), shared_prefix: self.shared_prefix.map(within), ..self }
+    }
+
+    /// A label then means the same node in all the files that have such a scope.
+    pub(crate) fn sharing_labels(self) -> Self {
+        Self { shared_prefix: Some("s".into()), ..self }
     }
 
     /// Whether a batch gave the blank node `term` its label, and not a rule. Those with a `g` are from replacements of 0.2 and 0.3.
@@ -201,7 +226,8 @@ impl Scope {
     pub(crate) fn write_labelled(&self, label: &[u8], text: &mut Vec<u8>) {
         // RDF/XML lets a label end in a dot, which N-Triples does not.
         let (mark, end): (&[u8], &[u8]) = if label.ends_with(b".") { (b".", b"_") } else { (b"_", b"") };
-        for part in [b"_:", self.prefix.as_bytes(), mark, label, end] {
+        for part in [b"_:", self.shared_prefix.as_ref().unwrap_or(&self.prefix).as_bytes(), mark, label, end]
+        {
             text.extend_from_slice(part);
         }
     }

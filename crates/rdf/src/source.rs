@@ -13,7 +13,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, mpsc};
 
 use crate::compression::Counted;
 use crate::line_ends::LineFeeds;
-use crate::{Budget, Chunk, ChunkBuilder, Compression, Error, Format, LeftOut, Piece, Pieces, Scope, lines};
+use crate::{
+    Budget, Chunk, ChunkBuilder, Compression, Error, Format, LeftOut, Piece, Pieces, Piping, Scope, lines,
+};
 
 /// The text behind one chunk. The choice is measured in `journal/parsing.md`.
 const PIECE_BYTES: usize = 8 << 20;
@@ -36,6 +38,7 @@ pub enum BadLines {
 pub struct Source {
     inputs: Vec<Input>,
     bad_lines: BadLines,
+    piping: Piping,
     piece_bytes: usize,
     /// Every input before this one has been claimed to its end.
     first_unfinished: AtomicUsize,
@@ -109,6 +112,7 @@ impl Source {
         Ok(Self {
             inputs: paths.iter().enumerate().map(open).collect::<Result<_, _>>()?,
             bad_lines,
+            piping: Piping::default(),
             piece_bytes: PIECE_BYTES,
             first_unfinished: AtomicUsize::new(0),
             bytes_read: Arc::default(),
@@ -130,6 +134,33 @@ impl Source {
             input.scope = Scope::of_file(index);
         }
         self
+    }
+
+    /// Gives the ids of OBO files these IRIs. It must come after [`Source::after_files`].
+    #[must_use]
+    pub fn with_obo_iris(mut self, iris: crate::OboIris) -> Self {
+        self.inputs.iter_mut().for_each(|input| input.scope.obo_iris = iris);
+        self
+    }
+
+    /// Reads its pipes in this way.
+    #[must_use]
+    pub fn with_piping(self, piping: Piping) -> Self {
+        Self { piping, ..self }
+    }
+
+    /// Has a label mean the same blank node in all files. It must come after [`Source::after_files`].
+    #[must_use]
+    pub fn in_one_scope(mut self) -> Self {
+        self.inputs.iter_mut().for_each(|input| input.scope = input.scope.clone().sharing_labels());
+        self
+    }
+
+    /// Gives the chunks that a node would make of all the files' rows, if those were sent as one batch with this `scope`.
+    #[must_use]
+    pub fn as_one_batch(mut self, scope: &Scope) -> Self {
+        self.inputs.iter_mut().for_each(|input| input.scope = input.scope.clone().within(scope));
+        Self { piece_bytes: crate::piece::PIECE_BYTES, ..self }
     }
 
     /// Takes each file's own address as its base, for a reader that stores nothing. It must come after [`Source::after_files`].
@@ -291,7 +322,7 @@ impl Source {
     }
 
     fn start(&self, input: &Input) -> Result<Unclaimed, Error> {
-        let reader: Box<dyn Read + Send> = match input.bytes {
+        let (reader, compression): (Box<dyn Read + Send>, _) = match input.bytes {
             // The transactions of a patch are followed from its start.
             Some(bytes)
                 if matches!(input.format, Format::NTriples | Format::NQuads)
@@ -299,12 +330,12 @@ impl Source {
             {
                 return Ok(Unclaimed::Offsets(0..bytes));
             }
-            _ if is_stdin(&input.path) => Box::new(io::stdin()),
-            _ => Box::new(File::open(&input.path)?),
+            Some(_) => (Box::new(File::open(&input.path)?), input.compression),
+            None => (self.piping.open(&input.path, input.format)?, Compression::None),
         };
         let stream = Counted { reader, bytes: self.bytes_read.clone() };
         let pieces =
-            Pieces::new(stream, input.format, input.compression, input.scope.clone(), &Budget::unlimited());
+            Pieces::new(stream, input.format, compression, input.scope.clone(), &Budget::unlimited());
         lock(&input.skipped).by_syntax = pieces.left_out.clone();
         Ok(Unclaimed::Stream(Box::new(pieces.with_piece_bytes(self.piece_bytes))))
     }

@@ -31,7 +31,7 @@ use tessera_sandbox::{Entry, entry};
 #[cfg(feature = "fuzzing")]
 pub use self::change_log::NetChanges;
 pub use self::{
-    batches::{Asker, Batches, Findings, Prospect, Ranking},
+    batches::{Batches, Prospect, Ranking},
     explain::ProofFormat,
     queries::{
         Chunks, Digests, EarlierClosure, Principal, Queries, QueryOutput, QueryRequest, Running,

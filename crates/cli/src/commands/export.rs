@@ -3,7 +3,6 @@
 use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
-use rustix::fs::FileType;
 use tessera_api::PatchForm;
 use tessera_client::{Client, Error, Form, Stream};
 
@@ -69,15 +68,7 @@ pub fn diff(DiffArgs { since, follow, asserted, inferred, args }: DiffArgs) -> a
         Form::Canonical => PatchForm::Canonical,
         Form::Expanded => PatchForm::Expanded,
     };
-    let is_piped = args.output.as_os_str() == "-"
-        && rustix::fs::fstat(io::stdout())
-            .is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Fifo);
-    let outcome = download(args, Content::Patch, |client, version| client.changes(since, version, form));
-    // No rows at all would say that nothing has changed.
-    if outcome.is_err() && is_piped {
-        _ = io::stdout().write_all(b"D").and_then(|()| io::stdout().flush());
-    }
-    outcome
+    download(args, Content::Patch, |client, version| client.changes(since, version, form))
 }
 
 fn download(

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use tessera_generate::{Deletion, Graph, Hard, Part, Release};
 
 use crate::exit::bad_input;
-use crate::output::Output;
+use crate::output::{Content, Output};
 use crate::units::parse_count;
 
 /// What makes a generated graph, beside its size. `bench` takes these too.
@@ -104,7 +104,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let graph = args.options.graph(args.triples, args.night)?;
-    let mut output = Output::stdout();
+    let content = if args.describe || args.expect { Content::Json } else { Content::Triples };
+    let mut output = Output::create("-".as_ref(), content)?;
     if args.describe {
         graph.describe(args.night, &mut output)?;
     } else if args.expect {

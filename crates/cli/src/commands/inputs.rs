@@ -13,7 +13,7 @@ use crate::output::{Content, Output};
 pub struct Inputs {
     /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv, perhaps .gz, .zst, .bz2 or .xz),
     /// or - for N-Triples on stdin
-    #[arg(required = true, value_name = "INPUT")]
+    #[arg(required_unless_present = "exec", value_name = "INPUT")]
     paths: Vec<PathBuf>,
     /// Where to write the closure, as N-Triples: .nt or .ttl, perhaps .gz, .zst, .bz2 or .xz
     #[arg(short, long, value_name = "FILE", default_value = "-")]
@@ -36,6 +36,8 @@ pub struct Inputs {
     skip_bad_lines: bool,
     #[command(flatten)]
     imports: imports::Options,
+    #[command(flatten)]
+    pipes: crate::pipes::Options,
 }
 
 impl Inputs {
@@ -56,8 +58,9 @@ impl Inputs {
 
     pub fn source(&self) -> anyhow::Result<Source> {
         let imported = self.imports.follow(&self.paths)?.found.into_iter().map(|(_, file)| file);
-        let files = Vec::from_iter(self.paths.iter().cloned().chain(imported));
+        let files = Vec::from_iter(self.pipes.inputs(&self.paths)?.into_iter().chain(imported));
         Ok(Source::open(&files, if self.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse })?
+            .with_piping(self.pipes.piping())
             .without_patches()?
             .at_own_addresses())
     }

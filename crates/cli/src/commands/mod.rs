@@ -31,6 +31,7 @@ mod reference;
 mod report;
 mod run;
 mod search;
+mod sources;
 mod status;
 mod tag;
 mod token;
@@ -58,12 +59,14 @@ pub enum Command {
     Node(Box<node::Args>),
     /// Create a cluster, once its nodes have appeared
     Init(init::Args),
-    /// Save files in a cluster, each as one batch
+    /// Save files in a cluster, each as one batch or all as one release
     Ingest(ingest::Args),
     /// List the batches in the order in which they take effect, with sizes, dates and senders; or show what one contained
     Batches(batches::Args),
     /// List the graphs of a version, with their sizes and the batches that last named them
     Graphs(graphs::Args),
+    /// List the sources, each with its latest release
+    Sources(sources::Args),
     /// Publish the next version, with every saved batch, and wait for it
     Run(run::Args),
     /// Show what a run changed: by rule, by predicate, and which cliques are large, grew suddenly or split
@@ -138,6 +141,7 @@ impl Command {
             Self::Ingest(args) => ingest::run(args),
             Self::Batches(args) => batches::run(args),
             Self::Graphs(args) => graphs::run(args),
+            Self::Sources(args) => sources::run(args),
             Self::Run(args) => run::run(args),
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),

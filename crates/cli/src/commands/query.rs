@@ -6,10 +6,11 @@ use std::time::Instant;
 
 use tessera_api::Prefixes;
 use tessera_client::{Client, Form, PlanDetail, Query, Stream};
+use tessera_rdf::Piping;
 
 use crate::connection::ReadConnection;
 use crate::exit::bad_input;
-use crate::output::{Output, print};
+use crate::output::{Content, Output, print};
 use crate::table::table;
 use crate::units::count;
 use crate::which_version::WhichVersion;
@@ -64,7 +65,7 @@ enum Format {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?;
     let query = Query {
-        query: read_text(args.file.as_deref(), args.query)?,
+        query: read_text(args.file.as_deref(), args.query, &Piping { is_unframed: true, writer: None })?,
         version: args.version.number(&client)?,
         infer: args.no_infer.then_some(false),
         same_as: args.canonical.then_some(Form::Canonical),
@@ -80,11 +81,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The text of a query or an update, which is in a file, in an argument, or on stdin. It need not declare the well-known prefixes.
-pub fn read_text(file: Option<&Path>, argument: Option<String>) -> anyhow::Result<String> {
+pub fn read_text(file: Option<&Path>, argument: Option<String>, piping: &Piping) -> anyhow::Result<String> {
     let text = match (file, argument) {
-        (Some(file), _) => std::fs::read_to_string(file),
-        (None, Some(text)) if text != "-" => Ok(text),
-        _ => io::read_to_string(io::stdin()),
+        (None, Some(text)) if text != "-" && piping.writer.is_none() => Ok(text),
+        (None, Some(text)) if text != "-" => return Err(bad_input("give the update, or --exec")),
+        // SPARQL has the comments of Turtle.
+        _ => piping
+            .open(file.unwrap_or("-".as_ref()), tessera_rdf::Format::Turtle)
+            .and_then(io::read_to_string),
     };
     let text = text.map_err(|error| bad_input(format!("cannot read the SPARQL: {error}")))?;
     Ok(Prefixes::well_known().declare_in(&text))
@@ -131,7 +135,8 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
 
 /// Writes an answer to stdout as it is.
 pub fn copy(mut answer: Stream) -> anyhow::Result<()> {
-    let mut output = Output::stdout();
+    let is_rdf = ["application/n-triples", "text/turtle"].contains(&answer.media_type());
+    let mut output = if is_rdf { Output::create("-".as_ref(), Content::Triples)? } else { Output::stdout() };
     let mut last = b'\n';
     while let piece @ [.., end] = answer.fill_buf()? {
         output.write_all(piece)?;

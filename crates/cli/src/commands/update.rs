@@ -12,7 +12,7 @@ use crate::units::count;
 #[derive(clap::Args)]
 pub struct Args {
     /// The text of the update, or - to read it from stdin
-    #[arg(required_unless_present = "file")]
+    #[arg(required_unless_present_any = ["file", "exec"])]
     update: Option<String>,
     /// Read the update from a file
     #[arg(short, long, conflicts_with = "update")]
@@ -42,12 +42,14 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    pipes: crate::pipes::Options,
+    #[command(flatten)]
     connection: ReadConnection,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let update = Update {
-        update: super::query::read_text(args.file.as_deref(), args.update)?,
+        update: super::query::read_text(args.file.as_deref(), args.update, &args.pipes.piping())?,
         batch: args.id.unwrap_or_else(|| new_id("update")),
         if_match: args.if_version,
         wait: args.no_wait.then_some(false),

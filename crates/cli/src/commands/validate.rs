@@ -42,10 +42,13 @@ pub struct Args {
     #[command(flatten)]
     imports: imports::Options,
     #[command(flatten)]
+    pipes: crate::pipes::Options,
+    #[command(flatten)]
     connection: ReadConnection,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
+    args.paths = args.pipes.inputs(&args.paths)?;
     let workers = args.machine.prepare()?;
     let output = Some(Output::create(&args.output, Content::Turtle)?);
     let mut report = Report { output, summary: Vec::new(), line_start: None };
@@ -89,6 +92,7 @@ fn load(args: &Args, files: &[PathBuf], workers: usize) -> anyhow::Result<Closur
     let rules = if args.infer { RuleFile::resolve_all(&args.rules).map_err(bad_input)? } else { Vec::new() };
     let open = |(position, file): (usize, &PathBuf)| {
         let source = Source::open(std::slice::from_ref(file), BadLines::Refuse)?.without_patches()?;
+        let source = source.with_piping(args.pipes.piping());
         Ok(args.machine.fit(
             source.after_files(position).at_own_addresses().in_graph(file_iri(file).as_deref())?,
             workers,

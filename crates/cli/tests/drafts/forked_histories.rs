@@ -92,7 +92,7 @@ impl Story {
             (1, _) => {
                 (Rows::Replace, "&replace=true&graph=x:g", "text/turtle", quad(step).replace("<x:g>", ""))
             }
-            _ => (Rows::Add, "", "application/n-quads", quad(step)),
+            _ => (Rows::Add, "&edit=true", "application/n-quads", quad(step)),
         };
         let answer = site.ask("PUT", &format!("/batches/{step}?{query}{more}"), media_type, &body);
         assert!(answer.status < 300, "{answer:?}");

@@ -139,7 +139,7 @@ impl History {
                 let format = if is_patch { "application/rdf-patch" } else { "application/n-triples" };
                 self.site.ask(
                     "PUT",
-                    &format!("/batches/{id}?graph={graph}&replace={clears}&{to}"),
+                    &format!("/batches/{id}?graph={graph}&{}&{to}", meaning(*clears)),
                     format,
                     &text,
                 )
@@ -229,4 +229,9 @@ fn drafts_and_versions_are_the_closures_of_their_changes() {
         history.site.ok("run --rebuild", "");
         assert_eq!(history.site.lines("export"), history.closure(&history.live, ""));
     }
+}
+
+/// The parameters by which a batch has just the effect of its rows, after it `clears` its graph or not.
+pub fn meaning(clears: bool) -> &'static str {
+    if clears { "replace=true&again=true&tenth=false" } else { "edit=true" }
 }

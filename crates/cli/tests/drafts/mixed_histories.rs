@@ -63,7 +63,8 @@ impl History {
         let text = regex::Regex::new(r"_:\?<x:(\w+)>").unwrap().replace_all(&text, "_:$1").repeat(times);
         let (graph, to) =
             (&rows.added.first().unwrap()[3], draft.map(|it| format!("&draft={it}")).unwrap_or_default());
-        let path = format!("/batches/{id}?graph={graph}&replace={}{to}", rows.cleared.is_some());
+        let path =
+            format!("/batches/{id}?graph={graph}&{}{to}", crate::histories::meaning(rows.cleared.is_some()));
         let answer = self.site.ask("PUT", &path, "application/n-triples", &text);
         if draft.is_none() {
             self.site.ok("run", "");

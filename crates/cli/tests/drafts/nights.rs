@@ -75,26 +75,8 @@ fn an_unchanged_file_takes_back_no_edit_or_erasure() {
     site.ok("ingest --replace --graph x:other", &site.file("other.ttl", ":aspirin a :Drug ."));
     site.ok("run", "");
     site.ok("erase --yes <x:ann>", "");
-    site.ok("ingest --graph x:added", &added);
+    site.fails("ingest --graph x:added", &added);
     assert_eq!(site.night("", "ann ben"), "ben eve");
-    let earlier = site.file("donors.ttl", ":ann a :Donor . :di a :Donor . ");
-    assert!(site.fails("ingest --replace --graph x:donors", &earlier).contains("--again"));
-}
-
-#[test]
-fn a_standing_patch_follows_each_release_and_a_quiet_night_changes_nothing() {
-    let site = Site::start(1);
-    let patch = site.directory().join("no-b.rdfp");
-    std::fs::write(&patch, "D <x:b> <x:is> <x:here> .\n").unwrap();
-    for (release, expected) in [(1, "d"), (2, "d"), (2, "d edit"), (2, "d edit")] {
-        site.update("", "INSERT DATA { GRAPH :g { :edit :is :here } }");
-        site.ok("ingest --graph x:g --replace", &site.file("b.ttl", &format!(":b :is :here, {release} .")));
-        site.ok("ingest --graph x:g", patch.to_str().unwrap());
-        site.ok("ingest --graph x:h", &site.file("d.ttl", ":b :is :here . :d :is :here ."));
-        site.ok("ingest --graph x:h --id correction", patch.to_str().unwrap());
-        site.ok("run", "");
-        assert_eq!(site.select("", "?x :is :here"), expected);
-    }
 }
 
 #[test]
@@ -230,7 +212,7 @@ fn a_dated_name_is_no_change_and_a_patch_follows_the_file_before_it() {
         site.ok("ingest --replace --graph x:g", &site.file(&format!("lab-{day}.ttl"), ":a :is :here ."));
         site.update("", &format!("INSERT DATA {{ GRAPH :g {{ :e{day} :is :here }} }}"));
         let added = site.file("added.ttl", &format!(":b :is :here ; :day {day} ."));
-        site.ok(&format!("ingest --graph x:h {added}"), patch.to_str().unwrap());
+        site.ok(&format!("ingest --again --graph x:h {added}"), patch.to_str().unwrap());
         site.ok("run", "");
         assert_eq!(site.select("", "?x :is :here"), expected);
     }

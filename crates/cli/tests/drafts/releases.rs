@@ -49,15 +49,6 @@ impl Site {
         last_id(&self.ok(&self.releasing(graph, name, imports), option))
     }
 
-    /// Repeats a `release` whose graph its own token has edited: live, in a draft, and under another name.
-    #[track_caller]
-    fn passes_over(&self, release: &str) {
-        assert!(self.fails(release, "").contains("has not changed"));
-        self.ok(release, "--draft=quiet");
-        self.ok("draft publish quiet", "");
-        self.ok(release, &format!("--token={}", self.ok("token --role write --name other", "").trim()));
-    }
-
     fn here(&self) -> String {
         self.ok("run", "");
         self.select("", "?x :is :here")
@@ -82,8 +73,8 @@ fn withdrawing_a_release_brings_back_the_imports_of_the_one_before() {
     }
     site.ok("draft publish night", "");
     assert_eq!(site.here(), "a1 deep units upper");
-    assert!(site.fails(&site.releasing("a", "a2", "upper"), "").contains("withdrawn"));
-    assert_eq!(site.here(), "a1 deep units upper");
+    site.ontology("a", "a2", "upper", "");
+    assert_eq!(site.here(), "a2 bad deep");
     site.ontology("a", "a4", "", "");
     assert_eq!(site.here(), "a4");
 }
@@ -153,7 +144,7 @@ fn an_import_that_is_not_found_costs_no_triples() {
     site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
     site.ok(&site.releasing("b", "b1", "deep").replace("--replace", ""), "");
     ["units.ttl", "deep.ttl"].iter().for_each(|it| fs::remove_file(site.directory().join(it)).unwrap());
-    site.passes_over(&site.releasing("a", "a1", "units"));
+    site.ontology("a", "a1", "units", "");
     assert!(site.fails(&site.releasing("b", "b2", "deep"), "").contains("--force"));
     assert_eq!(site.here(), "a1 b1 deep edit units");
 }
@@ -209,7 +200,7 @@ fn each_import_that_is_asserted_has_its_triples_and_no_edit_goes() {
                     edits += 1;
                     let graph = ["upper", "deep", "units"][random.usize(..3)];
                     format!(
-                        "ingest --graph x:{graph} {}",
+                        "ingest --edit --graph x:{graph} {}",
                         site.file("edit.ttl", &format!(":e{step} a :Edit ."))
                     )
                 }
@@ -269,7 +260,7 @@ fn a_draft_is_judged_by_its_own_changes_and_not_by_those_of_another() {
 }
 
 #[test]
-fn no_import_is_sent_again_over_an_erasure_or_another_edition() {
+fn no_import_is_sent_again_over_another_edition() {
     let site = Site::with_imports();
     for _ in 0..2 {
         for graph in ["a", "b"] {
@@ -278,11 +269,6 @@ fn no_import_is_sent_again_over_an_erasure_or_another_edition() {
         }
     }
     assert_eq!(site.ok("batches --json", "").matches("owl-imports-upper").count(), 2);
-    site.file("units.ttl", ":ann :is :here .");
-    site.ok("withdraw", &site.ontology("c", "c1", "units", ""));
-    site.ok("run", "");
-    site.ok("erase --yes <x:ann>", "");
-    assert!(site.fails(&site.releasing("c", "c2", "units"), "").contains("erasure"));
 }
 
 #[test]
@@ -305,7 +291,7 @@ fn an_erasure_stops_no_patch_that_only_deletes() {
             "ingest --replace --graph x:a",
             &site.file("a.ttl", &format!(":{name} :is :here . :wrong :is :here .")),
         );
-        site.ok("ingest --graph x:a", patch.to_str().unwrap());
+        site.ok("ingest --again --graph x:a", patch.to_str().unwrap());
         site.update("", "INSERT DATA { GRAPH :ward { :ben :bed 3 } }");
         site.ok("erase --yes <x:ben>", "");
         site.ok("admin block --undo <x:ben>", "");
@@ -333,7 +319,7 @@ fn a_dated_name_is_no_change_although_an_import_is_not_found() {
     site.ok(&release("a-1.ttl"), "");
     site.update("", "INSERT DATA { GRAPH :a { :edit :is :here } }");
     fs::remove_file(site.directory().join("units.ttl")).unwrap();
-    site.passes_over(&release("a-2.ttl"));
+    site.ok(&release("a-2.ttl"), "");
     assert_eq!(site.here(), "edit units");
 }
 
@@ -383,12 +369,10 @@ fn an_import_goes_back_although_the_withdrawn_release_had_emptied_it_for_a_while
 #[test]
 fn an_import_whose_graph_was_dropped_comes_back_with_the_next_release() {
     let site = Site::with_imports();
-    let curator = format!("--token {}", site.ok("token --role write --name curator", ""));
     site.ontology("a", "a1", "units", "");
-    site.update(&curator, "DROP GRAPH :units");
-    assert!(site.fails(&site.releasing("a", "a1", "units"), "").contains("has emptied"));
-    site.ontology("a", "a2", "units", "");
-    assert_eq!(site.here(), "a2 units");
+    site.update("", "DROP GRAPH :units");
+    site.ontology("a", "a1", "units", "");
+    assert_eq!(site.here(), "a1 units");
 }
 
 #[test]
@@ -417,7 +401,7 @@ fn what_the_job_has_written_to_the_graph_of_an_import_stays() {
         }
     };
     site.ontology("a", "a1", "units", "");
-    site.ok("ingest --graph x:units", &site.file("more.ttl", ":more :is :here ."));
+    site.ok("ingest --edit --graph x:units", &site.file("more.ttl", ":more :is :here ."));
     site.ok("ingest --graph x:units", patch.to_str().unwrap());
     nights("more");
     site.update("", "DROP GRAPH :units; INSERT DATA { GRAPH :units { :put :is :here } }");

@@ -154,13 +154,18 @@ fn a_follower_gets_whatever_was_waiting_when_a_purge_came() {
     let cases = [
         ("PUT", "/batches/a", "application/rdf-patch", "D <x:bob> <x:gave> <x:s2> .", true),
         ("PUT", "/batches/b", "application/rdf-patch", "A <x:eve> <x:gave> <x:s2> .", false),
-        ("PUT", "/batches/c?graph=x:g&replace=true", "text/turtle", larger, false),
-        ("PUT", "/batches/d?graph=x:g&replace=true", "text/turtle", "", true),
+        ("PUT", "/batches/c?graph=x:g&replace=true&again=true&tenth=false", "text/turtle", larger, false),
+        ("PUT", "/batches/d?graph=x:g&replace=true&again=true&tenth=false", "text/turtle", "", true),
         ("DELETE", "/batches/release-4", "", "", true),
         ("PUT", "/admin/rules", "application/json", r#"[{"name": "rdfs"}]"#, true),
     ];
     for (number, (method, target, media_type, body, deletes)) in cases.into_iter().enumerate() {
-        send("PUT", &format!("/batches/release-{number}?graph=x:g&replace=true"), "text/turtle", release);
+        send(
+            "PUT",
+            &format!("/batches/release-{number}?graph=x:g&replace=true&again=true&tenth=false"),
+            "text/turtle",
+            release,
+        );
         cluster.tessera(&["run"]);
         follower.catch_up(&cluster);
         let found = follower.version;
@@ -383,11 +388,11 @@ fn no_withdrawal_brings_a_blocked_person_back() {
     };
     let (named, other) = ("<x:ada> <x:gave> <x:s9> .", "<x:bob> <x:gave> <x:s9> .");
     for (target, body) in [
-        ("first?graph=x:g&replace=true", named),
-        ("second?graph=x:g&replace=true", other),
-        ("third?graph=x:g&replace=true", ""),
+        ("first?graph=x:g&replace=true&again=true&tenth=false", named),
+        ("second?graph=x:g&replace=true&again=true&tenth=false", other),
+        ("third?graph=x:g&replace=true&again=true&tenth=false", ""),
         ("added?graph=x:h", named),
-        ("elsewhere?graph=x:i&replace=true", other),
+        ("elsewhere?graph=x:i&replace=true&again=true&tenth=false", other),
     ] {
         assert_eq!(send("PUT", target, body), 201);
     }

@@ -32,8 +32,11 @@ impl Site {
             let code = if *action == Action::Delete { "D " } else { ["", "A "][usize::from(is_patch)] };
             format!("{code}{} {} .\n", triple.join(" "), graph.as_deref().unwrap_or_default())
         });
-        let parameters = replaces.as_ref().map_or(String::new(), |graph| {
-            format!("?replace=true&graph={}", graph.trim_matches(['<', '>']).replace('#', "%23"))
+        let parameters = replaces.as_ref().map_or("?edit=true".into(), |graph| {
+            format!(
+                "?replace=true&again=true&tenth=false&graph={}",
+                graph.trim_matches(['<', '>']).replace('#', "%23")
+            )
         });
         let answer = self.put(
             &(id(number) + &parameters),
@@ -146,8 +149,8 @@ fn the_name_of_the_unnamed_graph_means_it_in_every_batch() {
         (format!("a?graph={name}"), QUADS, line("replaced"), 200),
         ("b?graph=&replace=true".to_owned(), QUADS, String::new(), 400),
         (format!("b?graph={name}&replace=true"), QUADS, quad("deleted") + &line("b"), 201),
-        ("c?graph=e:g".to_owned(), QUADS, quad("c"), 201),
-        ("d".to_owned(), "application/trig", format!("<{name}> {{ {} }}", line("d")), 201),
+        ("c?graph=e:g&edit=true".to_owned(), QUADS, quad("c"), 201),
+        ("d?edit=true".to_owned(), "application/trig", format!("<{name}> {{ {} }}", line("d")), 201),
         ("e?graph=e:g".to_owned(), PATCH, format!("D {}", quad("deleted")), 201),
     ] {
         assert_eq!(site.put(&request, media_type, &text).status, status, "{request}: {text}");

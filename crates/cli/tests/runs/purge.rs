@@ -90,7 +90,7 @@ fn batches() -> Vec<(&'static str, &'static str, String)> {
             // A report names a clique by any one of its members.
             [2, 3].map(|other| format!("<x:aliased-donor> {SAME_AS} <x:aliased-donor-{other}> .\n")).concat(),
         ),
-        ("first?graph=x:source&replace=true", QUADS, release("replaced-donor")),
+        ("first?graph=x:source&replace=true&again=true&tenth=false", QUADS, release("replaced-donor")),
         (
             "mixed",
             QUADS,
@@ -98,8 +98,8 @@ fn batches() -> Vec<(&'static str, &'static str, String)> {
                 "{filler}<x:deleted-donor> <x:p> _:n .\n_:n <x:p> <x:{KEPT}> .\n<x:cleared-donor> <x:p> <x:o> <x:g> .\n<x:s> <x:p> <x:again> .\n"
             ),
         ),
-        ("second?graph=x:source&replace=true", QUADS, release(KEPT)),
-        ("emptied?graph=x:g&replace=true", QUADS, String::new()),
+        ("second?graph=x:source&replace=true&again=true&tenth=false", QUADS, release(KEPT)),
+        ("emptied?graph=x:g&replace=true&again=true&tenth=false", QUADS, String::new()),
         ("back-and-forth", PATCH, "D <x:s> <x:p> <x:again> .\nA <x:s> <x:p> <x:again> .\n".into()),
     ]
 }

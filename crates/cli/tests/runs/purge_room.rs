@@ -30,7 +30,7 @@ fn night(site: &Site, id: &str) -> Answer {
 #[test]
 fn small_deletions_and_replacements_stop_no_night() {
     on_small_disk(&[("TESSERA_VOLUME_RECORDS", "8")], |site| {
-        assert_eq!(site.put_batch(0, "codes?graph=x:codes&replace=true", rows(1)).status, 201);
+        assert_eq!(site.put_batch(0, "codes?graph=x:codes&replace=true&again=true", rows(1)).status, 201);
         fill(site, |target, text| site.send(0, "PUT", target, "application/n-triples", text));
         let updates = [
             "DELETE WHERE { GRAPH <x:main> { ?s <x:note> ?o } }",
@@ -75,7 +75,8 @@ fn nights_go_on_after_the_purge_that_they_wait_for_has_stopped_but_not_for_an_ea
         site.run(false);
         cancel_a_purge(site);
         let release = rows(4000);
-        let send = |night| site.put_batch(0, &format!("{night}?graph=x:lab&replace=true"), &release);
+        let send =
+            |night| site.put_batch(0, &format!("{night}?graph=x:lab&replace=true&again=true"), &release);
         let mut night = 0;
         while send(night).status == 201 {
             site.run(false);

@@ -75,14 +75,14 @@ pub fn rows(count: usize) -> String {
 fn nightly_replacements_stop_while_a_purge_can_still_free_the_disk() {
     let release = rows(4000);
     check_nights_stop_in_time(|site, id| {
-        site.put_batch(0, &format!("{id}?graph=x:lab&replace=true"), &release)
+        site.put_batch(0, &format!("{id}?graph=x:lab&replace=true&again=true"), &release)
     });
 }
 
 #[test]
 fn nights_whose_values_change_stop_while_a_purge_can_still_free_the_disk() {
     check_nights_stop_in_time(|site, id| {
-        site.put_batch(0, &format!("{id}?graph=x:lab&replace=true"), rows(4000))
+        site.put_batch(0, &format!("{id}?graph=x:lab&replace=true&again=true"), rows(4000))
     });
 }
 

@@ -190,7 +190,7 @@ fn a_purge_that_fills_the_disk_gives_advice_that_works_and_is_not_forgotten() {
     let failure = said_by(&["admin", "purge"]);
     assert!(failure.contains("with a patch") && !failure.contains("Withdraw"), "{failure}");
 
-    site.ask("PUT", "/batches/emptied?graph=e:g&replace=true", b"");
+    site.ask("PUT", "/batches/emptied?graph=e:g&replace=true&again=true&tenth=false", b"");
     for said in [failure, said_by(&["run"]), site.tessera(&["status"])] {
         assert!(said.contains("repeat `tessera admin purge`"), "{said}");
     }

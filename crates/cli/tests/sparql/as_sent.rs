@@ -34,7 +34,7 @@ fn a_part_of_a_body_and_text_that_is_not_utf_8_are_refused() {
     let cases: [(_, _, &[_], _); 5] = [
         ("POST", "/sparql", &[form], "update=INSERT DATA { <e:a> <e:p> 'M%FCller' }"),
         ("POST", "/sparql?update=INSERT+DATA+%7B%3Ce:a%3E%3Ce:p%3E%22%FC%22%7D", &[form], ""),
-        ("PUT", "/batches/b?again=%FC", &[turtle], "<e:a> <e:p> 1 ."),
+        ("PUT", "/batches/b?first=%FC", &[turtle], "<e:a> <e:p> 1 ."),
         ("PUT", "/batches/b", &[turtle, range], "<e:a> <e:p> 1 ."),
         ("PUT", "/store?graph=e:g", &[turtle, range], "<e:a> <e:p> 1 ."),
     ];

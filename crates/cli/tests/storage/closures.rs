@@ -122,7 +122,7 @@ fn old_versions_are_collected_but_not_from_under_a_reader() {
     await_tidy(&cluster);
     assert_eq!(retried(|| cluster.get(0, "/versions/2/triples")).status, 410);
     reader.read_to_string(&mut text).unwrap();
-    assert!(export.wait().unwrap().success() && is_closure(&text, 300_000));
+    assert!(export.wait().unwrap().success() && is_closure(text.strip_suffix("# end\n").unwrap(), 300_000));
 
     wait_until("version 1 is gone from the disks", || first_segments.iter().all(|path| !path.exists()));
     assert_eq!(retried(|| cluster.get(0, "/versions/1/triples")).status, 410);

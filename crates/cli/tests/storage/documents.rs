@@ -90,7 +90,7 @@ fn a_file_that_an_earlier_release_has_saved_gets_its_old_labels_again() {
     put(&cluster, "/batches/a", "application/trig", "");
     let cluster = crate::collisions::as_of_0_2_with(cluster, |_| {});
     let again = |_| {
-        put(&cluster, "/batches/a-2?again=a", "application/trig", "<x:g> { [] a <x:A> } <x:h> { [] a <x:B> }")
+        put(&cluster, "/batches/a-2?first=a", "application/trig", "<x:g> { [] a <x:A> } <x:h> { [] a <x:B> }")
     };
     assert_eq!([0; 2].map(again).map(|it| it.status), [201, 200]);
     assert!(cluster.tessera(&["batches", "a-2"]).contains("_:tsrba96faf705af16834e6c632b6-1 "));
@@ -111,7 +111,7 @@ fn an_obo_file_that_an_earlier_release_has_saved_can_be_sent_again() {
     let upgraded = crate::collisions::as_of_0_2_with(first, |_| {});
     let triples = |cluster, path| put(cluster, path, "text/obo", text).json()["triples"].as_u64().unwrap();
     // That release did not declare the relation's target.
-    assert_eq!(triples(&upgraded, "/batches/old-2?again=old") + 1, triples(&cluster, "/batches/new"));
+    assert_eq!(triples(&upgraded, "/batches/old-2?first=old") + 1, triples(&cluster, "/batches/new"));
 }
 
 #[test]

@@ -91,46 +91,6 @@ fn a_release_leaves_nothing_of_another() {
 }
 
 #[test]
-fn a_file_is_sent_again_only_if_something_has_undone_it() {
-    let cluster = Cluster::start(TESSERA, 1);
-    for (name, text) in [
-        ("a.nt", "<e:a> <e:is> <e:here> .\n"),
-        ("b.nt", "<e:b> <e:is> <e:here> .\n"),
-        ("c.nq", "<e:c> <e:is> <e:here> <e:g> .\n"),
-        ("no-a.rdfp", "D <e:a> <e:is> <e:here> .\n"),
-    ] {
-        fs::write(cluster.directory().join(name), text).unwrap();
-    }
-    // (the arguments, how many files are sent, what there is afterwards)
-    let steps = [
-        ("a.nt --graph=e:g", 1, "a"),
-        ("c.nq", 1, "a c"),
-        ("b.nt --graph=e:h --replace", 1, "a b c"),
-        ("a.nt c.nq --graph=e:g", 1, "a b c"),
-        ("b.nt --graph=e:h --replace", 0, "a b c"),
-        ("b.nt --graph=e:g --replace", 1, "b"),
-        ("c.nq", 1, "b c"),
-        ("b.nt --graph=e:g --replace", 0, "b c"),
-        ("b.nt --graph=e:g --replace --again", 1, "b"),
-        ("a.nt no-a.rdfp --graph=e:g", 2, "b"),
-        ("a.nt no-a.rdfp --graph=e:g", 0, "b"),
-        ("a.nt --graph=e:g", 0, "b"),
-        ("a.nt --graph=e:g --again", 1, "a b"),
-        ("no-a.rdfp --graph=e:g --again", 1, "b"),
-        ("purge", 0, "b"),
-        ("a.nt --graph=e:g --again", 1, "a b"),
-        ("b.nt --graph=e:g --replace --again", 1, "b"),
-    ];
-    for (step, (arguments, sent, expected)) in steps.into_iter().enumerate() {
-        let mut command = cluster.command(&[if arguments == "purge" { "admin" } else { "ingest" }]);
-        let output = command.args(arguments.split(' ')).current_dir(cluster.directory()).output().unwrap();
-        assert!(output.status.success(), "step {step}: {output:?}");
-        let saved = String::from_utf8_lossy(&output.stdout).matches(": saved as").count();
-        assert_eq!((saved, &*published(&cluster)), (sent, expected), "step {step}");
-    }
-}
-
-#[test]
 fn a_parser_that_is_killed_while_it_looks_for_imports_empties_none() {
     let cluster = Cluster::start(TESSERA, 1);
     let write = |name: &str, text: &str| fs::write(cluster.directory().join(name), text).unwrap();

@@ -103,7 +103,7 @@ fn a_replacement_leaves_a_tenth_of_its_graph_however_that_was_filled() {
         let mut command =
             scene.command(&format!("- --id={graph}-{triples} --graph={graph} --replace{options}"));
         let mut ingest = command.stdin(Stdio::piped()).spawn().unwrap();
-        ingest.stdin.take().unwrap().write_all((filler(triples) + "# the end\n").as_bytes()).unwrap();
+        ingest.stdin.take().unwrap().write_all((filler(triples) + "# end\n").as_bytes()).unwrap();
         ingest.wait().unwrap().code().unwrap()
     };
     let quads = |graph: &str| filler(100).replace(" .", &format!(" <{graph}> ."));
@@ -204,7 +204,7 @@ fn an_import_takes_nothing_that_was_added_to_its_graph() {
     let (scene, text) = (Scene::new(), imports("e:upper.nt"));
     scene.write("upper.nt", &here("old"));
     assert_eq!(scene.release("main", &text, ""), 0);
-    scene.put("/batches/mine", "application/n-quads", "<e:mine> <e:is> <e:here> <e:upper.nt> .");
+    scene.put("/batches/mine?edit=true", "application/n-quads", "<e:mine> <e:is> <e:here> <e:upper.nt> .");
     scene.write("upper.nt", &here("new"));
     // The addition is saved, then published, then purged.
     for is_purged in [false, false, true] {
@@ -224,7 +224,8 @@ fn an_import_takes_nothing_that_is_saved_while_it_is_sent() {
     let scene = Scene::new();
     scene.write("upper.nt", &here("upper"));
     scene.write("main.nt", &imports("e:upper.nt"));
-    let add = |id, graph| scene.put(&format!("/batches/{id}?graph={graph}"), "text/turtle", &here(id));
+    let add =
+        |id, graph| scene.put(&format!("/batches/{id}?graph={graph}&edit=true"), "text/turtle", &here(id));
     assert_eq!(scene.release_around("main", "owl-imports", || add("mine", "e:upper.nt")), 2);
     assert_eq!(published(&scene.0), "mine");
     scene.0.tessera(&["withdraw", "mine"]);
@@ -267,7 +268,7 @@ fn an_import_stays_however_the_other_ontology_that_has_it_was_sent() {
         send();
         assert_eq!(scene.release("b", "", " --force"), 0);
         assert_eq!(published(&scene.0), "deep upper");
-        assert_eq!(scene.release("a", "", " --force"), 0);
+        assert_eq!(scene.release("a", "", " --force --again"), 0);
         assert_eq!(published(&scene.0), "");
     }
 }
@@ -290,9 +291,8 @@ fn a_file_that_is_in_force_is_not_sent_again_and_none_gets_its_blank_nodes_twice
     scene.0.tessera(&["admin", "purge"]);
     assert_eq!([added, replaced].map(|it| scene.ingest(it)), [(0, 0); 2]);
 
-    // What the one deleted has been erased, so it may have been undone. The other is undone in part.
     scene.put("/batches/no-a?graph=e:g", "application/rdf-patch", &format!("D {}", here("a")));
-    assert_eq!([fixes, added].map(|it| scene.ingest(it)), [(0, 0); 2]);
+    assert_eq!([fixes, added].map(|it| scene.ingest(it)), [(0, 0), (2, 0)]);
     assert_eq!([fixes, added].map(|it| scene.ingest(&format!("{it} --again"))), [(0, 1); 2]);
     assert_eq!(published(&scene.0), "a other");
     assert_eq!(scene.0.tessera(&["export"]).matches("<e:of>").count(), 4);
@@ -367,7 +367,7 @@ fn no_version_has_the_imports_of_a_release_without_it() {
     let block = || drop(scene.0.tessera(&["admin", "protect", "e:upper.nt"]));
     assert_ne!(scene.release_around("main", "main.nt", block), 0);
     scene.0.tessera(&["admin", "protect", "--remove", "e:upper.nt"]);
-    let add = || scene.put("/batches/mine?graph=e:upper.nt", "text/turtle", &here("mine"));
+    let add = || scene.put("/batches/mine?graph=e:upper.nt&edit=true", "text/turtle", &here("mine"));
     assert_eq!(
         (scene.release_around("main", "main.nt", add), &*published(&scene.0)),
         (2, "main-b mine upper-b")
@@ -382,22 +382,6 @@ fn an_import_is_followed_although_another_calls_it_an_ontology() {
     scene.write("upper.nt", &here("upper"));
     assert_eq!(scene.release("main", &(imports("e:terms.ttl") + &imports("e:upper.nt")), ""), 0);
     assert_eq!(published(&scene.0), "upper");
-}
-
-#[test]
-fn the_command_of_an_older_release_cannot_save_a_file_once_more() {
-    let scene = Scene::new();
-    scene.write("samples.ttl", "[] a <e:Sample> .");
-    assert_eq!(scene.ingest("samples.ttl"), (0, 1));
-    for (name, status) in [("samples.ttl", "409"), ("other.ttl", "201")] {
-        let host = scene.0.url(0, "").replace("http://", "");
-        let mut old = TcpStream::connect(&host).unwrap();
-        let headers = format!("host: {host}\r\ncontent-type: text/turtle\r\ncontent-length: 17");
-        write!(old, "PUT /batches/{name}-{:032x} HTTP/1.1\r\n{headers}\r\n\r\n", 7).unwrap();
-        _ = old.write_all(b"[] a <e:Sample> .");
-        let answer = BufReader::new(old).lines().next().unwrap().unwrap();
-        assert!(answer.contains(status), "{name}: {answer}");
-    }
 }
 
 #[test]
@@ -442,38 +426,18 @@ fn again_replaces_what_an_earlier_release_has_made_of_the_same_file() {
         "text/turtle",
         &here("misread"),
     );
-    assert_eq!([0; 2].map(|_| scene.ingest("a.ttl --graph=e:g --replace --again")), [(0, 1), (0, 0)]);
+    assert_eq!(
+        [" --again", ""].map(|it| scene.ingest(&format!("a.ttl --graph=e:g --replace{it}"))),
+        [(0, 1), (0, 0)]
+    );
     assert_eq!(published(&scene.0), "right");
-}
-
-#[test]
-fn a_file_whose_id_has_the_time_of_its_gzip_header_is_known_when_it_is_packed_anew() {
-    for (name, replace) in [("a", false), ("b", true)] {
-        let scene = Scene::new();
-        let (text, id) =
-            (here(name) + &here("wrong"), format!("{name}.nt.gz-{}", "0".repeat(tessera_api::ID_DIGITS)));
-        scene.put(&format!("/batches/{id}?graph=e:{name}&replace={replace}"), "text/turtle", &text);
-        scene.0.tessera(&["run"]);
-        let scene = Scene(crate::collisions::as_of_0_2_with(scene.0, |all| {
-            drop(all[0]["source"]["delivery"].take())
-        }));
-        scene.0.tessera(&["update", &format!("DELETE DATA {{ {} }}", here("wrong"))]);
-        for (text, sent) in [(text.clone(), 0), (text + &here("new"), 1)] {
-            let file = fs::File::create(scene.0.directory().join(format!("{name}.nt.gz"))).unwrap();
-            flate2::write::GzEncoder::new(file, flate2::Compression::fast())
-                .write_all(text.as_bytes())
-                .unwrap();
-            let option = if replace { " --replace" } else { "" };
-            assert_eq!(scene.ingest(&format!("{name}.nt.gz --graph=e:{name}{option}")), (0, sent));
-        }
-    }
 }
 
 #[test]
 fn an_empty_pipe_is_not_saved() {
     let scene = Scene::new();
     for (id, options) in ["", " --graph=e:g --replace --force"].into_iter().enumerate() {
-        let statuses = ["", "# nothing today\n"].map(|text| {
+        let statuses = ["", "# end\n"].map(|text| {
             let mut ingest =
                 scene.command(&format!("- --id={id}{options}")).stdin(Stdio::piped()).spawn().unwrap();
             ingest.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
@@ -498,18 +462,6 @@ fn a_patch_that_its_own_sender_has_undone_is_refused() {
 }
 
 #[test]
-fn a_patch_that_misses_the_next_file_does_not_make_it_due_even_after_a_purge() {
-    let scene = Scene::new();
-    scene.write("donors.nt", &(here("ann") + &here("ben")));
-    for (night, expected) in [(1, "ann ben"), (2, "ben")] {
-        scene.write("tonight.rdfp", &format!("D <e:night> <e:was> <e:{night}> .\n"));
-        assert_eq!((scene.ingest("tonight.rdfp donors.nt").0, &*published(&scene.0)), (0, expected));
-        scene.0.tessera(&["update", &format!("DELETE DATA {{ {} }}", here("ann"))]);
-        scene.0.tessera(&["admin", "purge"]);
-    }
-}
-
-#[test]
 fn a_patch_follows_the_file_before_it_in_all_graphs_although_one_was_reset() {
     let (scene, quads) =
         (Scene::new(), ["lab", "today"].map(|it| format!("<e:ann> <e:is> <e:here> <e:{it}> .\n")));
@@ -517,6 +469,6 @@ fn a_patch_follows_the_file_before_it_in_all_graphs_although_one_was_reset() {
     for night in 0..2 {
         scene.0.tessera(&["update", "DROP SILENT GRAPH <e:today>"]);
         scene.write("tonight.nq", &format!("{}# {night}\n", quads.concat()));
-        assert_eq!((scene.ingest("tonight.nq out.rdfp").0, &*published(&scene.0)), (0, ""));
+        assert_eq!((scene.ingest("tonight.nq out.rdfp --again").0, &*published(&scene.0)), (0, ""));
     }
 }

@@ -67,7 +67,8 @@ fn begin(cluster: &Cluster, path: &str, accept: &str) -> (u16, TcpStream) {
 /// How many lines a command prints, of the first `lines_max`.
 fn lines_of(cluster: &Cluster, arguments: &[&str], lines_max: usize) -> usize {
     let mut child = cluster.command(arguments).stdout(std::process::Stdio::piped()).spawn().unwrap();
-    let lines = BufReader::new(child.stdout.take().unwrap()).split(b'\n').take(lines_max).count();
+    let lines = BufReader::new(child.stdout.take().unwrap()).split(b'\n');
+    let lines = lines.filter(|it| it.as_ref().unwrap() != b"# end").take(lines_max).count();
     assert!(child.wait().unwrap().success() || lines == lines_max, "{arguments:?}");
     lines
 }

@@ -105,7 +105,7 @@ fn assert_alike(sealing: &Cluster, plain: &Cluster) {
     await_sealing(sealing);
     assert_eq!(exported(sealing), exported(plain));
     let paths = "/batches?limit=5000 /batches?limit=7 /batches?since=5&kind=patch&prefix=b1 /batches?adds-to=x:g3 \
-        /batches?kind=replace&read-imports=true /batches/b1 /batches/b5/withdrawal /batches/b0/content /batches/b0/undone-by \
+        /batches?kind=replace /sources /batches/b1 /batches/b5/withdrawal /batches/b0/content /batches/b0/undone-by \
         /batches/b3/undone-by /batches/none /graphs /prefixes /versions/1 /versions/2/changes /versions/3/changes?since=1 \
         /versions/1/triples /versions/999";
     for path in paths.split_whitespace() {

@@ -73,7 +73,7 @@ fn a_writer_neither_learns_of_nor_changes_what_is_outside_its_dataset() {
 }
 
 #[test]
-fn imports_and_conditional_replacements_name_nothing_hidden() {
+fn imports_and_sources_name_nothing_hidden() {
     let cluster = cluster_with_datasets();
     Holder::new(&cluster, "admin").expect(&[(
         "PUT /batches/secret-release?graph=x:secret&replace=true&imports=x:secret/a",
@@ -82,13 +82,6 @@ fn imports_and_conditional_replacements_name_nothing_hidden() {
         201,
     )]);
     let writer = Holder::new(&cluster, "write --name lims --dataset lab --graphs x:lab* x:public");
-    writer.expect(&[
-        ("PUT /batches/a?graph=x:lab/a&replace=true&since=0", QUADS, "", 201),
-        ("PUT /batches/b?graph=x:public&replace=true&since=0", QUADS, TRIPLE, 201),
-    ]);
-    let refused = writer.send("PUT /batches/c?graph=x:lab/notes&replace=true&since=0", QUADS, TRIPLE);
-    assert!(refused.status == 412 && !refused.text.contains("batch lab"), "{refused:?}");
-
     Holder::new(&cluster, "admin").expect(&[(
         "PUT /batches/release?graph=x:lab/b&replace=true&imports=x:lab/a%20x:secret/a",
         QUADS,
@@ -96,6 +89,8 @@ fn imports_and_conditional_replacements_name_nothing_hidden() {
         201,
     )]);
     assert_eq!(writer.get("/batches?prefix=release").json()[0]["imports"].to_string(), r#"["x:lab/a"]"#);
+    let sources = writer.get("/sources");
+    assert!(sources.text.contains("x:lab/b") && !sources.text.contains("secret"), "{sources:?}");
 }
 
 #[test]
@@ -106,13 +101,15 @@ fn a_writer_cannot_count_hidden_batches() {
             (Holder::new(&cluster, "admin"), Holder::new(&cluster, "write --name lims --dataset lab"));
         let first = writer.send("PUT /batches/a?graph=x:lab/a", QUADS, TRIPLE).json();
         for it in 0..hidden {
-            admin.expect(&[(&format!("PUT /batches/h{it}?graph=x:secret&replace=true"), QUADS, TRIPLE, 201)]);
+            admin.expect(&[(
+                &format!("PUT /batches/h{it}?graph=x:secret&replace=true&again=true"),
+                QUADS,
+                TRIPLE,
+                201,
+            )]);
         }
         let sequence = first["sequence"].as_u64().unwrap();
-        let [early, second] = [sequence - 1, sequence].map(|since| {
-            writer.send(&format!("PUT /batches/b?graph=x:lab/a&replace=true&since={since}"), QUADS, "")
-        });
-        assert_eq!([early.status, second.status], [412, 201]);
+        let second = writer.send("PUT /batches/b?graph=x:lab/a&replace=true&tenth=false", QUADS, "");
         assert!(second.json()["sequence"].as_u64().unwrap() > sequence);
         let later = writer.get(&format!("/batches?since={sequence}")).json();
         assert_eq!((later.as_array().unwrap().len(), &later[0]["sequence"]), (1, &second.json()["sequence"]));

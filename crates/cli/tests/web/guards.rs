@@ -228,7 +228,7 @@ fn commands_that_protect_at_once_lose_no_pattern() {
 fn a_holder_keeps_its_own_ids_beside_replacements_and_under_other_rights() {
     let cluster = created_cluster(1);
     cluster.tessera(&["dataset", "create", "lab", "--graphs", "x:lab"]);
-    let (admin, own) = (Holder::new(&cluster, "admin"), "PUT /batches/night?graph=x:lab");
+    let (admin, own) = (Holder::new(&cluster, "admin"), "PUT /batches/night?graph=x:lab&edit=true");
     admin.expect(&[("PUT /batches/night?graph=x:lab&replace=true", TURTLE, "<x:a> <x:p> 1 .", 201)]);
     Holder::new(&cluster, "write --dataset lab --name lims").expect(&[(own, TURTLE, "[] <x:p> 2 .", 201)]);
     Holder::new(&cluster, "write --name lims").expect(&[("DELETE /batches/night", "", "", 409)]);

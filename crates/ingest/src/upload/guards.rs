@@ -17,7 +17,8 @@ impl UploadState {
         if self.is_erasure && chunk.changes().any(|(action, ..)| action != Action::Delete) {
             return Err(Error::bad_input("an erasure is a patch that only deletes"));
         }
-        self.protection.as_ref().map_or(Ok(()), |it| protection::check_rows(it, chunk))
+        self.protection.as_ref().map_or(Ok(()), |it| protection::check_rows(it, chunk))?;
+        self.meaning.check_rows(chunk)
     }
 }
 

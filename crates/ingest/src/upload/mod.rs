@@ -4,6 +4,7 @@ mod conditions;
 mod digest;
 mod guards;
 mod held;
+mod meaning;
 mod saving;
 mod sifting;
 
@@ -21,6 +22,8 @@ use tessera_node::{Error, now_ms};
 use tessera_rdf::{Chunk, Opening, Piece, Survivors};
 use tokio::sync::OnceCell;
 
+use self::meaning::Meaning;
+pub use self::meaning::plain_file_refusal;
 use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
@@ -29,13 +32,14 @@ use crate::labels::Labels;
 use crate::reach::Reached;
 use crate::refill::Origin;
 use crate::sieve::Sieve;
-use crate::{Filter, Graphs, NewBatch, Uploads, prefixes, record};
+use crate::{Condition, Filter, Graphs, NewBatch, Uploads, prefixes, record};
 
 /// What the pieces of one upload share.
 pub(crate) struct UploadState {
     pub content: Content,
     pub sent: SentRows,
     reached: Reached,
+    meaning: Meaning,
     /// Whether the batch has been saved before and can be read, so that its content is only compared.
     is_repeat: bool,
     /// A small batch needs none of its own, unless it is saved alone.
@@ -104,13 +108,13 @@ impl Uploads {
         let (id, graph, sender) = (new.id.clone(), new.graph.clone(), new.sender.clone());
         let outcome = match state.unreadable.as_deref() {
             Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
-                Err(Refusal::Conflict(id).into())
+                Err(Refusal::Conflict(id.clone()).into())
             }
             Some(saved) => {
                 self.refill((&id, saved), Origin::Resend, pieces, &state).boxed().await.map(|it| (false, it))
             }
             None => match self.receive(new, opening, pieces, state.clone()).await {
-                Ok((false, batch)) => {
+                Ok((false, batch)) if batch.batch == id => {
                     self.compare(&id, graph.as_deref(), &state).await.map(|()| (false, batch))
                 }
                 outcome => outcome,
@@ -120,7 +124,8 @@ impl Uploads {
             tracing::warn!(target: "tessera::audit", who = sender, "sent a blocked term");
         }
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
-        if let Some(job) = state.job.get().filter(|_| outcome.as_ref().is_err_and(Error::is_rejection)) {
+        let is_unused = outcome.as_ref().map_or_else(Error::is_rejection, |(_, batch)| batch.batch != id);
+        if let Some(job) = state.job.get().filter(|_| is_unused) {
             _ = self.node.propose(FileCommand::Close { job: job.id() }.into()).await;
         }
         let left_out = state.filtered_before.or(state.content.filtered()).map(|it| it.to_string());
@@ -152,15 +157,18 @@ impl Uploads {
             is_patient,
             draft,
             update,
+            intent,
             ..
         } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.is_repeat {
-            let (sent, _) = self.digest_all(pieces, &state, AS_IT_IS).await?;
+            let (sent, is_in_force) = self.digest_repeat(&id, pieces, &state).boxed().await?;
             *state.sent.whole.lock() = Some(sent);
-            return self
-                .repeat(state.draft.as_deref(), &id, ContentHash::new(&source).followed_by(sent).to_bytes())
-                .await;
+            let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
+            let saved = self.repeat(state.draft.as_deref(), &id, content_hash).await?;
+            let undone =
+                || Error::Unmet("it was saved before, but some of its rows are no longer in force".into());
+            return if is_in_force { Ok(saved) } else { Err(undone()) };
         }
         record::check_imports(&imports)?;
         // The catalog would refuse it too, but only after all of it was sent.
@@ -172,6 +180,11 @@ impl Uploads {
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         *state.sent.whole.lock() = Some(sent);
+        let if_match = if let Some(Condition::Unchanged(version)) = condition { Some(version) } else { None };
+        if let Some(head) = self.unchanged_head(&state, sent, if_match).boxed().await? {
+            return Ok((false, head));
+        }
+        self.check_still_plain(&state, &state.reached.graphs()).boxed().await?;
         let repeats = state.sent.distinct.lock().repeats();
         delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
         if let Some(test) = size_test {
@@ -197,7 +210,7 @@ impl Uploads {
         for (filter, declared) in state.blocked.iter().cycle().zip([&mut prefixes, &mut reach.prefixes]) {
             declared.0.retain(|_, namespace| filter.marks(format!("<{namespace}>").as_bytes()).is_empty());
         }
-        let source = Source {
+        let mut source = Source {
             saved_ms: now_ms(),
             prefixes,
             imports: state.content.imports(imports),
@@ -214,9 +227,13 @@ impl Uploads {
                 follows_block: state.is_erasure,
                 blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
                 filtered: state.content.filtered().map(Box::new),
+                is_plain: intent.is_plain && kind == BatchKind::Add && draft.is_some(),
             },
             ..source
         };
+        if intent.sees_only_some_graphs {
+            self.name_emptied_graphs(&mut source, state.draft.as_deref()).boxed().await?;
+        }
         let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
         self.write_closing(&mut batch, true).await?;
@@ -305,7 +322,12 @@ impl Uploads {
         };
         let is_live = |new: &NewBatch| saved.is_none() && new.draft.is_none() && !new.is_erasure;
         let protection = new.is_some_and(is_live).then(|| catalog.settings.protection().clone());
-        let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
+        let meaning = match new {
+            Some(new) => self.meaning_of(&catalog, new, saved.map(Arc::as_ref)).await?,
+            None => Meaning::default(),
+        };
+        let mut sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
+        meaning.head.iter().for_each(|(id, head)| sent.compare_with_head(id, head));
         let (filter, filtered_before) =
             (self.filter(&catalog), saved.and_then(|it| it.source.traces.filtered.as_deref().copied()));
         // A refill has to give the rows that were saved, whatever has been erased since.
@@ -318,6 +340,7 @@ impl Uploads {
             content,
             sent,
             reached: Reached::default(),
+            meaning,
             is_repeat,
             job: OnceCell::new_with(job),
             unwritten: Mutex::default(),

@@ -79,6 +79,9 @@ impl Batches {
     /// See [`tessera_api::Holdings::triples`]. If the records show that it has no more than `few`, it may give their bound.
     pub async fn size(&self, at: &Prospect<'_>, few: u64) -> Result<u64, Error> {
         let (view, last) = (at.view(), self.last_replacement(at).await?);
+        if at.only.is_some() {
+            return self.size_as_sent(at, last.map(|it| it.1)).await;
+        }
         let (mut base, since) =
             last.map_or((0, 0), |(_, it)| (stored_triples(&it).min(it.distinct_triples()), it.sequence));
         let (shown, mut is_base_outdated, mut added) = (at.shown_through(&view), false, 0);
@@ -117,6 +120,21 @@ impl Batches {
             base = reader.run(move |closure| closure.size_of(graph.as_deref())).await?;
         }
         Ok(base + added)
+    }
+
+    /// For an asker who may not read the graph. What a purge has left of its batches would tell what others have deleted.
+    async fn size_as_sent(&self, at: &Prospect<'_>, last: Option<Arc<Batch>>) -> Result<u64, Error> {
+        let (mut size, since) = last.map_or((0, 0), |it| (it.distinct_triples(), it.sequence));
+        let mut pages = self.versions.node.pages(at.view(), since);
+        while let Some(mut page) = pages.next().await? {
+            page.retain(|(_, it)| at.counts(it) && it.source.kind == BatchKind::Add);
+            size += page
+                .iter()
+                .filter(|it| it.1.source.graph.as_deref() == at.graph)
+                .map(|it| it.1.triples())
+                .sum::<u64>();
+        }
+        Ok(size)
     }
 
     /// A batch other than an import, of which the graph holds a triple.

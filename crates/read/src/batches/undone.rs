@@ -3,7 +3,6 @@
 //! A later batch undoes it by removing something that it adds, or by adding something that it removes. That is read from
 //! the chunks, so batches count that are only saved. Where that cannot be done, all that might undo it are listed.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -18,7 +17,7 @@ use crate::stream::Output;
 
 /// Beyond these, sending it again is cheaper than finding out.
 const LATER_CHUNKS_MAX: usize = 10_000;
-pub(super) const LATER_BATCHES_MAX: usize = 20_000;
+const LATER_BATCHES_MAX: usize = 20_000;
 const LATER_TRIPLES_MAX: u64 = 20_000_000;
 /// Removals are compared as soon as they take this part of the node's memory.
 const MEMORY_DIVISOR: u64 = 64;
@@ -50,19 +49,7 @@ impl Batches {
         // A purge that has taken rows out of it has not recorded which.
         if (1..=LATER_BATCHES_MAX).contains(&others.len()) && !batch.has_lost_triples() {
             let _permit = self.versions.admission.export().await?;
-            let mut positions = undoing(&self.versions.node, &batch, &others).await?;
-            // Only the last removal of a triple is found, and an erasure deletes only what is asserted. So it counts if anything was removed by then.
-            if let Some(all) = positions
-                .as_mut()
-                .filter(|all| all.iter().any(|&it| others[it].source.kind != BatchKind::Add))
-                && let Some(last) = later.iter().rposition(|(id, it)| it.source.is_erasure(id))
-                && !all.contains(&last)
-                && undoing(&self.versions.node, &batch, &others[..=last])
-                    .await?
-                    .is_none_or(|it| !it.is_empty())
-            {
-                all.insert(last);
-            }
+            let positions = undoing(&self.versions.node, &batch, &others).await?;
             found = positions.map(|all| BTreeSet::from_iter(all.into_iter().map(|it| later[it].0.clone())));
         }
         drop(others);
@@ -105,62 +92,6 @@ impl Batches {
     }
 }
 
-/// The rows of a chunk that add something which no later batch removes.
-pub(super) struct Remains {
-    chunk: Chunk,
-    /// A bit for each row that does not, as far as there are any.
-    gone: Vec<u64>,
-}
-
-impl Remains {
-    /// Those of each chunk of a batch, just `before` some sequence.
-    pub async fn of(
-        node: &Node,
-        catalog: Arc<Catalog>,
-        (_, batch): (&str, &Batch),
-        before: u64,
-    ) -> Result<Vec<Self>, Error> {
-        let (mut pages, mut removing) = (node.pages(catalog, batch.sequence), Vec::new());
-        while let Some(mut page) = pages.next().await? {
-            page.retain(|(_, other)| other.sequence < before && may_undo(other, batch));
-            for (_, other) in page {
-                removing.extend(other.chunks.iter().filter(|it| other.may_remove_in(it)));
-            }
-        }
-        let mut all = Vec::from_iter(batch.chunks.iter().map(|&chunk| Self { chunk, gone: Vec::new() }));
-        let mut removing = std::iter::repeat(0).zip(&removing);
-        while let Some(noted) = gather(node, Removals::new(fastrand::u64(..)), &mut removing).await? {
-            for Self { chunk, gone } in &mut all {
-                let noted = noted.clone();
-                for row in with_chunk(node, *chunk, move |chunk| noted.removed_rows(&chunk)).await? {
-                    gone.resize(gone.len().max(row / 64 + 1), 0);
-                    gone[row / 64] |= 1 << (row % 64);
-                }
-            }
-        }
-        Ok(all)
-    }
-
-    /// Does `work` on a chunk of those rows.
-    pub async fn read<T: Send + 'static>(
-        self,
-        node: &Node,
-        work: impl FnOnce(tessera_rdf::Chunk) -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        let Self { chunk, gone } = self;
-        let filter = move |mut chunk: tessera_rdf::Chunk| {
-            let next = Cell::new(0);
-            chunk.retain(|action, _| {
-                let row = next.replace(next.get() + 1);
-                action == tessera_rdf::Action::Add
-                    && gone.get(row / 64).is_none_or(|bits| bits >> (row % 64) & 1 == 0)
-            });
-            work(chunk)
-        };
-        Ok(with_chunk(node, chunk, filter).await?)
-    }
-}
-
 /// As far as their records tell.
 fn may_undo(other: &Batch, batch: &Batch) -> bool {
     let can_clash = match (batch.source.kind, other.source.kind) {
@@ -187,26 +118,6 @@ fn is_little(chunks: &[Placed]) -> bool {
 
 /// The positions among the `later` batches of those that undo `batch`, unless there is too much to read.
 async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<BTreeSet<usize>>, Error> {
-    Ok(clashes(node, batch, later).await?.map(|all| all.iter().map(|it| it.position).collect()))
-}
-
-/// A later batch undoes some of an earlier one in a graph.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Clash {
-    /// Among the later batches.
-    pub position: usize,
-    /// Its hash.
-    pub graph: u64,
-    /// Whether it removes what the earlier one adds, and not the other way round.
-    pub removes: bool,
-}
-
-/// How the `later` batches undo `batch`, unless there is too much to read.
-pub(super) async fn clashes(
-    node: &Node,
-    batch: &Batch,
-    later: &[&Batch],
-) -> Result<Option<BTreeSet<Clash>>, Error> {
     let theirs =
         (0..).zip(later).flat_map(|(position, other)| other.chunks.iter().map(move |it| (position, it)));
     let theirs = Vec::from_iter(theirs);
@@ -235,8 +146,7 @@ pub(super) async fn clashes(
             return Ok(None);
         }
         for &(position, chunk) in &theirs {
-            let graphs = removers(node, &noted, chunk).await?.into_iter().map(|it| it.1);
-            found.extend(graphs.map(|graph| Clash { position: position as usize, graph, removes: false }));
+            found.extend((!removers(node, &noted, chunk).await?.is_empty()).then_some(position as usize));
         }
         removals = Removals::new(fastrand::u64(..));
     }
@@ -244,8 +154,7 @@ pub(super) async fn clashes(
     let mut removing = removing.into_iter();
     while let Some(noted) = gather(node, Removals::new(fastrand::u64(..)), &mut removing).await? {
         for chunk in &batch.chunks {
-            let all = removers(node, &noted, chunk).await?.into_iter();
-            found.extend(all.map(|(at, graph)| Clash { position: at as usize, graph, removes: true }));
+            found.extend(removers(node, &noted, chunk).await?.into_iter().map(|(at, _)| at as usize));
         }
     }
     Ok(Some(found))

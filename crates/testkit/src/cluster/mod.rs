@@ -46,6 +46,11 @@ pub struct Cluster {
     pub has_own_working_folders: bool,
 }
 
+/// What a command has written to a pipe, without the last line that says that it is whole.
+pub fn unframed(output: &[u8]) -> &[u8] {
+    output.strip_suffix(b"# end\n").unwrap_or(output)
+}
+
 impl Cluster {
     /// A cluster that is created and ready. `binary` is `env!("CARGO_BIN_EXE_tessera")`.
     pub fn start(binary: impl AsRef<Path>, nodes: usize) -> Self {
@@ -260,11 +265,11 @@ impl Cluster {
         command
     }
 
-    /// Runs a `tessera` command that must succeed, and returns its stdout.
+    /// Runs a `tessera` command that must succeed, and returns its stdout, [`unframed`].
     pub fn tessera(&self, arguments: &[&str]) -> String {
         let output = self.command(arguments).output().expect("the binary");
         assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).expect("text")
+        String::from_utf8(unframed(&output.stdout).into()).expect("text")
     }
 
     /// One request to a node.

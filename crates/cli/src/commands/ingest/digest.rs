@@ -8,20 +8,19 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 
-use tessera_api::{IMPORT_PREFIX, first_derived_id};
+use anyhow::Context;
+use tessera_api::{ID_DIGITS, ID_DIGITS_OF_0_3, IMPORT_PREFIX};
 use tessera_rdf::IdentityHash;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Upload;
+use super::inputs::Input;
 use super::spool::BUFFER_BYTES;
 use crate::parallel::in_parallel;
 
 const PART_BYTES: u64 = 16 << 20;
-/// Their number tells which release gave an id.
-const DIGITS: usize = tessera_api::ID_DIGITS;
-const DIGITS_OF_0_3: usize = tessera_api::ID_DIGITS_OF_0_3;
-const DIGITS_OF_0_2: usize = 16;
-
+/// Two files can be made to share such a hash.
+pub const DIGITS_OF_0_2: usize = 16;
 pub struct Digests<'a> {
     upload: &'a Upload,
     /// How the ids of all files of this name begin.
@@ -30,7 +29,7 @@ pub struct Digests<'a> {
 }
 
 impl<'a> Digests<'a> {
-    pub fn new(upload @ Upload { path, is_import, .. }: &'a Upload, replace: bool) -> Self {
+    pub fn new(upload @ Upload { name: path, is_import, .. }: &'a Upload, replace: bool) -> Self {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '-' };
         let name: String = name.chars().take(100).map(plain).collect();
@@ -47,15 +46,64 @@ impl<'a> Digests<'a> {
         graph.chain(imports.iter().map(|iri| format!(" <{iri}>"))).collect()
     }
 
-    /// The hash of each part of the file: first without what gzip has noted of the day, and then with that, as release 0.4 took it.
+    /// What stands for the bytes of its files, as [`Input::hashes`] gives that for one.
     pub fn contents(&self) -> anyhow::Result<[Vec<blake3::Hash>; 2]> {
-        let file = File::open(&self.upload.path)?;
-        let whole = self.parts_from(&file, 0)?;
-        Ok([
-            gzip_header_bytes(&file)?
-                .map_or_else(|| Ok(whole.clone()), |start| self.parts_from(&file, start))?,
-            whole,
-        ])
+        let Upload { files, is_one_scope, .. } = self.upload;
+        if let [only] = &files[..] {
+            return only.hashes().cloned();
+        }
+        let mut all = vec![blake3::hash(if *is_one_scope { b"one scope" } else { b"own scope" })];
+        for file in files {
+            let parts = &file.hashes()?[0];
+            all.extend([blake3::hash(&parts.len().to_le_bytes())].iter().chain(parts));
+        }
+        Ok([all.clone(), all])
+    }
+
+    /// It ends in the BLAKE3 hash of those of the purpose and of the `content`.
+    pub fn id(&self, content: &[blake3::Hash], imports: &[String]) -> String {
+        let mut whole = blake3::Hasher::new();
+        whole.update(blake3::hash(self.purpose(imports).as_bytes()).as_bytes());
+        for hash in content {
+            whole.update(hash.as_bytes());
+        }
+        format!("{}{}", self.prefix, &whole.finalize().to_hex()[..ID_DIGITS])
+    }
+
+    /// Whether release 0.3 or 0.2 may have given `id` to a file of this name.
+    pub fn may_be_earlier_id(&self, id: &str) -> bool {
+        id.strip_prefix(&self.prefix).is_some_and(|it| [ID_DIGITS_OF_0_3, DIGITS_OF_0_2].contains(&it.len()))
+    }
+
+    /// The ids that 0.3 and 0.2 gave to a `file`, which take one core several times as long.
+    pub fn earlier_ids(&self, Input { path, stamp, .. }: &Input) -> io::Result<[String; 2]> {
+        let (mut of_0_3, mut of_0_2, file) = (IdentityHash::default(), Xxh3::new(), File::open(path)?);
+        let mut take = |bytes: &[u8]| {
+            of_0_3.update(bytes);
+            of_0_2.update(bytes);
+        };
+        take(self.purpose(&self.upload.imports).as_bytes());
+        let hashed = read(&file, 0..file.metadata()?.len(), take);
+        stamp.check(&file).and(hashed)?;
+        let (prefix, of_0_3, of_0_2) = (&self.prefix, of_0_3.finish(), of_0_2.digest());
+        Ok([format!("{prefix}{of_0_3:0ID_DIGITS_OF_0_3$x}"), format!("{prefix}{of_0_2:0DIGITS_OF_0_2$x}")])
+    }
+}
+
+impl Input {
+    /// The hash of each part of the file: first without what gzip has noted of the day, and then with that, as release 0.4 took it.
+    pub fn hashes(&self) -> anyhow::Result<&[Vec<blake3::Hash>; 2]> {
+        if let Some(known) = self.hashes.get() {
+            return Ok(known);
+        }
+        let hash = || {
+            let file = File::open(&self.path)?;
+            let whole = self.parts_from(&file, 0)?;
+            let start = gzip_header_bytes(&file)?;
+            anyhow::Ok([start.map_or_else(|| Ok(whole.clone()), |it| self.parts_from(&file, it))?, whole])
+        };
+        let hashes = hash().with_context(|| format!("cannot read {}", self.path.display()))?;
+        Ok(self.hashes.get_or_init(|| hashes))
     }
 
     fn parts_from(&self, file: &File, start: u64) -> anyhow::Result<Vec<blake3::Hash>> {
@@ -69,48 +117,10 @@ impl<'a> Digests<'a> {
             Ok(())
         });
         // A change explains a failed read.
-        self.upload.stamp.check(file)?;
+        self.stamp.check(file)?;
         hashed?;
         Ok(parts.into_iter().map(|(_, hash)| hash.into_inner().expect("no part has failed")).collect())
     }
-
-    /// It ends in the BLAKE3 hash of those of the purpose and of the `content`.
-    pub fn id(&self, content: &[blake3::Hash], imports: &[String]) -> String {
-        let mut whole = blake3::Hasher::new();
-        whole.update(blake3::hash(self.purpose(imports).as_bytes()).as_bytes());
-        for hash in content {
-            whole.update(hash.as_bytes());
-        }
-        format!("{}{}", self.prefix, &whole.finalize().to_hex()[..DIGITS])
-    }
-
-    /// Whether release 0.3 or 0.2 may have given `id` to a file of this name.
-    pub fn may_be_earlier_id(&self, id: &str) -> bool {
-        id.strip_prefix(&self.prefix).is_some_and(|digits| {
-            [DIGITS_OF_0_3, DIGITS_OF_0_2].contains(&digits.len())
-                && digits.bytes().all(|it| it.is_ascii_hexdigit())
-        })
-    }
-
-    /// The ids that 0.3 and 0.2 gave, which take one core several times as long. Two files can be made to share the second.
-    pub fn earlier_ids(&self) -> io::Result<[String; 2]> {
-        let (mut of_0_3, mut of_0_2) = (IdentityHash::default(), Xxh3::new());
-        let mut take = |bytes: &[u8]| {
-            of_0_3.update(bytes);
-            of_0_2.update(bytes);
-        };
-        take(self.purpose(&self.upload.imports).as_bytes());
-        let file = File::open(&self.upload.path)?;
-        let hashed = read(&file, 0..file.metadata()?.len(), take);
-        self.upload.stamp.check(&file).and(hashed)?;
-        let (prefix, of_0_3, of_0_2) = (&self.prefix, of_0_3.finish(), of_0_2.digest());
-        Ok([format!("{prefix}{of_0_3:0DIGITS_OF_0_3$x}"), format!("{prefix}{of_0_2:0DIGITS_OF_0_2$x}")])
-    }
-}
-
-/// If `id` was derived from a file, what it has of that file's name.
-pub fn file_name(id: &str) -> Option<&str> {
-    Some(first_derived_id(id)?.rsplit_once('-')?.0)
 }
 
 /// The length of the header, if the file is in gzip's format, and that has no more than a time and a name.

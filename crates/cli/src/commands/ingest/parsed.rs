@@ -4,12 +4,14 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::time::{Duration, Instant};
 
 use tessera_client::{Saved, Target};
-use tessera_rdf::{Compression, Format, LineEncoder};
+use tessera_rdf::{BadLines, LineEncoder, Source};
 
-use super::{BUFFER_BYTES, Ingest, Metered, Upload, file_bytes};
+use super::send::Metered;
+use super::spool::BUFFER_BYTES;
+use super::{Ingest, Upload};
 
 /// A node parses a smaller file sooner than it would check the chunk.
-const FILE_BYTES_MIN: u64 = 8 << 20;
+pub(super) const FILE_BYTES_MIN: u64 = 8 << 20;
 /// A thread's memory costs as much as parsing some megabytes, so each should make several chunks.
 const BYTES_PER_THREAD: u64 = 128 << 20;
 const THREADS_MAX: usize = 16;
@@ -65,26 +67,28 @@ impl<R: Read> Read for Parsed<R> {
 }
 
 impl Ingest {
-    /// `None` if the file is to go as text. `meter` is that of the file.
+    /// For files of so many `bytes`. `None` if they are to go as text.
     pub(super) fn send_parsed<R>(
         &self,
         target: Target<'_>,
         upload: &Upload,
-        coding: (Format, Compression),
+        bytes: u64,
         meter: &mut Metered<'_, R>,
     ) -> Result<Option<Saved>, tessera_client::Error> {
-        let (Some(bytes @ FILE_BYTES_MIN..), (Format::NTriples | Format::NQuads, Compression::None)) =
-            (file_bytes(&upload.path), coding)
-        else {
-            return Ok(None);
-        };
         let files = self.args.jobs.clamp(1, self.uploads.len());
         let cores = std::thread::available_parallelism()?.get().div_ceil(files);
-        let threads = (bytes.div_ceil(BYTES_PER_THREAD) as usize).min(cores).min(THREADS_MAX);
-        self.client.upload_parsed(target, (&upload.path, threads), |share| {
-            let Some(share) = share else { return upload.stamp.check_path(&upload.path) };
+        let threads =
+            (bytes.div_ceil(BYTES_PER_THREAD) as usize).max(upload.files.len()).min(cores).min(THREADS_MAX);
+        let open = |scope| match &upload.files[..] {
+            [only] => Source::of_batch(&only.path, scope),
+            _ => Ok(upload.source(&self.args, BadLines::Refuse)?.as_one_batch(&scope)),
+        };
+        let sent = self.client.upload_parsed(target, (open, threads), |share| {
+            let Some(share) = share else { return upload.check_unchanged() };
             meter.reach((share * bytes as f64) as u64);
             Ok(())
-        })
+        })?;
+        sent.iter().flat_map(|it| &it.1).for_each(|notice| self.progress.line(notice));
+        Ok(sent.map(|it| it.0))
     }
 }

@@ -13,19 +13,12 @@ impl Ingest {
         }
         let (mut has_refilled, mut on_record) = (false, Vec::new());
         for upload in &self.uploads {
-            let mut last = None;
-            for id in self.possible_ids(upload)? {
-                last = Some(match self.client.batch(&id) {
-                    Ok(None) => break,
-                    Ok(Some(batch)) => Saved { batch, already: true },
-                    Err(error) if error.status() == Some(410) => {
-                        has_refilled = true;
-                        self.refill(upload, &id)?
-                    }
-                    Err(error) => return Err(error.into()),
-                });
+            let saved = self.saved_batches(upload)?;
+            for lost in saved.iter().filter(|it| it.lost) {
+                has_refilled = true;
+                self.refill(upload, &lost.batch.batch)?;
             }
-            on_record.extend(last);
+            on_record.extend(saved.into_iter().next_back());
         }
         if !has_refilled || on_record.len() < self.uploads.len() {
             return Ok(false);
@@ -37,7 +30,10 @@ impl Ingest {
             self.progress
                 .line("other batches are still lost, so no file is applied anew; see `tessera status`");
         }
-        self.uploads.iter().zip(&on_record).try_for_each(|(upload, saved)| self.report(upload, saved))?;
+        for (upload, last) in self.uploads.iter().zip(on_record) {
+            let batch = self.client.batch(&last.batch.batch)?.unwrap_or(last.batch);
+            self.report(upload, &Saved { batch, already: true })?;
+        }
         Ok(true)
     }
 
@@ -50,8 +46,8 @@ impl Ingest {
     }
 
     fn refill(&self, upload: &Upload, id: &str) -> anyhow::Result<Saved> {
-        let saved = self.send(upload, id, None)?;
-        self.progress.line(format!("{}: refilled the lost batch {id}", upload.path.display()));
+        let saved = self.send_either_way(upload, self.target(upload, id))?.0;
+        self.progress.line(format!("{}: refilled the lost batch {id}", upload.title()));
         Ok(saved)
     }
 }

@@ -1,4 +1,4 @@
-//! `ingest --replace`: a release of an ontology, with its imports.
+//! `ingest --replace`: the files of a release, with their imports. A release that is the head already changes nothing.
 //!
 //! The imports that have changed are sent first, and the cluster holds them until it saves them together with the file itself. Last, the
 //! imports that the release no longer has are [emptied](super::dropped). The same command finishes any of these steps.
@@ -6,11 +6,30 @@
 use tessera_api::{Batch, BatchKind, Delivery, Part};
 use tessera_client::{Saved, Target};
 
-use super::dropped::{dropped_imports, latest};
-use super::ids::Choice;
-use super::{Ingest, Upload, is_same_content, until_undisturbed};
+use super::dropped::{dropped_imports, latest, still_imports};
+use super::ids::number_of;
+use super::repeat::read_otherwise;
+use super::send::status_of;
+use super::{Ingest, Upload};
 use crate::exit::bad_input;
 use crate::parallel::in_parallel;
+
+/// How often a release is judged anew, because a fault or another command has come between its steps.
+const TRIES_MAX: usize = 20;
+
+enum Choice {
+    /// Under this id.
+    Send(String),
+    /// The files are the head, which has this id.
+    Unchanged(String),
+}
+
+impl Choice {
+    fn id(&self) -> &str {
+        let (Self::Send(id) | Self::Unchanged(id)) = self;
+        id
+    }
+}
 
 /// The imports that are to replace their graphs, or have.
 type Plan<'a> = Vec<(&'a Upload, Choice)>;
@@ -18,28 +37,59 @@ type Plan<'a> = Vec<(&'a Upload, Choice)>;
 impl Ingest {
     pub(super) fn save_release(&self) -> anyhow::Result<()> {
         let mut is_new = false;
-        until_undisturbed(|| self.try_release(&mut is_new))
+        for _ in 0..TRIES_MAX {
+            match self.try_release(&mut is_new) {
+                Ok(false) => {}
+                outcome if status_of(&outcome) == Some(412) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+        anyhow::bail!(
+            "other commands keep changing the graphs of a file or its imports. Run this one again, after `tessera run`"
+        )
+    }
+
+    fn choose(&self, upload: &Upload) -> anyhow::Result<Choice> {
+        let (first, saved) = (self.first_id(upload)?, self.saved_batches(upload)?);
+        let head = self.head_of(upload)?.map(|it| it.batch.batch);
+        match head.filter(|id| saved.iter().any(|it| it.batch.batch == *id)) {
+            None if upload.id.is_some() && !saved.is_empty() => Err(bad_input(format!(
+                "{}: batch {first} was saved before, and has since been replaced, dropped or withdrawn. To go back, give a new --id",
+                upload.title()
+            ))),
+            Some(head) if upload.id.is_none() && !self.args.again => {
+                if self.may_read_otherwise(upload)? && !self.is_saved_as(upload, &head)? {
+                    return Err(read_otherwise(upload, &head));
+                }
+                Ok(Choice::Unchanged(head))
+            }
+            _ => Ok(Choice::Send(self.next_id(upload, &saved)?)),
+        }
+    }
+
+    /// Under a used id a file takes no effect, and the cluster only compares it.
+    fn is_saved_as(&self, upload: &Upload, id: &str) -> anyhow::Result<bool> {
+        let outcome = self.send_either_way(upload, self.target(upload, id));
+        if status_of(&outcome) == Some(409) { Ok(false) } else { outcome.map(|_| true) }
     }
 
     /// Says whether it is done. The release `is_new` if any try has found it unsaved.
     fn try_release(&self, is_new: &mut bool) -> anyhow::Result<bool> {
-        let (file, imports) = self.uploads.split_last().expect("a replacement is of one file");
-        let choice = self.choose_id(file)?;
-        let release = choice.id();
-        self.check_not_withdrawn(file, release)?;
-        if matches!(choice, Choice::InForce(_)) && !*is_new {
-            self.unchanged_release.get_or_init(|| release.to_owned());
-        }
-        let (plan, is_saved) = (self.plan(file, imports)?, self.client.batch(release)?.is_some());
+        let (file, imports) = self.uploads.split_last().expect("the release comes last");
+        let choice = self.choose(file)?;
+        let (release, is_saved) = (choice.id(), self.client.batch(choice.id())?.is_some());
+        let plan = self.plan(file, imports, is_saved && !*is_new)?;
         let mut due =
             Vec::from_iter(plan.iter().filter(|it| matches!(it.1, Choice::Send(..))).map(|it| it.0));
         *is_new |= !is_saved;
-        match is_saved {
-            true if *is_new => {}
-            true => due.iter().try_for_each(|import| self.check_no_mixing(file, release, import))?,
-            false => due.push(file),
+        if let (Some(import), Some(_), false) = (due.first(), &file.id, *is_new) {
+            return Err(bad_input(format!(
+                "batch {release} was saved before, and {} is not what its graph holds now. Give a new --id",
+                import.title()
+            )));
         }
-        let drops_imports = self.args.imports.are_followed_in(&file.path);
+        due.extend((!is_saved).then_some(file));
+        let drops_imports = file.files.iter().all(|it| self.args.imports.are_followed_in(&it.path));
         if !self.args.force {
             let replacements = if drops_imports { self.client.replacements()? } else { Vec::new() };
             self.check_tenths(
@@ -56,7 +106,7 @@ impl Ingest {
             return Ok(false);
         }
         if drops_imports {
-            self.empty_dropped_imports(file, release)?;
+            self.empty_dropped_imports(file, &saved.batch)?;
         }
         Ok(true)
     }
@@ -66,7 +116,7 @@ impl Ingest {
     }
 
     /// It leaves out any import that the user has loaded into its graph already, and fails if a graph holds something else of theirs.
-    fn plan<'a>(&self, file: &Upload, imports: &'a [Upload]) -> anyhow::Result<Plan<'a>> {
+    fn plan<'a>(&self, file: &Upload, imports: &'a [Upload], is_unchanged: bool) -> anyhow::Result<Plan<'a>> {
         let mut plan = Vec::new();
         for import in imports {
             let Some(graph) = import.named_graph().filter(|graph| Some(*graph) != file.named_graph()) else {
@@ -80,18 +130,32 @@ impl Ingest {
                 && latest(&self.client.replacements()?)
                     .get(&Some(graph))
                     .is_some_and(|it| it.batch.batch == *id)
-                && is_same_content(self.send(import, id, None))?
+                && self.is_saved_as(import, id)?
             {
                 self.progress
                     .line(format!("<{graph}> was loaded from the same file by hand, and stays as it is"));
                 continue;
             }
-            match (self.choose_id(import)?, by_hand) {
+            match (self.choose(import)?, by_hand) {
+                (Choice::Send(..), _) if is_unchanged && self.has_edition_of_another(file, import)? => {}
                 (Choice::Send(..), Some(id)) => return Err(taken(import, &id)),
                 (choice, _) => plan.push((import, choice)),
             }
         }
         Ok(plan)
+    }
+
+    /// Two ontologies may each have their own edition of an `import`, and must not take turns while neither changes.
+    fn has_edition_of_another(&self, file: &Upload, import: &Upload) -> anyhow::Result<bool> {
+        let (replacements, first) = (self.client.replacements()?, self.first_id(import)?);
+        let release = self.head_of(import)?.and_then(|it| it.source.delivery?.release);
+        let other = replacements.iter().find(|it| Some(&it.batch.batch) == release.as_ref());
+        Ok(replacements
+            .iter()
+            .any(|it| number_of(&it.batch.batch, first).is_some() && it.withdrawn.is_none())
+            && other.map(|it| it.source.graph.as_deref()).is_some_and(|graph| {
+                graph != file.named_graph() && still_imports(&replacements, graph, import)
+            }))
     }
 
     /// Saves all the files that are due, or none, and gives the batch of the `release`.
@@ -100,58 +164,35 @@ impl Ingest {
         let send = |(upload, choice): (&Upload, &Choice), hold, with| {
             let delivery = match upload.is_import {
                 true => self.delivery(Part::Import, Some(release.1.id())),
-                false => self.delivery(Part::Own, None),
+                false => {
+                    Delivery { files: Some(upload.files.len() as u32), ..self.delivery(Part::Own, None) }
+                }
             };
-            let target = Target {
-                delivery: Some(&delivery),
-                repeats: choice.repeats(),
-                hold,
-                with,
-                ..self.target(upload, choice.id())
-            };
-            self.send_to(target, upload, self.args.skip_bad_lines && self.has_lines(upload)?)
+            let target = Target { delivery: Some(&delivery), hold, with, ..self.target(upload, choice.id()) };
+            self.send(upload, target, None)
         };
         let mut held = Vec::from_iter(all.iter().copied().filter(|it| matches!(it.1, Choice::Send(..))));
         let (last, ticket) = (held.pop(), fastrand::u64(..));
         in_parallel(&held, self.args.jobs, |import| send(*import, Some(ticket), None).map(drop))?;
         let with = (!held.is_empty()).then_some((ticket, held.len()));
-        let (mut sent, mut batch) = (last.map(|last| send(last, None, with)).transpose()?, None);
+        let (mut sent, mut batch) =
+            (last.map(|last| send(last, None, with).map(|it| (last.0.position, it))).transpose()?, None);
         for (upload, choice) in all {
-            let saved = match sent.take_if(|it| it.batch.batch == choice.id()) {
-                Some(saved) => saved,
+            let saved = match sent.take_if(|it| it.0 == upload.position) {
+                Some((_, saved)) => saved,
                 None if matches!(choice, Choice::Send(..)) => {
                     Saved { already: false, ..self.confirm(upload, choice.id())? }
                 }
                 None => self.pass_over(upload, choice.id())?,
             };
+            if saved.already && !self.client.undone_by(&saved.batch.batch, 1)?.is_empty() {
+                let advice = "has not changed, so any edits of its graph stay. To end them, pass --again";
+                self.progress.line(format!("{} {advice}", upload.title()));
+            }
             self.report(upload, &saved)?;
             batch = Some(saved.batch);
         }
         Ok(batch.expect("the release comes last"))
-    }
-
-    /// For an `import` that is due, though the `release` has been saved.
-    fn check_no_mixing(&self, file: &Upload, release: &str, import: &Upload) -> anyhow::Result<()> {
-        let name = import.path.display();
-        if file.id.is_some() {
-            return Err(bad_input(format!(
-                "batch {release} was saved before, and {name} is not what its graph holds now. Give a new --id"
-            )));
-        }
-        let last = self
-            .client
-            .batches_beginning(self.derived_id(import)?)?
-            .into_iter()
-            .max_by_key(|it| it.batch.sequence);
-        match last
-            .filter(|it| it.withdrawn.is_some() && it.source.release() == Some(release) && !self.args.again)
-        {
-            Some(last) => Err(bad_input(format!(
-                "{name}: its batch {} has been withdrawn. To have its triples back, pass --again",
-                last.batch.batch
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// Without `--replace`, imports are added to the file's own graph. The first replacement moves them out, and would lose one that is not found.
@@ -172,7 +213,7 @@ impl Ingest {
         Err(bad_input(format!(
             "{}: its import <{missing}> is not found, and may be one of the files that were added to its graph. \
              Supply it, or pass --force to replace them all the same",
-            file.path.display()
+            file.title()
         )))
     }
 
@@ -201,7 +242,7 @@ fn taken(import: &Upload, id: &str) -> anyhow::Error {
     refusal(import, &advice)
 }
 
-fn refusal(Upload { path, graph, .. }: &Upload, why: &str) -> anyhow::Error {
+fn refusal(Upload { name: path, graph, .. }: &Upload, why: &str) -> anyhow::Error {
     bad_input(format!(
         "{}: as an import it would replace <{}>, {why}",
         path.display(),

@@ -14,7 +14,7 @@ use tessera_rdf::{
     BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, UNNAMED_GRAPH,
 };
 
-use super::{Ingest, Upload, file_bytes};
+use super::{Ingest, Upload};
 use crate::units::count;
 
 const PIECE_BYTES: usize = 256 << 10;
@@ -69,12 +69,12 @@ impl Ingest {
     ) -> anyhow::Result<()> {
         for upload in due {
             let tally = Tally::against(self.size_of(upload.named_graph())?);
-            match file_bytes(&upload.path) {
+            match upload.bytes() {
                 Some(_) => self.check_files(&[upload], tally, &name_of(upload))?,
                 None => _ = upload.tally_of_pipe.set(tally),
             }
         }
-        if !dropped.is_empty() && !due.is_empty() {
+        if !dropped.is_empty() && !due.is_empty() && file.bytes().is_some() {
             let graphs =
                 self.uploads.iter().map(Upload::named_graph).chain(dropped.iter().copied().map(Some));
             let held = graphs.map(|graph| self.size_of(graph)).sum::<anyhow::Result<_>>()?;
@@ -93,7 +93,7 @@ impl Ingest {
 
     /// The error names the last of the `uploads`.
     fn check_files(&self, uploads: &[&Upload], mut tally: Tally, holder: &str) -> anyhow::Result<()> {
-        let paths = Vec::from_iter(uploads.iter().map(|upload| upload.path.clone()));
+        let paths = Vec::from_iter(uploads.iter().flat_map(|it| &it.files).map(|it| it.path.clone()));
         let bad_lines = if self.args.skip_bad_lines { BadLines::Skip } else { BadLines::Refuse };
         let source = Source::open(&paths, bad_lines)?.with_piece_bytes(PIECE_BYTES);
         while !tally.is_enough()
@@ -101,13 +101,13 @@ impl Ingest {
         {
             tally.add(&chunk);
         }
-        let name = paths.last().map(|path| path.display().to_string()).unwrap_or_default();
+        let name = uploads.last().map(|it| it.title()).unwrap_or_default();
         Ok(tally.check(holder).map_err(|error| error.in_file(&name))?)
     }
 }
 
 fn name_of(upload: &Upload) -> String {
-    format!("<{}>", upload.named_graph().unwrap_or(UNNAMED_GRAPH))
+    format!("<{}>", upload.graph_iri())
 }
 
 fn pieces<'a>(text: impl Read + Send + 'a, format: Format) -> Pieces<'a> {

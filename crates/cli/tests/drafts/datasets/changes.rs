@@ -103,8 +103,8 @@ impl Site {
         {
             let path = self.path("batch.nq");
             std::fs::write(&path, text).unwrap();
-            let target =
-                replaced.map(|graph| format!("--replace --force --graph {graph}")).unwrap_or_default();
+            let target = replaced
+                .map_or("--edit".into(), |graph| format!("--replace --again --force --graph {graph}"));
             return drop(self.ok(&format!("ingest --id {id} {target} {options}"), &path));
         }
         let operations = rows.iter().map(|row| match row {

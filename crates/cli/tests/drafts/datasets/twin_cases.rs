@@ -93,7 +93,7 @@ fn a_writer_learns_nothing_of_a_graph_that_it_may_only_write() {
         twin.fetch("PUT /batches/guess?graph=x:secret", "application/rdf-patch", guess);
         twin.site.update("", hidden);
         twin.fetch("GET /batches/guess/undone-by", "", "");
-        twin.fetch("POST /batches/guess/resets", "application/json", "[]");
+        twin.fetch("PUT /batches/guess?graph=x:secret&in-force=true", "application/rdf-patch", guess);
         twin.site.ok("admin purge", "");
         for target in ["", "/guess/undone-by", "/guess/content"] {
             twin.fetch(&format!("GET /batches{target}"), "", "");

@@ -156,7 +156,7 @@ impl Twin {
         for graph in ["x:open/a", "x:open/own", "x:secret"] {
             self.fetch(&format!("GET /holdings?graph={graph}&by-hand=true"), "", "");
         }
-        self.fetch("GET /sequence", "", "");
+        self.fetch("GET /sources", "", "");
         self.fetch("GET /runs/last-cancellation", "", "");
         let started: Value = serde_json::from_str(&self.fetch("POST /runs", "", "")).unwrap();
         self.fetch(&format!("GET /runs/{}?wait_ms=60000", started["run"]), "", "");
@@ -174,11 +174,6 @@ impl Twin {
             ["", "/content", "/undone-by", "/withdrawal"]
                 .iter()
                 .for_each(|end| _ = self.fetch(&format!("GET /batches/{id}{end}"), "", ""));
-            self.fetch(
-                &format!("POST /batches/{id}/resets"),
-                "application/json",
-                r#"["x:open/own", "x:secret"]"#,
-            );
             self.fetch(&format!("DELETE /batches/{id}"), "", "");
         }
         for _ in 0..2 {

@@ -1,0 +1,34 @@
+//! `tessera sources`
+
+use tessera_api::ListedSource;
+
+use super::batches::date_and_sender;
+use crate::connection::DraftConnection;
+use crate::output::print;
+use crate::table::table;
+use crate::units::{count, size};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print each source as a line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: DraftConnection,
+}
+
+pub fn run(Args { json, connection }: Args) -> anyhow::Result<()> {
+    let sources = connection.client()?.sources(None)?;
+    if json {
+        return sources.iter().try_for_each(|source| print(serde_json::to_string(source)?));
+    }
+    let titles = ["source", "graphs", "files", "triples", "size", "head", "saved", "by"];
+    print(table(&titles, sources.into_iter().map(row)))
+}
+
+fn row(ListedSource { source, graphs, head }: ListedSource) -> Vec<String> {
+    let files = head.source.delivery.as_ref().and_then(|it| it.files).unwrap_or(1);
+    let [graphs, files, triples] = [graphs.len() as u64, files.into(), head.batch.triples].map(count);
+    let [saved, by] = date_and_sender(&head.source);
+    vec![source, graphs, files, triples, size(head.bytes), head.batch.batch, saved, by]
+}

@@ -1,0 +1,29 @@
+//! The `tessera` command says its release in `User-Agent`. An earlier one may mean something else by its requests, so it is refused.
+//! Any other client is taken at its word.
+
+use axum::extract::Request;
+use axum::http::header::USER_AGENT;
+
+use crate::Problem;
+
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// The major and the minor number. A patch changes no meaning.
+fn numbers(release: &str) -> Option<(u32, u32)> {
+    let mut parts = release.split('.').map(str::parse);
+    parts.next()?.ok().zip(parts.next()?.ok())
+}
+
+pub(crate) async fn check(request: Request) -> Result<Request, Problem> {
+    let agent = request.headers().get(USER_AGENT).and_then(|it| it.to_str().ok());
+    match agent.and_then(|it| it.strip_prefix("tessera/")).and_then(numbers) {
+        Some(theirs @ (major, minor))
+            if Some(theirs) < numbers(RELEASE) && request.uri().path() != "/healthz" =>
+        {
+            Err(Problem::bad_request(format!(
+                "nothing was done, as this command is of release {major}.{minor}, and the cluster of {RELEASE}. Upgrade `tessera` on this machine"
+            )))
+        }
+        _ => Ok(request),
+    }
+}

@@ -1,0 +1,210 @@
+//! `PUT /batches/{id}`: a plain file, a patch or a release.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, Query};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode, Version};
+use axum::{Extension, Json};
+use serde::Deserialize;
+use tessera_api::{Batch, BatchKind, Delivery, Part};
+use tessera_catalog::DraftCommand;
+use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Uploads};
+use tessera_node::Node;
+use tessera_rdf::{Chunk, Compression, Format};
+use tessera_read::Reads;
+
+use crate::body::{check_length, in_turn, while_wanted};
+use crate::if_match::if_match;
+use crate::releases::Target;
+use crate::{Caller, InDraft, Problem, Role};
+
+/// A misspelt parameter must not turn a replacement into an addition.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub(crate) struct Options {
+    graph: Option<String>,
+    replace: bool,
+    again: bool,
+    tenth: Option<bool>,
+    edit: bool,
+    erasure: bool,
+    /// The id under which the same file was first sent.
+    first: Option<String>,
+    in_force: bool,
+    /// Ids, with spaces between them.
+    followers: String,
+    files: Option<u32>,
+    prefixes: Option<String>,
+    /// IRIs, with spaces between them.
+    imports: String,
+    part: Part,
+    release: Option<String>,
+    hold: Option<u64>,
+    /// The `hold` of the imports that go with it, and how many those are.
+    with: Option<u64>,
+    held: usize,
+}
+
+impl Options {
+    fn check(&self) -> Result<(), Problem> {
+        let Self { replace, part, .. } = *self;
+        let is_held_import = self.release.is_some() && part == Part::Import && self.with.is_none();
+        let faults = [
+            (replace && self.graph.is_none(), "`replace` needs a `graph`"),
+            (
+                self.again && !replace,
+                "`again` is for `replace`. To apply any other file anew, give it a new id",
+            ),
+            (replace && (self.edit || self.in_force), "`replace` excludes `edit` and `in-force`"),
+            (!self.followers.is_empty() && !self.in_force, "`followers` is for `in-force`"),
+            (part == Part::Own && self.release.is_some(), "`release` needs a `part`"),
+            (self.hold.is_some() && !is_held_import, "`hold` is for an import with a `release`"),
+        ];
+        faults.into_iter().find(|it| it.0).map_or(Ok(()), |it| Err(Problem::bad_request(it.1)))
+    }
+
+    async fn intent(&self, node: &Node, caller: &Arc<Caller>) -> Result<Intent, Problem> {
+        let mut followers = Vec::new();
+        for id in self.followers.split_whitespace() {
+            let stored = caller.stored_id(node, id).await?;
+            // Only a draft's batch is not found so, and a token that may name a draft knows all batches.
+            if caller.datasets.is_some() {
+                caller.batch(&*node.catalog_with_batch(&stored).await?, None, &stored)?;
+            }
+            followers.push(stored);
+        }
+        let is_alone = self.part == Part::Own && self.with.is_none();
+        let viewer = caller.clone();
+        Ok(Intent {
+            is_plain: !self.edit,
+            unless_head: (self.replace && !self.again && is_alone)
+                .then(|| Arc::new(move |it: &_| viewer.knows(it)) as _),
+            in_force: self.in_force.then(|| InForceTest { followers, readable: caller.readable.clone() }),
+            ..Intent::default()
+        })
+    }
+}
+
+pub(crate) async fn save(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(id): Path<String>,
+    Query(options): Query<Options>,
+    (version, headers, draft): (Version, HeaderMap, InDraft),
+    body: Body,
+) -> Result<(StatusCode, Json<Batch>), Problem> {
+    check_length(version, &headers)?;
+    caller.role.require(if options.erasure { Role::Admin } else { Role::Write })?;
+    options.check()?;
+    let (node, Options { replace, part, hold, files, .. }) = (&uploads.node, &options);
+    let (replace, part, hold, tenth) = (*replace, *part, *hold, options.tenth.unwrap_or(*replace));
+    // An empty name is refused later: it is more likely a slip than a wish to replace the unnamed graph.
+    let graph = options.graph.clone().filter(|iri| iri.is_empty() || !tessera_rdf::means_unnamed_graph(iri));
+    let own = caller.id_to_save(node, &id).await?;
+    let release = match &options.release {
+        Some(id) => Some(caller.id_to_save(node, id).await?),
+        None => None,
+    };
+    let with = held_imports(node, (options.with, options.held), &draft, &own).await?;
+    let target = Target {
+        uploads: uploads.clone(),
+        reads,
+        caller: caller.clone(),
+        draft: draft.clone(),
+        graph: graph.clone(),
+    };
+    let is_judged_now = tenth && replace && part != Part::Dropped && draft.0.is_none();
+    let size_test = is_judged_now.then(|| target.clone().size_test());
+    let condition = match if_match(&headers)? {
+        version if part == Part::Own && with.is_empty() => version.map(Condition::Unchanged),
+        None if replace && (graph.is_some() || part == Part::Own) => {
+            Some(target.condition(part, release.as_ref().unwrap_or(&own).clone(), with.clone()))
+        }
+        _ => {
+            return Err(Problem::bad_request(
+                "`part` and `with` are for replacing a graph, without If-Match",
+            ));
+        }
+    };
+    let again = match &options.first {
+        Some(first) => Some(caller.stored_id(node, first).await?),
+        None => None,
+    };
+    let new = NewBatch {
+        delivery: Delivery { part, release, tenth, files: *files, ..Delivery::default() },
+        intent: options.intent(node, &caller).await?,
+        hold,
+        with,
+        sent_as: Some(options.first.as_ref().unwrap_or(&id).clone()),
+        graph,
+        imports: options.imports.split_whitespace().map(str::to_owned).collect(),
+        prefixes: options.prefixes.clone(),
+        again,
+        condition,
+        size_test,
+        is_patient: false,
+        is_erasure: options.erasure,
+        draft: draft.0.clone(),
+        ..caller.new_batch(own.clone(), if replace { BatchKind::Replace } else { BatchKind::Add })
+    };
+    let (created, batch) = save_body(&uploads, new, &headers, body).await?;
+    if hold.is_some() && created {
+        return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })));
+    }
+    // The job's later steps name the draft, even if its release has not changed.
+    if let Some(draft) = draft.0.filter(|_| batch.batch != own) {
+        node.propose(DraftCommand::CreateDraft { draft }.into()).await?;
+    }
+    let batch = caller.acknowledgement(node, batch).await?;
+    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+/// The ids of the imports that are `held` for the batch `id`, under a `ticket`.
+async fn held_imports(
+    node: &Node,
+    (ticket, held): (Option<u64>, usize),
+    draft: &InDraft,
+    id: &str,
+) -> Result<Vec<String>, Problem> {
+    let with = match ticket {
+        Some(ticket) => Vec::from_iter(node.catalog().await?.held_under(ticket)),
+        None => Vec::new(),
+    };
+    // A retry finds them saved.
+    if with.len() != held && node.catalog_with_batch(id).await?.batch_seen_from(draft.name(), id).is_none() {
+        return Err(tessera_catalog::Refusal::NotHeld.into());
+    }
+    Ok(with)
+}
+
+/// Saves the body of a request as a batch, and says whether that is new.
+pub(crate) async fn save_body(
+    uploads: &Arc<Uploads>,
+    new: NewBatch,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<(bool, Batch), Problem> {
+    let (body, _until_answered) = while_wanted(body);
+    if headers.get(CONTENT_TYPE).is_some_and(|it| it == Chunk::MEDIA_TYPE)
+        && !headers.contains_key(CONTENT_ENCODING)
+    {
+        let (turn, chunks) = in_turn(uploads, &new.sender, body).await?;
+        return Ok(uploads.save_encoded(turn, new, chunks).await?);
+    }
+    let (format, compression) = encoding(headers)?;
+    let (turn, text) = in_turn(uploads, &new.sender, body).await?;
+    Ok(uploads.save_text(turn, new, text, (format, crate::parameters::charset(headers)), compression).await?)
+}
+
+fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
+    let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    let unsupported = |detail: String| Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail);
+    let format = header(CONTENT_TYPE).and_then(Format::from_media_type).ok_or_else(|| {
+        unsupported(format!("Content-Type must be one of {}", Format::ALL.map(Format::media_type).join(", ")))
+    })?;
+    let compression = header(CONTENT_ENCODING).map_or(Some(Compression::None), Compression::from_encoding);
+    Ok((format, compression.ok_or_else(|| unsupported("Content-Encoding may be gzip or zstd".into()))?))
+}

@@ -1,0 +1,74 @@
+//! Lists the sources, and keeps a draft's plain files out of their graphs.
+
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::{Extension, Json};
+use serde::Deserialize;
+use tessera_api::{GraphPatterns, ListedSource};
+use tessera_catalog::{Batch, Catalog};
+use tessera_ingest::{Uploads, plain_file_refusal};
+use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
+
+use crate::publication::Publication;
+use crate::sequences::Sequences;
+use crate::{Caller, InDraft, Problem};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ListOptions {
+    /// Only the source that owns it.
+    graph: Option<String>,
+}
+
+pub(crate) async fn list(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Query(ListOptions { graph }): Query<ListOptions>,
+    draft: InDraft,
+) -> Result<Json<Vec<ListedSource>>, Problem> {
+    let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
+    let (sources, view) = (uploads.sources(&catalog, draft.name()).await?, catalog.with_draft(draft.name()));
+    let heads = match graph.as_deref() {
+        Some(iri) => Vec::from_iter(sources.head(if means_unnamed_graph(iri) { UNNAMED_GRAPH } else { iri })),
+        None => sources.heads().collect(),
+    };
+    let (sequences, mut listed) = (Sequences::of(&caller, node, view.clone(), 0).await?, Vec::new());
+    for head in heads {
+        let found = node.with_batch(view.clone(), &head.batch).await?;
+        if let Ok(batch) = caller.batch(&found, None, &head.batch) {
+            let (source, graphs) = (head.graph.clone(), vec![head.graph.clone()]);
+            listed.push(ListedSource {
+                source,
+                graphs,
+                head: caller.view_of(found.listed(&head.batch, batch), &sequences),
+            });
+        }
+    }
+    listed.sort_by(|one, other| one.source.cmp(&other.source));
+    Ok(Json(listed))
+}
+
+impl Publication<'_> {
+    /// Refuses a draft if one of its `batches` is a plain file for a graph that has become a source's since.
+    pub(crate) async fn check_plain_files(
+        &self,
+        catalog: &Arc<Catalog>,
+        batches: &[(&String, &Batch)],
+    ) -> Result<(), Problem> {
+        let sources = self.uploads.sources(catalog, Some(self.name)).await?;
+        for (id, batch) in batches.iter().filter(|(_, it)| it.source.traces.is_plain) {
+            for head in Vec::from_iter(sources.heads_before(batch.sequence)) {
+                if batch.may_reach(&GraphPatterns(vec![head.graph.clone()]))
+                    && self.reads.batches.adds_to(batch, &[&head.graph]).await?
+                {
+                    let why = plain_file_refusal(&head.graph);
+                    return Err(
+                        self.refusal(&format!("withdraw its batch {id}, and send that file again: {why}"))
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}

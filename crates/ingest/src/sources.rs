@@ -1,0 +1,103 @@
+//! Keeps the [`Sources`] that follow from the records of a catalog, so that a request need not read those records.
+//!
+//! A volume is read once. Of the open records, only those are looked at that differ from the last catalog's.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
+use tessera_catalog::{Batch, Catalog, FileId, Volume};
+use tessera_node::Error;
+use tessera_writes::{SourceChange, Sources};
+use tokio::sync::Mutex;
+
+use crate::Uploads;
+
+/// What the last catalog had.
+#[derive(Default)]
+pub(crate) struct KnownSources(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    volumes: Arc<Vec<Arc<Volume>>>,
+    /// What the batches in each of those do, with their sequences.
+    sealed: HashMap<FileId, Arc<[(u64, SourceChange)]>>,
+    /// The sources after those batches alone.
+    of_sealed: Sources,
+    open: OrdMap<String, Arc<Batch>>,
+    sources: Sources,
+}
+
+fn change_of(id: &str, batch: &Batch) -> Option<SourceChange> {
+    let triples = if batch.source.kind == tessera_api::BatchKind::Replace { batch.triples() } else { 0 };
+    SourceChange::of(id, &batch.source, triples)
+}
+
+/// Brings the `sources` of some open records `before` up to those that are open `now`. Gives up if a record that matters has gone.
+fn follow(mut sources: Sources, before: &OrdMap<String, Arc<Batch>>, now: &Catalog) -> Option<Sources> {
+    for difference in before.diff(now.inputs.batches()) {
+        let (old, new) = match difference {
+            DiffItem::Add(id, new) => (None, Some((id, new))),
+            DiffItem::Update { old, new } => (Some(old), Some(new)),
+            DiffItem::Remove(id, old) => (Some((id, old)), None),
+        };
+        if let Some((id, old)) = old
+            && let Some(change) = change_of(id, old)
+        {
+            // A restore may give it another place, and its own to another.
+            new.filter(|(_, new)| new.sequence == old.sequence)?;
+            sources.remove(old.sequence, &change);
+        }
+        if let Some((id, new)) = new
+            && let Some(change) = change_of(id, new)
+        {
+            match new.withdrawn {
+                None => sources.add(new.sequence, &change),
+                Some(_) => sources.remove(new.sequence, &change),
+            }
+        }
+    }
+    Some(sources)
+}
+
+impl Uploads {
+    /// The sources once all the batches of a `catalog` have taken effect, and then those of a `draft`.
+    pub async fn sources(&self, catalog: &Arc<Catalog>, draft: Option<&str>) -> Result<Sources, Error> {
+        let mut known = self.known_sources.0.lock().await;
+        if !Arc::ptr_eq(&known.volumes, &catalog.inputs.ledger().volumes) {
+            *known = self.sources_in_volumes(catalog, &known).await?;
+        }
+        let of = |known: &Known, catalog: &Catalog| {
+            follow(known.sources.clone(), &known.open, catalog)
+                .or_else(|| follow(known.of_sealed.clone(), &OrdMap::new(), catalog))
+                .expect("no record has gone from none")
+        };
+        (known.sources, known.open) = (of(&known, catalog), catalog.inputs.batches().clone());
+        Ok(of(&known, &catalog.clone().with_draft(draft)))
+    }
+
+    async fn sources_in_volumes(&self, catalog: &Catalog, before: &Known) -> Result<Known, Error> {
+        let mut known = Known { volumes: catalog.inputs.ledger().volumes.clone(), ..Known::default() };
+        // A batch can end only a source that has begun. That may be by a record which has stayed open.
+        let open =
+            catalog.inputs.batches().values().filter(|it| it.source.kind == tessera_api::BatchKind::Replace);
+        let first_open = open.map(|it| it.sequence).min().unwrap_or(u64::MAX);
+        let volumes = catalog.inputs.ledger().volumes.iter();
+        for volume in volumes.skip_while(|it| !it.has_replacements && it.through.sequence < first_open) {
+            let Some(file) = volume.labels.first().map(|it| it.id) else { continue };
+            let changes = match before.sealed.get(&file) {
+                Some(changes) => changes.clone(),
+                None => {
+                    let records = self.node.read_volume(catalog, volume).await?;
+                    let live = records.batches.iter().filter(|(_, it)| it.withdrawn.is_none());
+                    live.filter_map(|(id, it)| Some((it.sequence, change_of(id, it)?))).collect()
+                }
+            };
+            changes.iter().for_each(|(sequence, change)| known.of_sealed.add(*sequence, change));
+            known.sealed.insert(file, changes);
+        }
+        known.sources = known.of_sealed.clone();
+        Ok(known)
+    }
+}

@@ -1,0 +1,227 @@
+//! Judges an upload by its [`Intent`] and by the present state.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tessera_api::{BatchKind, GraphPatterns, Part, Source, Transfer};
+use tessera_catalog::{Batch, Catalog};
+use tessera_node::Error;
+use tessera_rdf::{Chunk, Piece, graph_hash};
+use tessera_writes::{InForce, Sources};
+
+use super::digest::cut;
+use super::{AS_IT_IS, UploadState};
+use crate::content_hash::ContentHash;
+use crate::{InForceTest, NewBatch, Uploads};
+
+/// The rows of a repeat are compared as soon as they take this part of the node's memory.
+const MEMORY_DIVISOR: u64 = 32;
+
+/// What an upload is judged by, as it was at its beginning.
+#[derive(Default)]
+pub(super) struct Meaning {
+    /// For a plain file, whose rows must be in none of their graphs.
+    sources: Option<Sources>,
+    /// For a release, the head that it may equal, with its id.
+    pub head: Option<(String, Arc<Batch>)>,
+    repeat: Option<Repeat>,
+}
+
+struct Repeat {
+    test: InForceTest,
+    /// Whether the saved batch has had all its effect.
+    was_applied: bool,
+    /// Those that have not been compared yet.
+    rows: Mutex<InForce>,
+}
+
+/// Why a plain file with rows for this `graph` is refused.
+pub fn plain_file_refusal(graph: &str) -> String {
+    format!(
+        "<{graph}> belongs to a source, and this file has rows for it. If the file is a part of that source's release, \
+         name all its files in one `ingest --replace`. If it is an edit, pass --edit, or over HTTP `edit=true`"
+    )
+}
+
+impl Meaning {
+    /// For each chunk that was sent, in their order if it is a repeat.
+    pub fn check_rows(&self, chunk: &Chunk) -> Result<(), Error> {
+        let graphs =
+            || BTreeSet::from_iter(chunk.changes().map(|it| it.1)).into_iter().map(|it| chunk.graph_iri(it));
+        if let Some(sources) = &self.sources
+            && let Some(graph) = graphs().find(|it| sources.head(it).is_some())
+        {
+            return Err(Error::Conflict(format!("nothing was saved: {}", plain_file_refusal(&graph))));
+        }
+        if let Some(Repeat { test, was_applied, rows }) = &self.repeat {
+            rows.lock().note(&chunk.clone().only_in(|iri| test.readable.has(Some(iri))), *was_applied);
+        }
+        Ok(())
+    }
+}
+
+impl Uploads {
+    /// For a `new` batch, whose id may be that of one that is `saved`.
+    pub(super) async fn meaning_of(
+        &self,
+        catalog: &Arc<Catalog>,
+        new: &NewBatch,
+        saved: Option<&Batch>,
+    ) -> Result<Meaning, Error> {
+        let (draft, mut meaning) = (new.draft.as_ref().map(|it| &*it.name), Meaning::default());
+        match (saved, new.intent.in_force.clone()) {
+            (Some(saved), Some(test)) => {
+                let view = catalog.clone().with_draft(draft);
+                let was_applied = view.batch(&new.id)?.withdrawn.is_none() && !saved.has_lost_triples();
+                meaning.repeat =
+                    Some(Repeat { test, was_applied, rows: InForce::new(fastrand::u64(..)).into() });
+            }
+            (None, Some(_)) => return Err(Error::NotFound("no batch has been saved under this id".into())),
+            (None, None) if new.intent.is_plain && new.kind == BatchKind::Add => {
+                meaning.sources = Some(self.sources(catalog, draft).await?);
+            }
+            (None, None) if let Some(counts) = &new.intent.unless_head => {
+                meaning.head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
+                meaning.head.take_if(|(id, head)| head.source.part(id) != Part::Own || !counts(&head.source));
+            }
+            _ => {}
+        }
+        Ok(meaning)
+    }
+
+    /// The id and the record of the head of the source that owns a `graph`, as a `draft` sees that.
+    pub async fn head_of(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: Option<&str>,
+        graph: Option<&str>,
+    ) -> Result<Option<(String, Arc<Batch>)>, Error> {
+        let sources = self.sources(catalog, draft).await?;
+        let Some(head) = sources.head(graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH)) else { return Ok(None) };
+        let found = self.node.with_batch(catalog.clone(), &head.batch).await?;
+        Ok(found.batch_seen_from(draft, &head.batch).map(|it| (head.batch.clone(), it.clone())))
+    }
+
+    /// The acknowledgement of the head, if that has the rows that were `sent` as a release, and can be read.
+    pub(super) async fn unchanged_head(
+        &self,
+        state: &UploadState,
+        sent: ContentHash,
+        if_match: Option<u64>,
+    ) -> Result<Option<tessera_api::Batch>, Error> {
+        let Some((id, head)) = state.meaning.head.as_ref().filter(|(_, it)| state.sent.equals_head(it, sent))
+        else {
+            return Ok(None);
+        };
+        let (catalog, draft) = (self.node.catalog().await?, state.draft.as_deref());
+        catalog.check_unchanged(if_match)?;
+        match self.head_of(&catalog, draft, head.source.graph.as_deref()).await? {
+            Some((now, head)) if now == *id && self.can_read(&catalog, &head).await => {
+                self.node.consensus.confirm_history(Some(id)).await?;
+                Ok(Some(head.acknowledgement(id)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Has a plain file sent again, if a source may have taken one of the `graphs` of its rows while it came.
+    pub(super) async fn check_still_plain(
+        &self,
+        state: &UploadState,
+        graphs: &GraphPatterns,
+    ) -> Result<(), Error> {
+        let Some(before) = &state.meaning.sources else { return Ok(()) };
+        let now = self.sources(&self.node.consensus.local(), state.draft.as_deref()).await?;
+        if now != *before
+            && now.heads().any(|it| graphs.covers(&it.graph) && before.head(&it.graph).is_none())
+        {
+            return Err(Error::unavailable("a release has come meanwhile, so the file must be sent again"));
+        }
+        Ok(())
+    }
+
+    /// For the record of an update that sees only some graphs. If it empties all those, it ends only the sources that it has deleted from.
+    pub(super) async fn name_emptied_graphs(
+        &self,
+        source: &mut Source,
+        draft: Option<&str>,
+    ) -> Result<(), Error> {
+        let (Some(Transfer { empties_named: all @ true, emptied, refilled, .. }), Some(reach)) =
+            (source.traces.transfer.as_deref_mut(), &source.traces.reach)
+        else {
+            return Ok(());
+        };
+        let sources = self.sources(&self.node.consensus.local(), draft).await?;
+        let reached =
+            sources.heads().filter(|it| reach.removes_from.iter().any(|graphs| graphs.covers(&it.graph)));
+        let hashes = reached.map(|it| graph_hash(&it.graph)).filter(|it| !refilled.contains(it));
+        let hashes = Vec::from_iter(hashes);
+        // To end too many sources costs only a release that is saved again.
+        if hashes.len() <= Transfer::GRAPHS_MAX {
+            (*emptied, *all) = (hashes, false);
+        }
+        Ok(())
+    }
+
+    /// Hashes the `pieces` of a repeat, and says whether their rows are in force. They count as that unless it was asked.
+    pub(super) async fn digest_repeat(
+        self: &Arc<Self>,
+        id: &str,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        state: &Arc<UploadState>,
+    ) -> Result<(ContentHash, bool), Error> {
+        let Some(repeat) = &state.meaning.repeat else {
+            return Ok((self.digest_all(pieces, state, AS_IT_IS).await?.0, true));
+        };
+        let (mut pieces, mut whole, mut holds) = (cut(pieces), ContentHash::new(&Source::default()), true);
+        loop {
+            let piece = pieces.next().await;
+            let is_last = piece.is_none();
+            whole = whole.followed_by(self.digest_all(piece.into_iter(), state, AS_IT_IS).await?.0);
+            if is_last || repeat.rows.lock().bytes() as u64 > self.node.config.memory_bytes / MEMORY_DIVISOR {
+                let rows = std::mem::replace(&mut *repeat.rows.lock(), InForce::new(fastrand::u64(..)));
+                holds = holds && self.replay(id, rows, repeat, state).await?;
+            }
+            if is_last {
+                return Ok((whole, holds));
+            }
+        }
+    }
+
+    /// Whether some `rows` of the batch `id` are in force after all saved batches.
+    async fn replay(
+        &self,
+        id: &str,
+        mut rows: InForce,
+        repeat: &Repeat,
+        state: &UploadState,
+    ) -> Result<bool, Error> {
+        let mut catalog = self.node.catalog_with_batch(id).await?;
+        for follower in &repeat.test.followers {
+            catalog = self.node.with_batch(catalog, follower).await?;
+        }
+        let view = catalog.with_draft(state.draft.as_deref());
+        let (saved, graphs) = (view.batch(id)?, state.reached.graphs());
+        for follower in &repeat.test.followers {
+            for chunk in &view.batch(follower)?.chunks {
+                rows = self.with_chunk(chunk, move |chunk| (rows.overrule(&chunk), rows).1).await?;
+            }
+        }
+        // Whatever has taken a row out of the batch has taken it out of the earlier ones too.
+        let after =
+            if saved.withdrawn.is_some() { 0 } else { saved.sequence - u64::from(!repeat.was_applied) };
+        let mut may_be_undone = !repeat.was_applied || saved.source.kind != BatchKind::Add;
+        let mut pages = self.node.pages(view.clone(), after);
+        while let Some(page) = pages.next().await? {
+            for (_, batch) in page.iter().filter(|(_, it)| it.withdrawn.is_none() && it.may_reach(&graphs)) {
+                may_be_undone |= batch.source.kind != BatchKind::Add;
+                for chunk in batch.chunks.iter().filter(|_| may_be_undone) {
+                    rows = self.with_chunk(chunk, move |chunk| (rows.replay(&chunk), rows).1).await?;
+                }
+            }
+        }
+        Ok(rows.holds())
+    }
+}

@@ -1,0 +1,142 @@
+//! Which graphs are a source's, and what their heads are.
+//!
+//! Invariant: this follows from those parts of the batches' records that nothing ever rewrites. So whatever keeps the records, such as
+//! sealing, a purge, a backup or a salvage, keeps the sources too, and a withdrawal or a draft changes them as it changes the rows.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use tessera_api::{BatchKind, Part, Source};
+use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
+
+/// The latest release of a source.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Head {
+    /// The id of its batch.
+    pub batch: String,
+    /// The IRI of its graph.
+    pub graph: String,
+}
+
+/// What one batch does to the sources.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceChange {
+    /// For the hash of each graph, its new head, or else that it is taken from its source.
+    graphs: Vec<(u64, Option<Arc<Head>>)>,
+    /// Whether all named graphs are taken from their sources.
+    ends_named: bool,
+}
+
+impl SourceChange {
+    /// That of the batch `id`, which was sent with so many `triples`, unless it leaves the sources alone.
+    pub fn of(id: &str, record: &Source, triples: u64) -> Option<Self> {
+        let graph = record.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+        let only = |head| Some(Self { graphs: vec![(graph_hash(graph), head)], ends_named: false });
+        match record.kind {
+            BatchKind::Add => None,
+            BatchKind::Replace if record.is_replacing_file(id) && record.part(id) != Part::Dropped => {
+                only(Some(Arc::new(Head { batch: id.to_owned(), graph: graph.to_owned() })))
+            }
+            BatchKind::Replace if triples == 0 => only(None),
+            // It is an edit that makes the graph equal its content.
+            BatchKind::Replace => None,
+            BatchKind::Patch => {
+                let whole = record.traces.transfer.as_ref()?;
+                let graphs = whole.emptied.iter().map(|&graph| (graph, None)).collect();
+                Some(Self { graphs, ends_named: whole.empties_named }).filter(|it| *it != Self::default())
+            }
+        }
+    }
+}
+
+/// The sources after some batches, which may be added and removed in any order. A clone costs nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sources {
+    /// By the hash of the graph and the sequence of the batch.
+    changes: OrdMap<(u64, u64), Option<Arc<Head>>>,
+    /// The sequences of the batches that take all named graphs from their sources.
+    ends_of_named: OrdSet<u64>,
+}
+
+impl Sources {
+    /// Takes in the batch with this `sequence`.
+    pub fn add(&mut self, sequence: u64, change: &SourceChange) {
+        self.changes.extend(change.graphs.iter().map(|(graph, head)| ((*graph, sequence), head.clone())));
+        self.ends_of_named.extend(change.ends_named.then_some(sequence));
+    }
+
+    /// Leaves that batch out again.
+    pub fn remove(&mut self, sequence: u64, change: &SourceChange) {
+        change.graphs.iter().for_each(|(graph, _)| drop(self.changes.remove(&(*graph, sequence))));
+        self.ends_of_named.remove(&sequence);
+    }
+
+    /// The head of the source that owns the graph with this IRI.
+    pub fn head(&self, graph: &str) -> Option<&Head> {
+        self.head_before(graph, u64::MAX)
+    }
+
+    /// The same just before the batch with this `sequence`.
+    pub fn head_before(&self, graph: &str, sequence: u64) -> Option<&Head> {
+        let hash = graph_hash(graph);
+        let (&(_, since), head) = self.changes.range((hash, 0)..(hash, sequence)).next_back()?;
+        let is_ended = |head: &Head| {
+            head.graph != UNNAMED_GRAPH && self.ends_of_named.range(since..sequence).next().is_some()
+        };
+        head.as_deref().filter(|head| head.graph == graph && !is_ended(head))
+    }
+
+    /// The heads of all sources, in no useful order.
+    pub fn heads(&self) -> impl Iterator<Item = &Head> {
+        self.heads_before(u64::MAX)
+    }
+
+    /// The same just before the batch with this `sequence`.
+    pub fn heads_before(&self, sequence: u64) -> impl Iterator<Item = &Head> {
+        let releases = self.changes.values().filter_map(Option::as_deref);
+        releases.filter(move |it| self.head_before(&it.graph, sequence) == Some(it))
+    }
+}
+
+#[test]
+fn a_graph_is_a_sources_from_a_release_until_it_is_dropped() {
+    use tessera_api::{Delivery, Transfer};
+    let change = |id: &str| {
+        let mut record = Source { kind: BatchKind::Replace, graph: Some("x:g".into()), ..Source::default() };
+        let (mut delivery, mut whole) = (Delivery::default(), Transfer::default());
+        match id {
+            "put" | "delete" => delivery.is_edit = true,
+            "dropped import" => delivery.part = Part::Dropped,
+            "other" => record.graph = Some("x:h".into()),
+            "move from" => whole.emptied.push(graph_hash("x:g")),
+            "move to" => whole.refilled.push(graph_hash("x:g")),
+            "drop named" => whole.empties_named = true,
+            _ => {}
+        }
+        if whole != Transfer::default() {
+            (record.kind, record.traces.transfer) = (BatchKind::Patch, Some(whole.into()));
+        }
+        record.delivery = Some(delivery.into());
+        SourceChange::of(id, &record, u64::from(!["delete", "empty"].contains(&id))).unwrap_or_default()
+    };
+    for (batches, head) in [
+        (&["put", "other"][..], None),
+        (&["one", "two", "other"], Some("two")),
+        (&["one", "empty"], Some("empty")),
+        (&["one", "put", "move to"], Some("one")),
+        (&["one", "delete", "put"], None),
+        (&["one", "move from"], None),
+        (&["one", "dropped import"], None),
+        (&["one", "drop named"], None),
+        (&["one", "drop named", "two"], Some("two")),
+    ] {
+        let mut sources = Sources::default();
+        batches.iter().enumerate().rev().for_each(|(at, id)| sources.add(at as u64 + 1, &change(id)));
+        let before = sources.clone();
+        sources.add(9, &change("withdrawn"));
+        assert_eq!(sources.head_before("x:g", 9).map(|it| &*it.batch), head, "{batches:?}");
+        sources.remove(9, &change("withdrawn"));
+        assert_eq!(sources, before);
+        assert_eq!(sources.heads().find(|it| it.graph == "x:g").map(|it| &*it.batch), head, "{batches:?}");
+    }
+}

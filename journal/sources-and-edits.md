@@ -1,0 +1,73 @@
+# A write is judged only by the request and the present state
+
+**The problem.** A publisher's file and a curator's edit shared one log, so `ingest` had to guess which of them should win when a file came again. It went by the later records, by their
+senders and by their versions. [Four rules](repeating-a-file.md) were tried in turn, and independent tests found some thirty losses with status 0 in them. Four known issues were left, and in each of them two ordinary jobs
+send the same requests and want opposite things. No rule can mend that. The sender has to say what it means.
+
+**The meaning.** A *source* owns graphs, and its *head* is its latest *release*. Any other write is an *edit*. If a request is not clear from itself and the present state, it is refused, and the error says what to add.
+
+| request | outcome |
+|---|---|
+| a release that equals the head | Nothing changes, with status 0. `--again` saves it anyway. |
+| a plain file with a row for a source's graph | Refused. It is an edit with `--edit`, or else belongs into the release. |
+| a plain file that has been saved | Status 0 if applying it would change nothing. Otherwise refused, unless `--again` is given. |
+
+`crates/writes` has what that needs, and does no I/O. [What is left of the model](edits-over-releases.md) has its own entry.
+
+## Where the heads are kept
+They must survive sealing, purges, backups, restores and salvage, follow withdrawals and drafts, and come over from 0.5.
+
+| option | outcome |
+|---|---|
+| a map in the catalog | Each of those eight paths needs a line, and a withdrawal needs the head before. The upgrade needs a step that reads sealed records before the first write. Not built. |
+| a setting for each source | Settings are in backups already. But a setting and a batch are two commands, so a crash parts them, and a draft has no settings of this kind. Not built. |
+| **a fold of the batches' records** | Chosen. Kind, graph and id are never rewritten, so whatever keeps the records keeps the heads, and data of 0.5 has them. No format changes. |
+
+The fold is a cache of present state, and no evidence about intent: it reads no sender and no time. A node folds each sealed volume once, and finds the changes of the open records by comparing two persistent maps.
+So a request costs what has changed since the last one. After a start the first write reads all volumes.
+
+A `DROP` or `MOVE` ends a source through the graphs that its record names. 0.4 did not record those for a `MOVE`. After such a one the unchanged release needs `--again` once.
+
+## An unchanged release
+The command's id has the file's name in it, and a pipe or curl has no derived id at all. So the node decides: it hashes the rows as they come, with the head's key and the head's scope of blank nodes, and compares that with the head's hash.
+If they agree it answers 200 with the head's id, and saves no record. A record would have to be "a release that does nothing" to the engine, to withdrawals and to purges.
+
+The price is that the new id is not used up. If a retry of it comes after another release, it is a release again. A job that retries in order never does that.
+
+A release that has been withdrawn is not the head, so sending it again makes it the head. 0.5 refused that, by the record of the withdrawal. To keep a bad dump out, stop the job or let it go through a draft.
+
+## A repeated plain file
+The question is whether each of its rows is asserted now, or will be by the next run.
+
+| option | outcome |
+|---|---|
+| ask the latest version | It lacks the batches that wait, and there may be none. A draft has none until its preview. Blank nodes would have to be looked up by their stored labels. Not built. |
+| look for any later batch that may have undone it | That is 0.4's rule. After a purge every batch may have. |
+| **replay the later batches over the file's rows** | Chosen (`InForce`). Only the file's own quads are kept, in portions that fit a 32nd of the node's memory. Batches that cannot reach its graphs are skipped, and so are additions until something has deleted. |
+
+A test compares it with plain sets on 3,000 random histories. Graphs that the token may not read count as in force, since the status would otherwise tell a writer what is there.
+The files of one command may overrule each other, as a file and its patch do. So a file does not answer for the rows that a later file of the command has.
+
+## A release of several files
+"Replace, then add a file" is refused now, so a release needs several files, saved whole or not at all.
+
+| option | outcome |
+|---|---|
+| a batch for each file, held and then committed together | Imports work so. But a withdrawal, the check for a failed download, the pairing of blank nodes and the comparison with the head would each have to span batches. Not built. |
+| a multipart body | A second way to send every format, for curl alone. Not built. |
+| **the command parses the files, and sends one batch of chunks** | Chosen. All four work as they are. The files are sorted by their hashes, so their names and order do not count. |
+
+The price is that the whole release passes through one command and one node. Over plain HTTP a release is one body.
+
+## Old commands
+0.5 recognised an old `ingest` by the shape of its requests, and missed some. Now a command says its release in `User-Agent`, and a node refuses an older one.
+0.3 and 0.4 send no such header, so they are plain clients, as curl is. That is safe because the node now makes every decision. What they can still do is what anybody can: send a file under a new id, which the filter then judges.
+
+## What is left
+- A plain file is checked when it begins and again just before its commit, but not within the commit. If a source's *first* release is committed in between, the file is saved as an edit.
+- Imports still have graphs of their own. To move them into the release needs a step of the upgrade that empties those graphs.
+- A file that 0.4 saved is no longer recognised once it has been packed anew. It is a new file then.
+- The retry of a file that an earlier release read otherwise still gets 409 under an explicit id.
+
+## Tests that went
+`short_jobs`, `jobs`, `corrections`, `erased_files` and most of `repeats` asserted the guesses. `source_histories` takes their place: it sends random requests to a real node, and compares statuses and rows with a small model.
