@@ -2,7 +2,7 @@
 
 use std::process::{Command, Output};
 
-use tessera_generate::{Deletion, Graph, Hard, Release};
+use tessera_generate::{Deletion, Dumps, Graph, Hard, Part, Release, Shape};
 
 fn generate(options: &str) -> Output {
     Command::new(env!("CARGO_BIN_EXE_tessera")).arg("generate").args(options.split(' ')).output().unwrap()
@@ -50,9 +50,31 @@ fn expectations_are_json_lines_that_know_of_earlier_hard_nights() {
 }
 
 #[test]
+fn machines_that_each_write_their_share_of_the_files_write_the_whole_dump() {
+    let folder = tempfile::tempdir().unwrap();
+    let options =
+        format!("--triples 50k --dump blank --night 3 --files 5 --into {}", folder.path().display());
+    for (machine, files) in [(1, 2), (0, 5)] {
+        assert!(generate(&format!("{options} --part {machine}/2")).status.success());
+        assert_eq!(folder.path().read_dir().unwrap().count(), files);
+    }
+    for (file, part) in Part::all(5).enumerate() {
+        let mut expected = Vec::new();
+        Dumps::new(50_000, 0).write(Shape::Blank, 3, part, &mut expected).unwrap();
+        let written =
+            std::fs::File::open(folder.path().join(format!("night-3-000{file}-of-5.nt.zst"))).unwrap();
+        assert!(zstd::decode_all(written).unwrap() == expected);
+    }
+}
+
+#[test]
 fn bad_usage_exits_with_2_and_writes_nothing() {
     for options in [
         "9000B",
+        "1k --expect --part 0/2",
+        "1k --dump named --patch",
+        "1k --dump blank --night 1 --patch",
+        "1k --dump blank --real-nights",
         "1k --part 3/3",
         "1k --hard merge",
         "1k --night 1 --hard luck",

@@ -4,7 +4,7 @@
 //! which draws its own random numbers and has its own blank nodes. Night 0 is the base, and
 //! each later *night* is one day's additions. Any part of any night can be written alone, in constant
 //! memory, and the union of the parts never depends on their number. No triple is written twice in
-//! one night.
+//! one night. [`Dumps`] is another graph, of which every night is the whole.
 //!
 //! ```
 //! use tessera_generate::{Graph, Part};
@@ -19,6 +19,7 @@
 mod term;
 
 mod describe;
+mod dumps;
 mod expect;
 mod part;
 mod plan;
@@ -28,6 +29,7 @@ mod schema;
 mod text;
 mod triples;
 
+pub use dumps::{Difference, Dumps, Shape};
 pub use expect::{Answer, Expectation};
 pub use part::Part;
 pub use plan::Graph;

@@ -20,7 +20,7 @@ impl Part {
     }
 
     /// This part's stretch of `range`. The first part holds the first item.
-    pub(crate) fn of(self, range: Range<u64>) -> Range<u64> {
+    pub fn of(self, range: Range<u64>) -> Range<u64> {
         let length = u128::from(range.end - range.start);
         let cut = |index| (length * u128::from(index)).div_ceil(u128::from(self.count)) as u64;
         range.start + cut(self.index)..range.start + cut(self.index + 1)

@@ -60,3 +60,19 @@ pub fn scatter(index: u64, n: u64) -> u64 {
     const PRIME: u128 = (1 << 61) - 1;
     (u128::from(index + 1) * PRIME % u128::from(n)) as u64
 }
+
+/// A permutation of `0..n` that has nothing in common with that of another `key`.
+pub fn permute(mut index: u64, n: u64, key: u64) -> u64 {
+    let bits = n.next_power_of_two().ilog2().max(2);
+    let mask = (1 << bits) - 1;
+    // Each step permutes the numbers of so many bits, so the walk comes back below `n`.
+    loop {
+        for round in 0..3 {
+            index = (index ^ (key >> (8 * round))).wrapping_mul(GOLDEN_RATIO) & mask;
+            index ^= index >> (bits / 2);
+        }
+        if index < n {
+            return index;
+        }
+    }
+}

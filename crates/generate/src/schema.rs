@@ -19,8 +19,14 @@ pub fn triples() -> u64 {
 }
 
 pub fn write(out: &mut Lines) {
+    write_with(out, |label| format!("_:{label}"));
+}
+
+/// Writes the term that `blank` makes of a label in the place of each blank node.
+pub fn write_with(out: &mut Lines, blank: impl Fn(&str) -> String) {
     for axiom in axioms() {
-        let [subject, predicate, object] = axiom.map(expand);
+        let [subject, predicate, object] =
+            axiom.map(|word| word.strip_prefix("_:").map_or_else(|| expand(word), &blank));
         out.add(&*subject, &*predicate, &*object);
     }
 }

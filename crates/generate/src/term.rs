@@ -135,6 +135,10 @@ impl Lines {
         triples.0.clear();
     }
 
+    pub fn text(&self) -> &str {
+        str::from_utf8(&self.0).expect("terms are spelled from strings")
+    }
+
     /// Hands the lines to `out` once they are enough for a large write.
     pub fn drain_if_full(&mut self, mut out: impl Write) -> io::Result<()> {
         const WRITE_BYTES: usize = 1 << 16;

@@ -1,11 +1,14 @@
 //! `tessera generate`
 
+mod dumps;
+
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use tessera_generate::{Deletion, Graph, Hard, Part, Release};
+use tessera_generate::{Deletion, Dumps, Graph, Hard, Part, Release, Shape};
 
+use self::dumps::{DumpOptions, Night};
 use crate::exit::bad_input;
 use crate::output::{Content, Output};
 use crate::units::parse_count;
@@ -84,25 +87,35 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = parse_triples)]
     triples: u64,
     /// Write only part I of K, counted from 0. Together the parts are the same graph for any K
-    #[arg(long, value_name = "I/K", default_value = "0/1", conflicts_with_all = ["describe", "expect"])]
+    #[arg(long, value_name = "I/K", default_value = "0/1")]
     part: Part,
     /// Night 0 is the base. Each later night is 1.25% of N, and builds on all before it
     #[arg(long, value_name = "D", default_value_t = 0)]
     night: u32,
     #[command(flatten)]
     options: GraphOptions,
-    /// Instead of the night's additions, write what it deletes, for `ingest --patch`
+    /// Instead of the night's additions, write what it deletes, for `ingest --patch`. With --dump, write all
+    /// that it changes
     #[arg(long, conflicts_with_all = ["describe", "expect", "source"])]
     patch: bool,
-    /// Instead of the triples, print which hard cases they contain
+    /// Instead of the triples, print which hard cases they contain. With --dump, print the size of the night and
+    /// of its true difference, as JSON
     #[arg(long)]
     describe: bool,
     /// Instead of the triples, print queries and their answers for the base and nights 1 to D, as JSON lines
     #[arg(long, conflicts_with = "describe")]
     expect: bool,
+    #[command(flatten)]
+    dumps: DumpOptions,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(shape) = args.dumps.dump {
+        return run_dump(args, shape);
+    }
+    if (args.describe || args.expect) && args.part != Part::WHOLE {
+        return Err(bad_input("--describe and --expect are about the whole graph: leave out --part"));
+    }
     let graph = args.options.graph(args.triples, args.night)?;
     let content = if args.describe || args.expect { Content::Json } else { Content::Triples };
     let mut output = Output::create("-".as_ref(), content)?;
@@ -121,6 +134,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         graph.write_deletions(args.night, args.part, &mut output)?;
     } else {
         graph.write(args.night, args.part, &mut output)?;
+    }
+    output.finish()
+}
+
+fn run_dump(args: Args, shape: Shape) -> anyhow::Result<()> {
+    let dumps = Dumps::new(args.triples, args.options.seed);
+    let mut output = Output::stdout();
+    if args.describe {
+        writeln!(output, "{}", serde_json::to_string(&dumps.difference(args.night, args.part))?)?;
+    } else if args.expect {
+        for expectation in dumps.expectations(args.night, args.part) {
+            writeln!(output, "{}", serde_json::to_string(&expectation)?)?;
+        }
+    } else {
+        Night { dumps, shape, number: args.night, is_patch: args.patch, options: args.dumps }
+            .write(args.part)?;
     }
     output.finish()
 }

@@ -26,7 +26,7 @@ use crate::rng::Rng;
 use crate::schema;
 use crate::term::{Lines, SUB_CLASS_OF};
 
-/// So many lines of a real night are shuffled together.
+/// So many lines are shuffled together.
 const SHUFFLED_TRIPLES: u64 = 1 << 18;
 const SHUFFLE_PURPOSE: u64 = 1 << 51;
 
@@ -41,23 +41,14 @@ impl Graph {
     }
 
     /// Writes one part of one night as N-Triples, in large pieces that end with a line.
-    pub fn write(&self, night: u32, part: Part, mut out: impl Write) -> io::Result<()> {
+    pub fn write(&self, night: u32, part: Part, out: impl Write) -> io::Result<()> {
         if !self.is_real(night) {
             return self.write_in_order(night, part, out);
         }
-        let (mut shuffled, mut rng) = (Lines::default(), Rng::new(self.seed, SHUFFLE_PURPOSE, night.into()));
-        let mut text = Vec::new();
-        for slice in part.slices(self.triples(night), SHUFFLED_TRIPLES) {
-            text.clear();
-            self.write_in_order(night, slice, &mut text)?;
-            let mut lines =
-                Vec::from_iter(str::from_utf8(&text).expect("N-Triples is text").split_inclusive('\n'));
-            while !lines.is_empty() {
-                shuffled.0.extend(lines.swap_remove(rng.below(lines.len() as u64) as usize).as_bytes());
-                shuffled.drain_if_full(&mut out)?;
-            }
-        }
-        shuffled.finish(out)
+        let rng = Rng::new(self.seed, SHUFFLE_PURPOSE, night.into());
+        write_shuffled(part, self.triples(night), rng, out, |slice, text| {
+            self.write_in_order(night, slice, text)
+        })
     }
 
     fn write_in_order(&self, night: u32, part: Part, mut out: impl Write) -> io::Result<()> {
@@ -144,6 +135,27 @@ impl Graph {
         }
         lines.finish(out)
     }
+}
+
+/// Shuffles the lines that `write` gives for each slice of a part. All parts together have about so many `triples`.
+pub fn write_shuffled(
+    part: Part,
+    triples: u64,
+    mut rng: Rng,
+    mut out: impl Write,
+    write: impl Fn(Part, &mut Vec<u8>) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut shuffled, mut ordered) = (Lines::default(), Lines::default());
+    for slice in part.slices(triples, SHUFFLED_TRIPLES) {
+        ordered.0.clear();
+        write(slice, &mut ordered.0)?;
+        let mut lines = Vec::from_iter(ordered.text().split_inclusive('\n'));
+        while !lines.is_empty() {
+            shuffled.0.extend(lines.swap_remove(rng.below(lines.len() as u64) as usize).as_bytes());
+            shuffled.drain_if_full(&mut out)?;
+        }
+    }
+    shuffled.finish(out)
 }
 
 pub fn write_record(graph: &Graph, kind: Kind, night: u32, index: u64, out: &mut Lines) {

@@ -6,7 +6,7 @@ use oxrdf::{Dataset, GraphName, Term};
 use oxttl::NTriplesParser;
 use spareval::{QueryEvaluator, QueryResults};
 use spargebra::SparqlParser;
-use tessera_generate::{Answer, Graph, Hard};
+use tessera_generate::{Answer, Expectation, Graph, Hard};
 use tessera_rdf::{Format, parse_document};
 use tessera_reference::{Form, Reasoner, ReferenceClosure};
 use tessera_rules::{Rule, RuleFile, RuleSet};
@@ -20,8 +20,12 @@ pub fn owl_horst() -> RuleSet {
 
 /// The closure of the base and nights 1 to `night`, and the new facts of each round.
 fn close(graph: &Graph, night: u32, rules: &RuleSet) -> (ReferenceClosure, Vec<usize>) {
+    close_text(asserted(graph, night), rules)
+}
+
+fn close_text(text: String, rules: &RuleSet) -> (ReferenceClosure, Vec<usize>) {
     let mut reasoner = Reasoner::new(rules);
-    reasoner.load(&parse_document(asserted(graph, night), Format::NTriples).unwrap());
+    reasoner.load(&parse_document(text, Format::NTriples).unwrap());
     let mut rounds = Vec::new();
     (reasoner.close(|new| rounds.push(new)).unwrap(), rounds)
 }
@@ -108,20 +112,21 @@ fn each_dependent_equality_takes_a_round_of_its_own() {
 }
 
 pub fn check_expectations(graph: &Graph, night: u32, rules: &RuleSet) {
-    let lines = close(graph, night, rules).0.sorted_lines(Form::Expanded).join("\n");
+    let expectations = graph.expectations(night);
+    assert!(expectations.len() > 25);
+    check_answers(asserted(graph, night), expectations, rules);
+}
+
+pub fn check_answers(text: String, expectations: Vec<Expectation>, rules: &RuleSet) {
+    let triples = text.lines().count();
+    let lines = close_text(text, rules).0.sorted_lines(Form::Expanded).join("\n");
     let facts = NTriplesParser::new().for_slice(&lines);
     let dataset: Dataset = facts.map(|fact| fact.unwrap().in_graph(GraphName::DefaultGraph)).collect();
     let mut names = HashSet::new();
-    for expected in graph.expectations(night) {
-        assert_eq!(
-            evaluate(&dataset, &expected.query),
-            expected.answer,
-            "{}: {expected:?}",
-            graph.triples(0)
-        );
+    for expected in expectations {
+        assert_eq!(evaluate(&dataset, &expected.query), expected.answer, "{triples}: {expected:?}");
         assert!(names.insert(expected.name));
     }
-    assert!(names.len() > 25);
 }
 
 fn evaluate(dataset: &Dataset, query: &str) -> Answer {

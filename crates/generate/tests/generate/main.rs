@@ -2,6 +2,7 @@
 
 mod closure;
 mod deletions;
+mod dumps;
 mod input;
 mod real_nights;
 mod rounds;
