@@ -50,7 +50,11 @@ pub fn start(cluster: &mut Cluster) {
 
 /// The status and text that release 0.3 gave for each path.
 pub fn answers(cluster: &Cluster) -> BTreeMap<String, (u16, String)> {
-    serde_json::from_slice(&fs::read(old(cluster, "answers.json")).unwrap()).unwrap()
+    let mut answers: BTreeMap<String, _> =
+        serde_json::from_slice(&fs::read(old(cluster, "answers.json")).unwrap()).unwrap();
+    // Release 0.4 ignored that parameter, so the answer says nothing of the dataset.
+    answers.remove("/versions/latest/triples?dataset=genes");
+    answers
 }
 
 /// Objects may have gained members.

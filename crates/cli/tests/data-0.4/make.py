@@ -75,7 +75,7 @@ def curated(cluster: Any) -> None:
     cluster.note_answers()
     noted = cluster.folder / "answers.json"
     more = ["/tags", "/versions/cited/triples"]
-    more += [f"/versions/latest/triples?{option}" for option in ["draft=open", "dataset=genes"]]
+    more += ["/versions/latest/triples?draft=open"]
     answers = {path: cluster.get(path) for path in more}
     assert all(status == 200 for status, _ in answers.values()), answers
     earlier = {path: it for path, it in json.loads(noted.read_text()).items() if it[0] != 404 or "/runs/" not in path}

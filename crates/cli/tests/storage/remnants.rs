@@ -124,23 +124,24 @@ fn a_tag_comes_back_with_a_segment_that_only_seemed_lost() {
     let (chunks, mut segments) = (files(&cluster, Chunk::MAGIC), cluster.files(0));
     let away = |path: &std::path::PathBuf| cluster.directory().join(path.file_name().unwrap());
     segments.retain(|path| !chunks.contains(path) && fs::rename(path, away(path)).is_ok());
-    let read = || cluster.get(0, "/versions/cited/triples?dataset=all");
+    let (whole, of_dataset) = ("/versions/cited/triples", "/datasets/all/versions/cited/triples");
+    let read = || cluster.get(0, whole);
     wait_until("the tag is lost", || {
         let status = read().status;
         assert!(matches!(status, 0 | 200 | 503), "{status}");
         status == 503 && cluster.get(0, "/lost-tags").text.contains("cited")
     });
-    for path in ["cited/triples", "cited/triples?dataset=all", "1/triples", "cited/changes"] {
+    for path in [whole, of_dataset, "/versions/1/triples", "/versions/cited/changes"] {
         wait_until("it says why", || {
-            let answer = cluster.get(0, &format!("/versions/{path}"));
+            let answer = cluster.get(0, path);
             assert_eq!(answer.status, 503, "{path}");
             answer.text.contains("no node can read")
         });
     }
     cluster.tessera(&["tag", "another"]);
     segments.iter().for_each(|path| fs::rename(away(path), path).unwrap());
-    for path in ["cited/triples?dataset=all", "cited/triples"] {
-        let read = || cluster.get(0, &format!("/versions/{path}"));
+    for path in [of_dataset, whole] {
+        let read = || cluster.get(0, path);
         wait_until("the tag is back", || read().status == 200);
         assert_eq!(retried(read).text.lines().count(), 10, "{path}");
     }
