@@ -1,0 +1,221 @@
+//! Finds the structures of one part, though their rows may lie in any of its chunks.
+//!
+//! Each blank node of each chunk gets a number. Rows join numbers, and so do equal labels, which a sort brings together. The least
+//! number of a structure is its *root*. A structure within one chunk is shaped where it lies. The rows of the others are sorted by root.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bytemuck::{Pod, Zeroable};
+use hashbrown::HashMap;
+use tessera_spill::{Extent, Merge, Scratch, Sorter};
+
+use crate::hash::{Hasher, Secret};
+use crate::marks::Bits;
+use crate::reader::BlankRows;
+use crate::shapes::{NO_NODE, Row, Shape, shapes};
+
+/// What shaping takes at most for a row, in a structure that is all cycles.
+const ROW_BYTES: usize = 256;
+/// Structures that span chunks are shaped together until they have so many rows.
+const ROWS_AT_ONCE: usize = 1 << 13;
+
+pub(crate) struct Structures {
+    folder: PathBuf,
+    memory_bytes: usize,
+    /// 96 bits of each label's hash, and its node.
+    labels: Sorter<u128>,
+    /// Each node leads to a lesser one of its structure, or to itself.
+    parents: Vec<u32>,
+    file: Scratch,
+    chunks: Vec<Waiting>,
+}
+
+struct Waiting {
+    nodes: std::ops::Range<usize>,
+    rows: Extent,
+    names: Extent,
+}
+
+/// A row of a structure that spans chunks. A node's name is 64 bits of its label's hash, and 0 is none.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+struct NamedRow {
+    root: u64,
+    names: [u64; 2],
+    rest: [u64; 2],
+}
+
+/// The root of each node, on disk.
+pub(crate) struct Roots {
+    file: Scratch,
+    chunks: Vec<Extent>,
+    pub node_count: usize,
+    pub oversized: u64,
+}
+
+impl Roots {
+    pub fn of_chunk(&self, chunk: usize) -> io::Result<Vec<u32>> {
+        let mut roots = Vec::new();
+        self.file.read_onto(self.chunks[chunk], &mut roots).map(|()| roots)
+    }
+}
+
+impl Structures {
+    pub fn new(folder: &Path, memory_bytes: usize) -> Self {
+        let (labels, file) = (Sorter::new(folder, memory_bytes), Scratch::new(folder));
+        Self {
+            folder: folder.to_owned(),
+            memory_bytes,
+            labels,
+            parents: Vec::new(),
+            file,
+            chunks: Vec::new(),
+        }
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.parents.len()
+    }
+
+    pub fn push(&mut self, BlankRows { labels, rows, .. }: &BlankRows) -> io::Result<()> {
+        let nodes = self.parents.len()..self.parents.len() + labels.len();
+        if nodes.end >= NO_NODE as usize {
+            return Err(io::Error::other("a file has over four billion blank nodes. Split it"));
+        }
+        let (first, numbers) = (nodes.start as u32, nodes.start as u32..nodes.end as u32);
+        self.parents.extend(numbers.clone());
+        for row in rows.iter().filter(|row| !row.ends.contains(&NO_NODE)) {
+            join(&mut self.parents, row.ends.map(|node| first + node));
+        }
+        let numbered = labels.iter().zip(numbers).map(|(label, node)| label >> 32 << 32 | u128::from(node));
+        self.labels.extend(&Vec::from_iter(numbered))?;
+        let names = Vec::from_iter(labels.iter().map(|label| (*label as u64).max(1)));
+        self.chunks.push(Waiting { nodes, rows: self.file.append(rows)?, names: self.file.append(&names)? });
+        Ok(())
+    }
+
+    /// Gives `take` each structure once. One that is too large gets a shape that no other has, by the part's `first_place`.
+    pub fn find(
+        mut self,
+        hasher: &Hasher,
+        first_place: u64,
+        mut take: impl FnMut(&[Shape]) -> io::Result<()>,
+    ) -> io::Result<Roots> {
+        let spans_chunks = self.join_labels()?;
+        let (mut file, mut chunks) = (Scratch::new(&self.folder), Vec::new());
+        let mut spanning = Sorter::new(&self.folder, self.memory_bytes);
+        let (mut rows, mut names, mut named) = (Vec::<Row>::new(), Vec::<u64>::new(), Vec::new());
+        for chunk in &self.chunks {
+            let roots = &self.parents[chunk.nodes.clone()];
+            chunks.push(file.append(roots)?);
+            self.file.read_onto(chunk.rows, &mut rows)?;
+            self.file.read_onto(chunk.names, &mut names)?;
+            rows.retain(|&Row { ends, rest }| {
+                let root = roots[ends[0].min(ends[1]) as usize];
+                let spans = spans_chunks.has(root as usize);
+                if spans {
+                    let names = ends.map(|node| names.get(node as usize).copied().unwrap_or(0));
+                    named.push(NamedRow { root: root.into(), names, rest });
+                }
+                !spans
+            });
+            spanning.extend(&named)?;
+            take(&shapes(hasher, &mut rows, roots))?;
+            rows.clear();
+            names.clear();
+            named.clear();
+        }
+        let (node_count, rows_max) = (self.parents.len(), self.memory_bytes / ROW_BYTES);
+        drop(self);
+        let mut oversized = 0;
+        for_whole_structures(spanning.take_sorted()?, rows_max, |found| match found {
+            Ok(rows) => take(&shapes_of_named(hasher, rows)),
+            Err(root) => {
+                oversized += 1;
+                let mut shape = [hasher.secret(Secret::Unmatched).wrapping_add((first_place + root).into())];
+                hasher.scramble(&mut shape);
+                take(&[(root as u32, shape[0])])
+            }
+        })?;
+        Ok(Roots { file, chunks, node_count, oversized })
+    }
+
+    /// Leads each node straight to its root, and gives the roots of the structures that span chunks.
+    fn join_labels(&mut self) -> io::Result<Bits> {
+        let (mut labels, mut previous) = (self.labels.take_sorted()?, None::<u128>);
+        let mut is_shared = Bits::new(self.parents.len());
+        while let Some(labels) = labels.next_slice()? {
+            for &label in labels {
+                if let Some(same) = previous.replace(label).filter(|it| it >> 32 == label >> 32) {
+                    join(&mut self.parents, [same as u32, label as u32]);
+                    is_shared.insert(label as u32 as usize);
+                }
+            }
+        }
+        for node in 0..self.parents.len() {
+            self.parents[node] = self.parents[self.parents[node] as usize];
+            if is_shared.has(node) {
+                is_shared.insert(self.parents[node] as usize);
+            }
+        }
+        Ok(is_shared)
+    }
+}
+
+#[inline]
+fn join(parents: &mut [u32], nodes: [u32; 2]) {
+    let [one, other] = nodes.map(|mut node| {
+        while parents[node as usize] != node {
+            parents[node as usize] = parents[parents[node as usize] as usize];
+            node = parents[node as usize];
+        }
+        node
+    });
+    parents[one.max(other) as usize] = one.min(other);
+}
+
+/// Gives `take` the rows of some whole structures at a time, or the root of one that has more than `rows_max` distinct rows.
+fn for_whole_structures(
+    mut sorted: Merge<NamedRow>,
+    rows_max: usize,
+    mut take: impl FnMut(Result<&[NamedRow], u64>) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut rows, mut start, mut oversized) = (Vec::<NamedRow>::new(), 0, None);
+    while let Some(slice) = sorted.next_slice()? {
+        for row in slice {
+            if oversized == Some(row.root) || rows.last() == Some(row) {
+                continue;
+            }
+            if rows.last().is_none_or(|last| last.root != row.root) {
+                if rows.len() >= ROWS_AT_ONCE {
+                    take(Ok(&rows))?;
+                    rows.clear();
+                }
+                start = rows.len();
+            }
+            rows.push(*row);
+            if rows.len() - start > rows_max {
+                rows.truncate(start);
+                take(Err(*oversized.insert(row.root)))?;
+            }
+        }
+    }
+    take(Ok(&rows))
+}
+
+fn shapes_of_named(hasher: &Hasher, named: &[NamedRow]) -> Vec<Shape> {
+    let (mut nodes, mut roots) = (HashMap::with_capacity(named.len()), Vec::new());
+    let mut rows = Vec::from_iter(named.iter().map(|&NamedRow { root, names, rest }| {
+        let ends = names.map(|name| match name {
+            0 => NO_NODE,
+            _ => *nodes.entry((root, name)).or_insert_with(|| {
+                roots.push(root as u32);
+                roots.len() as u32 - 1
+            }),
+        });
+        Row { ends, rest }
+    }));
+    drop(nodes);
+    shapes(hasher, &mut rows, &roots)
+}
