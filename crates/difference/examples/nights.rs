@@ -21,6 +21,12 @@ fn cpu_ns() -> f64 {
     time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
 }
 
+/// On Linux, how much this process has written.
+fn written_bytes() -> f64 {
+    let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap_or(f64::NAN)
+}
+
 fn setting(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
 }
@@ -41,7 +47,7 @@ fn main() -> io::Result<()> {
             Ok(source.without_patches()?.with_piece_bytes(setting("PIECE_MIB", 8) << 20))
         };
         let sources: Vec<_> = paths.iter().enumerate().map(open).collect::<io::Result<_>>()?;
-        let (began, parsing_ns) = (cpu_ns(), &Cell::new(0.0));
+        let (began, written_before, parsing_ns) = (cpu_ns(), written_bytes(), &Cell::new(0.0));
         let files = sources.into_iter().map(|source| {
             std::iter::from_fn(move || {
                 let (began, chunk) = (cpu_ns(), source.next_chunk());
@@ -63,12 +69,13 @@ fn main() -> io::Result<()> {
         difference.apply(&mut head);
         println!(
             "{}: {rows} rows, {came} came, {went} went, {} oversized; for each row {:.0} ns, of which {:.0} to unpack and parse; \
-             {:.1} bytes exchanged, {:.3} stored",
+             {:.1} bytes exchanged, {:.1} spilled, {:.3} stored",
             release.display(),
             tally.oversized,
             all_ns / rows,
             parsing_ns.get() / rows,
             16.0 * tally.entries().iter().sum::<u64>() as f64 / rows,
+            (written_bytes() - written_before) / rows,
             (stored_bytes(&head) - bytes_before) / rows,
         );
     }

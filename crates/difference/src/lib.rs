@@ -21,13 +21,14 @@ mod part;
 mod plan;
 mod range;
 mod reader;
+mod select;
 mod shapes;
 mod stored;
 mod structures;
 mod tally;
 
 pub use self::marks::Marks;
-pub use self::part::{Changed, Part, SealedPart};
+pub use self::part::{Changed, Part, SealedPart, Text};
 pub use self::plan::{Entry, Plan, Side};
 pub use self::range::Range;
 pub use self::reader::{Hashed, Outbox, Reader};

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
-use crate::{Changed, Entry, Part, Plan, Range, Reader, Side, StoredChunk, Tally};
+use crate::{Changed, Entry, Part, Plan, Range, Reader, Side, StoredChunk, Tally, Text};
 
 /// The rows that came are gathered into chunks of about this size.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -51,7 +51,7 @@ pub fn compare(
             (&readers[parts.len() % readers.len()], Part::new(Side::Old, folder, memory_bytes));
         for StoredChunk { encoded, gone } in chunks {
             let chunk = Chunk::decode(encoded).map_err(io::Error::other)?;
-            part.push(reader.hash(Side::Old, &chunk, gone, &mut send)?, encoded)?;
+            part.push(reader.hash(Side::Old, &chunk, gone, &mut send)?, Text::Encoded(encoded))?;
             old_rows += (chunk.triples.len() - gone.len()) as u64;
         }
         parts.push(part.seal(reader, &mut send)?);
@@ -61,8 +61,8 @@ pub fn compare(
             (&readers[parts.len() % readers.len()], Part::new(Side::New, folder, memory_bytes));
         for chunk in chunks {
             let chunk = chunk?;
-            part.push(reader.hash(Side::New, &chunk, &[], &mut send)?, &chunk.encode())?;
             new_rows += chunk.triples.len() as u64;
+            part.push(reader.hash(Side::New, &chunk, &[], &mut send)?, Text::Parsed(chunk))?;
         }
         parts.push(part.seal(reader, &mut send)?);
     }

@@ -3,11 +3,12 @@
 use std::io;
 use std::path::Path;
 
-use tessera_rdf::{Action, Chunk, Operation};
+use tessera_rdf::{Action, Chunk, PackedChunk};
 use tessera_spill::{Extent, Scratch};
 
 use crate::marks::Bits;
 use crate::reader::Entries;
+use crate::select::select;
 use crate::shapes::NO_NODE;
 use crate::structures::{Roots, Structures};
 use crate::{Entry, Hashed, Marks, Outbox, Reader, Side, Tally};
@@ -21,11 +22,32 @@ pub struct Part {
     tally: Tally,
 }
 
+/// A chunk, in the form in which its caller has it.
+pub enum Text<'a> {
+    /// What [`Chunk::encode`] gave. It takes the least disk.
+    Encoded(&'a [u8]),
+    /// It is packed but not compressed, in less than half the time that encoding takes.
+    Parsed(Chunk),
+}
+
 struct Kept {
-    encoded: Extent,
+    text: Extent,
+    is_encoded: bool,
     first_place: u64,
     row_count: u32,
     node_of_row: Extent,
+}
+
+impl Kept {
+    fn read(&self, file: &Scratch) -> io::Result<PackedChunk> {
+        let mut bytes = Vec::new();
+        file.read_onto(self.text, &mut bytes)?;
+        if self.is_encoded {
+            return PackedChunk::decode(&bytes).map_err(io::Error::other);
+        }
+        let (terms, triples, operations) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        Ok(PackedChunk { terms, triples, operations, position: 0 })
+    }
 }
 
 /// The rows of one chunk that came, or went.
@@ -46,12 +68,20 @@ impl Part {
         Self { side, file: Scratch::new(folder), chunks: Vec::new(), structures, tally: Tally::default() }
     }
 
-    /// Adds a chunk that has been hashed, with its [encoding](Chunk::encode).
-    pub fn push(&mut self, hashed: Hashed, encoded: &[u8]) -> io::Result<()> {
+    /// Adds a chunk that has been hashed.
+    pub fn push(&mut self, hashed: Hashed, text: Text) -> io::Result<()> {
         let Hashed { side, first_place, row_count, rows_read, sent, blank } = hashed;
         assert_eq!(side, self.side, "a part has chunks of one side");
-        let (encoded, node_of_row) = (self.file.append(encoded)?, self.file.append(&blank.node_of_row)?);
-        self.chunks.push(Kept { encoded, first_place, row_count, node_of_row });
+        let (is_encoded, text) = match text {
+            Text::Encoded(bytes) => (true, self.file.append(bytes)?),
+            Text::Parsed(chunk) => {
+                let PackedChunk { terms, triples, operations, .. } = chunk.pack(true);
+                let bytes = postcard::to_stdvec(&(terms, triples, operations)).map_err(io::Error::other)?;
+                (false, self.file.append(&bytes)?)
+            }
+        };
+        let node_of_row = self.file.append(&blank.node_of_row)?;
+        self.chunks.push(Kept { text, is_encoded, first_place, row_count, node_of_row });
         self.tally.merge(Tally { sent, ..Tally::default() });
         self.tally.rows[side as usize] += rows_read;
         self.structures.push(&blank)
@@ -95,8 +125,7 @@ impl SealedPart {
         let mut seen = Bits::new(self.roots.node_count);
         let action = if self.side == Side::New { Action::Add } else { Action::Delete };
         for (chunk, kept) in self.chunks.iter().enumerate() {
-            let (mut nodes, mut encoded, roots) =
-                (Vec::<u32>::new(), Vec::new(), self.roots.of_chunk(chunk)?);
+            let (mut nodes, roots) = (Vec::<u32>::new(), self.roots.of_chunk(chunk)?);
             self.file.read_onto(kept.node_of_row, &mut nodes)?;
             let root_of =
                 |row: u32| nodes.get(row as usize).filter(|it| **it != NO_NODE).map(|it| roots[*it as usize]);
@@ -108,8 +137,7 @@ impl SealedPart {
             if rows.is_empty() {
                 continue;
             }
-            self.file.read_onto(kept.encoded, &mut encoded)?;
-            let patch = select(&encoded, &rows, action)?;
+            let patch = select(kept.read(&self.file)?, &rows, action)?;
             // The text that is given out is hashed again, so that the check covers all that lies between.
             let (terms, mut numbers) = (reader.hasher.terms(&patch.terms), rows.iter());
             for (_, graph, triples) in patch.changes() {
@@ -130,31 +158,4 @@ impl SealedPart {
         }
         Ok(self.tally)
     }
-}
-
-/// Some `rows` of an `encoded` chunk, whose numbers rise, with only their terms.
-pub(crate) fn select(encoded: &[u8], rows: &[u32], action: Action) -> io::Result<Chunk> {
-    let whole = Chunk::decode(encoded).map_err(io::Error::other)?;
-    let (mut part, mut positions) = (Chunk::default(), vec![u32::MAX; whole.terms.len()]);
-    let mut keep = |position: u32| {
-        if positions[position as usize] == u32::MAX {
-            positions[position as usize] = part.terms.len() as u32;
-            part.terms.push(whole.terms.get(position as usize));
-        }
-        positions[position as usize]
-    };
-    let (mut rest, mut end) = (rows, 0);
-    for (_, graph, triples) in whole.changes() {
-        end += triples.len() as u32;
-        let rows = rest.split_off(..rest.partition_point(|row| *row < end)).expect("it is within them");
-        if !rows.is_empty() {
-            part.operations.push(Operation {
-                action,
-                graph: graph.map(&mut keep),
-                triples: rows.len() as u32,
-            });
-            part.triples.extend(rows.iter().map(|&row| whole.triples[row as usize].map(&mut keep)));
-        }
-    }
-    if rest.is_empty() { Ok(part) } else { Err(io::Error::other("a chunk lacks rows that it had")) }
 }

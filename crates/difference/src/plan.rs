@@ -1,6 +1,7 @@
 //! What all who take part in one comparison agree on, and the entries that they exchange.
 
 use serde::{Deserialize, Serialize};
+use tessera_spill::HashedRecord;
 
 /// A *place* names a row or a structure, for as long as one comparison lasts.
 const PLACE_BITS: u32 = 39;
@@ -60,6 +61,13 @@ fn collisions(rows: u64) -> f64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
 pub struct Entry(pub(crate) u128);
+
+impl HashedRecord for Entry {
+    #[inline]
+    fn leading_bits(&self) -> u64 {
+        self.0.leading_bits()
+    }
+}
 
 impl Entry {
     #[inline]

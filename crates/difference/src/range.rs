@@ -5,7 +5,7 @@
 use std::io;
 use std::path::Path;
 
-use tessera_spill::{Extent, Scratch, Sorter};
+use tessera_spill::{Extent, HashSorter, Scratch};
 
 use crate::tally::Sum;
 use crate::{Entry, Plan, Side, Tally};
@@ -16,7 +16,7 @@ const PAGE_ENTRIES: usize = 4096;
 pub struct Range {
     plan: Plan,
     number: u32,
-    sorter: Sorter<Entry>,
+    sorter: HashSorter<Entry>,
     waiting: Stack,
 }
 
@@ -24,7 +24,7 @@ impl Range {
     /// Beyond `memory_bytes` it spills to `folder`.
     pub fn new(plan: Plan, number: u32, folder: &Path, memory_bytes: usize) -> Self {
         let waiting = Stack { top: Vec::new(), pages: Vec::new(), file: Scratch::new(folder) };
-        Self { plan, number, sorter: Sorter::new(folder, memory_bytes), waiting }
+        Self { plan, number, sorter: HashSorter::new(folder, memory_bytes), waiting }
     }
 
     /// Takes what a reader has sent to this range.
@@ -34,11 +34,11 @@ impl Range {
 
     /// Calls `send` with the number of a reader, and entries for its [`Marks`](crate::Marks).
     pub fn finish(self, send: impl FnMut(u32, &[Entry]) -> io::Result<()>) -> io::Result<Tally> {
-        let Self { plan, number, mut sorter, mut waiting } = self;
+        let Self { plan, number, sorter, mut waiting } = self;
         let mut changed = Answers { plan, range: number, entries: Vec::new(), sum: Sum::default(), send };
-        let (mut sorted, mut sum) = (sorter.take_sorted()?, Sum::default());
+        let mut sum = Sum::default();
         let (mut content, mut has_new) = (u128::MAX, false);
-        while let Some(entries) = sorted.next_slice()? {
+        sorter.for_each_sorted(|entries| {
             sum.add(number, entries);
             for &entry in entries {
                 if entry.content() != content {
@@ -56,7 +56,8 @@ impl Range {
                 }
                 has_new |= entry.side() == Side::New;
             }
-        }
+            Ok(())
+        })?;
         while let Some(came) = waiting.pop()? {
             changed.push(came)?;
         }

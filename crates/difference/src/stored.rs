@@ -6,7 +6,7 @@ use std::io;
 
 use tessera_rdf::{Action, Chunk, PackedChunk};
 
-use crate::part::select;
+use crate::select::select;
 
 /// Some rows of a head.
 #[derive(Clone, Debug)]
@@ -32,18 +32,18 @@ impl StoredChunk {
 
     /// How many rows are left.
     pub fn row_count(&self) -> io::Result<usize> {
-        Ok(self.rows_ever()?.saturating_sub(self.gone.len()))
+        Ok(self.packed()?.triples.len().saturating_sub(self.gone.len()))
     }
 
     /// Those rows, with nothing of the others. To store this in its place compacts it.
     pub fn rows(&self) -> io::Result<Chunk> {
-        let mut gone = self.gone.iter().peekable();
+        let (chunk, mut gone) = (self.packed()?, self.gone.iter().peekable());
         let rows =
-            Vec::from_iter((0..self.rows_ever()? as u32).filter(|row| gone.next_if_eq(&row).is_none()));
-        select(&self.encoded, &rows, Action::Add)
+            Vec::from_iter((0..chunk.triples.len() as u32).filter(|row| gone.next_if_eq(&row).is_none()));
+        select(chunk, &rows, Action::Add)
     }
 
-    fn rows_ever(&self) -> io::Result<usize> {
-        Ok(PackedChunk::decode(&self.encoded).map_err(io::Error::other)?.triples.len())
+    fn packed(&self) -> io::Result<PackedChunk> {
+        PackedChunk::decode(&self.encoded).map_err(io::Error::other)
     }
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use bytemuck::{Pod, Zeroable};
 use hashbrown::HashMap;
-use tessera_spill::{Extent, Merge, Scratch, Sorter};
+use tessera_spill::{Extent, HashSorter, HashedRecord, Scratch};
 
 use crate::hash::{Hasher, Secret};
 use crate::marks::Bits;
@@ -24,7 +24,7 @@ pub(crate) struct Structures {
     folder: PathBuf,
     memory_bytes: usize,
     /// 96 bits of each label's hash, and its node.
-    labels: Sorter<u128>,
+    labels: HashSorter<u128>,
     /// Each node leads to a lesser one of its structure, or to itself.
     parents: Vec<u32>,
     file: Scratch,
@@ -41,9 +41,17 @@ struct Waiting {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(C)]
 struct NamedRow {
+    /// The lower half is the root, and the upper half a hash of it.
     root: u64,
     names: [u64; 2],
     rest: [u64; 2],
+}
+
+impl HashedRecord for NamedRow {
+    #[inline]
+    fn leading_bits(&self) -> u64 {
+        self.root
+    }
 }
 
 /// The root of each node, on disk.
@@ -63,7 +71,7 @@ impl Roots {
 
 impl Structures {
     pub fn new(folder: &Path, memory_bytes: usize) -> Self {
-        let (labels, file) = (Sorter::new(folder, memory_bytes), Scratch::new(folder));
+        let (labels, file) = (HashSorter::new(folder, memory_bytes), Scratch::new(folder));
         Self {
             folder: folder.to_owned(),
             memory_bytes,
@@ -102,9 +110,9 @@ impl Structures {
         first_place: u64,
         mut take: impl FnMut(&[Shape]) -> io::Result<()>,
     ) -> io::Result<Roots> {
-        let spans_chunks = self.join_labels()?;
+        let spans_chunks = join_labels(self.labels, &mut self.parents)?;
         let (mut file, mut chunks) = (Scratch::new(&self.folder), Vec::new());
-        let mut spanning = Sorter::new(&self.folder, self.memory_bytes);
+        let mut spanning = HashSorter::new(&self.folder, self.memory_bytes);
         let (mut rows, mut names, mut named) = (Vec::<Row>::new(), Vec::<u64>::new(), Vec::new());
         for chunk in &self.chunks {
             let roots = &self.parents[chunk.nodes.clone()];
@@ -116,7 +124,8 @@ impl Structures {
                 let spans = spans_chunks.has(root as usize);
                 if spans {
                     let names = ends.map(|node| names.get(node as usize).copied().unwrap_or(0));
-                    named.push(NamedRow { root: root.into(), names, rest });
+                    let root = u64::from(root.wrapping_mul(0x9e37_79b1)) << 32 | u64::from(root);
+                    named.push(NamedRow { root, names, rest });
                 }
                 !spans
             });
@@ -127,40 +136,41 @@ impl Structures {
             named.clear();
         }
         let (node_count, rows_max) = (self.parents.len(), self.memory_bytes / ROW_BYTES);
-        drop(self);
+        drop((self.parents, self.file));
         let mut oversized = 0;
-        for_whole_structures(spanning.take_sorted()?, rows_max, |found| match found {
+        for_whole_structures(spanning, rows_max, |found| match found {
             Ok(rows) => take(&shapes_of_named(hasher, rows)),
             Err(root) => {
                 oversized += 1;
-                let mut shape = [hasher.secret(Secret::Unmatched).wrapping_add((first_place + root).into())];
+                let mut shape =
+                    [hasher.secret(Secret::Unmatched).wrapping_add((first_place + u64::from(root)).into())];
                 hasher.scramble(&mut shape);
-                take(&[(root as u32, shape[0])])
+                take(&[(root, shape[0])])
             }
         })?;
         Ok(Roots { file, chunks, node_count, oversized })
     }
+}
 
-    /// Leads each node straight to its root, and gives the roots of the structures that span chunks.
-    fn join_labels(&mut self) -> io::Result<Bits> {
-        let (mut labels, mut previous) = (self.labels.take_sorted()?, None::<u128>);
-        let mut is_shared = Bits::new(self.parents.len());
-        while let Some(labels) = labels.next_slice()? {
-            for &label in labels {
-                if let Some(same) = previous.replace(label).filter(|it| it >> 32 == label >> 32) {
-                    join(&mut self.parents, [same as u32, label as u32]);
-                    is_shared.insert(label as u32 as usize);
-                }
+/// Leads each node straight to its root, and gives the roots of the structures that span chunks.
+fn join_labels(labels: HashSorter<u128>, parents: &mut [u32]) -> io::Result<Bits> {
+    let (mut is_shared, mut previous) = (Bits::new(parents.len()), None::<u128>);
+    labels.for_each_sorted(|labels| {
+        for &label in labels {
+            if let Some(same) = previous.replace(label).filter(|it| it >> 32 == label >> 32) {
+                join(parents, [same as u32, label as u32]);
+                is_shared.insert(label as u32 as usize);
             }
         }
-        for node in 0..self.parents.len() {
-            self.parents[node] = self.parents[self.parents[node] as usize];
-            if is_shared.has(node) {
-                is_shared.insert(self.parents[node] as usize);
-            }
+        Ok(())
+    })?;
+    for node in 0..parents.len() {
+        parents[node] = parents[parents[node] as usize];
+        if is_shared.has(node) {
+            is_shared.insert(parents[node] as usize);
         }
-        Ok(is_shared)
     }
+    Ok(is_shared)
 }
 
 #[inline]
@@ -177,12 +187,12 @@ fn join(parents: &mut [u32], nodes: [u32; 2]) {
 
 /// Gives `take` the rows of some whole structures at a time, or the root of one that has more than `rows_max` distinct rows.
 fn for_whole_structures(
-    mut sorted: Merge<NamedRow>,
+    sorter: HashSorter<NamedRow>,
     rows_max: usize,
-    mut take: impl FnMut(Result<&[NamedRow], u64>) -> io::Result<()>,
+    mut take: impl FnMut(Result<&[NamedRow], u32>) -> io::Result<()>,
 ) -> io::Result<()> {
     let (mut rows, mut start, mut oversized) = (Vec::<NamedRow>::new(), 0, None);
-    while let Some(slice) = sorted.next_slice()? {
+    sorter.for_each_sorted(|slice| {
         for row in slice {
             if oversized == Some(row.root) || rows.last() == Some(row) {
                 continue;
@@ -197,10 +207,11 @@ fn for_whole_structures(
             rows.push(*row);
             if rows.len() - start > rows_max {
                 rows.truncate(start);
-                take(Err(*oversized.insert(row.root)))?;
+                take(Err(*oversized.insert(row.root) as u32))?;
             }
         }
-    }
+        Ok(())
+    })?;
     take(Ok(&rows))
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use tessera_difference::local::{Difference, Head, compare};
-use tessera_difference::{Entry, Part, Plan, Range, Reader, Side, StoredChunk, Tally};
+use tessera_difference::{Entry, Part, Plan, Range, Reader, Side, StoredChunk, Tally, Text};
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
 /// Subject, predicate, object and graph. The unnamed graph is empty.
@@ -258,7 +258,7 @@ fn load_with(fault: &str) -> std::io::Result<()> {
         _ => ranges[range as usize].extend(entries),
     };
     let kept = release(if fault == "other text is kept" { "<e:b>" } else { "<e:a>" });
-    part.push(reader.hash(Side::New, &release("<e:a>"), &[], &mut send)?, &kept.encode())?;
+    part.push(reader.hash(Side::New, &release("<e:a>"), &[], &mut send)?, Text::Parsed(kept))?;
     let part = part.seal(&reader, &mut send)?;
     let (mut marks, mut tally) = (reader.marks(), Tally::default());
     for range in ranges {
