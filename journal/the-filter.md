@@ -68,6 +68,7 @@ That tells whoever has a disk and a guess that the person was here, and not only
 Erasures of earlier releases have left no such mark, and those without `--block` no hash. Whether one had a block cannot be told: the digest in its record also changes with any `admin block`.
 So `status` names them all, until the operator says that they have been repeated. To end that warning with the first new block would have let an unrelated weekly erasure hide it.
 Meanwhile an unknown term is blocked and the cluster is purged, which also erases what 0.4 left in a bucket's old versions. The status stays 2, since the term may be misspelt.
+At first a node counted those erasures in the background, and answered 0 until it had. An `erase` in the first five seconds after the upgrade then purged nothing. The first status now waits for the count.
 0.4 did not mark an erasure's patch, so there the id decides. Neither that patch nor an earlier deletion can be withdrawn until the purge.
 
 ## Three leads from the tests of 0.5

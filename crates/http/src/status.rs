@@ -48,7 +48,10 @@ pub(crate) async fn cluster(
             (catalog.latest().version, failure.iter().map(Refusal::to_string).collect());
         return Ok(Json(Status { version, triples, rules, failed_datasets, ..Status::default() }));
     }
-    Ok(Json(Status { erasures_to_repeat: uploads.erasures_to_repeat(&catalog), ..describe(&node, &catalog) }))
+    Ok(Json(Status {
+        erasures_to_repeat: uploads.erasures_to_repeat(&catalog).await,
+        ..describe(&node, &catalog)
+    }))
 }
 
 pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {

@@ -7,7 +7,6 @@
 //! to repeat those erasures, and says when that is done.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tessera_api::{BatchKind, SettingKind};
@@ -21,6 +20,9 @@ const NOTE_PREFIX: &str = "erase-file-";
 /// The setting which says that the older erasures have been repeated.
 const REPEATED: &str = "erasures-repeated";
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+const LOOK_FOR_QUORUM_EVERY: Duration = Duration::from_millis(100);
+/// The status waits no longer for the first count.
+const COUNT_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// Refuses any change once an erasure has been saved that `catalog` lacks.
 pub fn same_erasures(catalog: &Catalog) -> GuardCheck {
@@ -36,12 +38,17 @@ pub fn same_erasures(catalog: &Catalog) -> GuardCheck {
 pub(crate) async fn keep_counting(uploads: Arc<Uploads>) {
     let mut catalogs = uploads.node.consensus.watch();
     loop {
-        _ = catalogs.wait_for(|it| it.is_created() && !it.is_restoring() && !are_repeated(it)).await;
-        let Ok(count) = uploads.count_older_erasures().await else {
+        _ = catalogs.wait_for(|it| is_to_be_counted(it)).await;
+        let Ok(catalog) = uploads.node.catalog().await else {
+            tokio::time::sleep(LOOK_FOR_QUORUM_EVERY).await;
+            continue;
+        };
+        let counted = uploads.count_older_erasures(catalog).await.ok();
+        uploads.older_erasures.send_replace(counted.or(Some(0)));
+        let Some(count) = counted else {
             tokio::time::sleep(RETRY_AFTER).await;
             continue;
         };
-        uploads.older_erasures.store(count, Relaxed);
         if count > 0 {
             tracing::warn!(
                 count,
@@ -49,16 +56,18 @@ pub(crate) async fn keep_counting(uploads: Arc<Uploads>) {
             );
         }
         _ = catalogs.wait_for(|it| it.is_restoring()).await;
+        uploads.older_erasures.send_replace(None);
     }
 }
 
-fn are_repeated(catalog: &Catalog) -> bool {
-    catalog.setting(SettingKind::Option, REPEATED).is_some()
+fn is_to_be_counted(catalog: &Catalog) -> bool {
+    catalog.is_created()
+        && !catalog.is_restoring()
+        && catalog.setting(SettingKind::Option, REPEATED).is_none()
 }
 
 impl Uploads {
-    async fn count_older_erasures(&self) -> Result<u64, Error> {
-        let catalog = self.node.catalog().await?;
+    async fn count_older_erasures(&self, catalog: Arc<Catalog>) -> Result<u64, Error> {
         let (mut pages, mut count) = (self.node.pages(catalog, 0), 0);
         while let Some(page) = pages.next().await? {
             count += page.iter().filter(|(id, it)| it.is_older_erasure(id) && !is_note(id)).count() as u64;
@@ -67,8 +76,13 @@ impl Uploads {
     }
 
     /// How many erasures an earlier release has made, until the operator says that they have been repeated.
-    pub fn erasures_to_repeat(&self, catalog: &Catalog) -> u64 {
-        if are_repeated(catalog) { 0 } else { self.older_erasures.load(Relaxed) }
+    pub async fn erasures_to_repeat(&self, catalog: &Catalog) -> u64 {
+        if !is_to_be_counted(catalog) {
+            return 0;
+        }
+        let mut counts = self.older_erasures.subscribe();
+        _ = tokio::time::timeout(COUNT_TIME_MAX, counts.wait_for(Option::is_some)).await;
+        counts.borrow().unwrap_or(0)
     }
 
     /// Records that the operator has said so.

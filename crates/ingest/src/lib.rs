@@ -205,7 +205,7 @@ impl Uploads {
             cores: Arc::new(Semaphore::new(node.config.workers)),
             slow_nodes: Mutex::default(),
             filter: filter::LastFilter::default(),
-            older_erasures: 0.into(),
+            older_erasures: tokio::sync::watch::Sender::new(None),
             known_sources: sources::KnownSources::default(),
             groups: group::Groups::default(),
         });

@@ -22,7 +22,7 @@ pub struct Uploads {
     pub node: Arc<Node>,
     pub(crate) filter: crate::filter::LastFilter,
     /// As last [counted](crate::erasures::keep_counting).
-    pub(crate) older_erasures: std::sync::atomic::AtomicU64,
+    pub(crate) older_erasures: tokio::sync::watch::Sender<Option<u64>>,
     pub(crate) known_sources: crate::sources::KnownSources,
     pub(crate) memory: Budget,
     pub(crate) blank_memory: Arc<BlankMemory>,

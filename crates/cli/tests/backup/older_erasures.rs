@@ -44,9 +44,13 @@ fn one_of_0_4_is_not_undone_by_a_withdrawal() {
 
 #[test]
 fn they_are_named_until_they_have_been_repeated_and_repeating_one_purges() {
-    let cluster = restored_without(&["follows_block"]);
+    let mut cluster = restored_without(&["follows_block"]);
     wait_until("the status tells", || cluster.tessera(&["status"]).contains("has made 1 erasures"));
     cluster.tessera(&["admin", "purge"]);
+    // The very first answer after a start must tell, too.
+    cluster.kill(0);
+    cluster.start_node(0, &[]);
+    assert_eq!(retried(|| cluster.get(0, "/status")).json()["erasures_to_repeat"], 1);
     let version = || cluster.status(0)["version"].as_u64().unwrap();
     let before = version();
     refused(&cluster, &["erase", "--yes", "<x:ada>"], 2, "has been purged");
