@@ -1049,7 +1049,8 @@ paths:
         - { name: unclear, in: query, schema: { type: boolean, default: true }, description: Whether to list the triples of unclear nodes. }
       requestBody:
         required: true
-        content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Term" } } } }
+        description: Terms as N-Triples writes them. A list of two is a term and a record that is known to be its own.
+        content: { application/json: { schema: { type: array, items: { type: [string, array] } } } }
       responses:
         "200":
           description: What `tessera erase` would delete.
@@ -1064,8 +1065,9 @@ paths:
                   quads: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Three terms each, and a fourth for a named graph." }
                   batches: { type: array, items: { $ref: "#/components/schemas/ListedBatch" } }
                   unclear: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The other triples of whatever links to the terms, of the blank nodes that they link to, and of the blank nodes below all those." }
-                  further_links: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes." }
+                  further_links: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes, or that are in graphs which those name." }
                   owned: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The IRIs of the records that the paths of `/admin/owns` lead to, each after the term that owns it. Their triples are among the `quads`." }
+                  undecided: { $ref: "#/components/schemas/Names", description: "If a term is blocked already, the latest releases in which unclear nodes have lost their links to a blocked term." }
                   drafted_graphs: { $ref: "#/components/schemas/Names", description: Patterns of the graphs to which the draft's own batches may add any of the triples. }
                   only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
                   unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has, and that no erasure has found." }

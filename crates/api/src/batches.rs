@@ -143,9 +143,12 @@ pub struct Mentions {
     pub owned: Vec<[String; 2]>,
     /// The other triples of whatever else links to the terms, of the blank nodes that they link to, and of the blank nodes below all those.
     pub unclear: Vec<Vec<String>>,
-    /// Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes.
+    /// Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes, or that are in graphs which those name.
     #[serde(default)]
     pub further_links: Vec<Vec<String>>,
+    /// If a term is blocked already, the latest releases in which unclear nodes have lost their links to a blocked term.
+    #[serde(default)]
+    pub undecided: Vec<String>,
     /// The graphs to which a draft's own batches may add any of the triples.
     pub drafted_graphs: crate::GraphPatterns,
     /// The version's batches that added any of these triples, in order.

@@ -1,6 +1,6 @@
 //! `/admin/block` and `/admin/unblock`, which change the filter. The terms are in the body, which is never logged, and no command has them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -12,6 +12,7 @@ use tessera_catalog::SettingCommand;
 use tessera_consensus::guarded;
 use tessera_ingest::{Filter, Marks, Uploads};
 use tessera_node::{Node, now_ms};
+use tessera_read::Sought;
 use tokio::task::spawn_blocking;
 
 use crate::Problem;
@@ -42,15 +43,17 @@ enum Unclear {
 
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "a term, or a list of a term and one of its records")]
-enum Blocked {
+pub(crate) enum TermOrRecord {
     Term(String),
     Record(String, String),
 }
 
+type Records = BTreeMap<String, Vec<String>>;
+
 async fn block(
     Extension(uploads): Extension<Arc<Uploads>>,
     Query(BlockOptions { unclear, erased }): Query<BlockOptions>,
-    Json(all): Json<Vec<Blocked>>,
+    Json(all): Json<Vec<TermOrRecord>>,
 ) -> Result<Json<usize>, Problem> {
     let mut marks = match unclear {
         Some(Unclear::Keep) => Marks::BLOCKED | Marks::KEEP_UNCLEAR,
@@ -58,15 +61,7 @@ async fn block(
         None => Marks::BLOCKED,
     };
     marks.set(Marks::ERASED, erased);
-    let (mut terms, mut records) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    for blocked in all {
-        match blocked {
-            Blocked::Term(term) => terms.push(canonical(&term)?),
-            Blocked::Record(owner, record) => {
-                records.entry(canonical(&owner)?).or_default().push(canonical(&record)?)
-            }
-        }
-    }
+    let (terms, records) = split(all)?;
     change(&uploads, move |filter| filter.adding(&terms, marks, &records)).await
 }
 
@@ -103,16 +98,29 @@ async fn change(
     Ok(Json(spawn_blocking(move || filter.terms()).await.map_err(Problem::internal)?))
 }
 
-/// Some `terms` in canonical text, and those of them that an erasure has found before.
-pub(crate) async fn with_the_erased(
-    uploads: &Uploads,
-    terms: Vec<String>,
-) -> Result<(Vec<String>, BTreeSet<String>), Problem> {
-    let filter = uploads.filter(&*uploads.node.catalog().await?);
+/// With what the filter says of its terms.
+pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<Sought, Problem> {
+    let (filter, (terms, records)) = (uploads.filter(&*uploads.node.catalog().await?), split(all)?);
     let find = move || {
-        let erased = terms.iter().filter(|it| filter.marks(it.as_bytes()).contains(Marks::ERASED));
-        let erased = erased.cloned().collect();
-        (terms, erased)
+        let filter = &filter;
+        let with = |marks| terms.iter().filter(move |it| filter.marks(it.as_bytes()).contains(marks));
+        let (erased, is_any_blocked) =
+            (with(Marks::ERASED).cloned().collect(), with(Marks::BLOCKED).next().is_some());
+        Sought { terms, records: records.into_values().flatten().collect(), erased, is_any_blocked }
     };
     spawn_blocking(find).await.map_err(Problem::internal)
+}
+
+/// The terms, and the records of each owner, in canonical text.
+fn split(all: Vec<TermOrRecord>) -> Result<(Vec<String>, Records), Problem> {
+    let (mut terms, mut records) = (Vec::new(), Records::new());
+    for one in all {
+        match one {
+            TermOrRecord::Term(term) => terms.push(canonical(&term)?),
+            TermOrRecord::Record(owner, record) => {
+                records.entry(canonical(&owner)?).or_default().push(canonical(&record)?)
+            }
+        }
+    }
+    Ok((terms, records))
 }

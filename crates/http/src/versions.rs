@@ -242,10 +242,9 @@ async fn mentions(
     http: http::Version,
     (Extension(uploads), draft): (Extension<Arc<tessera_ingest::Uploads>>, InDraft),
     Query(MentionsOptions { unclear }): Query<MentionsOptions>,
-    Json(terms): Json<Vec<String>>,
+    Json(terms): Json<Vec<crate::blocking::TermOrRecord>>,
 ) -> Result<Response, Problem> {
-    let terms = terms.iter().map(|term| canonical(term)).collect::<Result<_, _>>()?;
-    let terms = crate::blocking::with_the_erased(&uploads, terms).await?;
+    let terms = crate::blocking::sought(&uploads, terms).await?;
     Ok((
         [(CONTENT_TYPE, "application/json")],
         body(reads.batches.mentions(terms, draft.0.map(|it| it.name), unclear.unwrap_or(true)).await?, http)?,

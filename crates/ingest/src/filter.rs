@@ -194,16 +194,26 @@ impl Filter {
         indexes.filter_map(|(&key, index)| index.marks(key, SipHash(key).of(term), term)).collect()
     }
 
-    /// Those of a chunk's terms that have any marks, by their positions. A literal also has those of its datatype.
+    /// Those of a chunk's terms that have any marks, by their positions. A literal also has those of its datatype, and of an
+    /// erased IRI that it spells.
     pub(crate) fn marks_in(&self, chunk: &Chunk) -> HashMap<u32, Marks> {
         let mut found = HashMap::<_, Marks>::new();
+        let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
+        let spelt = terms
+            .clone()
+            .take_while(|_| !self.is_empty())
+            .filter_map(|(at, it)| Some((at, iri_spelt_by(it)?)));
+        let spelt = Vec::from_iter(spelt);
         for (&key, index) in self.indexes() {
-            let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
             let datatypes = terms.clone().filter_map(|(at, term)| Some((at, datatype_of(term)?)));
-            let texts = Vec::from_iter(terms.chain(datatypes));
+            let texts = Vec::from_iter(
+                terms.clone().chain(datatypes).chain(spelt.iter().map(|(at, iri)| (*at, &iri[..]))),
+            );
             let hashes = SipHash(key).of_each(texts.iter().map(|it| it.1));
-            for (first, &(at, text)) in hashes.into_iter().zip(&texts) {
-                if let Some(marks) = index.marks(key, first, text) {
+            for (number, (first, &(at, text))) in hashes.into_iter().zip(&texts).enumerate() {
+                let counts =
+                    |marks: &Marks| number < texts.len() - spelt.len() || marks.contains(Marks::ERASED);
+                if let Some(marks) = index.marks(key, first, text).filter(counts) {
                     *found.entry(at).or_default() |= marks;
                 }
             }
@@ -230,9 +240,9 @@ impl Filter {
         let of_terms = terms.chunks(LIST_ENTRIES_MAX).map(|some| entries(some, marks));
         let of_records = records.iter().flat_map(|(owner, records)| {
             let owner = [(hash(key, owner.as_bytes()), Marks::empty())];
-            records
-                .chunks(LIST_ENTRIES_MAX)
-                .map(move |some| [&owner[..], &entries(some, Marks::RECORD)].concat())
+            records.chunks(LIST_ENTRIES_MAX).map(move |some| {
+                [&owner[..], &entries(some, Marks::RECORD | (marks & Marks::ERASE_UNCLEAR))].concat()
+            })
         });
         changes.extend(of_terms.chain(of_records).filter_map(|entries| List { key, entries }.added()));
         changes
@@ -272,6 +282,13 @@ pub(crate) fn datatype_of(term: &[u8]) -> Option<&[u8]> {
     Some(&term[term.iter().rposition(|&byte| byte == b'<')?..])
 }
 
+/// For a string or an `xsd:anyURI` whose whole text may be one.
+fn iri_spelt_by(term: &[u8]) -> Option<Vec<u8>> {
+    let quoted = term.strip_suffix(b"^^<http://www.w3.org/2001/XMLSchema#anyURI>").unwrap_or(term);
+    let text = quoted.strip_prefix(b"\"")?.strip_suffix(b"\"")?;
+    (text.contains(&b':') && !text.contains(&b' ')).then(|| [b"<", text, b">"].concat())
+}
+
 #[cfg(test)]
 impl Filter {
     pub(crate) fn after(&self, changes: Vec<Change>) -> Self {
@@ -294,8 +311,9 @@ fn a_lifted_block_takes_its_records_along_and_a_later_answer_wins() {
     filter = filter.after(filter.adding(&terms(&["ben"]), keep, &BTreeMap::new()));
     filter = filter.after(filter.adding(&terms(&["cem"]), Marks::BLOCKED, &BTreeMap::new()));
     filter = filter.after(filter.removing(&terms(&["ada"])));
+    let record = Marks::RECORD | Marks::ERASE_UNCLEAR;
     let marks = ["ada", "a", "ben", "b", "shared", "cem"].map(|it| filter.marks(it.as_bytes()));
-    assert_eq!(marks, [Marks::empty(), Marks::empty(), keep, Marks::RECORD, Marks::RECORD, erase]);
+    assert_eq!(marks, [Marks::empty(), Marks::empty(), keep, record, record, erase]);
     assert!(filter.after(filter.removing(&terms(&["ben", "cem"]))).is_empty());
 }
 

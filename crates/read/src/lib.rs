@@ -31,7 +31,7 @@ use tessera_sandbox::{Entry, entry};
 #[cfg(feature = "fuzzing")]
 pub use self::change_log::NetChanges;
 pub use self::{
-    batches::{Batches, Prospect, Ranking},
+    batches::{Batches, Prospect, Ranking, Sought},
     explain::ProofFormat,
     queries::{
         Chunks, Digests, EarlierClosure, Principal, Queries, QueryOutput, QueryRequest, Running,

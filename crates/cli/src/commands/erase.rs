@@ -18,7 +18,7 @@ use tessera_rdf::Format;
 
 use super::batches::date_and_sender;
 use super::erase_filter::{Terms, change_block};
-use super::erase_search::{Found, Unclear, fits_a_request, mentions, search};
+use super::erase_search::{Found, Unclear, fits_a_request, mentions, records_in, search};
 use crate::connection::Connection;
 use crate::exit::bad_input;
 use crate::output::print;
@@ -81,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let places = Vec::from_iter(places.filter(|(_, found)| !found.quads.is_empty()));
     places.iter().try_for_each(|(client, found)| show(client, found))?;
     found.records.iter().for_each(|record| eprintln!("No purge reaches {record}, which will keep the name."));
-    let is_whole = warn_of_what_stays(&found, &terms);
+    let is_whole = warn_of_what_stays(&found, args.unclear);
     if !args.yes {
         confirm()?;
     }
@@ -91,8 +91,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     terms.sort();
     terms.dedup();
     change_block(&client, "block", (args.unclear, true), &terms)?;
-    change_block(&client, "block", (None, false), &records)?;
+    change_block(&client, "block", (args.unclear, false), &records)?;
     tessera_failpoints::failpoint("erase-after-block");
+    if has_more_come(&client, &terms, args.unclear, (found.version, &places))? {
+        ensure!(args.yes, "blocked, but nothing was deleted: {SENT_AGAIN}");
+        return run(args);
+    }
     for (client, found) in places {
         save_erasure(client, &patch_of(found))?;
     }
@@ -115,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
-    let left = mentions(&client, &terms, Some(Unclear::Keep))?;
+    let left = mentions(&client, &terms, &[], Some(Unclear::Keep))?;
     check_erased(&left, &progress)?;
     ensure!(
         too_long.is_empty(),
@@ -129,6 +133,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         super::status::former_archives(&client.status()?)
     ));
     Ok(())
+}
+
+/// Whether more than was shown for some `places` of a `version` has come before the block. A record's new triple could not be found once
+/// its link has been deleted.
+fn has_more_come(
+    client: &Client,
+    terms: &[String],
+    unclear: Option<Unclear>,
+    (version, places): (u64, &[(&Client, &Mentions)]),
+) -> anyhow::Result<bool> {
+    let now = super::run::publish(client, false, &Progress::start(), |_| {})?;
+    if now.version == version && client.drafts()?.is_empty() {
+        return Ok(false);
+    }
+    let Found { live, drafts } = search(client, terms, unclear, "nothing was erased")?;
+    let has_more = |draft: Option<&str>, found: &Mentions| {
+        let shown =
+            places.iter().find(|(client, _)| client.draft() == draft).map_or(&[][..], |it| &it.1.quads);
+        found.quads.iter().chain(&found.unclear).any(|quad| shown.binary_search(quad).is_err())
+    };
+    Ok(has_more(None, &live) || drafts.iter().any(|(client, found)| has_more(client.draft(), found)))
 }
 
 /// Fails for the terms that no batch has, and that no erasure has found.
@@ -215,15 +240,7 @@ fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow
              Say --unclear keep or --unclear erase. To erase only some, first give their paths to `tessera admin owns`, and keep the rest",
         ));
     }
-    let nodes = BTreeSet::from_iter(unclear.iter().map(|quad| &quad[0]).filter(|it| it.starts_with('<')));
-    let links = places.iter().flat_map(|found| &found.quads).filter(|quad| nodes.contains(&quad[0]));
-    let terms = BTreeSet::from_iter(places.iter().flat_map(|found| &found.terms));
-    let record = |quad: &Vec<String>| {
-        let datatype = quad[2].rsplit_once("^^").map(|it| it.1).filter(|_| !terms.contains(&quad[2]));
-        [datatype.unwrap_or(&quad[2]).to_owned(), quad[0].clone()]
-    };
-    let owned = places.iter().flat_map(|found| &found.owned);
-    let records = BTreeSet::from_iter(links.map(record).chain(owned.cloned()).filter(fits_a_request));
+    let records = records_in(&Vec::from_iter(places.iter().map(|it| &**it)), choice);
     // A draft may link to a record that is live. The live graphs come last.
     let of_records = places.iter().flat_map(|found| {
         let named = BTreeSet::from_iter(found.owned.iter().map(|[_, record]| record));
@@ -241,20 +258,29 @@ fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow
 }
 
 /// Says whether nothing stays that may be the person's.
-fn warn_of_what_stays(found: &Mentions, terms: &[String]) -> bool {
-    if terms.iter().any(|term| term.starts_with("_:")) {
+fn warn_of_what_stays(found: &Mentions, choice: Option<Unclear>) -> bool {
+    if found.terms.iter().any(|term| term.starts_with("_:")) {
         eprintln!(
             "warning: a blank node has no name to block, so a later release may have it again. Tell its sender."
         );
     }
     if !found.further_links.is_empty() {
         eprintln!(
-            "warning: these stay, and link to a node that is linked with the terms. If they are the person's too, give their path to `tessera admin owns` before erasing, \
+            "warning: these stay, and link to a node that is linked with the terms, or are in its graph. If they are the person's too, give their path to `tessera admin owns` before erasing, \
              or erase them by name:"
         );
         found.further_links.iter().for_each(|quad| eprintln!("  {} .", quad.join(" ")));
     }
-    found.further_links.is_empty()
+    // Nothing shows any more whom those nodes linked to, but their release does.
+    let is_decided = found.undecided.is_empty() || choice == Some(Unclear::Keep);
+    if !is_decided {
+        eprintln!(
+            "warning: nodes that linked to a blocked term stay, without that link, and may be the person's. They came in {}. \
+             Once this command has been given --unclear, send each of those releases again, and then run `tessera admin purge`",
+            found.undecided.join(", ")
+        );
+    }
+    found.further_links.is_empty() && is_decided
 }
 
 fn patch_of(found: &Mentions) -> String {

@@ -5,6 +5,7 @@ use std::iter;
 
 use anyhow::Context;
 use serde::Serialize;
+use serde_json::json;
 use tessera_api::{Draft, Mentions};
 use tessera_client::{Client, Method};
 
@@ -31,7 +32,7 @@ pub struct Found {
     pub drafts: Vec<(Client, Mentions)>,
 }
 
-/// An alias from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
+/// An alias or a record from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
 /// If one cannot be searched, the error begins with the `outcome`.
 pub fn search(
     client: &Client,
@@ -39,16 +40,18 @@ pub fn search(
     unclear: Option<Unclear>,
     outcome: &str,
 ) -> anyhow::Result<Found> {
-    let (names, mut live) = (client.drafts()?, mentions(client, terms, unclear)?);
+    let (names, mut live) = (client.drafts()?, mentions(client, terms, &[], unclear)?);
     tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
+    let mut records = BTreeSet::new();
     loop {
         wanted.extend(live.terms.iter().filter(fits_a_request).cloned());
-        let (asked, mut drafts) = (Vec::from_iter(wanted.clone()), Vec::new());
+        let (asked, known, mut drafts) =
+            (Vec::from_iter(wanted.clone()), Vec::from_iter(records.clone()), Vec::new());
         for Draft { draft: name, .. } in &names {
             let draft = client.in_draft(name)?;
             let run = super::run::publish(&draft, false, &Progress::start(), |_| {});
-            let found = run.and_then(|_| mentions(&draft, &asked, unclear));
+            let found = run.and_then(|_| mentions(&draft, &asked, &known, unclear));
             if found.is_err() && client.drafts()?.iter().all(|it| it.draft != *name) {
                 // What it brought may be live now.
                 return search(client, terms, unclear, outcome);
@@ -59,9 +62,19 @@ pub fn search(
             wanted.extend(found.terms.iter().filter(fits_a_request).cloned());
             drafts.push((draft, found));
         }
-        if wanted.len() > asked.len() {
+        let places = Vec::from_iter(drafts.iter().map(|(_, found)| found).chain([&live]));
+        records.extend(records_in(&places, unclear).into_iter().filter(|_| !drafts.is_empty()));
+        if wanted.len() > asked.len() || records.len() > known.len() {
             let unknown = live.unknown;
-            live = Mentions { unknown, ..mentions(client, &Vec::from_iter(wanted.clone()), unclear)? };
+            live = Mentions {
+                unknown,
+                ..mentions(
+                    client,
+                    &Vec::from_iter(wanted.clone()),
+                    &Vec::from_iter(records.clone()),
+                    unclear,
+                )?
+            };
             continue;
         }
         for (_, Mentions { quads, unclear, further_links, drafted_graphs, terms, records, .. }) in &mut drafts
@@ -76,6 +89,7 @@ pub fn search(
             merge(&mut live.terms, terms.clone());
             merge(&mut live.records, records.clone());
         }
+        merge(&mut live.owned, known);
         // An earlier command may have erased it, and named the longer term that is now given too. So it is no misspelling.
         let is_spelt_out = |term: &str| {
             let iri = term.strip_prefix('<').and_then(|it| it.strip_suffix('>'));
@@ -95,16 +109,37 @@ pub fn search(
     }
 }
 
-/// What one closure has of any number of terms. Its lists are sorted.
-pub fn mentions(client: &Client, terms: &[String], unclear: Option<Unclear>) -> anyhow::Result<Mentions> {
+/// The IRI of each record that goes under a `choice`, after the term that it belongs to.
+pub fn records_in(places: &[&Mentions], choice: Option<Unclear>) -> BTreeSet<[String; 2]> {
+    let unclear = places.iter().flat_map(|found| &found.unclear).filter(|_| choice == Some(Unclear::Erase));
+    let nodes = BTreeSet::from_iter(unclear.map(|quad| &quad[0]).filter(|it| it.starts_with('<')));
+    let terms = BTreeSet::from_iter(places.iter().flat_map(|found| &found.terms));
+    let links = places.iter().flat_map(|found| &found.quads).filter(|quad| nodes.contains(&quad[0]));
+    let record = |quad: &Vec<String>| {
+        let datatype = quad[2].rsplit_once("^^").map(|it| it.1).filter(|_| !terms.contains(&quad[2]));
+        Some([datatype.unwrap_or(&quad[2]).to_owned(), quad[0].clone()]).filter(|it| terms.contains(&it[0]))
+    };
+    let owned = places.iter().flat_map(|found| &found.owned);
+    links.filter_map(record).chain(owned.cloned()).filter(fits_a_request).collect()
+}
+
+/// What one closure has of any number of terms, and of some `records` that are known to be theirs. Its lists are sorted.
+pub fn mentions(
+    client: &Client,
+    terms: &[String],
+    records: &[[String; 2]],
+    unclear: Option<Unclear>,
+) -> anyhow::Result<Mentions> {
+    let terms = Vec::from_iter(terms.iter().map(|it| json!(it)).chain(records.iter().map(|it| json!(it))));
     let (mut all, options) = (Mentions::default(), [("unclear", unclear != Some(Unclear::Keep))]);
-    for terms in portions(terms) {
+    for terms in portions(&terms) {
         let found: Mentions =
             client.call(Method::POST, &["admin", "mentions"], |it| it.query(&options).json(terms))?;
         (all.version, all.cluster) = (found.version, found.cluster);
         merge(&mut all.terms, found.terms);
         merge(&mut all.quads, found.quads);
         merge(&mut all.owned, found.owned);
+        merge(&mut all.undecided, found.undecided);
         merge(&mut all.unclear, found.unclear);
         merge(&mut all.further_links, found.further_links);
         merge(&mut all.drafted_graphs.0, found.drafted_graphs.0);
@@ -148,5 +183,5 @@ pub fn portions<T: Serialize>(terms: &[T]) -> impl Iterator<Item = &[T]> {
 }
 
 fn bytes_in_request(term: &(impl Serialize + ?Sized)) -> usize {
-    serde_json::json!([term]).to_string().len()
+    json!([term]).to_string().len()
 }

@@ -9,14 +9,14 @@ use super::purge::files_with;
 use super::{TESSERA, sorted_lines};
 
 /// Sends some Turtle as the release `id`, and gives what the answer says was left out.
-fn release(cluster: &Cluster, id: &str, text: &str) -> String {
+pub fn release(cluster: &Cluster, id: &str, text: &str) -> String {
     let (target, text) = (format!("/batches/{id}&replace=true"), format!("PREFIX : <x:> {text}"));
     let answer = retried(|| cluster.send(0, "PUT", &target, "text/turtle", &text));
     assert_eq!(answer.status / 100, 2, "{answer:?}");
     answer.json()["left_out"].as_str().unwrap_or_default().to_owned()
 }
 
-fn asserted(cluster: &Cluster, options: &[&str]) -> Vec<String> {
+pub fn asserted(cluster: &Cluster, options: &[&str]) -> Vec<String> {
     cluster.tessera(&[&["run"], options].concat());
     sorted_lines(&cluster.tessera(&[&["export"], options].concat()))
 }

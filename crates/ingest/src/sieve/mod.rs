@@ -2,7 +2,8 @@
 //!
 //! A row that the [filter](crate::filter) stops goes as its chunk is parsed, and reaches no disk. Such a row may show that further nodes
 //! belong to the erased term. Their rows may be anywhere in the release, so they go once all of it has come. Those are the
-//! records that the operator's [paths] lead to, with the blank nodes below them, and these:
+//! nodes that the release calls `owl:sameAs` one that goes, the records that the operator's [paths] lead to, the blank nodes below those
+//! records that nothing else links to, and these:
 //!
 //! | the operator's answer | what goes too |
 //! |---|---|
@@ -29,6 +30,7 @@ use crate::filter::{Filter, Marks};
 
 /// The cell of a list is no record of its member.
 const FIRST: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#first>";
+const SAME_AS: &[u8] = b"<http://www.w3.org/2002/07/owl#sameAs>";
 /// One node in a set that may have to grow.
 const NODE_BYTES: u64 = 64;
 
@@ -47,9 +49,13 @@ pub(crate) struct Sieve {
 #[derive(Default)]
 struct Found {
     filtered: Filtered,
-    /// The nodes whose rows go.
+    /// The nodes that are the same as a marked term, with its marks.
+    aliases: HashMap<u128, Marks>,
+    /// The records, whose rows go.
+    records: Nodes,
+    /// The nodes whose rows go by the operator's answer, with all that is below them.
     going: Nodes,
-    /// Whether any of those is an IRI.
+    /// Whether any of either kind is an IRI.
     has_iris: bool,
     /// The blank nodes whose rows go unless they are `shared`.
     hanging: Nodes,
@@ -64,9 +70,11 @@ struct Found {
 /// One look at each chunk of a release that has come whole.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Pass {
+    /// Takes out the rows that the filter would stop if it had the aliases.
+    Alias,
     /// Follows the paths beyond their first steps.
     Follow,
-    /// Finds the blank nodes below those that go.
+    /// Finds the aliases of the nodes that go, and the blank nodes below them.
     Descend,
     /// Finds those of them that something else links to.
     Share,
@@ -94,23 +102,29 @@ impl Sieve {
     /// What has been left out so far, if anything.
     pub fn filtered(&self) -> Option<Filtered> {
         let found = self.found.lock();
-        Some(Filtered { unclear: found.unclear.difference(&found.going).count() as u64, ..found.filtered })
-            .filter(|it| it.triples > 0)
+        let unclear = found.unclear.iter().filter(|it| !found.goes(it) && !found.aliases.contains_key(it));
+        Some(Filtered { unclear: unclear.count() as u64, ..found.filtered }).filter(|it| it.triples > 0)
     }
 
     /// The rows of a chunk that the filter passes.
     pub fn sift(&self, chunk: Chunk) -> Result<Chunk, Error> {
-        let marked = self.filter.marks_in(&chunk);
+        Ok(self.without_marked(&chunk, self.filter.marks_in(&chunk))?.unwrap_or(chunk))
+    }
+
+    /// Gives what is left of the `chunk`, if that is less.
+    fn without_marked(&self, chunk: &Chunk, marked: HashMap<u32, Marks>) -> Result<Option<Chunk>, Error> {
         if marked.is_empty() {
-            return Ok(chunk);
+            return Ok(None);
         }
         let (mut found, text) = (Found::default(), |at: u32| chunk.terms.get(at as usize));
         let marks = |at| marked.get(&at).copied().unwrap_or_default();
-        let left = without(&chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
+        let aliases = equalities(chunk).filter(|&[known, alias]| !marks(alias).contains(marks(known)));
+        let aliases = Vec::from_iter(aliases.map(|[known, alias]| (self.node(text(alias)), marks(known))));
+        let left = without(chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
             if stopping_term(&marked, graph, triple).is_none() {
                 return false;
             }
-            for (link, [from, to]) in self.steps.links(&chunk, triple, |at| self.node(text(at))) {
+            for (link, [from, to]) in self.steps.links(chunk, triple, |at| self.node(text(at))) {
                 let is_from_person = marks(from).contains(Marks::BLOCKED);
                 found.links.push(Link {
                     is_from_person,
@@ -119,18 +133,23 @@ impl Sieve {
                 });
             }
             let mut note = |node, marks: Marks, undecided: &mut Nodes| {
-                if marks.intersects(Marks::ERASE_UNCLEAR | Marks::RECORD) {
+                if marks.contains(Marks::ERASE_UNCLEAR) {
                     found.has_iris |= !is_blank(text(node));
                     found.going.insert(self.node(text(node)));
-                } else if marks.contains(Marks::BLOCKED) && !marks.contains(Marks::KEEP_UNCLEAR) {
+                } else if marks.contains(Marks::RECORD)
+                    || marks & (Marks::BLOCKED | Marks::KEEP_UNCLEAR) == Marks::BLOCKED
+                {
                     undecided.insert(self.node(text(node)));
                 }
             };
+            let of_person = |at| {
+                if marks(at).contains(Marks::BLOCKED) { marks(at) - Marks::RECORD } else { Marks::empty() }
+            };
             if is_blank(text(object)) {
-                note(object, marks(subject) | (marks(predicate) - Marks::RECORD), &mut found.hanging);
+                note(object, marks(subject) | of_person(predicate), &mut found.hanging);
             }
             if marks(subject).is_empty() && text(predicate) != FIRST {
-                note(subject, marks(object) - Marks::RECORD, &mut found.unclear);
+                note(subject, of_person(object), &mut found.unclear);
             }
             true
         });
@@ -138,12 +157,13 @@ impl Sieve {
         all.filtered.triples += found.filtered.triples;
         all.filtered.hash = all.filtered.hash.wrapping_add(found.filtered.hash);
         all.has_iris |= found.has_iris;
+        aliases.into_iter().for_each(|(alias, marks)| *all.aliases.entry(alias).or_default() |= marks);
         all.going.extend(found.going);
         all.hanging.extend(found.hanging);
         all.unclear.extend(found.unclear);
         found.links.iter().for_each(|link| all.follow(&self.steps, link));
         all.links.extend(found.links.into_iter().filter(|link| self.steps.may_follow(link)));
-        self.check_size(&all).map(|()| left.unwrap_or(chunk))
+        self.check_size(&all).map(|()| left)
     }
 
     /// How many nodes it keeps track of. A pass that adds none has been the last of its kind.
@@ -159,12 +179,12 @@ impl Sieve {
             links.iter().for_each(|link| found.follow(&self.steps, link));
         }
         found.links = links;
-        let is_any_going = !found.hanging.is_empty() || !found.going.is_empty();
+        let is_any_going = [&found.hanging, &found.going, &found.records].iter().any(|it| !it.is_empty());
         match pass {
+            Pass::Alias => [!found.aliases.is_empty(), true],
             Pass::Follow => [found.reached.nodes() > 0, true],
-            Pass::Descend => [is_any_going, false],
             Pass::Share => [!found.hanging.is_empty(), false],
-            Pass::Remove => [is_any_going, found.has_iris],
+            Pass::Descend | Pass::Remove => [is_any_going, found.has_iris],
         }
     }
 
@@ -173,26 +193,53 @@ impl Sieve {
         let nodes = Vec::from_iter(chunk.terms.iter().map(|term| self.node(term)));
         let links = chunk.triples.iter().filter(|it| is_blank(chunk.terms.get(it[2] as usize)));
         let links = links.map(|&[subject, _, object]| [subject, object].map(|at| nodes[at as usize]));
-        let found = &mut *self.found.lock();
-        let Found { filtered, going, hanging, shared, .. } = found;
+        let steps = chunk.triples.iter().flat_map(|&it| self.steps.links(chunk, it, |at| nodes[at as usize]));
+        let mut lock = self.found.lock();
+        let found = &mut *lock;
         match pass {
-            Pass::Follow => {
-                let links =
-                    chunk.triples.iter().flat_map(|&it| self.steps.links(chunk, it, |at| nodes[at as usize]));
-                links.for_each(|(link, _)| found.follow(&self.steps, &link));
+            Pass::Alias => {
+                let aliases =
+                    (0..).zip(&nodes).filter_map(|(at, node)| Some((at, *found.aliases.get(node)?)));
+                let aliases = Vec::from_iter(aliases);
+                drop(lock);
+                let mut marked =
+                    if aliases.is_empty() { HashMap::new() } else { self.filter.marks_in(chunk) };
+                aliases.into_iter().for_each(|(at, marks)| *marked.entry(at).or_default() |= marks);
+                return self.without_marked(chunk, marked);
             }
-            Pass::Descend => [going, hanging].into_iter().for_each(|nodes| descend(nodes, links.clone())),
+            Pass::Follow => steps.for_each(|(link, _)| found.follow(&self.steps, &link)),
+            Pass::Descend => {
+                let Found { going, records, hanging, has_iris, .. } = found;
+                for [known, alias] in equalities(chunk) {
+                    for set in [&mut *going, &mut *records] {
+                        let is_new =
+                            set.contains(&nodes[known as usize]) && set.insert(nodes[alias as usize]);
+                        *has_iris |= is_new && !is_blank(chunk.terms.get(alias as usize));
+                    }
+                }
+                hanging.extend(links.clone().filter(|[from, _]| records.contains(from)).map(|[_, to]| to));
+                [going, hanging].into_iter().for_each(|nodes| descend(nodes, links.clone()));
+            }
             Pass::Share => {
-                let stays = |node| !going.contains(&node) && !hanging.contains(&node);
-                let from_outside = links.clone().filter(|&[from, to]| hanging.contains(&to) && stays(from));
-                shared.extend(from_outside.map(|[_, to]| to));
-                descend(shared, links);
+                // A node at which somebody else's path begins is that person's, whichever way the link goes.
+                let of_others =
+                    steps.filter(|(link, _)| self.steps.is_first(link)).map(|(it, _)| [it.from, it.to]);
+                let stays = |node| !found.goes(&node) && !found.hanging.contains(&node);
+                let from_outside = links
+                    .clone()
+                    .chain(of_others)
+                    .filter(|&[from, to]| found.hanging.contains(&to) && stays(from));
+                let from_outside = Vec::from_iter(from_outside.map(|[_, to]| to));
+                let links = Vec::from_iter(links.filter(|[from, _]| !found.goes(from)));
+                found.shared.extend(from_outside);
+                descend(&mut found.shared, links.into_iter());
             }
             Pass::Remove => {
-                let goes = |node| going.contains(node) || (hanging.contains(node) && !shared.contains(node));
+                let goes =
+                    |node| found.goes(node) || (found.hanging.contains(node) && !found.shared.contains(node));
                 let going = Vec::from_iter(nodes.iter().map(goes));
-                let is_any = going.contains(&true);
-                return Ok(is_any.then(|| without(chunk, filtered, |_, it| going[it[0] as usize])).flatten());
+                let left = || without(chunk, &mut found.filtered, |_, it| going[it[0] as usize]);
+                return Ok(going.contains(&true).then(left).flatten());
             }
         }
         self.check_size(found).map(|()| None)
@@ -213,6 +260,8 @@ impl Sieve {
 impl Found {
     fn nodes(&self) -> usize {
         self.going.len()
+            + self.records.len()
+            + self.aliases.len()
             + self.hanging.len()
             + self.shared.len()
             + self.unclear.len()
@@ -220,9 +269,14 @@ impl Found {
             + self.links.len()
     }
 
+    /// Whether the rows of a `node` go, whatever else links to it.
+    fn goes(&self, node: &u128) -> bool {
+        self.going.contains(node) || self.records.contains(node)
+    }
+
     fn follow(&mut self, steps: &Steps, link: &Link) {
         if steps.take(&mut self.reached, link) {
-            self.going.insert(link.to);
+            self.records.insert(link.to);
             self.has_iris |= link.is_to_iri;
         }
     }
@@ -230,6 +284,16 @@ impl Found {
 
 fn is_blank(term: &[u8]) -> bool {
     Kind::of(term) == Kind::Blank
+}
+
+/// The positions of the nodes that a chunk calls the same, in both orders.
+fn equalities(chunk: &Chunk) -> impl Iterator<Item = [u32; 2]> {
+    let text = |at: u32| chunk.terms.get(at as usize);
+    let rows = chunk
+        .triples
+        .iter()
+        .filter(move |it| text(it[1]) == SAME_AS && Kind::of(text(it[2])) != Kind::Literal);
+    rows.flat_map(|&[subject, _, object]| [[subject, object], [object, subject]])
 }
 
 /// Adds all that these `links` lead to from the `nodes`.

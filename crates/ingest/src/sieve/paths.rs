@@ -76,6 +76,11 @@ impl Steps {
         is_taken && is_last
     }
 
+    /// Whether a path begins with the step of a `link`.
+    pub fn is_first(&self, link: &Link) -> bool {
+        self.all[link.step].is_first
+    }
+
     /// Whether the step of a `link` may be taken only once others have been.
     pub fn may_follow(&self, link: &Link) -> bool {
         self.all[link.step].repeats || !self.all[link.step].is_first

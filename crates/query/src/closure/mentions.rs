@@ -2,9 +2,10 @@
 //!
 //! The graph cannot say whose a linked node is: `:ada :lives [ ... ]` has the shape of `:ada :treats [ ... ]`, and a specimen that of a
 //! cohort. So a node is a *record* of the terms only if one of the operator's paths leads to it. Whatever else links to the terms is
-//! *unclear*, but for the cell of a list, and so is each blank node that they link to. A person must choose.
+//! *unclear*, but for the cell of a list, and so is each blank node that they link to. So is a blank node below a record that
+//! something else links to, such as the box that a specimen lies in. A person must choose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tessera_api::{OwningPath, OwningStep};
@@ -40,6 +41,8 @@ pub struct Mentioned {
     unclear: BTreeSet<Id>,
     /// Each record, after a term that owns it.
     owned: BTreeSet<[Id; 2]>,
+    /// Those, and the records that are known from elsewhere.
+    records: BTreeSet<Id>,
 }
 
 impl Mentioned {
@@ -71,12 +74,12 @@ impl Closure {
     }
 
     /// The asserted triples that name any of `terms` or `literals`, and those of the records that the `paths` lead to from the terms.
-    /// The literals come in portions, of which only one is held at a time.
+    /// Further `records` are known from elsewhere. The literals come in portions, of which only one is held at a time.
     pub fn mentions(
         &self,
         terms: &[String],
         literals: impl IntoIterator<Item = Result<Terms>>,
-        paths: &[OwningPath],
+        (paths, records): (&[OwningPath], &[String]),
     ) -> Result<Mentioned> {
         let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
         let seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
@@ -94,19 +97,75 @@ impl Closure {
         let linking =
             links.iter().filter(|(triple, _)| Some(triple[1]) != first).map(|(triple, _)| triple[0]);
         let linked = all.iter().map(|(triple, _)| triple[2]).filter(is_blank);
-        let mut unclear = BTreeSet::from_iter(linking.chain(linked));
+        let mut unclear = self.with_same(linking.chain(linked).filter(|it| !seen.contains(it)).collect())?;
         let mut owned = BTreeSet::new();
         for OwningPath(steps) in paths {
             let start = seen.iter().map(|&term| [term; 2]).collect();
-            owned.append(&mut steps.iter().try_fold(start, |reached, step| self.take_step(step, reached))?);
+            let take = |reached, step| self.with_same_ends(self.take_step(step, reached)?);
+            owned.append(&mut steps.iter().try_fold(start, take)?);
         }
         owned.retain(|[_, record]| record.is_resource() && !seen.contains(record));
-        let mut records = owned.iter().map(|[_, record]| *record).collect();
-        all.append(&mut self.with_all_below(&mut records)?);
-        unclear.retain(|it| !seen.contains(it) && !records.contains(it));
+        let known = self.keys(View::Asserted, &Vec::from_iter(records.iter().map(String::as_bytes)))?;
+        let records = BTreeSet::from_iter(owned.iter().map(|[_, it]| *it).chain(known.into_iter().flatten()));
+        let mut going = records.clone();
+        let of_records = self.with_all_below(&mut going)?;
+        let shared = self.shared(&(&going - &records), &(&going | &seen), &of_records, paths)?;
+        all.extend(of_records.into_iter().filter(|(triple, _)| !shared.contains(&triple[0])));
+        unclear.retain(|it| !seen.contains(it) && !going.contains(it));
+        unclear.extend(shared);
         all.append(&mut links);
         self.check_size(all.len())?;
-        Ok(Mentioned { triples: all.into_iter().collect(), unclear, owned })
+        Ok(Mentioned { triples: all.into_iter().collect(), unclear, owned, records })
+    }
+
+    /// Those of the blank nodes `below` the records that a node which is not `inside` links to, or begins a path to, and those below them.
+    /// Their `triples` are known.
+    fn shared(
+        &self,
+        below: &BTreeSet<Id>,
+        inside: &BTreeSet<Id>,
+        triples: &BTreeSet<GraphTriple>,
+        paths: &[OwningPath],
+    ) -> Result<BTreeSet<Id>> {
+        let backwards = paths.iter().map(|it| &it.0[0]).filter(|it| it.is_inverse);
+        let backwards =
+            self.keys(View::Asserted, &Vec::from_iter(backwards.map(|it| it.predicate.as_bytes())))?;
+        let steps =
+            triples.iter().filter(|(it, _)| backwards.contains(&Some(it[1]))).map(|(it, _)| [it[2], it[0]]);
+        let links = self.held(below.iter().map(|&node| at(2, node)).collect())?;
+        let links = BTreeSet::from_iter(links.into_iter().map(|(it, _)| [it[0], it[2]]));
+        let from_outside = links
+            .iter()
+            .copied()
+            .chain(steps)
+            .filter(|[from, to]| !inside.contains(from) && below.contains(to));
+        let (mut next, mut shared) = (Vec::from_iter(from_outside.map(|[_, to]| to)), BTreeSet::new());
+        while let Some(node) = next.pop() {
+            if shared.insert(node) {
+                next.extend(links.range([node, Id::MIN]..).take_while(|it| it[0] == node).map(|it| it[1]));
+            }
+        }
+        Ok(shared)
+    }
+
+    /// Some `nodes`, and the aliases of those that are no literals.
+    fn with_same(&self, mut nodes: BTreeSet<Id>) -> Result<BTreeSet<Id>> {
+        let resources = Vec::from_iter(nodes.iter().copied().filter(|it| it.is_resource()));
+        let names = self.names(View::Asserted, resources.clone())?;
+        let aliases = self.with_aliases(&Vec::from_iter(resources.iter().map(|&it| names.one(it))))?;
+        let aliases = self.keys(View::Asserted, &Vec::from_iter(aliases.iter().map(String::as_bytes)))?;
+        nodes.extend(aliases.into_iter().flatten().filter(|it| it.is_resource()));
+        Ok(nodes)
+    }
+
+    /// The same for the nodes that paths have `reached`, each after the term at which its path began.
+    fn with_same_ends(&self, reached: BTreeSet<[Id; 2]>) -> Result<BTreeSet<[Id; 2]>> {
+        let (mut ends, mut all) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+        reached.into_iter().for_each(|[term, node]| _ = ends.entry(term).or_default().insert(node));
+        for (term, nodes) in ends {
+            all.extend(self.with_same(nodes)?.into_iter().map(|node| [term, node]));
+        }
+        Ok(all)
     }
 
     /// The nodes that a `step` leads to from those that have been reached. Each comes after the term at which its path began.
@@ -146,20 +205,23 @@ impl Closure {
     }
 
     /// The other triples of the unclear nodes of what was `found`, and of the blank nodes below those. Then some of the triples by
-    /// which yet other nodes link to the unclear ones, or to the records.
+    /// which yet other nodes link to the unclear ones, or to the records, and of the triples in graphs that those name.
     pub fn unclear(&self, found: &Mentioned) -> Result<[Mentioned; 2]> {
         let is_other = |it: &GraphTriple| found.triples.binary_search(it).is_err();
         let (mut nodes, mut links) = (found.unclear.clone(), BTreeSet::new());
         let all = self.with_all_below(&mut nodes)?.into_iter().filter(is_other);
-        let linked = found.unclear.iter().chain(found.owned.iter().map(|[_, record]| record));
+        let linked = found.unclear.iter().chain(&found.records);
+        let graphs = GraphFilter::among(linked.clone().copied().filter(|it| !is_blank(it)));
         let patterns = Vec::from_iter(linked.map(|&node| at(2, node)));
-        self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut |matches| {
+        let mut note = |matches: Vec<(usize, [Id; 3], Id)>| {
             let quads = matches.into_iter().map(|(_, triple, graph)| (triple, graph));
             links.extend(
                 quads.filter(|it| !nodes.contains(&it.0[0]) && is_other(it)).take(LINKS_MAX - links.len()),
             );
             Ok(())
-        })?;
+        };
+        self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut note)?;
+        self.quads(&[[None; 3]], &graphs, None, FETCH_ROWS, &mut note)?;
         Ok([Mentioned::of(all), Mentioned::of(links)])
     }
 

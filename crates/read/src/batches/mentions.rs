@@ -1,6 +1,6 @@
 //! All that is asserted about some terms, who sent it, and where else the cluster has those terms.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::iter;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
-use tessera_api::{GraphPatterns, Mentions};
+use tessera_api::{BatchKind, GraphPatterns, Mentions};
 use tessera_catalog::{Batch, Catalog, Chunk as Stored, Dataset};
 use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
@@ -62,12 +62,25 @@ impl Call for ListLiterals {
     type Reply = Result<(Terms, Option<usize>), FileError>;
 }
 
+/// What [`Batches::mentions`] looks for, in canonical text.
+#[derive(Default)]
+pub struct Sought {
+    /// A person's names.
+    pub terms: Vec<String>,
+    /// Records that the closure may not show to be that person's.
+    pub records: Vec<String>,
+    /// Those of the terms that an erasure has found before, and that are not called unknown.
+    pub erased: BTreeSet<String>,
+    /// Whether releases have been losing the links to any of the terms.
+    pub is_any_blocked: bool,
+}
+
 impl Batches {
-    /// What the latest version, or a `draft`, asserts about the terms `asked` for, which are in canonical text. It is [`Mentions`] in JSON,
-    /// written as the client reads it. Those that have been `erased` before are not called unknown.
+    /// What the latest version, or a `draft`, asserts about what is sought. It is [`Mentions`] in JSON,
+    /// written as the client reads it.
     pub async fn mentions(
         &self,
-        (asked, erased): (Vec<String>, BTreeSet<String>),
+        Sought { terms: asked, records, erased, is_any_blocked }: Sought,
         draft: Option<String>,
         lists_unclear: bool,
     ) -> Result<Output, Error> {
@@ -84,7 +97,11 @@ impl Batches {
         let mut places = Places::default();
         let (mut in_batches, mut lists) =
             in_any_batch(node, &pages.catalog, &of_drafts, [&wanted, &inside], &mut places).await?;
+        let mut last_replacements = BTreeMap::new();
         while let Some(page) = pages.next().await? {
+            let replacements =
+                page.iter().filter(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());
+            last_replacements.extend(replacements.map(|it| (it.1.source.graph.clone(), it.clone())));
             match in_any_batch(node, &pages.catalog, &page, [&wanted, &inside], &mut places).await {
                 Ok((terms, more)) => {
                     in_batches.extend(terms);
@@ -93,6 +110,12 @@ impl Batches {
                 Err(error) => pages.again_after(error)?,
             }
         }
+        let has_unclear = |it: &Batch| {
+            it.triples() > 0 && it.source.traces.filtered.as_ref().is_some_and(|it| it.unclear > 0)
+        };
+        let releases = last_replacements.into_values().chain(of_drafts);
+        let undecided =
+            Vec::from_iter(releases.filter(|(_, it)| is_any_blocked && has_unclear(it)).map(|(id, _)| id));
 
         let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
         let (version, node) = (reader.name.version, node.clone());
@@ -103,7 +126,7 @@ impl Batches {
             let literals = literals(&node, &reader, lists);
             let (found, [unclear, links], terms) = in_background(|| {
                 let terms = Vec::from_iter(&aliases_in(&closure, &wanted)? | &known);
-                let mut found = closure.mentions(&terms, literals, &paths)?;
+                let mut found = closure.mentions(&terms, literals, (&paths, &records))?;
                 if !lists_unclear {
                     found.keep_unclear();
                 }
@@ -152,6 +175,7 @@ impl Batches {
                 unclear,
                 further_links,
                 owned,
+                undecided,
                 drafted_graphs,
                 batches,
                 only_in_batches,
@@ -233,7 +257,7 @@ fn may_give_aliases(
     let is_its_own = |quad: &Vec<String>| {
         dataset.definition.graphs.covers(quad.get(3).map_or(UNNAMED_GRAPH, |it| it.trim_matches(['<', '>'])))
     };
-    all.for_each_mentioned(&all.mentions(terms, [], &[])?, |quads| {
+    all.for_each_mentioned(&all.mentions(terms, [], (&[], &[]))?, |quads| {
         has_any |= quads.iter().any(is_its_own);
         Ok(())
     })?;

@@ -19,6 +19,7 @@ pub(crate) use self::chunks::{
 };
 pub use self::holdings::Prospect;
 pub use self::listing::Ranking;
+pub use self::mentions::Sought;
 pub use self::origins::Batches;
 pub(crate) use self::origins::replay;
 pub(crate) use self::senders::Senders;
