@@ -80,8 +80,17 @@ impl Archiver {
     /// Says in the archive that the cluster is leaving it. A place that fails or hangs must not prevent that.
     pub(super) async fn leave(&self, archive: &ArchiveState) {
         let claim = Claim { has_left: true, ..Claim::of(&self.node) };
-        let say = async { self.open(&archive.place).await?.with(move |it| it.set_claim(&claim)).await };
-        if archive.claim == ArchiveClaim::Held && !matches!(timeout(TIME_TO_LEAVE, say).await, Ok(Ok(()))) {
+        let (is_held, own) = (archive.claim == ArchiveClaim::Held, own_addresses(&self.node));
+        // For some seconds after a restart the archive is not held yet. A copy must leave its original's alone.
+        let write = move |it: &Archive| match is_held
+            || it.claim()?.is_none_or(|it| !it.addresses.is_disjoint(&own))
+        {
+            true => it.set_claim(&claim),
+            false => Ok(()),
+        };
+        let say = async { self.open(&archive.place).await?.with(write).await };
+        if archive.claim != ArchiveClaim::Refused && !matches!(timeout(TIME_TO_LEAVE, say).await, Ok(Ok(())))
+        {
             tracing::warn!(archive.place, "could not note in the archive that it ends here");
         }
     }

@@ -144,6 +144,21 @@ fn so_it_is_if_no_archive_can_show_that_nothing_came_later() {
 }
 
 #[test]
+fn so_it_is_if_the_cluster_has_left_its_archive_just_after_a_restart() {
+    let (mut cluster, place) = crate::archive::archiving(1);
+    save(&cluster, "person", "<x:ada> <x:diagnosis> \"rare\" .\n");
+    crate::archive::catch_up(&cluster);
+    let claim = || fs::read(format!("{place}/writer.json")).unwrap();
+    let before = claim();
+    cluster.copy_disks(&[0]);
+    wait_until("the new process asks for the archive", || claim() != before);
+    cluster.tessera(&["admin", "archive", "--off"]);
+    let old = cluster.data(0).with_extension("old").display().to_string();
+    let salvage = ["salvage", &old, "--to", &format!("{place}-salvaged")];
+    crate::refused(&cluster, &salvage, 1, "has gone on without it");
+}
+
+#[test]
 fn so_it_is_if_a_draft_has_been_discarded_and_purged_since() {
     let (mut cluster, place) = crate::archive::archiving(1);
     save(&cluster, "person?draft=night", "<x:ada> <x:diagnosis> \"rare\" .\n");
