@@ -154,6 +154,7 @@ paths:
                     source: { type: string, description: Its name. }
                     graphs: { type: array, items: { type: string }, description: The IRIs of the graphs that it owns. }
                     head: { $ref: "#/components/schemas/ListedBatch" }
+                    unclear: { type: integer, description: How many nodes of the head have lost only their links to a blocked term. }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]

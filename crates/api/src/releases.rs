@@ -44,6 +44,9 @@ pub struct ListedSource {
     pub graphs: Vec<String>,
     /// Its latest release, published or not.
     pub head: crate::ListedBatch,
+    /// How many nodes of that release have lost only their links to a blocked term.
+    #[serde(default)]
+    pub unclear: u64,
 }
 
 /// The answer to `GET /holdings`: what a graph will hold once all saved batches have taken effect.

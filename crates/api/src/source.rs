@@ -64,6 +64,11 @@ pub struct Traces {
 }
 
 impl Traces {
+    /// How many nodes have lost only their links to a blocked term.
+    pub fn unclear_nodes(&self) -> u64 {
+        self.filtered.as_ref().map_or(0, |it| it.unclear)
+    }
+
     /// How many rows the filter has left out.
     pub fn filtered_triples(&self) -> u64 {
         self.filtered.as_ref().map_or(0, |it| it.triples)

@@ -41,6 +41,7 @@ pub(crate) async fn list(
             listed.push(ListedSource {
                 source,
                 graphs,
+                unclear: batch.source.traces.unclear_nodes(),
                 head: caller.view_of(found.listed(&head.batch, batch), &sequences),
             });
         }

@@ -68,7 +68,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Found { live: mut found, drafts: mut in_drafts } =
         search(&client, &terms, args.unclear, "nothing was erased")?;
     if !found.unknown.is_empty() {
-        return refuse_unknown(&client, &found, &args);
+        let is_asserted = in_drafts.iter().map(|it| &it.1).chain([&found]).any(|it| !it.quads.is_empty());
+        return refuse_unknown(&client, (&terms, is_asserted), &found, &args);
     }
     let every_place = in_drafts.iter_mut().map(|(_, found)| found).chain([&mut found]);
     let records = decide_unclear(Vec::from_iter(every_place), args.unclear)?;
@@ -93,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     change_block(&client, "block", (args.unclear, true), &terms)?;
     change_block(&client, "block", (args.unclear, false), &records)?;
     tessera_failpoints::failpoint("erase-after-block");
-    if has_more_come(&client, &terms, args.unclear, (found.version, &places))? {
+    if has_more_come(&client, &args.terms.in_full()?, args.unclear, (found.version, &places))? {
         ensure!(args.yes, "blocked, but nothing was deleted: {SENT_AGAIN}");
         return run(args);
     }
@@ -156,14 +157,19 @@ fn has_more_come(
     Ok(has_more(None, &live) || drafts.iter().any(|(client, found)| has_more(client.draft(), found)))
 }
 
-/// Fails for the terms that no batch has, and that no erasure has found.
-fn refuse_unknown(client: &Client, found: &Mentions, args: &Args) -> anyhow::Result<()> {
+/// Fails for those of the `terms` that no batch has, and that no erasure has found. It matters whether anything `is_asserted` about the others.
+fn refuse_unknown(
+    client: &Client,
+    (terms, is_asserted): (&[String], bool),
+    found: &Mentions,
+    args: &Args,
+) -> anyhow::Result<()> {
     let mut records =
         Vec::from_iter(found.records.iter().map(|record| format!(" No purge reaches {record}.")));
     records.extend(found.within.iter().map(|term| format!(" It is spelt out in {term}.")));
     // Such an erasure has left no trace of its terms, and its purge may have done less than one does now.
-    let may_repeat = found.terms.is_empty() && found.only_in_batches.is_empty() && !args.no_purge;
-    let purges = may_repeat && client.status()?.erasures_to_repeat > 0;
+    // One that had no purge is repeated along with it.
+    let purges = !is_asserted && !args.no_purge && client.status()?.erasures_to_repeat > 0;
     let (unknown, records) = (found.unknown.join(", "), records.concat());
     if !args.yes {
         eprintln!(
@@ -173,10 +179,12 @@ fn refuse_unknown(client: &Client, found: &Mentions, args: &Args) -> anyhow::Res
         confirm()?;
     }
     // If only those were blocked who had been here, a refusal would tell a writer who has.
-    change_block(client, "block", (args.unclear, false), &found.unknown)?;
+    change_block(client, "block", (args.unclear, false), if purges { terms } else { &found.unknown })?;
     let outcome = if purges {
         super::run::follow(client, client.start_purge(args.drop_tags)?, &Progress::start(), |_| {})?;
         "The cluster has been purged, in case this repeats an erasure of an earlier release"
+    } else if terms.len() > found.unknown.len() {
+        "Nothing was erased, and the other terms are not blocked: give them to `tessera erase` alone"
     } else {
         "Nothing was erased. To purge anyway, run `tessera admin purge`"
     };

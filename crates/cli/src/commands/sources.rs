@@ -26,7 +26,7 @@ pub fn run(Args { json, connection }: Args) -> anyhow::Result<()> {
     print(table(&titles, sources.into_iter().map(row)))
 }
 
-fn row(ListedSource { source, graphs, head }: ListedSource) -> Vec<String> {
+fn row(ListedSource { source, graphs, head, .. }: ListedSource) -> Vec<String> {
     let files = head.source.delivery.as_ref().and_then(|it| it.files).unwrap_or(1);
     let [graphs, files, triples] = [graphs.len() as u64, files.into(), head.batch.triples].map(count);
     let [saved, by] = date_and_sender(&head.source);

@@ -101,13 +101,16 @@ fn it_does_not_say_erased_while_a_record_names_a_graph_or_a_release_has_cut_one_
 
     cluster.tessera(&["admin", "block", "<x:ben>"]);
     save(&cluster, "third", "<x:cem> <x:age> 1 .");
-    let text = ":note :about :ada, :ben ; :says 'canary' . :dan :age 1 .";
-    release(&cluster, "night?graph=x:g", text);
+    let file = cluster.directory().join("night.ttl").display().to_string();
+    std::fs::write(&file, "PREFIX : <x:> :note :about :ada, :ben ; :says 'canary' . :dan :age 1 .").unwrap();
+    let is_saved_anew =
+        || !cluster.tessera(&["ingest", "--replace", "--graph", "x:g", &file]).contains("already");
+    assert_eq!([is_saved_anew(), is_saved_anew()], [true, false]);
     assert_ends(&cluster, &["--grace", "0s", "<x:cem>"], 0, "erased:");
     let decide = ["--grace", "0s", "--unclear", "erase", "<x:ada>"];
-    assert_ends(&cluster, &decide, 0, "They came in night.");
+    assert_ends(&cluster, &decide, 0, "They came in night.ttl");
     assert_ends(&cluster, &decide, 0, "purged:");
-    release(&cluster, "again?graph=x:g", text);
+    assert_eq!([is_saved_anew(), is_saved_anew()], [true, false]);
     assert_ends(&cluster, &decide, 0, "erased:");
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }

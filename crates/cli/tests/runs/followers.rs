@@ -375,7 +375,7 @@ fn a_batch_that_names_a_blocked_person_is_refused_with_its_line() {
         assert!(output.status.code() == Some(2) && said.contains(":400001:"), "{output:?}");
         assert!(said.trim_end().ends_with("`tessera admin block --undo`"), "{said}");
     }
-    cluster.tessera(&["update", "DELETE DATA { <x:ada> <x:b> 1 }; INSERT DATA { <x:adam> <x:b> 'x:ada' }"]);
+    cluster.tessera(&["update", "DELETE DATA { <x:ada> <x:b> 1 }; INSERT DATA { <x:adam> <x:b> 'x:adam' }"]);
     cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
     assert_eq!(retried(|| cluster.put_batch(0, "again", earlier)).status, 201);
 }

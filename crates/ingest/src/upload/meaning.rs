@@ -105,14 +105,18 @@ impl Uploads {
     }
 
     /// The acknowledgement of the head, if that has the rows that were `sent` as a release, and can be read.
+    /// One that has kept unclear nodes is replaced once the operator has decided about some of them.
     pub(super) async fn unchanged_head(
         &self,
         state: &UploadState,
         sent: ContentHash,
         if_match: Option<u64>,
     ) -> Result<Option<tessera_api::Batch>, Error> {
-        let Some((id, head)) = state.meaning.head.as_ref().filter(|(_, it)| state.sent.equals_head(it, sent))
-        else {
+        let unclear = state.content.filtered().map_or(0, |it| it.unclear);
+        let is_same = |head: &Batch| {
+            state.sent.equals_head(head, sent) && head.source.traces.unclear_nodes() <= unclear
+        };
+        let Some((id, head)) = state.meaning.head.as_ref().filter(|(_, it)| is_same(it)) else {
             return Ok(None);
         };
         let (catalog, draft) = (self.node.catalog().await?, state.draft.as_deref());

@@ -180,6 +180,9 @@ impl Uploads {
         let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
         let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
         *state.sent.whole.lock() = Some(sent);
+        chunks.extend(admitted);
+        let (mut held, mut closing) = (state.content.take_held(), None);
+        self.finish_sifting(&state, &mut chunks, (&mut held.chunks, held.is_whole)).boxed().await?;
         let if_match = if let Some(Condition::Unchanged(version)) = condition { Some(version) } else { None };
         if let Some(head) = self.unchanged_head(&state, sent, if_match).boxed().await? {
             return Ok((false, head));
@@ -190,9 +193,6 @@ impl Uploads {
         if let Some(test) = size_test {
             test(sent.triples() - repeats).await?;
         }
-        chunks.extend(admitted);
-        let (mut held, mut closing) = (state.content.take_held(), None);
-        self.finish_sifting(&state, &mut chunks, (&mut held.chunks, held.is_whole)).boxed().await?;
         if !held.is_whole {
             tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
             let rest = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));

@@ -97,11 +97,7 @@ impl Batches {
         let mut places = Places::default();
         let (mut in_batches, mut lists) =
             in_any_batch(node, &pages.catalog, &of_drafts, [&wanted, &inside], &mut places).await?;
-        let mut last_replacements = BTreeMap::new();
         while let Some(page) = pages.next().await? {
-            let replacements =
-                page.iter().filter(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());
-            last_replacements.extend(replacements.map(|it| (it.1.source.graph.clone(), it.clone())));
             match in_any_batch(node, &pages.catalog, &page, [&wanted, &inside], &mut places).await {
                 Ok((terms, more)) => {
                     in_batches.extend(terms);
@@ -110,12 +106,7 @@ impl Batches {
                 Err(error) => pages.again_after(error)?,
             }
         }
-        let has_unclear = |it: &Batch| {
-            it.triples() > 0 && it.source.traces.filtered.as_ref().is_some_and(|it| it.unclear > 0)
-        };
-        let releases = last_replacements.into_values().chain(of_drafts);
-        let undecided =
-            Vec::from_iter(releases.filter(|(_, it)| is_any_blocked && has_unclear(it)).map(|(id, _)| id));
+        let undecided = if is_any_blocked { with_unclear_nodes(node).await? } else { Vec::new() };
 
         let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
         let (version, node) = (reader.name.version, node.clone());
@@ -185,16 +176,7 @@ impl Batches {
                 similar,
                 cluster,
             };
-            let rest = serde_json::to_value(rest).map_err(Error::internal)?;
-            for (name, value) in rest
-                .as_object()
-                .into_iter()
-                .flatten()
-                .filter(|(name, _)| !["quads", "unclear"].contains(&name.as_str()))
-            {
-                write!(out, r#","{name}":{value}"#).map_err(Error::unavailable)?;
-            }
-            out.write_all(b"}").map_err(Error::unavailable)
+            write_rest(rest, out)
         })
         .await
     }
@@ -236,6 +218,18 @@ impl Batches {
         }
         Ok(known)
     }
+}
+
+/// The latest releases, live or in drafts, in which nodes have lost only their links to a blocked term.
+async fn with_unclear_nodes(node: &Arc<Node>) -> Result<Vec<String>, Error> {
+    let catalog = node.consensus.local();
+    let (mut pages, mut latest) = (node.pages(catalog.clone(), 0), BTreeMap::new());
+    while let Some(mut page) = pages.next().await? {
+        page.retain(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());
+        latest.extend(page.into_iter().map(|it| (it.1.source.graph.clone(), it)));
+    }
+    let all = latest.values().map(|(id, it)| (id, it)).chain(catalog.draft_batches());
+    Ok(all.filter(|(_, it)| it.triples() > 0 && it.source.traces.unclear_nodes() > 0).map(|it| it.0.clone()).collect())
 }
 
 /// For a `dataset` without a closure, going by that of `all` graphs, which follows the `common` rules. The dataset adds aliases only if
@@ -282,6 +276,20 @@ fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, Qu
         Ok(())
     })?;
     Ok(all)
+}
+
+/// Ends the object whose `quads` and `unclear` have been written.
+fn write_rest(rest: Mentions, out: &mut impl Write) -> Result<(), Error> {
+            let rest = serde_json::to_value(rest).map_err(Error::internal)?;
+            for (name, value) in rest
+                .as_object()
+                .into_iter()
+                .flatten()
+                .filter(|(name, _)| !["quads", "unclear"].contains(&name.as_str()))
+            {
+                write!(out, r#","{name}":{value}"#).map_err(Error::unavailable)?;
+            }
+            out.write_all(b"}").map_err(Error::unavailable)
 }
 
 /// Writes what was `found` as a JSON list, and returns the batches that added any of it.
