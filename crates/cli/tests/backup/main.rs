@@ -5,6 +5,7 @@ mod archive_faults;
 mod buckets;
 mod clones;
 mod erased;
+mod fifth_release;
 mod fourth_release;
 mod killed;
 mod older_erasures;

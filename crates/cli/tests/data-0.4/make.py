@@ -1,7 +1,7 @@
 """Makes the archives in this folder: `python3 make.py BINARY_OF_0.4 FIRST_PORT BINARY_OF_0.3`.
 
 They are laid out as those of `../data-0.3`, and `../backup/fourth_release.rs` opens them. Never make them again with a later build.
-`../data-0.5/crashed.tar.gz` is the story `crashed` as 0.5 tells it: give that binary first, and add the arguments `../data-0.5 crashed`.
+`../data-0.5` has the stories `crashed` and `erased` as 0.5 tells them: give that binary first, and add `../data-0.5 STORY`.
 FIRST_PORT must be below 10000, such as 2100. The nodes call their old addresses, and would take in another test's empty nodes there.
 """
 
@@ -22,6 +22,7 @@ third: Any = import_module("make")
 FOURTH_RELEASE, THIRD_RELEASE = third.BINARY, os.path.abspath(sys.argv[3])
 GENES = "http://example.org/genes"
 FILES = {
+    "bank.ttl": ":ann :age 1 . :tube :of :ann ; :says 'orphan' . :bea :age 2 . :cem :age 3 . :dan :age 4, 5 .",
     "doses.ttl": f":ann :dose 2 . :bob :dose {'9' * 1200} .",
     "double.srl": "RULE { ?x :twice ?m } WHERE { ?x :dose ?n SET(?m := 2 * ?n) }",
     "people.ttl": "".join(f"_:a{n} owl:sameAs _:b{n}, _:c{n} ; :number {n} ." for n in range(20)),
@@ -97,6 +98,34 @@ def crashed(cluster: Any) -> None:
     (cluster.folder / "latest").rename(cluster.data(2))
     for node in range(3):
         fold(cluster, node)
+
+
+def erased(cluster: Any) -> None:
+    """Ann is erased, Bea also blocked, and Cem not purged yet. The release has later edits, a tag and a draft."""
+    cluster.init()
+    cluster.run("admin", "archive", str(cluster.folder / "archive"))
+    cluster.run("dataset", "create", "genes", "--graphs", GENES)
+    cluster.run("ingest", "bank.ttl", "--graph", "x:bank", "--replace")
+    cluster.ingest("release-1.ttl", "--graph", GENES, "--replace")
+    for person, options in [("ann", []), ("bea", ["--block"])]:
+        cluster.run("erase", "--yes", f"<http://example.org/{person}>", *options)
+    cluster.ingest("release-2.ttl", "--graph", GENES, "--replace")
+    cluster.update("correction", "DELETE DATA { GRAPH <x:bank> { :dan :age 4 . :cem :age 3 } }")
+    cluster.update("addition", "INSERT DATA { GRAPH <x:bank> { :cem :age 30 } }")
+    cluster.ingest("late.ttl", "--graph", "x:bank")
+    cluster.run("erase", "--yes", "--no-purge", "<http://example.org/cem>")
+    cluster.run("tag", "cited")
+    cluster.ingest("release-3.ttl", "--graph", GENES, "--replace", "--draft", "open")
+    cluster.run("run", "--draft", "open")
+    cluster.run("backup", str(cluster.folder / "backup"))
+    third.wait_until(lambda: not json.loads(cluster.get("/status")[1])["archive"]["lag_seconds"])
+    cluster.run("admin", "archive", "--off")
+    cluster.note_answers()
+    noted = cluster.folder / "answers.json"
+    more = {it: cluster.get(it) for it in ["/tags", "/versions/cited/triples", "/versions/latest/triples?draft=open"]}
+    earlier = {path: it for path, it in json.loads(noted.read_text()).items() if "/runs/" not in path}
+    noted.write_text(json.dumps(earlier | more, indent=0, sort_keys=True))
+    shutil.copy("bank.ttl", cluster.folder)
 
 
 def fold(cluster: Any, node: int) -> None:
@@ -213,6 +242,7 @@ def main() -> None:
         for story, size, binary in [
             (curated, 3, FOURTH_RELEASE),
             (crashed, 3, FOURTH_RELEASE),
+            (erased, 1, FOURTH_RELEASE),
             (cliques, 1, FOURTH_RELEASE),
             (overlong, 1, FOURTH_RELEASE),
             (tidying, 1, FOURTH_RELEASE),
@@ -220,7 +250,7 @@ def main() -> None:
             (behind, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
-            if only not in (None, story.__name__):
+            if only != story.__name__ and (only or story is erased):
                 continue
             third.BINARY = binary
             with third.Cluster(Path(scratch, story.__name__), size) as cluster:

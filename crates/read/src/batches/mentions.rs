@@ -229,7 +229,10 @@ async fn with_unclear_nodes(node: &Arc<Node>) -> Result<Vec<String>, Error> {
         latest.extend(page.into_iter().map(|it| (it.1.source.graph.clone(), it)));
     }
     let all = latest.values().map(|(id, it)| (id, it)).chain(catalog.draft_batches());
-    Ok(all.filter(|(_, it)| it.triples() > 0 && it.source.traces.unclear_nodes() > 0).map(|it| it.0.clone()).collect())
+    Ok(all
+        .filter(|(_, it)| it.triples() > 0 && it.source.traces.unclear_nodes() > 0)
+        .map(|it| it.0.clone())
+        .collect())
 }
 
 /// For a `dataset` without a closure, going by that of `all` graphs, which follows the `common` rules. The dataset adds aliases only if
@@ -280,16 +283,16 @@ fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, Qu
 
 /// Ends the object whose `quads` and `unclear` have been written.
 fn write_rest(rest: Mentions, out: &mut impl Write) -> Result<(), Error> {
-            let rest = serde_json::to_value(rest).map_err(Error::internal)?;
-            for (name, value) in rest
-                .as_object()
-                .into_iter()
-                .flatten()
-                .filter(|(name, _)| !["quads", "unclear"].contains(&name.as_str()))
-            {
-                write!(out, r#","{name}":{value}"#).map_err(Error::unavailable)?;
-            }
-            out.write_all(b"}").map_err(Error::unavailable)
+    let rest = serde_json::to_value(rest).map_err(Error::internal)?;
+    for (name, value) in rest
+        .as_object()
+        .into_iter()
+        .flatten()
+        .filter(|(name, _)| !["quads", "unclear"].contains(&name.as_str()))
+    {
+        write!(out, r#","{name}":{value}"#).map_err(Error::unavailable)?;
+    }
+    out.write_all(b"}").map_err(Error::unavailable)
 }
 
 /// Writes what was `found` as a JSON list, and returns the batches that added any of it.
