@@ -36,6 +36,20 @@ Such a mask cannot be withdrawn, as no purged batch can. `corrections retire` dr
 ## Blank nodes
 An edit about a source's blank node holds only while the pairing gives that structure the same labels. Refuse an edit that *adds* such a row until labels are derived from content. A mask whose structure has changed is a conflict.
 
+## Sources of several graphs
+`--source NAME` for quads is independent of the bands, and can be built beside them.
+
+| a release of quads is | outcome |
+|---|---|
+| a replacement for each graph, held and saved together | All that works for one graph works. But the command must split the files by graph, a blank node cannot span two graphs, and the filter cannot follow a record across them. Dropped on paper. |
+| a patch that clears the graphs, and then adds | No reader changes. But a patch's hash depends on the order of its rows, it keeps no blank nodes, and it is loaded again after every withdrawal. Dropped on paper. |
+| **a replacement with a set of graphs** | Chosen. Some thirty places take `BatchKind::Replace` to mean `source.graph`. Give them one accessor first. |
+
+- The record has the source's name and only the *hashes* of its graphs. A graph's IRI may spell out a person, and a purge would have to erase it. The IRIs are in the opening chunk, which a purge must then keep for the graphs that still have rows.
+- The node writes that chunk last, when it knows the graphs. It saves the batch on condition that the head is still the one whose graphs it clears, and that no other source has any of them. A draft's publication checks both again.
+- Once a `DROP` has taken a graph from it, a head is incomplete, and no release equals it.
+- The check for a failed download compares the whole release with all the source's graphs.
+
 ## The steps, in order
 Each leaves the tests passing, and the fourth is the only one that changes what a job sees.
 1. One iterator for the order of batches, used by all the readers above.
@@ -44,6 +58,6 @@ Each leaves the tests passing, and the fourth is the only one that changes what 
 4. The flag for a reset, the two bands, and the masks in `Sieve`. Change one line of the model in `source_histories`, which should then also purge and restore at random.
 5. `corrections`, with `--reason`: a replay of the graph's edits against the head's rows, which `InForce` nearly is. Then conflicts in the reports, and in the gate.
 6. Compare heads three ways when a draft is published. Refuse to withdraw a release that is not the head, since that could revive the masks before a reset.
-7. `ingest --source NAME night.rdfp`: a patch in the lower band, which becomes the head.
+7. `--source NAME` for quads, as above. Then `ingest --source NAME night.rdfp`: a patch in the lower band, which becomes the head.
 8. `--release ID --part I/K`: held batches, as imports are, committed by the last one. Move the imports into the release then.
 9. Labels from content, and the difference of two heads as a cache, so that a night costs what has changed.

@@ -61,7 +61,7 @@ The price is that the whole release passes through one command and one node. Ove
 
 ## Old commands
 0.5 recognised an old `ingest` by the shape of its requests, and missed some. Now a command says its release in `User-Agent`, and a node refuses an older one.
-0.3 and 0.4 send no such header, so they are plain clients, as curl is. That is safe because the node now makes every decision. What they can still do is what anybody can: send a file under a new id, which the filter then judges.
+0.3 and 0.4 send no such header, so they are plain clients, as curl is. They can undo no erasure, since the filter judges what they send. But the node cannot know that a plain file under a new id is a repeat: see the last table.
 
 ## What is left
 - A plain file is checked when it begins and again just before its commit, but not within the commit. If a source's *first* release is committed in between, the file is saved as an edit.
@@ -71,3 +71,15 @@ The price is that the whole release passes through one command and one node. Ove
 
 ## Tests that went
 `short_jobs`, `jobs`, `corrections`, `erased_files` and most of `repeats` asserted the guesses. `source_histories` takes their place: it sends random requests to a real node, and compares statuses and rows with a small model.
+
+## Scripts of earlier reviews whose scenes have ended
+About 150 that write or read RDF were run against 1c6cd0ec. These no longer pass because of it.
+
+| script | reason |
+|---|---|
+| `input-refused-release-still-replaces-imports` | A withdrawn release is taken again, whole. |
+| `input-late-purge-runs-again` | It empties a graph by a release over HTTP, which now needs `tenth=false`. |
+| `restore-gives-up-batch-of-published-draft` | Its draft has a plain file for a graph that becomes a source's. That needs `edit=true`. |
+| `rules-set-ignores-memory`, `rules-groups-ignore-memory` | They write a bare pipe, which needs `--unframed`. |
+| `drain-drops-tagged-version` | It counts the lines of a piped export, which has one more. |
+| `input-old-command-doubles-blank-nodes` | **A real loss.** The command of 0.3 says no release and derives other ids, so it saves a file a second time. 0.5 knew it by the length of its ids. To refuse a derived id from a client without any `User-Agent` would stop it again. |

@@ -182,7 +182,7 @@ fn damage_and_interruptions_never_publish_a_part() {
 
     fs::remove_file(&chunks[1]).unwrap();
     assert!(back_up(&old, &[place]).contains("copied 1 of 3 batches"));
-    let edited = fs::read_to_string(&first).unwrap().replace("\"format\": 4", "\"format\": 99");
+    let edited = fs::read_to_string(&first).unwrap().replacen("\"format\": ", "\"format\": 99", 1);
     fs::write(&first, &edited).unwrap();
     refused(&new, &restore, 1, "fails its checksum");
     let checksum = xxhash_rust::xxh3::xxh3_128(edited.as_bytes());

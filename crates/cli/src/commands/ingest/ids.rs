@@ -4,7 +4,7 @@
 //! saved is found again. If it is applied anew, it gets `-2`, `-3` and so on after that id.
 
 use anyhow::Context;
-use tessera_api::ListedBatch;
+use tessera_api::{ListedBatch, Part};
 
 use super::digest::Digests;
 use super::{Ingest, Upload};
@@ -38,6 +38,7 @@ impl Ingest {
         };
         // A source may put the date into the name of a file that has not changed.
         let head = if self.args.replace && !upload.is_import { self.head_of(upload)? } else { None };
+        let head = head.filter(|it| it.source.part(&it.batch.batch) == Part::Own);
         let mut same = head.iter().chain(&listed).find_map(first_id_if_same);
         if let ([file], None) = (&upload.files[..], &same)
             && listed.iter().any(|it| digests.may_be_earlier_id(&it.batch.batch))
