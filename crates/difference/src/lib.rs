@@ -23,6 +23,7 @@ mod range;
 mod reader;
 mod select;
 mod shapes;
+mod spool;
 mod stored;
 mod structures;
 mod tally;

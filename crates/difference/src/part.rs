@@ -11,7 +11,7 @@ use crate::reader::Entries;
 use crate::select::select;
 use crate::shapes::NO_NODE;
 use crate::structures::{Roots, Structures};
-use crate::{Entry, Hashed, Marks, Outbox, Reader, Side, Tally};
+use crate::{Entry, Hashed, Marks, Outbox, Reader, Side, Tally, spool};
 
 /// Chunks of one side that share no blank node with any others, such as those of one file.
 pub struct Part {
@@ -26,7 +26,7 @@ pub struct Part {
 pub enum Text<'a> {
     /// What [`Chunk::encode`] gave. It takes the least disk.
     Encoded(&'a [u8]),
-    /// It is packed but not compressed, in less than half the time that encoding takes.
+    /// It takes about four times that disk, but a fraction of the time that encoding would.
     Parsed(Chunk),
 }
 
@@ -43,10 +43,10 @@ impl Kept {
         let mut bytes = Vec::new();
         file.read_onto(self.text, &mut bytes)?;
         if self.is_encoded {
-            return PackedChunk::decode(&bytes).map_err(io::Error::other);
+            PackedChunk::decode(&bytes).map_err(io::Error::other)
+        } else {
+            spool::read(&bytes)
         }
-        let (terms, triples, operations) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-        Ok(PackedChunk { terms, triples, operations, position: 0 })
     }
 }
 
@@ -74,11 +74,7 @@ impl Part {
         assert_eq!(side, self.side, "a part has chunks of one side");
         let (is_encoded, text) = match text {
             Text::Encoded(bytes) => (true, self.file.append(bytes)?),
-            Text::Parsed(chunk) => {
-                let PackedChunk { terms, triples, operations, .. } = chunk.pack(true);
-                let bytes = postcard::to_stdvec(&(terms, triples, operations)).map_err(io::Error::other)?;
-                (false, self.file.append(&bytes)?)
-            }
+            Text::Parsed(chunk) => (false, self.file.append(&spool::write(chunk)?)?),
         };
         let node_of_row = self.file.append(&blank.node_of_row)?;
         self.chunks.push(Kept { text, is_encoded, first_place, row_count, node_of_row });
