@@ -62,7 +62,7 @@ pub struct Changed {
 
 impl Part {
     /// It spills to `folder`. Beside `memory_bytes` and one chunk's rows it takes four bytes for each blank node of each chunk.
-    /// A structure with more than a row for each 256 bytes of that memory is [not compared](Tally::oversized).
+    /// A structure that spans chunks, with more than a row for each 256 bytes of that memory, is [not compared](Tally::oversized).
     pub fn new(side: Side, folder: &Path, memory_bytes: usize) -> Self {
         let structures = Structures::new(folder, memory_bytes);
         Self { side, file: Scratch::new(folder), chunks: Vec::new(), structures, tally: Tally::default() }

@@ -242,6 +242,16 @@ fn a_structure_beyond_the_memory_is_replaced_and_counted() {
     }
 }
 
+#[test]
+fn a_row_that_is_stored_twice_stays_or_goes_in_both_places() {
+    let (random, rows) = (&mut Rng::with_seed(4), ["<e:a>", "<e:b>"].map(|it| row(it, "<e:p>", "<e:o>")));
+    let mut head = vec![vec![StoredChunk::new(&chunk_of(&rows))]; 2];
+    let difference = night(&head, &[rows[..1].to_vec()], 1 << 20, random);
+    assert!(difference.came.is_empty());
+    difference.apply(&mut head);
+    assert!(head.iter().all(|part| part[0].gone == [1]));
+}
+
 /// A first release, in which one thing may go wrong.
 fn load_with(fault: &str) -> std::io::Result<()> {
     let (plan, folder) = (Plan { key: [4; 16], readers: 1, ranges: 2 }, tempfile::tempdir()?);
