@@ -55,7 +55,7 @@ Each leaves the tests passing, and the fourth is the only one that changes what 
 1. One iterator for the order of batches, used by all the readers above.
 2. Compile `PUT`, `COPY` and deletions without a graph to rows. `Clear` is then only in releases and resets.
 3. Masks as keyed hashes in a purge, with backup and salvage. They are not applied yet.
-4. The flag for a reset, the two bands, and the masks in `Sieve`. Change one line of the model in `source_histories`, which should then also purge and restore at random.
+4. The flag for a reset, the two bands, and the masks in `Sieve`. Set `HAS_CORRECTIONS` in [the model](model-of-writes.md).
 5. `corrections`, with `--reason`: a replay of the graph's edits against the head's rows, which `InForce` nearly is. Then conflicts in the reports, and in the gate.
 6. Compare heads three ways when a draft is published. Refuse to withdraw a release that is not the head, since that could revive the masks before a reset.
 7. `--source NAME` for quads, as above. Then `ingest --source NAME night.rdfp`: a patch in the lower band, which becomes the head.

@@ -36,3 +36,9 @@ a publication overwrites no change which its draft has not seen. Where a purge h
 ## Wrong guesses
 - The first check also counted a copy that its own draft had withdrawn before it was published. That copy was never live.
 - It first ran before updates are evaluated again, and so hid their more exact error.
+
+## Checks
+Release 0.5 made four directories: an idle twin, a purged twin whose live copy was edited, one id in two drafts, and a twin that was withdrawn between two purges. Each was upgraded in place, and restored from its backup.
+The first and third were published whole, and the other two refused.
+
+Two scripts of earlier bugs send one file to a draft and then live, which now gets 409. So their scenes have ended: `drafts-twin-of-batch-outlasts-withdrawal` and `drafts-withdrawal-misses-file-that-went-live`.

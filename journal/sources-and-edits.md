@@ -70,7 +70,7 @@ The price is that the whole release passes through one command and one node. Ove
 - The retry of a file that an earlier release read otherwise still gets 409 under an explicit id.
 
 ## Tests that went
-`short_jobs`, `jobs`, `corrections`, `erased_files` and most of `repeats` asserted the guesses. `source_histories` takes their place: it sends random requests to a real node, and compares statuses and rows with a small model.
+`short_jobs`, `jobs`, `corrections`, `erased_files` and most of `repeats` asserted the guesses. [One model](model-of-writes.md) takes their place.
 
 ## Scripts of earlier reviews whose scenes have ended
 About 150 that write or read RDF were run against 1c6cd0ec. These no longer pass because of it.

@@ -1,0 +1,286 @@
+//! What writes mean. It knows nothing of clusters, and leaves out blank nodes and rules.
+//!
+//! A row is asserted if the filter passes it, and either its last edit adds it, or its source's head has it and no edit masks it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Whether edits outlive a release that has changed. Otherwise each such release is as with `--again`.
+const HAS_CORRECTIONS: bool = false;
+
+pub type Graph = u8;
+/// Each stands for one triple, of which it is the subject.
+pub type Terms = BTreeSet<u8>;
+pub type Rows = BTreeSet<(Graph, u8)>;
+/// The name of a draft, or none for the live data.
+pub type Place = Option<&'static str>;
+
+/// How a request to write is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Release,
+    ReleaseAgain,
+    File,
+    FileAsEdit,
+    FileAgain,
+    /// A file that deletes.
+    Patch,
+    Insert,
+    Delete,
+    DeleteEverywhere,
+    Drop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    pub kind: Kind,
+    pub graph: Graph,
+    pub terms: Terms,
+}
+
+/// A write that was saved.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub id: String,
+    sent: Write,
+    /// Those that a purge has left.
+    terms: Terms,
+    is_final: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Change {
+    Batch(Batch),
+    Withdrawal(String),
+}
+
+/// What must come of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Done,
+    /// It succeeds, and saves nothing.
+    Unchanged,
+    Refused,
+    /// A cluster may refuse it to be safe.
+    DoneOrRefused,
+}
+
+#[derive(Default)]
+struct State<'a> {
+    heads: BTreeMap<Graph, &'a Batch>,
+    /// Whether the last edit of a row adds it.
+    edits: BTreeMap<(Graph, u8), bool>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Draft {
+    /// How many live changes there were when it began.
+    seen: usize,
+    changes: Vec<Change>,
+    /// Whether a purge has made a live batch final that it was to withdraw.
+    is_overtaken: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Model {
+    live: Vec<Change>,
+    drafts: BTreeMap<&'static str, Draft>,
+    pub filter: Terms,
+}
+
+impl Write {
+    fn is_release(&self) -> bool {
+        matches!(self.kind, Kind::Release | Kind::ReleaseAgain)
+    }
+
+    fn is_file(&self) -> bool {
+        matches!(self.kind, Kind::File | Kind::FileAsEdit | Kind::FileAgain)
+    }
+
+    fn masks(&self) -> bool {
+        matches!(self.kind, Kind::Patch | Kind::Delete | Kind::DeleteEverywhere)
+    }
+
+    fn reaches(&self, graph: Graph) -> bool {
+        self.graph == graph || self.kind == Kind::DeleteEverywhere
+    }
+
+    /// Whether `ingest` derives the same id for both.
+    fn is_same_file(&self, other: &Self) -> bool {
+        (self.graph, &self.terms) == (other.graph, &other.terms)
+            && [Self::is_file, Self::is_release, |it: &Self| it.kind == Kind::Patch]
+                .iter()
+                .any(|is| is(self) && is(other))
+    }
+}
+
+impl<'a> State<'a> {
+    fn apply(&mut self, batch: &'a Batch) {
+        let Write { kind, graph, .. } = batch.sent;
+        let ends_edits = match kind {
+            Kind::Release => !HAS_CORRECTIONS || !self.heads.contains_key(&graph),
+            _ => matches!(kind, Kind::ReleaseAgain | Kind::Drop),
+        };
+        self.edits.retain(|row, _| !ends_edits || row.0 != graph);
+        match kind {
+            Kind::Release | Kind::ReleaseAgain => _ = self.heads.insert(graph, batch),
+            Kind::Drop => _ = self.heads.remove(&graph),
+            Kind::DeleteEverywhere => {
+                let held = self.rows().into_iter().filter(|row| batch.terms.contains(&row.1));
+                self.edits.extend(held.map(|row| (row, false)));
+            }
+            _ => self.edits.extend(batch.terms.iter().map(|&term| ((graph, term), !batch.sent.masks()))),
+        }
+    }
+
+    fn rows(&self) -> Rows {
+        let supplied =
+            self.heads.iter().flat_map(|(&graph, head)| head.terms.iter().map(move |&it| (graph, it)));
+        supplied.chain(self.edits.keys().copied()).filter(|row| self.edits.get(row) != Some(&false)).collect()
+    }
+}
+
+fn batches<'a>(changes: impl IntoIterator<Item = &'a Change>) -> impl Iterator<Item = &'a Batch> {
+    changes.into_iter().filter_map(|it| if let Change::Batch(batch) = it { Some(batch) } else { None })
+}
+
+impl Model {
+    /// A draft's come after all the live ones.
+    fn changes(&self, place: Place) -> impl Iterator<Item = &Change> {
+        self.live
+            .iter()
+            .chain(place.and_then(|it| self.drafts.get(it)).into_iter().flat_map(|it| &it.changes))
+    }
+
+    fn is_withdrawn(&self, place: Place, id: &str) -> bool {
+        self.changes(place).any(|it| matches!(it, Change::Withdrawal(other) if other == id))
+    }
+
+    pub fn in_force(&self, place: Place) -> impl Iterator<Item = &Batch> {
+        batches(self.changes(place)).filter(move |it| !self.is_withdrawn(place, &it.id))
+    }
+
+    fn state(&self, place: Place) -> State<'_> {
+        let mut state = State::default();
+        self.in_force(place).for_each(|batch| state.apply(batch));
+        state
+    }
+
+    pub fn asserted(&self, place: Place) -> Rows {
+        self.state(place).rows().into_iter().filter(|row| !self.filter.contains(&row.1)).collect()
+    }
+
+    /// The graphs that have a source.
+    pub fn sources(&self) -> Vec<Graph> {
+        self.state(None).heads.into_keys().collect()
+    }
+
+    pub fn drafts(&self) -> Vec<&'static str> {
+        self.drafts.keys().copied().collect()
+    }
+
+    pub fn judge(&self, place: Place, write: &Write) -> Verdict {
+        let (state, asserted) = (self.state(place), self.asserted(place));
+        let head = state.heads.get(&write.graph);
+        let is_same = |it: &Batch| it.sent.is_same_file(write);
+        let is_saved = batches(self.changes(place)).any(is_same);
+        let holds = write.terms.iter().all(|&term| asserted.contains(&(write.graph, term)) != write.masks());
+        let is_in_draft = self.drafts.values().any(|draft| batches(&draft.changes).any(is_same));
+        let adds_erased =
+            (write.is_file() || write.kind == Kind::Insert) && !write.terms.is_disjoint(&self.filter);
+        match write.kind {
+            Kind::Release if head.is_some_and(|it| it.sent.terms == write.terms) => Verdict::Unchanged,
+            Kind::File | Kind::FileAsEdit | Kind::Patch if is_saved && holds => Verdict::Unchanged,
+            Kind::File | Kind::FileAsEdit | Kind::Patch if is_saved => Verdict::Refused,
+            Kind::File if head.is_some() => Verdict::Refused,
+            _ if adds_erased => Verdict::Refused,
+            // That depends on whether the draft has the very id that is next.
+            _ if place.is_none() && is_in_draft => Verdict::DoneOrRefused,
+            _ => Verdict::Done,
+        }
+    }
+
+    pub fn save(&mut self, place: Place, id: String, sent: Write) {
+        self.push(place, Change::Batch(Batch { id, terms: sent.terms.clone(), sent, is_final: false }));
+    }
+
+    pub fn judge_withdrawal(&self, place: Place, batch: &Batch) -> Verdict {
+        let is_head = self.state(place).heads.values().any(|it| it.id == batch.id);
+        match () {
+            () if batch.is_final => Verdict::Refused,
+            () if batch.sent.is_release() && !is_head => Verdict::DoneOrRefused,
+            () if batch.sent.masks() && !batch.terms.is_disjoint(&self.filter) => Verdict::DoneOrRefused,
+            () => Verdict::Done,
+        }
+    }
+
+    pub fn withdraw(&mut self, place: Place, id: String) {
+        self.push(place, Change::Withdrawal(id));
+    }
+
+    /// A draft is begun by its first request that succeeds, even if that saves nothing.
+    pub fn open(&mut self, name: &'static str) {
+        self.drafts.entry(name).or_insert(Draft { seen: self.live.len(), ..Draft::default() });
+    }
+
+    fn push(&mut self, place: Place, change: Change) {
+        place.into_iter().for_each(|name| self.open(name));
+        place.map_or(&mut self.live, |name| &mut self.drafts.get_mut(name).unwrap().changes).push(change);
+    }
+
+    pub fn judge_publication(&self, name: &'static str) -> Verdict {
+        let draft = &self.drafts[name];
+        let batch_of = |change: &Change| match change {
+            Change::Batch(batch) => batch.clone(),
+            Change::Withdrawal(id) => {
+                batches(self.changes(Some(name))).find(|it| it.id == *id).unwrap().clone()
+            }
+        };
+        let unseen = Vec::from_iter(self.live[draft.seen..].iter().map(batch_of));
+        let meets = |own: &Batch| {
+            unseen.iter().any(|it| it.sent.reaches(own.sent.graph) || own.sent.reaches(it.sent.graph))
+        };
+        match () {
+            () if draft.is_overtaken => Verdict::Refused,
+            () if draft.changes.iter().map(batch_of).any(|it| meets(&it) || it.is_final) => {
+                Verdict::DoneOrRefused
+            }
+            () => Verdict::Done,
+        }
+    }
+
+    pub fn end_draft(&mut self, name: &str, is_published: bool) {
+        let draft = self.drafts.remove(name).unwrap();
+        self.live.extend(draft.changes.into_iter().filter(|_| is_published));
+    }
+
+    /// No batch can be withdrawn any more. Nothing else changes, except that a draft forgets its deletions of triples that no live graph has.
+    pub fn purge(&mut self) {
+        let held = Terms::from_iter(self.asserted(None).iter().map(|row| row.1));
+        let made_final = BTreeSet::from_iter(self.in_force(None).map(|it| it.id.clone()));
+        for draft in self.drafts.values_mut() {
+            let is_void = |it: &mut Change| matches!(it, Change::Withdrawal(id) if made_final.contains(id));
+            draft.is_overtaken |= draft.changes.extract_if(.., is_void).count() > 0;
+        }
+        for name in self.drafts() {
+            let in_force = BTreeSet::from_iter(self.in_force(Some(name)).map(|it| it.id.clone()));
+            let mut later_masks = Vec::<Write>::new();
+            for change in self.drafts.get_mut(name).unwrap().changes.iter_mut().rev() {
+                let Change::Batch(batch) = change else { continue };
+                if batch.sent.masks() && in_force.contains(&batch.id) {
+                    later_masks.push(Write { terms: batch.terms.clone(), ..batch.sent.clone() });
+                    batch.terms.retain(|term| held.contains(term));
+                } else {
+                    let graph = batch.sent.graph;
+                    batch.terms.retain(|term| {
+                        !later_masks.iter().any(|it| it.reaches(graph) && it.terms.contains(term))
+                    });
+                }
+            }
+        }
+        for change in self.live.iter_mut().chain(self.drafts.values_mut().flat_map(|it| &mut it.changes)) {
+            if let Change::Batch(batch) = change {
+                batch.is_final = true;
+            }
+        }
+    }
+}
