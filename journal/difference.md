@@ -71,7 +71,7 @@ With 1.85% changed, only those pairs matter, which makes it about 2 in 100 billi
 So the difference alone is about 0.42 of a first load, and 0.50 with blank nodes. The run that applies the patch was measured earlier at about 170 ns, which would make **0.51 and 0.60 before any socket. The goals are 0.5 and 0.7, so the first is not safe.**
 From plain text a night took 612 to 670 ns. DuckDB's bare difference of the two files took 1,940 to 2,070, with 9.4 GB, though it parses both and we only the new one. It also counts repeated lines, and so gave six rows that `sort -u` and `comm` do not. Those agree with ours.
 
-| where a night of IRIs goes, by its profile | ns | limit, estimated |
+| where a night of IRIs goes, roughly, by its profiles | ns | limit, estimated |
 |---|--:|--:|
 | unpack | 150 | 110 |
 | parse | 215 | 115 |
@@ -108,7 +108,7 @@ The head can be read while the files arrive, or before. A range keeps one file, 
 - **A run** loads what came and `Changed::patch` of what went, as one patch. A rebuild loads `StoredChunk::rows` of the head. An empty difference is an unchanged release.
 - **Scopes** must be new for each release and file, also after a withdrawal or a discarded draft. The crate cannot check that, and a label that is used again would merge two nodes.
 - **The filter** comes first: sieve each chunk before it is hashed.
-- **Withdrawing** the head drops its chunks and its numbers, and runs the reverse patch. `select` gives the text again.
+- **Withdrawing** the head drops its chunks and its numbers, and runs the reverse patch. The text of the rows that return is still in their chunks.
 - **Backups, the archive and salvage** need the chunks and the numbers. Both are immutable, and the numbers cannot be recomputed.
 - **Compaction** replaces a chunk with its `rows`, on one holder and with no other chunk. Drop only rows that no kept release has. The later lists must then be renumbered, which is not written.
 - **A purge** must compact every chunk that has an erased row, also a gone one, and end any comparison that is under way. Scratch files have no names.

@@ -1,7 +1,7 @@
 //! Hashes structures without their labels. Two have one *shape* only if they are the same but for labels, and two such trees always do.
 //!
 //! Each node sums the hashes of its rows that have no other node. Then all leaves are folded into their neighbours, round by round, which
-//! takes linear time however deep a tree is. A tree ends as one node. What is left of any other structure has [cycles](crate::cycles).
+//! takes linear time however deep a tree is. A tree ends as one node. What is left of any other structure has [cycles].
 
 use bytemuck::{Pod, Zeroable};
 
