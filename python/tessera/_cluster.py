@@ -92,7 +92,8 @@ class Cluster(Closure):
         """Adds `data`, as `Closure.extend` does.
 
         Rows for a graph that `replace` has filled are an `InputError`, unless they are an `edit`.
-        So is a file that has been saved before and is no longer all asserted, unless `again`. An rdflib graph is always added.
+        So is a file that has been saved before and is no longer all asserted, unless `again`.
+        An rdflib graph is always applied, and so is a patch that comes after one in `data`.
         """
         items = as_list(data)
         with as_files(items) as files:
@@ -351,7 +352,12 @@ def _warn(stderr: str) -> None:
 
 
 def _again_for(items: list[Path | rdflib.Graph], files: list[str]) -> list[str]:
-    return [f"--again-for={file}" for item, file in zip(items, files, strict=True) if isinstance(item, rdflib.Graph)]
+    """The graphs, and the patches after one, which may be meant to correct it."""
+    options: list[str] = []
+    for item, file in zip(items, files, strict=True):
+        if isinstance(item, rdflib.Graph) or (options and re.search(r"\.rdfp(\.\w+)?$", file, re.IGNORECASE)):
+            options.append(f"--again-for={file}")
+    return options
 
 
 def _options(**values: str | int | bool | None) -> list[str]:
