@@ -20,3 +20,16 @@ is the same problem, and was [dealt with later](slow-links.md#withdrawals).
 
 `runs::nights::batches_join_a_run_and_a_steady_stream_does_not_keep_it_going` uploads without pause throughout a run, and holds both
 that version and the next against the reference. With the planted bug `omitted-batch` it fails: 50,796 lines instead of 51,132.
+
+## A large third changeset
+The table above takes the sealed feed to be small. Under steady updates a run is nearly always open, so the night itself can be the third changeset. A one-triple save then waited for
+the whole night: 5.6 s beside a night of 5.7 s in the measurements of 0.5, and a real night takes two minutes.
+
+| option | |
+|---|---|
+| never seal on a large changeset, and allow one more after it | Under a stream of large files each changeset is large, so the attempt has no end. |
+| seal for large batches only, and take all small ones in a last changeset | A crowd of small ones can make that as large as the night, and then the wait is back. |
+| **after a large changeset, take small batches up to a tenth of its triples** | Chosen. Each changeset is at most a tenth of the one before, so there are at most six more after 150 million triples. One of up to 1,000 triples seals, as before. |
+
+Only the last was built (`catalog/runs/seal.rs`). Larger batches, withdrawals and changes of rules wait as before, and now also for those smaller changesets.
+It counts triples and not time, so a one-row patch that drops a large graph is still taken for small.

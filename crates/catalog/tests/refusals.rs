@@ -1424,3 +1424,34 @@ fn a_try_of_a_dataset_that_is_cancelled_does_not_count() {
         assert!(catalog.dataset_in(Slot::Live).is_some(), "{was_rebuilt}");
     }
 }
+
+#[test]
+fn small_batches_are_saved_during_a_large_third_changeset_and_the_attempt_still_ends() {
+    let mut catalog = running();
+    let try_to_save = |catalog: &mut Catalog, triples| {
+        let open = FileCommand::Open { owner: holder(2), purpose: Purpose::Write };
+        let Ok(Outcome::Job(job)) = catalog.apply(&open.into()) else { panic!("no job") };
+        let mut command = save(job.0, &format!("batch-{}", job.0), &[0, 1, 2]);
+        let Command::Inputs(InputCommand::SaveBatch { upload, .. }) = &mut command else { unreachable!() };
+        upload.chunks[0].triples = triples;
+        catalog.apply(&command).map(drop)
+    };
+    let next = |catalog: &mut Catalog, changeset| {
+        catalog.apply(&RunCommand::NextChangeset { term: 0, attempt: ATTEMPT, changeset }.into())
+    };
+    for changeset in 1..=2 {
+        try_to_save(&mut catalog, 1_000_000).unwrap();
+        assert_eq!(next(&mut catalog, changeset), Ok(Outcome::Changeset(true)));
+    }
+    let withdraw =
+        InputCommand::Withdraw { batch: "a".into(), along: Vec::new(), if_match: None, if_after: None };
+    assert_eq!(catalog.apply(&withdraw.into()), Err(Refusal::Sealed));
+    assert_eq!(try_to_save(&mut catalog, 1_001), Err(Refusal::Sealed));
+    // However many come, each changeset takes a tenth of the one before.
+    for (changeset, taken) in [(3, 100), (4, 10), (5, 1)] {
+        assert_eq!((0..200).filter(|_| try_to_save(&mut catalog, 1_000).is_ok()).count(), taken);
+        assert_eq!(next(&mut catalog, changeset), Ok(Outcome::Changeset(true)));
+    }
+    assert_eq!(try_to_save(&mut catalog, 1), Err(Refusal::Sealed));
+    assert_eq!(next(&mut catalog, 6), Ok(Outcome::Changeset(false)));
+}

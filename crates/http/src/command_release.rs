@@ -16,10 +16,11 @@ fn numbers(release: &str) -> Option<(u32, u32)> {
 
 pub(crate) async fn check(request: Request) -> Result<Request, Problem> {
     let agent = request.headers().get(USER_AGENT).and_then(|it| it.to_str().ok());
+    // SPARQL means the same in every release, and another cluster's `SERVICE` comes with this header too.
+    let path = request.uri().path();
+    let is_standard = path == "/healthz" || path.ends_with("/sparql");
     match agent.and_then(|it| it.strip_prefix("tessera/")).and_then(numbers) {
-        Some(theirs @ (major, minor))
-            if Some(theirs) < numbers(RELEASE) && request.uri().path() != "/healthz" =>
-        {
+        Some(theirs @ (major, minor)) if Some(theirs) < numbers(RELEASE) && !is_standard => {
             Err(Problem::bad_request(format!(
                 "nothing was done, as this command is of release {major}.{minor}, and the cluster of {RELEASE}. Upgrade `tessera` on this machine"
             )))

@@ -15,8 +15,6 @@ use crate::{
     Refusal, Report, Rules, RunState, Slot, planted,
 };
 
-/// The log is sealed with an attempt's third changeset, so a steady stream of batches cannot keep it going.
-const CHANGESETS_MAX: usize = 3;
 /// What ends an attempt that has finished.
 pub(crate) const FIXPOINT: &str = "fixpoint";
 
@@ -76,6 +74,9 @@ pub struct Attempt {
     pub begun: Option<Loaded>,
     /// Whether it has been given its last changeset.
     pub sealed: bool,
+    /// Once it takes only small batches: how many more triples those may have.
+    #[serde(default)]
+    pub(crate) room_triples: Option<u64>,
     /// How many checkpoints it has recorded.
     pub checkpoints: u32,
     /// How many changesets the last of them includes.
@@ -176,6 +177,7 @@ impl Catalog {
             begun: begun.map(|it| it.loaded),
             // The changes of a draft's run are settled when it begins.
             sealed: slot == Side,
+            room_triples: None,
             checkpoints: 0,
             changesets_taken: 0,
             is_beside: self.drafts.side().is_some(),
@@ -190,9 +192,7 @@ impl Catalog {
         if changeset == attempt.changesets.len() && !attempt.sealed {
             let next =
                 if planted("omitted-batch") { Changeset::default() } else { self.pending_changes(slot) };
-            let attempt = self.attempt_mut(slot);
-            attempt.sealed = next.is_empty() || changeset + 1 == CHANGESETS_MAX;
-            attempt.changesets.extend((!next.is_empty()).then_some(next));
+            self.add_changeset(slot, next);
         }
         Ok(self.open_attempt(id)?.1.changesets.len() > changeset)
     }

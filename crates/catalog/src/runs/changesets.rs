@@ -8,7 +8,7 @@ use tessera_api::{BatchKind, Source};
 use crate::{Batch, Catalog, ClosureFiles, Sequences, Slot, Volume};
 
 /// A round over so many triples takes about as long as a checkpoint.
-const SMALL_TRIPLES_MAX: u64 = 1_000;
+pub(super) const SMALL_TRIPLES_MAX: u64 = 1_000;
 
 /// The changes that an attempt takes in at one time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ pub(crate) mod partition_count;
 pub(crate) mod publication;
 pub(crate) mod report;
 pub(crate) mod rule_sets;
+mod seal;
 pub(crate) mod setbacks;
 pub(crate) mod slots;
 pub(crate) mod versions;

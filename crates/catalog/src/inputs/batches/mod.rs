@@ -16,7 +16,7 @@ use tessera_api::{BatchKind, Effect, ListedBatch, Purged, Source};
 pub use self::held::HeldBatch;
 pub use self::record::{Batch, Chunk, NewChunk, Part, Position, Upload, texts_bytes};
 use crate::refusal::require;
-use crate::{Catalog, Content, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, Slot, planted};
+use crate::{Catalog, Content, JobId, NewFile, Outcome, Purpose, Refusal, Rules, RulesId, planted};
 
 /// A retry that comes after so many other updates is not told what its batch did.
 const EFFECTS_KEPT: usize = 10_000;
@@ -112,13 +112,6 @@ impl Catalog {
         }
     }
 
-    /// Whether changes to the next version are being refused.
-    pub fn is_sealed(&self) -> bool {
-        let waits = |run: &crate::Run| run.finished.is_some() || self.runs.main().next_draft.is_some();
-        self.attempt(Slot::Live).is_some_and(|attempt| attempt.sealed)
-            || self.runs.main().run.as_ref().is_some_and(waits)
-    }
-
     pub(crate) fn save_batch(&mut self, job: JobId, id: &str, upload: &Upload) -> Result<Outcome, Refusal> {
         let &Upload { content_hash, ref chunks, ref source, if_match, if_after, if_at, .. } = upload;
         if let Some(before) = self.inputs.batches.get(id).cloned() {
@@ -149,7 +142,10 @@ impl Catalog {
             self.check_not_in_other_draft(None, id)?;
         }
         self.check_unchanged(if_match)?;
-        self.check_unsealed()?;
+        let triples =
+            chunks.iter().map(|it| it.triples).chain(upload.packed.iter().map(|it| it.triples)).sum();
+        self.check_room_for(triples)?;
+        self.take_room(triples);
         if source.kind != BatchKind::Add {
             // It may take a triple from its last graph, which would undo the run's work.
             self.check_unguarded()?;
@@ -219,7 +215,7 @@ impl Catalog {
         pack: &NewFile,
         batches: &[(String, Upload)],
     ) -> Result<(), Refusal> {
-        self.check_unsealed()?;
+        self.check_room_for(1)?;
         self.add_new_file(job, pack, Content::Chunk)?;
         let mut is_used = false;
         for (id, upload) in batches {
@@ -319,9 +315,5 @@ impl Catalog {
     pub(crate) fn check_none_after(&self, sequence: Option<u64>) -> Result<(), Refusal> {
         let has_later = sequence.is_some_and(|it| self.inputs.last_sequence > it);
         if has_later { Err(Refusal::Changed(self.latest().version)) } else { Ok(()) }
-    }
-
-    pub(crate) fn check_unsealed(&self) -> Result<(), Refusal> {
-        if self.is_sealed() { Err(Refusal::Sealed) } else { self.check_no_publication() }
     }
 }
