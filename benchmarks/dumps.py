@@ -210,8 +210,8 @@ def series(source: Source, patches: list[Step]) -> dict[str, float]:
     }
 
 
-def verdict(shape: str, name: str, value: float) -> str:
-    if not (bounds := BOUNDS.get(f"{shape}.{name}") or BOUNDS.get(name)):
+def verdict(bounds: tuple[float, float] | None, value: float) -> str:
+    if not bounds:
         return ""
     must, aim = bounds
     return f" (must {must}, aim {aim}: {'MISSED' if value > must else 'met' if value > aim else 'aim met'})"
@@ -263,7 +263,8 @@ def main() -> None:
     figures = {shape: series(Source(options, shape), patches) for shape in options.shapes}
     for shape, values in figures.items():
         for name, value in values.items():
-            print(f"figure {shape}.{name} {round(value, 3):g}{verdict(shape, name, value)}")
+            bounds = BOUNDS.get(f"{shape}.{name}") or BOUNDS.get(name)
+            print(f"figure {shape}.{name} {round(value, 3):g}{verdict(bounds, value)}")
 
 
 if __name__ == "__main__":

@@ -71,11 +71,12 @@ class Cluster:
                     (group / name).write_text(value)
                 yield group
 
-    def client(self, node: int, *arguments: str) -> None:
+    def client(self, node: int, *arguments: str) -> str:
         command = [self.binary, *arguments, "--url", self.urls[node % len(self.urls)]]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode:
             sys.exit(f"{' '.join(command)}: {done.stderr}")
+        return done.stdout
 
     def version(self) -> int:
         with urllib.request.urlopen(f"{self.urls[0]}/versions/latest") as response:
@@ -122,17 +123,18 @@ class Cluster:
         version, before, began = self.version(), self.counters(), time.monotonic()
         with ThreadPoolExecutor(len(files)) as pool:
             list(pool.map(lambda index: self.client(index, "ingest", str(files[index])), range(len(files))))
-            saved, running, uploaded = time.monotonic(), pool.submit(self.client, 0, "run"), self.counters()
+            saved, running, uploaded = time.monotonic(), pool.submit(self.client, 0, "run", "--json"), self.counters()
             # The command goes on until the run's report is whole.
             while not running.done() and self.version() == version:
                 time.sleep(POLL_SECONDS)
             published = time.monotonic()
-            running.result()
+            report = json.loads(running.result())
         self.wait_until_idle()
         after = self.counters()
         return {
             "seconds": published - began,
             "ingest_seconds": saved - began,
+            "rounds": report["round"] + 1,
             "cpu_seconds": (after["cpu_ms"] - before["cpu_ms"]) / 1e3,
             "read_mb": (after["read"] - before["read"]) / 1e6,
             "written_mb": (after["written"] - before["written"]) / 1e6,
