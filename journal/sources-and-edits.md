@@ -61,7 +61,8 @@ The price is that the whole release passes through one command and one node. Ove
 
 ## Old commands
 0.5 recognised an old `ingest` by the shape of its requests, and missed some. Now a command says its release in `User-Agent`, and a node refuses an older one.
-0.3 and 0.4 send no such header, so they are plain clients, as curl is. They can undo no erasure, since the filter judges what they send. But the node cannot know that a plain file under a new id is a repeat: see the last table.
+0.3 and 0.4 send no such header. They were first left to be plain clients, as curl is, but then the command of 0.3 saved a file a second time, and that of 0.4 could apply one anew over an edit.
+So a `PUT` under an id of the form that the command derives must have a `User-Agent`. `/sparql` takes any release, since a `SERVICE` of an older cluster sends the same header.
 
 ## What is left
 - A plain file is checked when it begins and again just before its commit, but not within the commit. If a source's *first* release is committed in between, the file is saved as an edit.
@@ -82,4 +83,3 @@ About 150 that write or read RDF were run against 1c6cd0ec. These no longer pass
 | `restore-gives-up-batch-of-published-draft` | Its draft has a plain file for a graph that becomes a source's. That needs `edit=true`. |
 | `rules-set-ignores-memory`, `rules-groups-ignore-memory` | They write a bare pipe, which needs `--unframed`. |
 | `drain-drops-tagged-version` | It counts the lines of a piped export, which has one more. |
-| `input-old-command-doubles-blank-nodes` | **A real loss.** The command of 0.3 says no release and derives other ids, so it saves a file a second time. 0.5 knew it by the length of its ids. To refuse a derived id from a client without any `User-Agent` would stop it again. |

@@ -78,3 +78,21 @@ fn a_restore_fails_unless_the_cluster_then_has_all_of_the_backup() {
     wait_until("the loss is known", || cluster.get(0, "/status").text.contains("early"));
     crate::refused(&cluster, &restore, 1, "has a batch later");
 }
+
+#[test]
+fn a_command_that_says_no_release_saves_no_file() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let derived = format!("a.ttl-{}-2", "f".repeat(tessera_api::ID_DIGITS));
+    for (id, agent, status) in
+        [(&*derived, "", "400"), (&derived, "user-agent: a\r\n", "201"), ("a.ttl", "", "201")]
+    {
+        wait_until(status, || {
+            let (mut stream, mut answer) = (TcpStream::connect(cluster.address(0)).unwrap(), [0; 12]);
+            let rest = "content-type: text/turtle\r\ncontent-length: 15\r\n\r\n<x:a> <x:b> 1 .";
+            write!(stream, "PUT /batches/{id} HTTP/1.1\r\nhost: localhost\r\n{agent}{rest}").unwrap();
+            stream.read_exact(&mut answer).unwrap();
+            assert!([status, "503"].iter().any(|it| answer.ends_with(it.as_bytes())), "{id} {agent}");
+            answer.ends_with(status.as_bytes())
+        });
+    }
+}
