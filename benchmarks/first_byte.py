@@ -10,6 +10,7 @@ import json
 import math
 import os
 import resource
+import socket
 import statistics
 import subprocess
 import sys
@@ -31,25 +32,37 @@ IDLE_SHARE, IDLE_SECONDS = 0.05, 4
 class Cluster:
     """Each node is a session of its own, by which its child processes are found."""
 
-    def __init__(self, binary: str, options: argparse.Namespace, stack: ExitStack) -> None:
-        self.binary, self.rules, self.nodes = binary, options.rules, list[int]()
+    def __init__(self, binary: str, options: argparse.Namespace, stack: ExitStack, *init: str) -> None:
+        self.binary, self.rules, self.stack = binary, options.rules, stack
+        self.commands, self.processes = list[list[str]](), dict[int, subprocess.Popen[bytes]]()
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.folder)))
         addresses = [f"127.0.0.1:{options.port + 10 * index}" for index in range(options.nodes)]
         self.urls = [f"http://{address}" for address in addresses]
+        # A port that is taken must end the program, or it would send its data to somebody else's cluster.
+        for port in range(options.port, options.port + 10 * options.nodes):
+            socket.create_server(("127.0.0.1", port)).close()
         for index, address in enumerate(addresses):
             command = [binary, "node", "--data", str(self.folder / str(index)), "--listen", address]
             command += ["--seeds", ",".join(addresses), "--machine", f"m{index}", "--workers", str(options.workers)]
             command += ["--memory", f"{options.ram_mib * 3 // 4}MiB"]
             for group in self.cgroups(index, options, stack):
                 command = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', str(group), *command]
-            log = stack.enter_context((self.folder / f"{index}.log").open("w"))
-            node = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True))
-            stack.callback(node.terminate)
-            self.nodes.append(node.pid)
-        self.client(0, "init", "--nodes", str(options.nodes), "--rules", options.rules)
+            self.commands.append(command)
+            self.start(index)
+        self.client(0, "init", "--nodes", str(options.nodes), "--rules", options.rules, *init)
+
+    @property
+    def nodes(self) -> list[int]:
+        return [process.pid for process in self.processes.values()]
+
+    def start(self, index: int, *prefix: str) -> None:
+        with (self.folder / f"{index}.log").open("a") as log:
+            node = subprocess.Popen([*prefix, *self.commands[index]], stdout=log, stderr=log, start_new_session=True)
+        self.processes[index] = self.stack.enter_context(node)
+        self.stack.callback(node.terminate)
 
     def cgroups(self, index: int, options: argparse.Namespace, stack: ExitStack) -> Iterator[Path]:
-        """Children of this process's own cgroups, which limit one node."""
+        """Those that limit one node."""
         disk = self.folder.stat().st_dev
         rates = {"iops": options.disk_iops, "bps": options.disk_mb * 10**6}
         limits = {
@@ -61,15 +74,7 @@ class Cluster:
                 if rate
             },
         }
-        own = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-        for kind, settings in limits.items():
-            if settings:
-                group = Path(f"/sys/fs/cgroup/{kind}{own[kind]}") / f"tessera-{os.getpid()}-{index}"
-                group.mkdir()
-                stack.callback(remove_once_empty, group)
-                for name, value in settings.items():
-                    (group / name).write_text(value)
-                yield group
+        yield from (new_cgroup(kind, index, settings, stack) for kind, settings in limits.items() if settings)
 
     def client(self, node: int, *arguments: str) -> str:
         command = [self.binary, *arguments, "--url", self.urls[node % len(self.urls)]]
@@ -171,6 +176,18 @@ class Cluster:
             if found != expected:
                 sys.exit(f"{self.binary} answers {found} and not {expected} to {query}")
         return len(lines)
+
+
+def new_cgroup(kind: str, index: int, settings: dict[str, str], stack: ExitStack) -> Path:
+    """A child of this process's own cgroup, for one node."""
+    lines = (line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines())
+    own = {name: path for _, names, path in lines for name in names.split(",")}
+    group = Path(f"/sys/fs/cgroup/{kind}{own[kind]}") / f"tessera-{os.getpid()}-{index}"
+    group.mkdir()
+    stack.callback(remove_once_empty, group)
+    for name, value in settings.items():
+        (group / name).write_text(value)
+    return group
 
 
 def remove_once_empty(group: Path) -> None:

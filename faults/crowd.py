@@ -16,6 +16,7 @@ class Request(NamedTuple):
     kind: str
     text: str
     expected: "bytes | None" = None
+    path: str = "/sparql"
 
 
 class Answer(NamedTuple):
@@ -27,21 +28,27 @@ class Answer(NamedTuple):
     body: bytes
 
 
+async def ask(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, node: str, token: str, request: Request
+) -> Answer:
+    kind, text, expected, path = request
+    writer.write(
+        f"POST {path} HTTP/1.1\r\nHost: {node}\r\nAuthorization: Bearer {token}\r\nAccept: text/csv\r\n"
+        f"Content-Type: application/sparql-{kind}\r\nContent-Length: {len(text)}\r\n\r\n{text}".encode()
+    )
+    head = await reader.readuntil(b"\r\n\r\n")
+    status, length = int(head.split()[1]), int(head.partition(b"content-length:")[2].split()[0])
+    body = await reader.readexactly(length)
+    return Answer(time.monotonic(), status, status == 200 and expected not in (None, body), body)
+
+
 async def _converse(node: str, token: str, draw: Callable[[], Request], answers: list[Answer]) -> None:
     host, _, port = node.rpartition(":")
     reader, writer = await asyncio.wait_for(asyncio.open_connection(host, int(port)), PATIENCE_SECONDS)
     try:
         while True:
-            kind, text, expected = draw()
-            writer.write(
-                f"POST /sparql HTTP/1.1\r\nHost: {node}\r\nAuthorization: Bearer {token}\r\nAccept: text/csv\r\n"
-                f"Content-Type: application/sparql-{kind}\r\nContent-Length: {len(text)}\r\n\r\n{text}".encode()
-            )
-            head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PATIENCE_SECONDS)
-            status, length = int(head.split()[1]), int(head.partition(b"content-length:")[2].split()[0])
-            body = await reader.readexactly(length)
-            answers.append(Answer(time.monotonic(), status, status == 200 and expected not in (None, body), body))
-            if status != 200:
+            answers.append(answer := await asyncio.wait_for(ask(reader, writer, node, token, draw()), PATIENCE_SECONDS))
+            if answer.status != 200:
                 await asyncio.sleep(RETRY_AFTER_SECONDS)
     finally:
         writer.transport.abort()

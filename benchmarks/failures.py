@@ -1,0 +1,223 @@
+"""Times a night under each kind of failure, over the same night without it, and measures what grows with the cluster.
+
+Each scene starts a new cluster, in which each node has one worker and, if there are enough, a core to itself. Look-ups
+and updates come steadily. A wrong answer or a lost update ends the program. Each scene prints a line of JSON, and the
+last lines read `figure SCENE.NAME VALUE`. Run `python3 -m benchmarks.failures`.
+"""
+
+import argparse
+import json
+import random
+import resource
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, contextmanager
+from functools import cache, partial
+from itertools import cycle
+from pathlib import Path
+
+from . import traffic
+from .stage import PATIENCE_SECONDS, Figures, Graph, Night, Stage, patiently
+from .traffic import Sample
+
+WARM_UP_SECONDS, MOVE_SECONDS = 2, 2
+NIGHTS_OF_SAVES, SMALL_UPDATES = 5, 10
+SCENES = ["slow", "moving", "crashes", "rebuild", "stops", "pair", "overload", "saves", "growth"]
+
+
+@contextmanager
+def meanwhile(act: Callable[[threading.Event], None]) -> Iterator[threading.Event]:
+    """Has `act` go on until its event is set."""
+    is_over = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        acting = pool.submit(act, is_over)
+        try:
+            yield is_over
+        finally:
+            is_over.set()
+        acting.result()
+
+
+class Fault:
+    """That of a scene. It is given up after some times the calm night, since a cluster may get nowhere under it."""
+
+    def __init__(self, stage: Stage, options: argparse.Namespace, scene: str, calm_seconds: float) -> None:
+        self.stage, self.scene, self.calm_seconds, self.victims = stage, scene, calm_seconds, stage.victims()
+        self.seconds_max = options.give_up * calm_seconds or PATIENCE_SECONDS
+        self.capacity = traffic.capacity(stage.addresses) if scene == "overload" else 0
+        self.further_reads, self.samples = 2 * self.capacity - options.reads, list[Sample]()
+
+    def from_before_the_upload(self, is_over: threading.Event) -> None:
+        if self.scene == "overload":
+            with traffic.steady(self.stage.addresses, self.stage.folder, read=self.further_reads) as self.samples:
+                is_over.wait()
+        for victim in cycle(self.victims if self.scene in ("slow", "moving") else []):
+            with self.stage.at_a_third(victim):
+                if is_over.wait(MOVE_SECONDS if self.scene == "moving" else None):
+                    return
+
+    def in_the_run(self, is_over: threading.Event) -> None:
+        draws, due = random.Random(0), time.monotonic() + self.calm_seconds / 4
+        while self.calm_seconds and not is_over.wait(due - time.monotonic()):
+            if self.scene in ("crashes", "stops", "rebuild"):
+                victim = draws.choice(self.victims)
+                (self.stage.terminate if self.scene == "stops" else self.stage.kill)(victim)
+                self.stage.start(victim)
+            for victim in self.victims[-2:] if self.scene == "pair" else []:
+                self.stage.kill(victim)
+            due = max(due + self.calm_seconds / 2, time.monotonic())
+
+    def strike(self, file: Path | None) -> Night:
+        """At the night of `file`, or else at a rebuild."""
+        with meanwhile(self.from_before_the_upload) as lasting:
+            time.sleep(WARM_UP_SECONDS)
+            if file:
+                self.stage.save(file)
+            with meanwhile(self.in_the_run) as striking, ThreadPoolExecutor(1) as pool:
+                night = pool.submit(partial(self.stage.night, file) if file else self.stage.rebuild)
+                wait([night], self.seconds_max)
+                lasting.set()
+                striking.set()
+        return night.result()
+
+    def figures(self, night: Night, samples: list[Sample]) -> Figures:
+        """The reads are those that were due while both the night and the fault lasted."""
+        seconds = min(night.seconds, self.seconds_max)
+        reads = [it for it in samples if it.kind == "read" and night.began <= it.due < night.began + seconds]
+        waits = sorted(read.seconds for read in reads if read.is_good)
+        saves = [it.seconds for it in samples if it.kind == "save" and night.meets(it)]
+        figures = {
+            "seconds": night.seconds,
+            "attempts": len(night.report["attempts"]),
+            "from_batches": int(night.report["from_batches"]),
+            "reads": len(reads),
+            "refused": len(reads) - len(waits),
+            "not_sent": sum(read.answer.status == traffic.NOT_SENT for read in reads),
+            "p99_seconds": waits[len(waits) * 99 // 100] if waits else seconds,
+            "longest_save": max(saves, default=0) / night.seconds,
+        }
+        if self.capacity:
+            figures |= {"capacity": self.capacity, "answered": len(waits) / seconds / self.capacity}
+        return figures
+
+
+def play(options: argparse.Namespace, graph: Graph, scene: str, calm_seconds: float = 0) -> Figures:
+    """Without `calm_seconds`, nothing fails. A rebuild has no updates beside it."""
+    files = [graph.night(1 + n) for n in range({"rebuild": 0, "saves": NIGHTS_OF_SAVES}.get(scene, 1))]
+    with ExitStack() as stack:
+        stage = Stage(options, stack, can_slow=scene in ("slow", "moving"))
+        stage.load(graph)
+        fault, updates = Fault(stage, options, scene, calm_seconds), options.updates / 2 if files else 0
+        with traffic.steady(stage.addresses, stage.folder, read=options.reads, save=updates, update=updates) as samples:
+            nights = [fault.strike(file) for file in files] or [fault.strike(None)]
+        samples += fault.samples
+        stage.audit(graph.expectations(len(files)), samples)
+    figures = max((fault.figures(night, samples) for night in nights), key=lambda it: it["longest_save"])
+    return said(scene, figures | ({"night": figures["seconds"] / calm_seconds} if calm_seconds else {}))
+
+
+def costs(options: argparse.Namespace, graph: Graph, nodes: int, partitions: int) -> Figures:
+    """The CPU is in seconds on all nodes together, but the night's is for each node."""
+    threads, night, records = [0.0], graph.night(1), [f"<x:record-{n}>" for n in range(1 + SMALL_UPDATES)]
+
+    def watch(is_over: threading.Event) -> None:
+        while not is_over.wait(0.1):
+            threads.append(stage.most_of_a_node()["threads"])
+
+    def insert(records: list[str]) -> None:
+        for record in records:
+            patiently(partial(stage.post, "update", traffic.insertion(record).text))
+
+    def publish() -> None:
+        stage.save(night)
+        stage.client(0, "run")
+
+    def join() -> None:
+        query = "SELECT ?c (COUNT(*) AS ?n) { ?x <https://ontology.verdant.example/core#name> ?y ; a ?c } GROUP BY ?c"
+        stage.post("query", query)
+
+    with ExitStack() as stack:
+        stage = Stage(argparse.Namespace(**vars(options) | {"nodes": nodes}), stack, "--partitions", str(partitions))
+        with meanwhile(watch):
+            stage.load(graph)
+        insert(records[:1])
+        updates_cpu, night_cpu, join_cpu = stage.cpu_seconds(lambda: insert(records[1:]), publish, join)
+        figures = {"update_cpu": updates_cpu / SMALL_UPDATES, "night_cpu": night_cpu / nodes, "join_cpu": join_cpu}
+        figures |= {"threads": max(threads), "sockets_a_peer": stage.most_of_a_node()["sockets"] / (nodes - 1)}
+        stage.audit(graph.expectations(1), [])
+        if set(stage.post("query", "SELECT ?s { ?s a <x:Super> }").split()[1:]) != set(records):
+            sys.exit("the updates' records are not those that were sent")
+    return said(f"{nodes} nodes, {partitions} partitions", figures)
+
+
+def growth(options: argparse.Namespace, graph: Graph) -> Iterator[tuple[str, Figures]]:
+    """The CPU is given over that of the first size."""
+    first, *others = options.sizes
+    least = costs(options, graph, first, 4 * first)
+    yield f"nodes_{first}", {name: it for name, it in least.items() if not name.endswith("_cpu")}
+    shapes = {f"partitions_{options.partitions}": (first, options.partitions)}
+    for scene, shape in (shapes | {f"nodes_{size}": (size, 4 * size) for size in others}).items():
+        figures = costs(options, graph, *shape)
+        yield scene, {name: it / least[name] if name.endswith("_cpu") else it for name, it in figures.items()}
+
+
+def said(scene: str, figures: Figures) -> Figures:
+    print(json.dumps({"scene": scene} | {name: round(it, 3) for name, it in figures.items()}), flush=True)
+    return figures
+
+
+def measure(options: argparse.Namespace, folder: Path) -> Iterator[tuple[str, Figures]]:
+    graph = Graph(options.binary, folder, options.triples, options.step)
+    calm = cache(partial(play, options, graph))
+    for scene in options.scenes or SCENES:
+        if scene == "growth":
+            yield from growth(options, graph._replace(triples=options.small_triples, step=1))
+        elif scene == "saves":
+            yield scene, {"longest_save": calm(scene)["longest_save"]}
+        else:
+            calm_seconds = calm("rebuild" if scene == "rebuild" else "calm")["seconds"]
+            figures = play(options, graph, scene, calm_seconds) | {"calm_seconds": calm_seconds}
+            more = {"pair": ["from_batches"], "overload": ["answered", "p99_seconds"]}.get(scene, [])
+            yield scene, {name: figures[name] for name in ["night", "calm_seconds", "attempts", "refused", *more]}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument(
+        "--scene", dest="scenes", action="append", choices=SCENES, help="may be repeated (default: all)"
+    )
+    parser.add_argument("--binary", required=True)
+    parser.add_argument("--sizes", type=int, nargs="+", default=[8, 32, 100], help="the clusters of the growth scene")
+    for name, default, meaning in [
+        ("folder", "target", "where the data and the nodes' files go"),
+        ("triples", "12M", "of the base"),
+        ("step", 16, "so many generated nights, each 1.25%% of the base, make one night"),
+        ("nodes", 6, "at least five"),
+        ("segment-copies", 2, "of each partition"),
+        ("reads", 1500, "look-ups a second"),
+        ("updates", 6, "a second, of which half wait until they are visible"),
+        ("give-up", 10, "end a fault after so many times the calm night"),
+        ("small-triples", "400k", "of the base in the growth scene"),
+        ("partitions", 4096, "the most in the growth scene"),
+        ("ram-mib", 4096, "of each node's machine"),
+        ("port", 21000, "of the first node; each takes ten"),
+    ]:
+        parser.add_argument(f"--{name}", type=type(default), default=default, help=f"{meaning} (default: {default})")
+    parser.set_defaults(workers=1, rules="owl-horst", limit_cache=False, disk_mb=0, disk_iops=0)
+    options, lines = parser.parse_args(), list[str]()
+    descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
+    with tempfile.TemporaryDirectory(dir=options.folder) as folder:
+        try:
+            for scene, figures in measure(options, Path(folder)):
+                lines += [f"figure {scene}.{name} {round(it, 2):g}" for name, it in figures.items()]
+        finally:
+            print("\n".join(lines))
+
+
+if __name__ == "__main__":
+    main()
