@@ -70,6 +70,11 @@ So a `PUT` under an id of the form that the command derives must have a `User-Ag
 - A file that 0.4 saved is no longer recognised once it has been packed anew. It is a new file then.
 - The retry of a file that an earlier release read otherwise still gets 409 under an explicit id.
 
+An independent test of 1c6cd0ec found that one empty file among several went unnoticed, which is mended, and these:
+- The retry of an unchanged release, as above. The mend is a record for its id that has no rows and is no head.
+- The same graph under other labels, or with a repeated line, counts as changed and so ends the edits. That stops mattering once [edits outlive releases](edits-over-releases.md).
+- `DELETE WHERE { GRAPH g { ?s ?p ?o } }` is recorded as a `CLEAR`, and so ends the source. It should be an edit.
+
 ## Tests that went
 `short_jobs`, `jobs`, `corrections`, `erased_files` and most of `repeats` asserted the guesses. [One model](model-of-writes.md) takes their place.
 

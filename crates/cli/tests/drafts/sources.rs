@@ -60,6 +60,19 @@ fn a_plain_file_in_a_draft_is_not_published_into_a_graph_that_has_become_a_sourc
 }
 
 #[test]
+fn an_empty_file_of_a_release_is_taken_for_a_failed_download() {
+    let site = Site::start(1);
+    let job = format!("{REPLACE} {}", site.file("one.ttl", ":ann :is :here ."));
+    let second = site.file("two.ttl", ":ben :is :here .");
+    site.ok(&job, &second);
+    std::fs::write(&second, "").unwrap();
+    assert!(site.fails(&job, &second).contains("two.ttl is empty"));
+    assert_eq!(site.in_the_lab(), "ann ben");
+    site.ok(&format!("{job} --force"), &second);
+    assert_eq!(site.in_the_lab(), "ann");
+}
+
+#[test]
 fn an_update_ends_only_the_sources_that_it_sees() {
     let site = Site::start(1);
     site.ok("dataset create study --graphs x:study", "");

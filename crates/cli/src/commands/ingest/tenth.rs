@@ -14,7 +14,9 @@ use tessera_rdf::{
     BadLines, Budget, Chunk, Compression, Error, Format, Pieces, Scope, Source, UNNAMED_GRAPH,
 };
 
+use super::inputs::file_bytes;
 use super::{Ingest, Upload};
+use crate::exit::bad_input;
 use crate::units::count;
 
 const PIECE_BYTES: usize = 256 << 10;
@@ -68,6 +70,15 @@ impl Ingest {
         dropped: &[&str],
     ) -> anyhow::Result<()> {
         for upload in due {
+            // The other files may well make up a tenth.
+            if let Some(empty) = upload.files.iter().find(|it| file_bytes(&it.path) == Some(0))
+                && upload.files.len() > 1
+            {
+                return Err(bad_input(format!(
+                    "{} is empty. Is it a failed download? If it is meant, leave it out or pass --force",
+                    empty.path.display()
+                )));
+            }
             let tally = Tally::against(self.size_of(upload.named_graph())?);
             match upload.bytes() {
                 Some(_) => self.check_files(&[upload], tally, &name_of(upload))?,
