@@ -191,7 +191,7 @@ def main() -> None:
         "--scene", dest="scenes", action="append", choices=SCENES, help="may be repeated (default: all)"
     )
     parser.add_argument("--binary", required=True)
-    parser.add_argument("--sizes", type=int, nargs="+", default=[8, 32, 100], help="the clusters of the growth scene")
+    parser.add_argument("--sizes", type=int, nargs="+", default=[8, 32, 64], help="the clusters of the growth scene")
     for name, default, meaning in [
         ("folder", "target", "where the data and the nodes' files go"),
         ("triples", "12M", "of the base"),
