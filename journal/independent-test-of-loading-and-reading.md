@@ -16,7 +16,7 @@ Everything ran on one node, with a development build from just after 1c6cd0ec. N
 | `--exec` saves although a step has failed on the left of `&&`, in `<(...)`, or in a `$(...)` that is an argument. | had no `--exec` | A shell does not stop for those, and the guide promised "any step". |
 | A deletion with `CONCAT("@", LANG(?l)) != "@en-GB"` takes the label in `en-GB`. | the same | Tags are stored in lower case, and case is ignored only where a value is known to be a tag. |
 
-Each of these that is still open has a test among [the known issues](../docs/known-issues.md).
+The empty file was mended in a51099c3. Each of the others that is still open has a test among [the known issues](../docs/known-issues.md).
 
 ## What held
 - **Releases of several files.** Their order, names and compression, a comment, and one file in place of two made no difference, and edits stayed, also over a purge and for a file of 9 MB.

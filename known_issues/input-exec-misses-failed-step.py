@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`ingest --exec` saves the output of a command in which a step has failed.
 
-Expected: nothing is saved if any step fails, as the guide to loading says.
+Expected: nothing is saved if any step fails.
 Cause: the shell goes on after a failure on the left of `&&`, in `<(...)`, and in a `$(...)` that is an argument.
 """
 
