@@ -44,7 +44,7 @@ mod _native {
     use crate::interrupt::{Error, InputError};
 
     #[pymodule_init]
-    fn init(_: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+    fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
         tessera_owl::install();
         Ok(())
     }

@@ -157,6 +157,7 @@ impl Twin {
             self.fetch(&format!("GET /holdings?graph={graph}&by-hand=true"), "", "");
         }
         self.fetch("GET /sources", "", "");
+        self.fetch("GET /obo-iris", "", "");
         self.fetch("GET /runs/last-cancellation", "", "");
         let started: Value = serde_json::from_str(&self.fetch("POST /runs", "", "")).unwrap();
         self.fetch(&format!("GET /runs/{}?wait_ms=60000", started["run"]), "", "");
