@@ -17,7 +17,8 @@ It then raises the alarm and comes back like any other.
 **A draft that was published with other rules** at first raised no alarm, since the disks were just as if those had been set while the third node was away. We took that for beyond mending, but only the returning node had been asked.
 The cluster knows at the publication which rules the draft has ever had. For a draft with changes of 0.4, the version's record now lists them, and any other rules are lost.
 To refuse an upgrade while drafts are open would have done too, but drafts are to come over whole. Positions are not compared, because a restore changes them. A draft that 0.5 has already published has no such list.
-The test is `lost_rules_raise_the_alarm_even_if_their_draft_was_published_with_others`.
+The test is `lost_rules_raise_the_alarm_even_if_their_draft_was_published_with_others`. It then failed in one run of four. A draft counted as old if it had fewer links than changes, and a retried request leaves a link without a change.
+The test now always repeats the request, and each change is looked at.
 
 **Sealed records** were not searched at first, so a node that stayed away for long raised no alarm. It now reads the volumes from the last version that it knows, if it has such a change of a draft
 that has ended (`consensus/history/sealed`). The test is `they_do_so_even_once_the_versions_and_the_batch_are_sealed`.

@@ -52,7 +52,8 @@ impl Draft {
             DraftChange::Rules(rules) => Some(RulesId::of(rules)),
             _ => None,
         });
-        (self.links.len() < self.changes.len()).then(|| rules.collect())
+        // A repeated request leaves a link beyond the last change, so counting them would not do.
+        self.changes.keys().any(|position| !self.links.contains_key(position)).then(|| rules.collect())
     }
 }
 

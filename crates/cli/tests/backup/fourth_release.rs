@@ -245,7 +245,10 @@ fn lost_rules_raise_the_alarm_even_if_their_draft_was_published_with_others() {
     let mut cluster = unpacked_from("0.4", "forked", 3);
     cluster.set_seeds(2);
     (0..2).for_each(|node| cluster.start_node(node, &[]));
-    cluster.tessera(&["admin", "rules", "owl-horst", "--draft", "rules"]);
+    // The second is as a retry after a lost answer.
+    for _ in 0..2 {
+        cluster.tessera(&["admin", "rules", "owl-horst", "--draft", "rules"]);
+    }
     cluster.tessera(&["draft", "publish", "rules"]);
     cluster.start_node(2, &[]);
     wait_until("the alarm is raised", || cluster.get(0, "/status").text.contains("of draft rules"));
