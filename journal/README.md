@@ -191,7 +191,35 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Whose blank node is it?](whose-blank-node.md)
 - [Who may discard a draft](whose-draft.md)
 
+## Mending 0.5
+- [A write is judged only by the request and the present state](sources-and-edits.md)
+- [A pipe must show that it is whole](whole-pipes.md)
+- [An id lives in one place](one-place-for-an-id.md)
+- [Keeping an erased person out](the-filter.md)
+- [Acknowledging a write only once the archive has it](waiting-for-the-archive.md)
+- [Which parameters a request may have](parameters.md)
+- [A write that names a dataset changes only its graphs](writing-to-a-dataset.md)
+- [Aliases in a shape's query](aliases-in-shapes.md)
+- [The case of a language tag](language-tags.md)
+- [No axiom is without effect in silence](ignored-axioms.md)
+- [The IRIs of OBO's ids, and clusters that have the old ones](obo-iris.md)
+- [What a preview shows](previews.md)
+
+## A night that costs what has changed
+- [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)
+- [The difference of two releases](difference.md)
+- [How edits are to outlive a release](edits-over-releases.md)
+- [One model of all writes](model-of-writes.md)
+- [One checkpoint, for cheap thin rounds and for moving work](one-checkpoint.md)
+- [A night under failures: the baseline](failures-baseline.md)
+- [Epochs: moving work without ending the attempt](epochs.md)
+- [Costs that grow with the cluster, and overload](costs-that-grow.md)
+
 ## The code
+- [The catalog in six parts](catalog-in-parts.md)
+- [Stamped chunks, one owner of the formats, and one sorter](stamps-formats-and-one-sorter.md)
+- [One frozen state machine, and no more](one-frozen-state-machine.md)
+- [A crate for OWL's readers, one parser of dates, and one XXH3](one-of-each.md)
 - [The manual: tasks, messages, and tests that keep it true](manual.md)
 - [Layers and words outside the engine](layers-and-words.md)
 - [Code that a stranger can read: the account](readable-code.md)
@@ -200,6 +228,8 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A quicker loop](quick-loop.md)
 
 ## Trying to break it
+- [An independent test of erasure and the archive](an-independent-test-of-erasure-and-the-archive.md)
+- [An independent test of loading and reading](independent-test-of-loading-and-reading.md)
 - [The promises of 0.4, checked](promises-of-0.4.md)
 - [The promises of 0.5, checked](promises-of-0.5.md)
 - [Testing the promises under faults](fault-testing.md)
