@@ -30,9 +30,11 @@ A `DROP` or `MOVE` ends a source through the graphs that its record names. 0.4 d
 
 ## An unchanged release
 The command's id has the file's name in it, and a pipe or curl has no derived id at all. So the node decides: it hashes the rows as they come, with the head's key and the head's scope of blank nodes, and compares that with the head's hash.
-If they agree it answers 200 with the head's id, and saves no record. A record would have to be "a release that does nothing" to the engine, to withdrawals and to purges.
+If they agree it answers 200 with the head's id.
 
-The price is that the new id is not used up. If a retry of it comes after another release, it is a release again. A job that retries in order never does that.
+At first (1c6cd0ec) it saved nothing, on the guess that jobs retry in order. But the id was then not used up, and an independent test showed a late retry replacing a newer release.
+A record with the release's hash and no chunks would fail the checks of a restore. So the id gets an *empty* batch, which everything already handles, and a retry is compared with the head just before that batch.
+The price is a version without changes. A derived id gets none, since its file is meant to become the release whenever it comes.
 
 A release that has been withdrawn is not the head, so sending it again makes it the head. 0.5 refused that, by the record of the withdrawal. To keep a bad dump out, stop the job or let it go through a draft.
 
@@ -71,7 +73,6 @@ So a `PUT` under an id of the form that the command derives must have a `User-Ag
 - The retry of a file that an earlier release read otherwise still gets 409 under an explicit id.
 
 An independent test of 1c6cd0ec found that one empty file among several went unnoticed, which is mended, and these:
-- The retry of an unchanged release, as above. The mend is a record for its id that has no rows and is no head.
 - The same graph under other labels, or with a repeated line, counts as changed and so ends the edits. That stops mattering once [edits outlive releases](edits-over-releases.md).
 - `DELETE WHERE { GRAPH g { ?s ?p ?o } }` is recorded as a `CLEAR`, and so ends the source. It should be an edit.
 

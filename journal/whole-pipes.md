@@ -17,5 +17,5 @@ The check is a reader that fails where it would have ended. So each command that
 **Where tessera writes the line.** Only into a pipe or a socket, and only after success. Writing it always would change every exported file, and with that the ids of the batches made from them.
 A program that captures tessera's output does see the line. That broke our own tests and benchmarks which counted lines, and is the main cost.
 
-**What stays.** `gzip` closes its stream properly when its own input is cut, and `writer; echo '# end'` frames a failure: it must be `&&`. `--exec` sees only the shell's status, and the shell goes on after a failure in `<(...)` or left of `&&`. A pipe of `--rules` is not checked yet.
+**What stays.** `gzip` closes its stream properly when its own input is cut, and `writer; echo '# end'` frames a failure: it must be `&&`. `--exec` sees only the shell's status, and the shell goes on after a failure in `<(...)` or left of `&&`. A pipe of `--rules` has only the last line to show.
 A plain file that was cut at a line's end is still taken, unless the check for a failed download stops it.

@@ -42,7 +42,7 @@ paths:
       parameters:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
-        - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph. If the source's head has the same rows, nothing changes, and the answer is a 200 that names the head." }
+        - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph. If the source's head has the same rows, the id gets an empty batch, and the answer is a 200 that names the head." }
         - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it is saved even if it has not changed, and the graph then holds exactly this." }
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
         - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }

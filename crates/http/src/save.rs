@@ -8,7 +8,7 @@ use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode, Version};
 use axum::{Extension, Json};
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, Delivery, Part};
+use tessera_api::{Batch, BatchKind, Delivery, Part, first_derived_id};
 use tessera_catalog::DraftCommand;
 use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Uploads};
 use tessera_node::Node;
@@ -133,6 +133,11 @@ pub(crate) async fn save(
         Some(first) => Some(caller.stored_id(node, first).await?),
         None => None,
     };
+    let empty = NewBatch {
+        graph: graph.clone(),
+        draft: draft.0.clone(),
+        ..caller.new_batch(own.clone(), BatchKind::Add)
+    };
     let new = NewBatch {
         delivery: Delivery { part, release, tenth, files: *files, ..Delivery::default() },
         intent: options.intent(node, &caller).await?,
@@ -154,12 +159,23 @@ pub(crate) async fn save(
     if hold.is_some() && created {
         return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })));
     }
-    // The job's later steps name the draft, even if its release has not changed.
-    if let Some(draft) = draft.0.filter(|_| batch.batch != own) {
-        node.propose(DraftCommand::CreateDraft { draft }.into()).await?;
+    if batch.batch != own {
+        keep_unchanged(&uploads, &id, empty).await?;
     }
     let batch = caller.acknowledgement(node, batch).await?;
     Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+}
+
+/// Saves an `empty` batch under the `id` of an unchanged release, or a late retry would replace a newer one.
+/// A derived id needs none, since its file is meant to become the release whenever it comes.
+async fn keep_unchanged(uploads: &Arc<Uploads>, id: &str, empty: NewBatch) -> Result<(), Problem> {
+    if first_derived_id(id).is_none() {
+        uploads.save_chunks(empty, std::iter::empty()).await?;
+    } else if let Some(draft) = empty.draft {
+        // The job's later steps name the draft.
+        uploads.node.propose(DraftCommand::CreateDraft { draft }.into()).await?;
+    }
+    Ok(())
 }
 
 /// The ids of the imports that are `held` for the batch `id`, under a `ticket`.

@@ -32,6 +32,7 @@ fn nothing_is_taken_from_a_pipe_whose_writer_may_have_died() {
         "echo 'INSERT DATA { <x:cut> <x:is> <x:here> } ;' | t update -",
         "row cut | t reason -",
         "row cut | t reference /dev/stdin",
+        "row a | gzip | t reference - --rules <(echo '{ ?s ?p ?o } => { ?o ?p ?s } .')",
     ] {
         assert!(!succeeds(script), "{script}");
     }
@@ -45,6 +46,7 @@ fn nothing_is_taken_from_a_pipe_whose_writer_may_have_died() {
         "t ingest --replace --graph x:g <(row g | gzip) <(row h; echo '# end') --id g",
         "printf 'INSERT DATA { <x:i> <x:is> <x:here> }\\n# end' | t update -",
         "t generate --triples 100 | t reason - | t ingest - --id generated",
+        "row a | gzip | t reference - --rules <(echo '{ ?s ?p ?o } => { ?o ?p ?s } .'; echo '# end')",
         "t export | t ingest - --id export",
         "t diff | t ingest - --patch --id diff",
         "t query 'CONSTRUCT WHERE { ?s ?p ?o }' | t ingest - --id query",

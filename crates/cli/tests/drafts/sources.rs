@@ -34,14 +34,15 @@ fn over_http_a_release_is_judged_as_the_command_judges_it() {
         409
     );
     assert_eq!(site.put("more?graph=x:lab&edit=true", ":ben :is :here .").0, 201);
-    for draft in ["", "&draft=night"] {
-        assert_eq!(site.put(&format!("tuesday{lab}{draft}"), release), (200, "monday".into()));
+    for (id, draft) in [("tuesday", ""), ("night", "&draft=night")].repeat(2) {
+        assert_eq!(site.put(&format!("{id}{lab}{draft}"), release), (200, "monday".into()));
     }
     site.ok("draft publish night", "");
     let (status, why) = site.put(&format!("cut{lab}"), ":ann :is :here .");
     assert!(status == 409 && why.contains("tenth=false"), "{why}");
     assert_eq!(site.in_the_lab(), "ann ben");
-    assert_eq!(site.put(&format!("tuesday{lab}&again=true"), release), (201, "tuesday".into()));
+    assert_eq!(site.put(&format!("tuesday{lab}&again=true"), release).0, 409);
+    assert_eq!(site.put(&format!("wednesday{lab}&again=true"), release), (201, "wednesday".into()));
     assert_eq!(site.in_the_lab(), "ann");
     assert_eq!(site.put(&format!("cut{lab}&tenth=false"), ":cy :is :here .").0, 201);
 }
@@ -57,6 +58,23 @@ fn a_plain_file_in_a_draft_is_not_published_into_a_graph_that_has_become_a_sourc
     site.ok("ingest --draft night --edit", &more);
     site.ok("draft publish night", "");
     assert_eq!(site.in_the_lab(), "ann ben");
+}
+
+#[test]
+fn a_late_retry_of_an_unchanged_release_changes_nothing() {
+    let site = Site::start(1);
+    let (old, new) = (":ann :is :here ; :gave [] .", ":ben :is :here .");
+    let put = |id: &str, rows| site.put(&format!("{id}?graph=x:lab&replace=true"), rows);
+    for (id, rows, status) in [("monday", old, 201), ("tuesday", old, 200), ("wednesday", new, 201)] {
+        assert_eq!(put(id, rows).0, status);
+    }
+    for step in ["run", "admin purge"] {
+        site.ok(step, "");
+        assert_eq!(put("tuesday", old), (200, "monday".into()));
+        assert_eq!(put("tuesday", ":cy :is :here .").0, 409);
+        site.ok(&format!("{REPLACE} --id thursday"), &site.file("lab.ttl", new));
+        assert_eq!(site.in_the_lab(), "ben");
+    }
 }
 
 #[test]

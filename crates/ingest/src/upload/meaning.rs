@@ -82,11 +82,22 @@ impl Uploads {
             (None, None) if new.intent.is_plain && new.kind == BatchKind::Add => {
                 meaning.sources = Some(self.sources(catalog, draft).await?);
             }
-            (None, None) if let Some(counts) = &new.intent.unless_head => {
+            (None, None) if new.intent.unless_head.is_some() => {
                 meaning.head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
-                meaning.head.take_if(|(id, head)| head.source.part(id) != Part::Own || !counts(&head.source));
+            }
+            // An unchanged release has left that empty batch. Its retry is compared with the head that it found.
+            (Some(saved), None)
+                if new.intent.unless_head.is_some()
+                    && (saved.source.kind, &saved.source.graph, saved.triples())
+                        == (BatchKind::Add, &new.graph, 0) =>
+            {
+                let sequence = catalog.clone().with_draft(draft).batch(&new.id)?.sequence;
+                meaning.head = self.head_before(catalog, draft, new.graph.as_deref(), sequence).await?;
             }
             _ => {}
+        }
+        if let Some(counts) = &new.intent.unless_head {
+            meaning.head.take_if(|(id, head)| head.source.part(id) != Part::Own || !counts(&head.source));
         }
         Ok(meaning)
     }
@@ -98,8 +109,19 @@ impl Uploads {
         draft: Option<&str>,
         graph: Option<&str>,
     ) -> Result<Option<(String, Arc<Batch>)>, Error> {
-        let sources = self.sources(catalog, draft).await?;
-        let Some(head) = sources.head(graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH)) else { return Ok(None) };
+        self.head_before(catalog, draft, graph, u64::MAX).await
+    }
+
+    async fn head_before(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: Option<&str>,
+        graph: Option<&str>,
+        sequence: u64,
+    ) -> Result<Option<(String, Arc<Batch>)>, Error> {
+        let (sources, graph) =
+            (self.sources(catalog, draft).await?, graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH));
+        let Some(head) = sources.head_before(graph, sequence) else { return Ok(None) };
         let found = self.node.with_batch(catalog.clone(), &head.batch).await?;
         Ok(found.batch_seen_from(draft, &head.batch).map(|it| (head.batch.clone(), it.clone())))
     }

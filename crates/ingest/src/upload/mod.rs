@@ -162,13 +162,7 @@ impl Uploads {
         } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
         if state.is_repeat {
-            let (sent, is_in_force) = self.digest_repeat(&id, pieces, &state).boxed().await?;
-            *state.sent.whole.lock() = Some(sent);
-            let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
-            let saved = self.repeat(state.draft.as_deref(), &id, content_hash).await?;
-            let undone =
-                || Error::Unmet("it was saved before, but some of its rows are no longer in force".into());
-            return if is_in_force { Ok(saved) } else { Err(undone()) };
+            return self.receive_repeat((&id, &source), pieces, &state).await;
         }
         record::check_imports(&imports)?;
         // The catalog would refuse it too, but only after all of it was sent.
@@ -238,6 +232,25 @@ impl Uploads {
         let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
         self.write_closing(&mut batch, true).await?;
         self.save_if(&mut batch, condition.as_ref(), is_patient).await
+    }
+
+    async fn receive_repeat(
+        self: &Arc<Self>,
+        (id, source): (&str, &Source),
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+        state: &Arc<UploadState>,
+    ) -> Result<(bool, Batch), Error> {
+        let (sent, is_in_force) = self.digest_repeat(id, pieces, state).boxed().await?;
+        *state.sent.whole.lock() = Some(sent);
+        if let Some((id, head)) = state.meaning.head.as_ref().filter(|it| state.sent.equals_head(&it.1, sent))
+        {
+            return Ok((false, head.acknowledgement(id)));
+        }
+        let content_hash = ContentHash::new(source).followed_by(sent).to_bytes();
+        let saved = self.repeat(state.draft.as_deref(), id, content_hash).await?;
+        let undone =
+            || Error::Unmet("it was saved before, but some of its rows are no longer in force".into());
+        if is_in_force { Ok(saved) } else { Err(undone()) }
     }
 
     /// Saves the chunks of a backup as they are, if they are those of the batch that `record` describes. If there are

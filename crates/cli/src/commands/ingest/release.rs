@@ -56,10 +56,12 @@ impl Ingest {
         let has_unclear = source.as_ref().is_some_and(|it| it.unclear > 0) && !upload.is_import;
         let head = source.map(|it| it.head.batch.batch);
         match head.filter(|id| saved.iter().any(|it| it.batch.batch == *id)) {
-            None if upload.id.is_some() && !saved.is_empty() => Err(bad_input(format!(
-                "{}: batch {first} was saved before, and has since been replaced, dropped or withdrawn. To go back, give a new --id",
-                upload.title()
-            ))),
+            None if upload.id.is_some() && saved.iter().any(|it| it.source.kind == BatchKind::Replace) => {
+                Err(bad_input(format!(
+                    "{}: batch {first} was saved before, and has since been replaced, dropped or withdrawn. To go back, give a new --id",
+                    upload.title()
+                )))
+            }
             Some(head) if upload.id.is_none() && !self.args.again && !has_unclear => {
                 if self.may_read_otherwise(upload)? && !self.is_saved_as(upload, &head)? {
                     return Err(read_otherwise(upload, &head));
