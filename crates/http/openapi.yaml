@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: tessera
-  version: 0.5.0
+  version: 0.6.0
   license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
   description: >-
     Every node of a cluster answers the same. Whatever may succeed later, on this node or another, is a 503 with
