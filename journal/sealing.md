@@ -33,3 +33,10 @@ the whole night: 5.6 s beside a night of 5.7 s in the measurements of 0.5, and a
 
 Only the last was built (`catalog/runs/seal.rs`). Larger batches, withdrawals and changes of rules wait as before, and now also for those smaller changesets.
 It counts triples and not time, so a one-row patch that drops a large graph is still taken for small.
+
+Three nodes took ten files during one run of 2 to 3 s, and a one-triple save every 20 ms. Release builds, three turns each, on a lightly loaded machine:
+
+| | the longest save | of the run's time |
+|---|--:|--:|
+| 0.5 | 0.99, 1.00, 1.30 s | 45 to 47% |
+| with room for small batches | 0.08, 0.06, 0.07 s | 2 to 4% |
