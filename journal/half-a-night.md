@@ -1,0 +1,204 @@
+# A plan for a night at half the CPU
+
+**A proposal. Only the benchmark is built.** A figure is marked *measured*, *read* (from the code at 08768416) or *guess*. The arguments for exactness are on paper, and no test has met them.
+Paths are under `crates/`, less `src/`.
+
+## The problem
+A real night costs 0.5 about 8 µs of CPU for each changed triple on one node, and 20 on four. The limit is estimated at 0.9. Deletions are 9% of the changes and 61% of the worker's time, and two thirds of what they retire comes back.
+The targets, over 0.5, are 0.5 of the CPU, 0.6 of the time, 0.6 of the exchanges and 0.5 of a small update's CPU, with a first run no dearer.
+
+The *reference night* is night 2 of `generate --real-nights --seed 31 --triples 120M`, on one node of one worker. Its profile is *measured*, on a busy machine, with throw-away counters. The last two columns are *guesses*.
+
+| | CPU, s | exchanges | blocks opened | changes | CPU after them |
+|---|--:|--:|--:|---|--:|
+| upload | 1.76 | | | | 1.76 |
+| numbering terms | 1.36 | 2 | 295,000 | 1 | 1.0 |
+| quads | 0.87 | 2 | 367,000 | 1 | 0.45 |
+| finding and retiring suspects | 1.30 | 176 | 408,000 | 1, 3, 4 | 0.7 |
+| searching for older reasons | 1.16 | 167 | 197,000 | 1, 3, 5 | 0.65 |
+| cliques | 2.18 | 83 | 292,000 | 1, 2 | 0.8 |
+| rederiving | 0.51 | 10 | 130,000 | 1, 2, 4 | 0.25 |
+| inserting and joining | 1.24 | 92 | 323,000 | 1 | 0.85 |
+| checkpoints, and the node's other work | 1.05 | | | 7 | 0.4 |
+| afterwards: report, merges, scrub | 1.89 | | | 8 | 1.0 |
+| all | 13.3 | 542 | 2.0 million | | **7.9** |
+
+**So all of this plan comes to about 0.6 on one node, and perhaps 0.55 on four,** where rounds weigh more. Shapes with many cliques or subproperties should gain more.
+For 0.5 on the generator's nights, the upload has to fall too (it is three times its limit), or change 6 has to pay. Give the upload a developer from the start. It is not planned here.
+
+## Where 0.6 starts
+*Measured:* cb474036 (0.5) and 08768416 in turn, three times, on a virtual machine of 32 cores that ran nothing else. Its host was quiet only in the first turn, and 0.5 always went first. All answers were right.
+
+| | 0.5 | 08768416 | ratio in each turn |
+|---|--:|--:|--:|
+| **`benchmarks.night --triples 30M --seed 31 --nights 3 --cluster 4 --cores 8`** | | | |
+| a first run, CPU s | 45.2, 55.8, 56.3 | 50.5, 58.1, 53.6 | 1.12, 1.04, 0.95 |
+| the same, s to its version | 5.2, 6.6, 6.8 | 6.1, 7.2, 6.3 | 1.16, 1.09, 0.93 |
+| a real night, CPU s (nine nights) | 11.2 to 16.0 | 11.5 to 15.1 | 1.02, 1.01, 0.99 |
+| the same, s to its version | 1.45 to 2.24 | 1.46 to 1.92 | 1.00, 0.97, 0.91 |
+| one update, CPU ms | 183, 197, 197 | 198, 192, 194 | 1.08, 0.98, 0.99 |
+| **`tessera bench --nodes 6 --workers 4 --nights 2`,** the whole command | | | |
+| `--triples 50M`, CPU s | 117, 145, 139 | 121, 129, 135 | 1.03, 0.89, 0.97 |
+| `--triples 20M --owl-rl --delete 2:random`, CPU s | 94, 107, 107 | 94, 101, 115 | 1.00, 0.95, 1.07 |
+
+The mends since 0.5 cost a night nothing that shows. **A first run is not settled:** the quiet turn had it 12% dearer on four nodes, and only 3% on six. In that turn the two plain nights of 50 million also took 0.63 and 0.59 s to publish,
+against 0.51 and 0.50. Measure both again before blaming a change below for them. The new rules for `owl:Thing` are only in `owl-rl`, so they cannot be the cause.
+
+That night changes 412,000 triples, so it costs 27 µs or more for each, in 87 rounds. Four idle nodes use 40 to 80 ms a second, which adds 0.2 to 0.4 s to every figure. Judge on 60 million triples or more.
+
+## 0. First, counts
+CPU moves by a fifth on a shared machine, and counts do not. The engine counts exchanges, but no report has them (*read*), so the benchmark prints rounds in their place.
+
+1. Add `exchanges` to a round of the report (`api/run`, `run/coordinator/statistics`, `cli/commands/reason`, the API's description), and print its ratio in `benchmarks/night.py`. That commit is the baseline for exchanges.
+2. Add the blocks opened and the bytes copied to `Statistics`, from counters of the thread in `store/blocks`.
+3. Move `delete` and `retract` from `engine/worker/mod` to `engine/worker/deleting`, so that changes 3 and 7 share no file.
+
+## 1. Look up in batches, without a copy
+**Today** (*read*). Opening a block searches three tables, copies it with `pread`, hashes all of its up to 512 entries, and finds its columns. A sparse look-up then unpacks one group of 32.
+`Cursor::get_each` batches only within a block, so each block's cache misses are waited for in turn. Many callers do not batch at all: `Suspects::among`, `Lookup::fetch`, `is_clique`, `Partition::representatives` and `net`.
+
+*Measured:* a run copies 4.15 GB to use 1.05. Mapping the files, with every checksum kept, took it to 0.86. In a model with 0.3 look-ups a block, one took 980 to 1,290 ns as now, 330 to 410 mapped, and 57 to 105 with prefetching and a checksum for each group.
+But finding the lost triples still took half its time with no copy and no checksum. The cursor's own work has to go too.
+
+**Steps.**
+1. One call, `SortedRun::find_batch`, for sorted triples or keys. It first merges them with the table of first entries into a list of blocks. It then goes through that list, and gives flags and birth together.
+   `get_each` and `for_each_under` become uses of it, and `announce` takes the same list. Test it against a `BTreeSet`.
+2. Move the callers over, one commit each. For joins, a step takes its next few thousand rows, which are sorted, and fetches their matches first, as `join/prefetch` does for atoms without a predicate. Long lists and `one_is_enough` keep the cursor.
+3. Map the runs of entries, in the reasoning process alone, in one module with `unsafe`. Prefetch a block's head 16 blocks ahead, and its group 8 ahead.
+4. A checksum for each group and one for the block's head, in a new format that grows entries by about 3% (*guess*). Build it only if hashing and its misses are still over 5% of the profile.
+5. Skip a segment for a triple with a term that is newer than it. [That gains little](night-reads.md#options-that-were-not-built) on a cold disk, but the anti-join opens 287,000 blocks (*measured*).
+
+**Why it stays exact.** The same entries are read, and every byte is checked before its use. Mapping has traps of its own:
+- A page can be evicted and read again between its check and its use. Copy the group to the stack, and check the copy. Until step 4, that is the whole block.
+- A bad or short file raises SIGBUS. The node must take that death for a fault of its disk, and check the files, or the attempt repeats for ever.
+- A page fault is not under `disk::watched`, so a hanging disk needs another watch.
+- The prototype dropped `blocks/ahead`, and its cold night took 24 s against 16 (*measured*). Keep that advice, and time a batch to tell whether it waited.
+- Mapped pages count as resident, and `fadvise` does not drop them. Look at `held_memory_bytes`, and do not map the terms.
+
+**Gain by itself:** 10% of a night *measured* for mapping, 25 to 30% *guessed* for all. Count bytes copied, and ns for each block opened.
+
+## 2. Let only the leavers leave a clique
+**Today** (*read*). A lost link or key, or any suspect `r sameAs r`, retires that triple. `Dissolved::extend` then retires all that mentions `r`. *Measured:* that is 764,000 of the reference night's 1.04 million retirements, and 98% of those of `xrefs`.
+
+Testing only whether a clique stays whole would gain little, since [real cliques are trees](deletion-costs.md#tried-or-considered-and-not-kept). The members that stay must keep their facts when others go.
+
+**Mechanism.** Retire `r sameAs r` as now. In `extend`, which runs after the lost triples are filed:
+1. The owner of `r` lists its aliases. Their owners send it the *grounds* of each member: entries that still have `ASSERTED`, in the terms in which they were written, under `owl:sameAs` or under a key whose declaration is asserted in just those terms.
+2. It unites members that a link joins, or that have the same written value of one key. The *stayers* are the part with `r`. All others are *leavers*, also if some rule might still make them equal.
+3. For each leaver, retire its `ALIAS_OF` entry, and the stored form of each asserted triple that was written with it. These go as `UNSPARED`, and are doubtful. The ordinary rounds find what followed from them.
+4. `reassert` loads those written triples again, and adds `r sameAs r` if `r` still has an alias. Merging then brings back any leaver that has another reason.
+
+Dissolve as now if more than half of the members leave, if the grounds outgrow the budget, or if a member is a rule's constant or is used as a predicate. Do so at first for hubs too.
+
+**Why it stays exact.** It is the same as two things that are done today: deleting every asserted triple that mentions a leaver, and adding those back. A term gets into a conclusion only from a premise or a constant, so after the first nothing rests on a leaver.
+The stayers are equal by the new input alone, without any derived triple or any equality. So the clique cannot hold itself up. Missing a ground costs only time.
+
+**Traps.**
+- Mentions of a dissolved clique are not searched for, since nothing can derive them. Those of a clique that stays *must* be.
+- `find_among` must still take back a spared triple that is no younger than the last merge, as `before` has it.
+- `follow` adds cliques whose `r sameAs r` is retired only as a mention. That must now be done expressly. The helper fact `equal_iris` must go if fewer than two IRIs stay.
+- The outcome must depend only on `before` and the first round, so that `resume` finds the same leavers. Do not take the night's additions for grounds.
+- `find_written_terms` tries each retired predicate of `r` under all its aliases. For a giant clique that may be what is left.
+
+**Steps.** First compute the parts, and only count the facts that would be spared; stop if that is under half. Then links, then keys, then hubs. Plant three bugs: a derived link as a ground, a leaver's triples by object forgotten, and no `r sameAs r` afterwards.
+The random histories need cliques of which a part is asserted and a part rests on the clique itself, with a resumption in each round. [Histories alone missed](sparing.md#how-it-is-checked) most such faults before, so write the cases too.
+
+**Gain by itself:** 10 to 12% on generated data and 25% on `xrefs` (*guess*; the *measured* bounds are 16% and 26%). It adds three exchanges to a round that threatens a clique. Count `retired` and `merged`, in `engine/tests/clique_costs.rs`.
+
+## 3. Three exchanges in a thin round of deletion
+**Today.** The tail has 39 rounds of eight exchanges (*measured*). *Read:* the join for suspects takes one, and one more for each hop. `Suspects::among` takes one to count them, the two searches two each, and `amend` one. Trace one round before starting.
+
+| step | mechanism | why it stays exact | fewer in a night (*guess*) |
+|---|---|---|--:|
+| a | One search in place of two. `divide` has that test already, but it takes a search for 128 units and ignores that an exchange is dearer between machines. Set it by the last round's rows. | The second search covers the first. | 78 |
+| b | Keep the plans of the last round, and do not count the suspects. The counts and `any_asserted` travel with the search's first exchange. If they show a predicate that has no plan, plan and search again for those suspects. | A suspect counts as having no reason only after all its plans have run. | 39 |
+| c | Start the next join from the retirements where they were decided, with kept plans whose triggers are by subject. The ports of `Pass::finish` share that join's first exchange. | That join reads only `before`, which never changes. The search reads the present store, and comes after the exchange. | 39 to 78 |
+| d | In a thin round of additions, join the new entries at once, and send `insert`'s ports along. If the votes show a twin, a link, a hub or a change to a table, join the delta again. | Deriving early is sound, and the second join makes it complete. | 40 |
+
+Steps a to c give 0.64 to 0.71 of the exchanges, so **the target needs d as well,** or fewer exchanges for merging cliques again. With c, the round ends after the shared join, and its suspects are only in memory. That is safe, since `resume` finds all suspects again.
+The deletion ends when the shared exchange shows no retirement, and the last `find_among` must still come after that. Every choice must rest on a vote or on replicated data; the tally stops a worker that goes its own way.
+
+**Gain by itself:** under 5% of the CPU on one machine, and about 10 s of 114 on 48 (*guess*). Step a costs rows on a flood, so watch `rows_shipped`. Assert the counts in `engine/tests/deletion_costs.rs`.
+
+## 4. The schema first
+**Today** (*read*). A pair of a transitive predicate is never spared, nor is a type that a chain passed along. So a lost edge retires every pair through it, and each pair retires a type of every instance.
+*Measured:* 336 edges cause 1.47 million of night 1's 2.08 million retirements, and 42% of those come back. Without the edges, three runs took 29%, 0% and 13% less.
+
+**Mechanism.** Each worker has the asserted schema in the tables of `Support`. Call a pair *grounded* if a path of edges that are still asserted joins it. Search from the suspects' subjects only, and remember the results.
+1. Spare a suspect pair that is grounded.
+2. A lost edge that is still grounded is retired, since it has no birth. But it is no trigger for the linear chain.
+3. A type that is suspect because of a lost pair is spared if its subject has an *asserted* type from which that class is grounded. That is one batched read of the subject's types. Do not try it for other suspects, of which [nine in ten are really lost](deletion-costs.md#tried-or-considered-and-not-kept).
+
+**Why it stays exact.** Each spared triple follows from asserted ones alone, and has a direct triple beneath it, as a chain needs. It is a suspect again when any of its derivations loses a premise.
+It must join `spared`, so that `find_among` sees it: under a clique's name it may stand for the very reason of that clique. Derived schema, and a schema too large for the tables, take the old path. Recognise the case by `Shape::Chain`, and not by name.
+
+**Gain by itself:** only what comes back can be saved. So it is about 12% of the worst night's run and 5% on average (*guess*), and not 29%. Count the retired facts that come back.
+
+## 5. Counts of derivations for `rdf:type`
+[Exact counts lost](reasons.md#the-other-design-counts-of-derivations), since each derivation must arrive exactly once. But differential dataflow, which counts, deletes in a quarter of our CPU.
+*Measured:* all searching and rederiving is 13% of the reference night, so counts cannot gain more there. On `cohort` it is half of the workers' time: 7.8 million seeks for 36,000 suspects, probably one for each subproperty.
+
+1. **Search by subject first.** Where a rule has many rows that differ in their predicate, list the subject's predicates with `store/reader/by_key`, and meet them with the rule's table. It leaves out only look-ups that would find nothing, and stores nothing.
+   It should gain 20% on `cohort` (*guess*). Building that index takes a seek for each predicate and range of 512 keys, so count the seeks.
+2. **Then try a lower bound in place of a count:** two bits beside the birth, for derivations by a domain or range from an asserted triple without aliases and an asserted axiom. A suspect whose bound stays above 0 needs no search.
+   Additions may be dropped, so the sender's filter stays. But none may be counted twice, and no loss may be dropped: not by folding duplicates, nor on resuming. A lost axiom sets the bound to 0.
+
+Before building 2, count the searches that it would spare after 1. Keep it only if a night gains 5% and a first run loses nothing. We expect it to fail that test (*guess*).
+
+## 6. Sets of classes
+*Measured:* naming a subject's set of classes divides the records by 1.95 on generated data, 2.46 on `taxa`, 1.42 on `cohort` and 1.21 on `xrefs`. The first two have 21,000 and 64,000 distinct sets. A first run should gain 1.2 to 1.3 times (*guess*).
+
+A set that also held the direct types would need a birth and flags for each member. So **keep the direct types as entries, and make only the chain's output implicit**: `s a d` holds if `s` has a direct type below `d`. The `DIRECT` flag draws that line already.
+A lost edge then retires no inherited type, which is the only cure for the 58% that change 4 leaves. But each rule that reads a type needs a row for every subclass, an inherited type takes the birth of its oldest direct one, and queries, counts, proofs, differences and fingerprints must expand it.
+
+1. Bound it in an hour, with a throw-away switch that drops types without `DIRECT` in `keep_changes`. Use `rdfs`, where no other rule reads them. The answers are wrong, and the CPU is the most that can be gained.
+2. If a night gains under 15%, write that down and stop. Otherwise build it behind `Reader`, as the upper layer's facts are shown, and time a query for a giant class first.
+
+It touches the files of nearly all the others, so only the bound runs beside them.
+
+## 7. The checkpoint
+**We agree with [one checkpoint](one-checkpoint.md).** It keeps the promise of three rounds, and takes the commit and the new file out of a thin round. Its bound is 2.7 s of a night's 15 on four nodes (*measured*). A night needs these from it:
+- The round that ends the retiring must be a base. `merge_retirements` merges all the deletion's segments, also those from before the last base.
+- Its empty exchange counts against the target. After change 3 a thin round may be quicker than a mirrored sync, and each would then have one. Report how many there are.
+- Its vote must ride on whichever exchange comes last, since change 3 leaves a round no fixed last step.
+- A base should keep its bundle until a measurement says otherwise. Ten bases with a file for each small segment could cost what the tails save.
+- It does nothing for a small update, whose only saved round is a base.
+
+## 8. The report
+*Measured:* about 1.2 s of the reference night, and 1.4 of 15 on four nodes. Counters in the engine [cannot give `removed`](report-costs.md#the-options), since a line names the least text of its clique. Leaving it to a request would only move the cost, since `tessera run` asks.
+
+1. Profile it again after change 2. A clique that is dissolved may elect another representative, which moves every member. One that stays moves only its leavers, so most nights should need no sample of 200,000 triples (*guess*).
+2. Have each owner count the retired triples without a changed clique in one pass over the new segments, and send only the sum.
+3. Keep the parsed rules, which `read/reports` parses for each report (*read*). Reuse the earlier report's notes on layers and ignored constructs if none of the predicates that they read has changed.
+
+The closure is not touched, and `conformance/tests/graphs/reports.rs` holds the result against the exports. **Gain by itself:** 5 to 7% (*guess*). Count the CPU from publication until idle.
+
+## 9. One small update
+*Measured:* 195 ms of CPU on four nodes, and 40 to 50 ms until it is visible. On one node it makes 3,060 system calls, 36 threads, 324 `statx` and 17 syncs. Background threads have 29% of the CPU, tokio 27%, the workers 20% and consensus 18%.
+No one change halves it. In this order, with *guessed* gains:
+
+| step | where | gain |
+|---|---|--:|
+| Work out the report and the kept changes from one comparison, on one thread, of only the partitions that changed. | `query/diff`, `query/report`, `read/reports` | 20% |
+| Commit the effect, the step and the report together. Start the run with the batch's commit, and open the next job ahead. That is four commits for [today's eight](fewer-exchanges.md#not-built). | `catalog`, `ingest`, by `Command::InTurn` | 20% |
+| Keep the writers' threads between attempts. Look for stale segments only when the node has replaced or removed a file, and each second as now. | `run/child/{mod,host,segments}` | 8% |
+| Keep the rules' tables through a deletion that retires no schema. `forget_retired` always drops them (*read*). Their allowance must then be given back. | `engine/worker/steps`, `engine/state/broadcast` | 8% of a deletion |
+
+Each part of a joint commit is still checked by itself, and a report that is lost is made again from the catalog. Count calls, threads and syncs with `strace -c`, over 100 updates.
+
+## Who has which files
+Step 0 comes first. Then these can go side by side, and each step above leaves the tests passing.
+
+| track | changes, in order | files |
+|---|---|---|
+| the store | 1.1, 1.3, 1.4 | `store`, `disk` |
+| its callers | 5.1, 1.2, 1.5 | `engine/operators/join` but for `mod`, `engine/operators/changes`, `engine/load`, `engine/plan/{compile,steps}` |
+| cliques | 2 | `engine/maintain/deletion/{cliques,input,terms}`, `engine/equality`, `engine/tests/{clique_costs,deletion}.rs` |
+| rounds of deletion | 3a to 3c, 4, the tables of 9 | `engine/maintain/{context,deletion/{mod,support,retirements}}`, `engine/operators/{insert,join/mod}`, `engine/plan/deletion`, `engine/worker/{deleting,steps}`, `engine/state/broadcast`, `engine/tests/deletion_costs.rs` |
+| the checkpoint | 7, then 3d, and the threads and commits of 9 | `run`, `catalog`, `node/files`, `engine/{worker/mod,execution,dataflow,state/store}` |
+| the report | 8, the first step of 9, the bounds of 5.2 and 6 | `query/{report,diff}`, `read/reports` |
+
+Each track moves the look-ups in its own files to `find_batch`. Step 3d waits until the rounds of deletion are done, since it needs their files. Mapping is switched on by one line in `run/child/segments`, and SIGBUS is handled in `run/member`; the checkpoint's track makes both edits.
+[Epochs](epochs.md) want the checkpoint's files too, and later those of joins and deletion, so agree on the order.
+
+Time each change by itself with `python3 -m benchmarks.night --baseline` its parent. The shapes `taxa`, `cohort` and `xrefs` are not in the repository, and are given as folders. The comparison with differential dataflow is not in `benchmarks/` yet.
