@@ -210,6 +210,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The difference of two releases](difference.md)
 - [How edits are to outlive a release](edits-over-releases.md)
 - [One model of all writes](model-of-writes.md)
+- [A plan for a night at half the CPU](half-a-night.md)
 - [One checkpoint, for cheap thin rounds and for moving work](one-checkpoint.md)
 - [A night under failures: the baseline](failures-baseline.md)
 - [Epochs: moving work without ending the attempt](epochs.md)

@@ -117,7 +117,8 @@ fn a_graph_is_a_sources_from_a_release_until_it_is_dropped() {
             (record.kind, record.traces.transfer) = (BatchKind::Patch, Some(whole.into()));
         }
         record.delivery = Some(delivery.into());
-        SourceChange::of(id, &record, u64::from(!["delete", "empty"].contains(&id))).unwrap_or_default()
+        let is_empty = ["delete", "empty", "dropped import"].contains(&id);
+        SourceChange::of(id, &record, u64::from(!is_empty)).unwrap_or_default()
     };
     for (batches, head) in [
         (&["put", "other"][..], None),
