@@ -84,7 +84,7 @@ A change should take 30 to 100 ms on six nodes (*guess*): one commit, an exchang
 
 ## Rounds in slices
 `slices` is 1 at first, so **a night without faults does no more than now**. It doubles, up to 64, whenever an epoch ends by a failure without having saved a step. It halves after eight saved steps in a row, and the next run starts with it. No clock is involved.
-A slice ends like a round, with a checkpoint, and the header says which phase and slice comes next. Reports and the promise still count whole rounds. A round under `round_cost_triples` is never cut.
+A slice ends like a round, with a checkpoint, and the header says which phase and slice comes next. Reports and the promise still count whole rounds. A thin round is never cut.
 
 | phase | a slice is | it leaves | difficulty (*guess*) |
 |---|---|---|---|
