@@ -140,6 +140,8 @@ class Cluster:
             "seconds": published - began,
             "ingest_seconds": saved - began,
             "rounds": report["round"] + 1,
+            "exchanges": sum(it.get("exchanges", 0) for it in report["rounds"]),
+            "retired": sum(it["retired"] for it in report["rounds"]),
             "cpu_seconds": (after["cpu_ms"] - before["cpu_ms"]) / 1e3,
             "read_mb": (after["read"] - before["read"]) / 1e6,
             "written_mb": (after["written"] - before["written"]) / 1e6,

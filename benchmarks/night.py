@@ -4,6 +4,7 @@ It always takes the generator's real nights. Further graphs are folders as for f
 one triple in 800 each night, so its base must be plain N-Triples, and its answers are checked once those are back.
 The last night must have the fingerprint of a rebuild. Each step prints a line of JSON. The last lines are the figures,
 each as `figure NAME RATIO`. The status is 1 if an answer is wrong; a figure that misses its bound only says so.
+Release 0.5 reports no exchanges, so against it the rounds are compared in their place.
 """
 
 import argparse
@@ -27,6 +28,7 @@ BOUNDS = {
     "night_cpu": (0.5, 0.3),
     "worst_shape_cpu": (0.75, 0.5),
     "night_seconds": (0.6, 0.4),
+    "night_exchanges": (0.6, 0.35),
     "update_cpu": (0.5, 0.25),
     "first_run_cpu": (1, 0.75),
 }
@@ -109,11 +111,17 @@ def figures(steps: list[Step], small: list[Step]) -> dict[str, list[float]]:
         f"{graph}.night_cpu": ratios([it for it in later if it["graph"] == graph], "cpu_seconds")
         for graph in sorted({it["graph"] for it in later})
     }
-    return shapes | {
+    generated = [it for it in later if it["graph"] == GENERATED]
+    if all(it["exchanges"] for it in generated):
+        counts = {"night_exchanges": ratios(generated, "exchanges")}
+    else:
+        counts = {"night_rounds": ratios(generated, "rounds")}
+    return {
+        **shapes,
+        **counts,
         "night_cpu": ratios(later, "cpu_seconds"),
         "worst_shape_cpu": max(shapes.values(), key=median),
         "night_seconds": ratios(later, "seconds"),
-        "night_rounds": ratios([it for it in later if it["graph"] == GENERATED], "rounds"),
         "update_cpu": ratios(small, "cpu_ms"),
         "first_run_cpu": ratios(first, "cpu_seconds"),
         "first_run_seconds": ratios(first, "seconds"),

@@ -1685,6 +1685,7 @@ components:
         retired: { type: integer, description: "Triples retired because a reason for them was deleted. Those that have another come back as new." }
         seconds: { type: number }
         bytes_shipped: { type: integer }
+        exchanges: { type: integer, description: How often all workers waited for one another. }
     Attempt:
       type: object
       required: [from_round, last_round, ended_by]

@@ -147,6 +147,8 @@ pub struct Round {
     pub seconds: f64,
     /// The bytes that workers sent to each other.
     pub bytes_shipped: u64,
+    /// How often all workers waited for one another.
+    pub exchanges: u64,
 }
 
 /// What the workers of one node had to do.

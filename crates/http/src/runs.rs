@@ -251,6 +251,7 @@ fn describe(run: u64, report: &Report, mut details: api::Run) -> api::Run {
         retired: round.retired,
         seconds: round.micros as f64 / 1e6,
         bytes_shipped: round.shipped_bytes,
+        exchanges: round.exchanges,
     });
     let attempts = report.attempts.iter().map(|attempt| api::Attempt {
         started_after_ms: attempt.started_ms.saturating_sub(report.started_ms),

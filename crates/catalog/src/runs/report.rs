@@ -78,6 +78,9 @@ pub struct Round {
     pub retired: u64,
     /// Bytes sent between workers.
     pub shipped_bytes: u64,
+    /// How often all workers waited for one another.
+    #[serde(default)]
+    pub exchanges: u64,
     /// How long it took.
     pub micros: u64,
 }

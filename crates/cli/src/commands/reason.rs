@@ -169,10 +169,18 @@ fn derivations((rule, RuleStatistics { derived, work, seconds }): (&str, RuleSta
 }
 
 fn record(report: &mut Run, round: u64, statistics: &Statistics) -> Round {
-    let &Statistics { derived, rewritten, shipped, new, seconds, bytes_shipped, .. } = statistics;
+    let &Statistics { derived, rewritten, shipped, new, seconds, bytes_shipped, exchanges, .. } = statistics;
     report.round = round;
-    let recorded =
-        Round { round, derived: derived + rewritten, shipped, new, retired: 0, seconds, bytes_shipped };
+    let recorded = Round {
+        round,
+        derived: derived + rewritten,
+        shipped,
+        new,
+        retired: 0,
+        seconds,
+        bytes_shipped,
+        exchanges,
+    };
     report.rounds.push(recorded.clone());
     let phases = statistics.phases.named();
     report.phases.resize(phases.len(), Phase::default());

@@ -60,6 +60,7 @@ fn a_night_works_in_proportion_to_what_is_new_and_reports_it() {
     assert!(derived(&night) * 5 < derived(&base), "{} against {}", derived(&night), derived(&base));
     assert!(night.rounds.iter().map(|round| round.round).eq(0..=night.round) && night.round >= 40);
     assert!(night.rounds[1].bytes_shipped > 0 && night.work_max_over_mean >= 1.0);
+    assert!(night.rounds.iter().all(|round| round.exchanges > 0));
     assert!(night.phases.iter().any(|phase| phase.phase == "join" && phase.seconds > 0.0));
     assert!(night.written_bytes > 0 && night.closure_bytes > 0);
     assert_eq!(site.get(0, "/runs/3").status, 404);

@@ -7,6 +7,7 @@
 //!
 //! Each decision here rests on data that is the same on all workers, so all take the same path.
 
+mod deleting;
 mod launch;
 mod rule_change;
 mod solo;
@@ -27,7 +28,7 @@ use crate::{
     dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
     load::{Loaded, load, number},
-    maintain::{Allowance, Context, Deletion, InputSize, Retirements, Upper},
+    maintain::{Allowance, Context, InputSize, Upper},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::Program,
     state::{Degrees, Replicated, Store},
@@ -190,50 +191,12 @@ impl<'a> Worker<'a> {
     /// If the checkpoint was taken in the middle of a changeset, finishes that changeset.
     fn resume(&mut self) -> Result<(), Error> {
         let candidates = match self.store.deleting_from {
-            Some(from) => {
-                let mut deletion = self.lend(LOAD, |it| Deletion::begin(from, 0, it));
-                let next = self.lend(JOIN, |it| deletion.resume(it))?;
-                self.retract(deletion, next, None)?
-            }
+            Some(from) => self.resume_deletion(from)?,
             None if self.execution.start.fixpoint => return Ok(()),
             None if self.upper.is_under_way() => return self.follow_with_upper_layer(),
             None => self.apply_rules(),
         };
         self.derive(candidates)
-    }
-
-    /// Takes back the `lost` triples of each partition, and the rules that are being removed.
-    fn delete(
-        &mut self,
-        lost: &[SortedRun],
-        on_all_workers: u64,
-        gained: Option<Candidates>,
-    ) -> Result<Candidates, Error> {
-        let columns = self.pending.as_ref().map_or(Vec::new(), |it| it.change.lost_columns.clone());
-        let mut deletion = self.lend(LOAD, |it| Deletion::begin(it.store.generation, on_all_workers, it));
-        let first = self.lend(LOAD, |it| deletion.start(&columns, lost, it))?;
-        self.retract(deletion, Some(first), gained)
-    }
-
-    /// Rounds that retire triples, until all that is left is true. Returns the candidates that make it complete again, with
-    /// the changeset's additions. Those are read from its quads, unless the candidates that it `gained` are at hand.
-    fn retract(
-        &mut self,
-        mut deletion: Deletion,
-        mut next: Option<Retirements>,
-        gained: Option<Candidates>,
-    ) -> Result<Candidates, Error> {
-        loop {
-            self.begin_delta();
-            let retired = self.lend(INSERT, |it| deletion.retire(next, it))?;
-            if retired.is_empty() {
-                break;
-            }
-            self.end_round(true)?;
-            next = self.lend(JOIN, |it| deletion.consequences(&retired, it))?;
-        }
-        self.timed(UPKEEP, Self::forget_retired)?;
-        self.lend(JOIN, |it| deletion.rederive(gained, it))
     }
 
     /// Rounds that add triples, until the fixpoint.

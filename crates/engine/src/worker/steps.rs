@@ -7,8 +7,6 @@ use tessera_store::{Id, Span};
 use super::{JOIN, UPKEEP, Worker};
 use crate::{
     equality::{self, equivalence},
-    execution::Error,
-    load::number,
     maintain::Context,
     operators::{Candidates, Derivations, Inserted, JoinInput, Links, RunAhead, insert, join, range_index},
     plan::{Plan, Planner},
@@ -16,23 +14,6 @@ use crate::{
 };
 
 impl Worker<'_> {
-    /// Ends the first half of a deletion. The rules' tables lose the schema that was retired, and their constants leave the
-    /// cliques that were dissolved.
-    pub(super) fn forget_retired(&mut self) -> Result<(), Error> {
-        (self.store.deleted_from, self.sent) = (self.store.deleting_from.take(), Default::default());
-        self.replicated.broadcast.forget_births();
-        self.store.merge_retirements();
-        let Self { program, store, exchange, statistics, .. } = self;
-        // A deletion makes no term an alias.
-        if program.constants.any_is_alias() || self.pending.is_some() {
-            drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
-        }
-        self.program.forget_schema();
-        self.update_program();
-        self.keep_closed(self.program.closed().to_vec());
-        Ok(())
-    }
-
     /// Of the predicates that were `closed`, those stay so that are still equivalences.
     pub(super) fn keep_closed(&mut self, closed: Vec<Id>) {
         let equivalences = self.program.equivalences().into_iter().map(|it| it.predicate);

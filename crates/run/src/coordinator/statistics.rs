@@ -123,11 +123,21 @@ impl AttemptStatistics {
             new,
             retired,
             bytes_shipped: shipped_bytes,
+            exchanges,
             seconds,
             ..
         } = statistics;
         let (derived, micros) = (derived + rewritten, (seconds * 1e6) as u64);
-        checkpoint.rounds.push(Round { round, derived, shipped, new, retired, shipped_bytes, micros });
+        checkpoint.rounds.push(Round {
+            round,
+            derived,
+            shipped,
+            new,
+            retired,
+            shipped_bytes,
+            exchanges,
+            micros,
+        });
         let counts = |(rule, RuleStatistics { derived, work, seconds }): (&str, _)| {
             (rule.to_owned(), RuleCounts { derived, work, micros: (seconds * 1e6) as u64 })
         };
