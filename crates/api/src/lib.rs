@@ -35,7 +35,7 @@ pub use owning::{OwningPath, OwningStep};
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
-pub use releases::{Delivery, Holdings, ListedSource, Part, first_derived_id, leaves_a_tenth};
+pub use releases::{Delivery, Difference, Holdings, ListedSource, Part, first_derived_id, leaves_a_tenth};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};

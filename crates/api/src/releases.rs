@@ -33,6 +33,21 @@ pub struct Delivery {
     pub is_edit: bool,
     /// How many files it was made of, if the sender has said.
     pub files: Option<u32>,
+    /// How many rows the filter has passed of the whole release, if it was staged. Otherwise its chunks have them all.
+    pub rows: Option<u64>,
+    /// If only this has been stored of it.
+    pub difference: Option<Difference>,
+}
+
+/// How a release differs from the one before. Its chunks delete the rows that went and add those that came, and clear nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Difference {
+    /// The id of the head that it was compared with.
+    pub base: String,
+    /// How many rows it adds.
+    pub came: u64,
+    /// How many it deletes. A row that was stored twice is deleted twice.
+    pub went: u64,
 }
 
 /// One of the sources that `GET /sources` lists.
@@ -92,6 +107,11 @@ impl Source {
     pub fn is_replacing_file(&self, id: &str) -> bool {
         self.kind == BatchKind::Replace
             && !self.delivery.as_ref().map_or(id.starts_with("update-"), |it| it.is_edit)
+    }
+
+    /// If it is a release of which only that has been stored.
+    pub fn difference(&self) -> Option<&Difference> {
+        self.delivery.as_ref()?.difference.as_ref()
     }
 
     /// The id of the release that it came with, unless it is that itself.

@@ -42,6 +42,8 @@ pub enum Refusal {
         "a purge waits for the lost batch {0}; to withdraw that, first stop the purge with `tessera run --cancel`"
     )]
     PurgeNeeds(String),
+    #[error("release {later} has only what changed since {batch}, so withdraw {later} first")]
+    RestedOn { batch: String, later: String },
     #[error("node {0} has yet to erase what was purged")]
     NotErased(NodeId),
     #[error("batch {0} was saved before with other content")]
@@ -229,6 +231,7 @@ impl Refusal {
                 | Self::InDraft { .. }
                 | Self::Purged(_)
                 | Self::PurgeNeeds(_)
+                | Self::RestedOn { .. }
                 | Self::Changed(_)
                 | Self::NotHeld
                 | Self::UnknownBatch(_)

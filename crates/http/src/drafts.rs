@@ -65,7 +65,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
                 batch: id.clone(),
                 kind,
                 graph,
-                triples: record.triples(),
+                triples: record.delivered_triples(),
                 sender,
                 saved_ms,
             }

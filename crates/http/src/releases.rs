@@ -194,6 +194,7 @@ impl Publication<'_> {
         let mut first_removing = u64::MAX;
         for &id in &contents.withdrawn {
             let Ok(batch) = view.batch(id) else { continue };
+            view.check_none_rests_on(id)?;
             going.extend(batches.going_with(&view, id).await?);
             if batch.source.kind != BatchKind::Add && batch.source.part(id) != Part::Dropped {
                 first_removing = first_removing.min(batch.sequence);

@@ -162,7 +162,7 @@ async fn existed_before(
     };
     let earlier = alongside.into_iter().filter(|it| it.sequence < batch.sequence && may_fill(it));
     match earlier.filter(|it| it.withdrawn != Some(it.version)).max_by_key(|it| it.sequence) {
-        Some(last) => Ok(last.triples() > 0 || last.withdrawn.is_some()),
+        Some(last) => Ok(last.delivered_triples() > 0 || last.withdrawn.is_some()),
         None => reads.versions.open_in(catalog, Some(batch.version - 1))?.has_graph(graph).await,
     }
 }

@@ -143,7 +143,7 @@ impl Uploads {
         else {
             return Ok(rows);
         };
-        let is_replacement = batch.source.kind == BatchKind::Replace;
+        let is_replacement = batch.is_whole_replacement();
         if !is_replacement && catalog.is_batch_lost(batch) {
             return self.blocked_rows_before(catalog, batch.sequence).await;
         }
@@ -233,7 +233,7 @@ impl Uploads {
             for (graph, chunks) in &mut found {
                 let pattern = GraphPatterns(vec![graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()]);
                 for (_, batch) in &page {
-                    if batch.source.kind == BatchKind::Replace && batch.source.graph == *graph {
+                    if batch.is_whole_replacement() && batch.source.graph == *graph {
                         chunks.clear();
                     }
                     if batch.may_reach(&pattern) {

@@ -77,6 +77,28 @@ impl Uploads {
         Ok(of(&known, &catalog.clone().with_draft(draft)))
     }
 
+    /// The releases whose rows, replayed in this order, make up the head of a `graph`: the last whole one, and the differences since.
+    pub async fn head_batches(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: Option<&str>,
+        graph: Option<&str>,
+    ) -> Result<Vec<(String, Arc<Batch>)>, Error> {
+        let (sources, mut batches) = (self.sources(catalog, draft).await?, Vec::new());
+        let releases = sources.releases_before(graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH), u64::MAX);
+        for id in Vec::from_iter(releases.map(|it| it.batch.clone())) {
+            let found = self.node.with_batch(catalog.clone(), &id).await?;
+            let batch =
+                found.batch_seen_from(draft, &id).ok_or_else(|| Error::internal("a head has no record"))?;
+            batches.push((id, batch.clone()));
+            if !batch.is_difference() {
+                break;
+            }
+        }
+        batches.reverse();
+        Ok(batches)
+    }
+
     async fn sources_in_volumes(&self, catalog: &Catalog, before: &Known) -> Result<Known, Error> {
         let mut known = Known { volumes: catalog.inputs.ledger().volumes.clone(), ..Known::default() };
         // A batch can end only a source that has begun. That may be by a record which has stayed open.

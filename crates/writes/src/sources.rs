@@ -86,6 +86,13 @@ impl Sources {
         head.as_deref().filter(|head| head.graph == graph && !is_ended(head))
     }
 
+    /// That head, and then the releases before it, back to when the graph became a source's.
+    pub fn releases_before<'a>(&'a self, graph: &'a str, sequence: u64) -> impl Iterator<Item = &'a Head> {
+        let hash = graph_hash(graph);
+        let earlier = self.changes.range((hash, 0)..(hash, sequence)).rev().map(|(&(_, it), _)| it);
+        std::iter::once(sequence).chain(earlier).map_while(move |sequence| self.head_before(graph, sequence))
+    }
+
     /// The heads of all sources, in no useful order.
     pub fn heads(&self) -> impl Iterator<Item = &Head> {
         self.heads_before(u64::MAX)

@@ -79,6 +79,7 @@ impl Reloading {
     pub fn takes(&mut self, source: &Source) -> bool {
         match source.kind {
             BatchKind::Add => false,
+            BatchKind::Replace if source.difference().is_some() => false,
             BatchKind::Replace => self.replaced.insert(source.graph.clone()),
             BatchKind::Patch => true,
         }

@@ -66,7 +66,7 @@ impl Emptied {
         if batch.purged_in().is_some() {
             return if is_superseded { bytes } else { 0 };
         }
-        replaced.into_iter().for_each(|iri| self.add(iri));
+        replaced.into_iter().filter(|_| !batch.is_difference()).for_each(|iri| self.add(iri));
         if let Some(transfer) = &traces.transfer {
             let listed = Vec::from_iter(transfer.emptied.iter().chain(&transfer.refilled));
             self.hashes.extend(listed.iter().copied());

@@ -47,7 +47,9 @@ impl Batches {
     pub async fn adds_to(&self, batch: &Batch, graphs: &[&str]) -> Result<bool, Error> {
         if batch.source.kind == BatchKind::Replace {
             let is_of_one = graphs.contains(&batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
-            return Ok(is_of_one && batch.chunks.iter().any(|chunk| chunk.triples > 0));
+            return Ok(
+                is_of_one && (batch.is_difference() || batch.chunks.iter().any(|chunk| chunk.triples > 0))
+            );
         }
         let names = GraphPatterns(graphs.iter().map(|&iri| iri.to_owned()).collect());
         if !batch.may_reach(&names) {

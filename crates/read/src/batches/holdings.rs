@@ -65,13 +65,18 @@ fn stored_triples(batch: &Batch) -> u64 {
 impl Batches {
     /// The last batch that has replaced the graph, with its id.
     pub async fn last_replacement(&self, at: &Prospect<'_>) -> Result<Option<(String, Arc<Batch>)>, Error> {
+        self.last_where(at, |it| it.source.kind == BatchKind::Replace).await
+    }
+
+    async fn last_where(
+        &self,
+        at: &Prospect<'_>,
+        is_wanted: fn(&Batch) -> bool,
+    ) -> Result<Option<(String, Arc<Batch>)>, Error> {
         let (mut pages, mut last) =
             (self.versions.node.pages(at.view(), 0).only_from(|it| it.has_replacements), None);
         while let Some(page) = pages.next().await? {
-            last = page
-                .into_iter()
-                .rfind(|(_, it)| it.source.kind == BatchKind::Replace && at.counts(it))
-                .or(last);
+            last = page.into_iter().rfind(|(_, it)| is_wanted(it) && at.counts(it)).or(last);
         }
         Ok(last)
     }
@@ -82,8 +87,9 @@ impl Batches {
         if at.only.is_some() {
             return self.size_as_sent(at, last.map(|it| it.1)).await;
         }
+        let stored = |it: &Batch| if it.is_difference() { u64::MAX } else { stored_triples(it) };
         let (mut base, since) =
-            last.map_or((0, 0), |(_, it)| (stored_triples(&it).min(it.distinct_triples()), it.sequence));
+            last.map_or((0, 0), |(_, it)| (stored(&it).min(it.distinct_triples()), it.sequence));
         let (shown, mut is_base_outdated, mut added) = (at.shown_through(&view), false, 0);
         let mut pages = self.versions.node.pages(view, since);
         while let Some(page) = pages.next().await? {
@@ -139,7 +145,7 @@ impl Batches {
 
     /// A batch other than an import, of which the graph holds a triple.
     pub async fn by_hand(&self, at: &Prospect<'_>) -> Result<Option<(String, Arc<Batch>)>, Error> {
-        let (view, last) = (at.view(), self.last_replacement(at).await?);
+        let (view, last) = (at.view(), self.last_where(at, Batch::is_whole_replacement).await?);
         let (since, shown) = (last.as_ref().map_or(0, |(_, it)| it.sequence - 1), at.shown_through(&view));
         let (mut pages, mut held, mut is_filled) =
             (self.versions.node.pages(view, since), Held::default(), None);

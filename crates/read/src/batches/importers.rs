@@ -146,9 +146,7 @@ impl Batches {
     ) -> Result<Headers, Error> {
         let _permit = self.versions.admission.export().await?;
         let counts = |id: &str, batch: &Batch| batch.withdrawn.is_none() && stay(id, batch);
-        let fills = |id: &str, it: &Batch| {
-            it.source.kind == BatchKind::Replace && it.source.part(id) != Part::Dropped
-        };
+        let fills = |id: &str, it: &Batch| it.is_whole_replacement() && it.source.part(id) != Part::Dropped;
         let mut pages = self.versions.node.pages(view.clone(), after).only_from(|it| it.has_replacements);
         let mut last = BTreeMap::new();
         while let Some(mut page) = pages.next().await? {
@@ -177,11 +175,14 @@ impl Batches {
             if part == Part::Dropped {
                 return Ok(headers);
             }
-            header.triples.clear();
             // Release 0.2 recorded only those that the request named, and a purge takes some off the record.
             let are_recorded = source.traces.keyed_hash.is_some() && batch.purged.is_none();
             // A record that has any also has what those imported at the time.
-            if part == Part::Own && are_recorded && source.imports.is_empty() {
+            let has_none = part == Part::Own && are_recorded && source.imports.is_empty();
+            if has_none || !batch.is_difference() {
+                header.triples.clear();
+            }
+            if has_none {
                 return Ok(headers);
             }
         }

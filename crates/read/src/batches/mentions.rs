@@ -230,7 +230,7 @@ async fn with_unclear_nodes(node: &Arc<Node>) -> Result<Vec<String>, Error> {
     }
     let all = latest.values().map(|(id, it)| (id, it)).chain(catalog.draft_batches());
     Ok(all
-        .filter(|(_, it)| it.triples() > 0 && it.source.traces.unclear_nodes() > 0)
+        .filter(|(_, it)| it.delivered_triples() > 0 && it.source.traces.unclear_nodes() > 0)
         .map(|it| it.0.clone())
         .collect())
 }

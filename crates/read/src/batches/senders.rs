@@ -3,7 +3,6 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use tessera_api::BatchKind;
 use tessera_catalog::{Catalog, Volume};
 use tessera_node::{Error, Node};
 
@@ -27,7 +26,7 @@ impl Senders {
         let mut pages =
             node.pages(catalog.clone(), first).held_by(version).only_from(|it| it.has_replacements);
         while let Some(page) = pages.next().await? {
-            for (_, batch) in page.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace) {
+            for (_, batch) in page.iter().filter(|(_, batch)| batch.is_whole_replacement()) {
                 senders.replaced.get_mut(&batch.source.graph).into_iter().for_each(|it| *it = batch.sequence);
             }
         }

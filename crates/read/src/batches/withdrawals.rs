@@ -57,7 +57,8 @@ impl Batches {
         let own = releases
             .values()
             .flatten()
-            .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it));
+            .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it))
+            .filter(|(other, _)| view.release_resting_on(other).is_none());
         let own = Vec::from_iter(own.map(|(id, it)| (id.as_str(), &**it)));
         let kept = self.counted_on(view, &own, stays).await?;
         let going = Vec::from_iter(own.iter().filter(|it| !kept.contains(&it.0)).map(|it| it.0.to_owned()));
@@ -93,7 +94,7 @@ impl Batches {
             others
                 .get(&import.source.graph)
                 .and_then(|all| all.iter().rfind(|it| !goes_too(it)))
-                .is_some_and(|it| it.1.triples() > 0)
+                .is_some_and(|it| it.1.delivered_triples() > 0)
         };
         let counts =
             |id: &str, it: &Batch| stay(id) && !view.is_batch_lost(it) && !(is_one(id) && can_go_back(it));

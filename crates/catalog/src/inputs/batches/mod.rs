@@ -259,6 +259,23 @@ impl Catalog {
         Ok(())
     }
 
+    /// A release in force that is a difference from the batch `id`.
+    pub fn release_resting_on(&self, id: &str) -> Option<&String> {
+        let rests = |it: &Batch| {
+            it.withdrawn.is_none()
+                && it.is_difference()
+                && it.source.difference().is_some_and(|it| it.base == id)
+        };
+        self.inputs.batches.iter().find(|(_, it)| rests(it)).map(|(later, _)| later)
+    }
+
+    /// Without its base, a difference would leave a mixture of two releases. But nothing else gets rid of a base that is lost.
+    pub fn check_none_rests_on(&self, id: &str) -> Result<(), Refusal> {
+        let is_base = |it: &Batch| it.source.kind == BatchKind::Replace && !self.is_batch_lost(it);
+        let later = self.batch(id).is_ok_and(is_base).then(|| self.release_resting_on(id)).flatten();
+        later.map_or(Ok(()), |later| Err(Refusal::RestedOn { batch: id.to_owned(), later: later.clone() }))
+    }
+
     pub(crate) fn withdraw(&mut self, id: &str, if_match: Option<u64>) -> Result<u64, Refusal> {
         let batch = self.batch(id)?;
         if let Some(version) = batch.withdrawn {
@@ -266,6 +283,7 @@ impl Catalog {
             return Ok(version);
         }
         self.check_zones()?;
+        self.check_none_rests_on(id)?;
         let is_published = batch.version <= self.latest().version;
         match (batch.purged.is_some(), self.is_batch_lost(batch), &self.inputs.purge) {
             (true, false, _) => return Err(Refusal::Purged(id.to_owned())),

@@ -150,9 +150,24 @@ impl Batch {
         }
     }
 
-    /// The same, less the repeats that are on record.
+    /// The same, but all the rows of a release of which only the difference was stored.
+    pub fn delivered_triples(&self) -> u64 {
+        self.source.delivery.as_ref().and_then(|it| it.rows).unwrap_or_else(|| self.triples())
+    }
+
+    /// Whether it is a release whose chunks have only the rows that came and went.
+    pub fn is_difference(&self) -> bool {
+        self.source.difference().is_some()
+    }
+
+    /// Whether it is a replacement that empties its graph, and then adds all that is to be there.
+    pub fn is_whole_replacement(&self) -> bool {
+        self.source.kind == BatchKind::Replace && !self.is_difference()
+    }
+
+    /// The [delivered triples](Self::delivered_triples), less the repeats that are on record.
     pub fn distinct_triples(&self) -> u64 {
-        self.triples().saturating_sub(self.source.delivery.as_ref().map_or(0, |it| it.repeats))
+        self.delivered_triples().saturating_sub(self.source.delivery.as_ref().map_or(0, |it| it.repeats))
     }
 
     /// How many triples its content hash is of. The second half of that hash is their number.
@@ -174,6 +189,7 @@ impl Batch {
             .chain(graph)
             .chain(imports)
             .chain(self.source.delivery.iter().flat_map(|it| &it.release))
+            .chain(self.source.difference().map(|it| &it.base))
             .chain(&traces.request)
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));
@@ -206,12 +222,12 @@ impl Batch {
         })
     }
 
-    /// Whether its `chunk` may delete or clear. A replacement clears its graph in its first.
+    /// Whether its `chunk` may delete or clear. A whole replacement clears its graph in its first.
     pub fn may_remove_in(&self, chunk: &Chunk) -> bool {
         match self.source.kind {
             _ if self.purged_in().is_some() => false,
             BatchKind::Add => false,
-            BatchKind::Replace => self.chunks.first() == Some(chunk),
+            BatchKind::Replace => self.is_difference() || self.chunks.first() == Some(chunk),
             BatchKind::Patch => true,
         }
     }
@@ -221,7 +237,7 @@ impl Batch {
         let Self { version, sequence, .. } = *self;
         tessera_api::Batch {
             batch: id.to_owned(),
-            triples: self.triples(),
+            triples: self.delivered_triples(),
             version,
             sequence,
             left_out: None,
@@ -255,6 +271,11 @@ impl Batch {
     }
 
     pub(crate) fn saved(&self, created: bool) -> Outcome {
-        Outcome::Saved { created, triples: self.triples(), version: self.version, sequence: self.sequence }
+        Outcome::Saved {
+            created,
+            triples: self.delivered_triples(),
+            version: self.version,
+            sequence: self.sequence,
+        }
     }
 }
