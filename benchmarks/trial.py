@@ -4,7 +4,8 @@ Start it on every machine with the same options, apart from --index. It starts t
 machine's part of each night from files that it has generated beforehand. Every fifth night also changes the ontology or
 merges two giant cliques. The first machine times each step from its first byte, and checks the answers.
 
-Each machine prints a line of JSON for each step, and writes what it uses, every two seconds, to `usage.jsonl` in --logs.
+Each machine prints a line of JSON for each step, and writes what it uses, twice a second, to `usage.jsonl` in --logs.
+`benchmarks.timeline` makes tables of all the machines' logs.
 """
 
 import argparse
@@ -23,7 +24,8 @@ from itertools import count, cycle
 from pathlib import Path
 
 FILE_TRIPLES = 50_000_000
-SAMPLE_SECONDS, POLL_SECONDS, LOAD_SECONDS = 2, 0.1, 60
+LOG_FILTER = "info,openraft=off,tessera::audit=off,tessera::rounds=debug"
+SAMPLE_SECONDS, POLL_SECONDS, LOAD_SECONDS = 0.5, 0.1, 60
 # A machine is idle once it has been busy, or waiting for its disk, for less than this share of that long.
 IDLE_SHARE, IDLE_SECONDS = 0.3, 3
 
@@ -52,7 +54,9 @@ def usage(folder: Path) -> Counter[str]:
     """What this machine has used since it started. Times are in hundredths of a second."""
     user, nice, system, idle, waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     pages = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    links = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     return Counter(
+        sent_kib=max(int(link[9]) for link in links if link[0] != "lo:") >> 10,
         user=user + nice,
         system=system + hard + soft,
         waiting=waiting,
@@ -64,8 +68,21 @@ def usage(folder: Path) -> Counter[str]:
     )
 
 
-def say(**figures: object) -> None:
-    print(json.dumps(figures), flush=True)
+def usage_by_process(node: int) -> Counter[str]:
+    """The CPU of the node, of its reasoning processes and of this machine's clients, in hundredths of a second."""
+    used, callers = Counter[str](), {node: "reasoner", os.getpid(): "clients"}
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            fields = path.read_text().rpartition(")")[2].split()
+            process, parent = int(path.parent.name), int(fields[1])
+            own, of_ended_children = int(fields[11]) + int(fields[12]), int(fields[13]) + int(fields[14])
+            if process in callers:
+                used[callers[process]] += of_ended_children
+            if process == node:
+                used["node"] += own
+            elif parent in callers:
+                used[callers[parent]] += own
+    return used
 
 
 class Machine:
@@ -81,11 +98,12 @@ class Machine:
             self.graph += ["--hard", f"{night}:{kind}"]
         options.folder.mkdir(parents=True, exist_ok=True)
         stack.callback(self.ended.set)
-        threading.Thread(target=self.sample).start()
         command = [options.binary, "node", "--data", options.folder / "node", "--listen", f"0.0.0.0:{options.port}"]
         command += ["--advertise", self.addresses[options.index], "--machine", options.hosts[options.index]]
         log = stack.enter_context((options.logs / "node.log").open("a"))
-        self.node = subprocess.Popen([*command, "--seeds", ",".join(self.addresses[:3])], stdout=log, stderr=log)
+        command += ["--seeds", ",".join(self.addresses[:3]), "--log-json", "--log", LOG_FILTER]
+        self.node = subprocess.Popen(command, stdout=log, stderr=log)
+        threading.Thread(target=self.sample).start()
         stack.enter_context(self.node)
         stack.callback(self.node.terminate)
         self.barrier = Barrier(options.hosts, options.index, options.port + 10)
@@ -93,7 +111,13 @@ class Machine:
     def sample(self) -> None:
         with (self.options.logs / "usage.jsonl").open("a") as log:
             while not self.ended.wait(SAMPLE_SECONDS):
-                print(json.dumps({"time": round(time.time(), 1), **usage(self.options.folder)}), file=log, flush=True)
+                used = {**usage(self.options.folder), **usage_by_process(self.node.pid)}
+                print(json.dumps({"time": round(time.time(), 2), **used}), file=log, flush=True)
+
+    def say(self, **figures: object) -> None:
+        print(json.dumps(figures), flush=True)
+        with (self.options.logs / "steps.jsonl").open("a") as log:
+            print(json.dumps(figures), file=log)
 
     def client(self, *arguments: str) -> str:
         return subprocess.check_output([self.options.binary, *arguments, "--url", self.urls], text=True)
@@ -131,12 +155,12 @@ class Machine:
             seconds = time.time() - began
         if run.returncode:
             raise subprocess.CalledProcessError(run.returncode, command)
-        say(step=step, began=round(began, 1), seconds=round(seconds, 1), ingest_seconds=round(saved - began, 1))
+        self.say(step=step, began=round(began, 1), seconds=round(seconds, 1), ingest_seconds=round(saved - began, 1))
 
     def check(self, night: int) -> None:
         nights = ["--from-night", str(night), "--nights", str(night)]
         step = json.loads(self.client("bench", *self.graph, *nights, "--ingested", "--json"))["steps"][0]
-        say(step=str(night), **{name: step[name] for name in ("answers_checked", "check_seconds", "closure_triples")})
+        self.say(step=str(night), **{name: step[name] for name in ("answers_checked", "check_seconds", "closure_triples")})
 
     def ask_small_queries(self) -> None:
         command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate), "--heavy", "0"]
@@ -159,7 +183,9 @@ class Machine:
                 return
 
     def night(self, night: int) -> None:
+        began = time.time()
         files = self.generate(night)
+        generate_seconds = round(time.time() - began, 1)
         os.sync()
         if night == self.options.cold:
             Path("/proc/sys/vm/drop_caches").write_text("3")
@@ -168,6 +194,7 @@ class Machine:
         for file in files:
             self.client("ingest", str(file))
             file.unlink()
+        sent = time.time()
         self.barrier.wait()
         if self.barrier.is_first:
             self.publish(str(night), began)
@@ -176,8 +203,9 @@ class Machine:
             self.node.kill()
         self.barrier.wait()
         self.rest()
+        self.say(step=str(night), generate_seconds=generate_seconds, first_byte=began, sent=sent, idle=time.time())
         self.barrier.wait()
-        say(step=str(night), until_idle_seconds=round(time.time() - began), **usage(self.options.folder) - before)
+        self.say(step=str(night), until_idle_seconds=round(time.time() - began), **usage(self.options.folder) - before)
         if self.barrier.is_first and (night % self.options.check_every == 0 or night == self.options.nights):
             self.check(night)
 
@@ -185,7 +213,7 @@ class Machine:
         before = self.client("verify", "--fingerprint-only")
         self.publish("rebuild", time.time(), "--rebuild")
         after = self.client("verify", "--fingerprint-only")
-        say(step="rebuild", before=before, after=after)
+        self.say(step="rebuild", before=before, after=after)
         if before != after:
             raise ValueError("the rebuild has another fingerprint")
 

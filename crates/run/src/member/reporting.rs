@@ -38,6 +38,7 @@ impl Member {
                     send(report).await;
                 }
                 while let Some(report) = saved.recv().await {
+                    log_round(report.0.round, &report.1);
                     fold_checkpointed(&mut reports, self.node.consensus.local().next_round(self.slot));
                     reports.insert(report.0.round, report.clone());
                     send(report).await;
@@ -88,6 +89,24 @@ impl Member {
     async fn term_after(&self, term: u64) {
         _ = self.node.consensus.watch().wait_for(|catalog| catalog.runs.term() != term).await;
     }
+}
+
+/// The run's report has only sums and means. This shows which member the others waited for.
+fn log_round(round: u32, costs: &Costs) {
+    let statistics = &costs.statistics;
+    tracing::debug!(
+        target: "tessera::rounds",
+        round,
+        seconds = statistics.seconds,
+        load_seconds = statistics.phases.load,
+        busy_seconds = costs.busy_seconds.iter().copied().fold(0.0, f64::max),
+        held_seconds = costs.held_seconds,
+        save_seconds = costs.save_seconds.iter().map(|(_, seconds)| *seconds).fold(0.0, f64::max),
+        work = statistics.work,
+        retired = statistics.retired,
+        exchanges = statistics.exchanges,
+        "saved a round"
+    );
 }
 
 fn fold_checkpointed(reports: &mut Reports, next_round: u32) {
