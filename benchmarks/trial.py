@@ -160,7 +160,9 @@ class Machine:
     def check(self, night: int) -> None:
         nights = ["--from-night", str(night), "--nights", str(night)]
         step = json.loads(self.client("bench", *self.graph, *nights, "--ingested", "--json"))["steps"][0]
-        self.say(step=str(night), **{name: step[name] for name in ("answers_checked", "check_seconds", "closure_triples")})
+        self.say(
+            step=str(night), **{name: step[name] for name in ("answers_checked", "check_seconds", "closure_triples")}
+        )
 
     def ask_small_queries(self) -> None:
         command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate), "--heavy", "0"]

@@ -195,6 +195,11 @@ pub fn check_random_cases(seeds: Range<u64>, check: impl Fn(&Case) -> Result<(),
     check_cases(Case::random, seeds, check);
 }
 
+/// From one seed of a range to the next that is tried: 1, unless `TESSERA_SEED_STEP` thins them out.
+pub fn seed_step() -> u64 {
+    std::env::var("TESSERA_SEED_STEP").map_or(1, |step| step.parse().expect("a number of seeds"))
+}
+
 /// [`check_random_cases`] with another way to `draw` a case from a seed.
 pub fn check_cases(
     draw: fn(u64) -> Case,
@@ -209,9 +214,9 @@ pub fn check_cases(
         Ok(outcome) => outcome.err(),
         Err(_) => Some("it panicked".to_owned()),
     };
-    let (next, failed) = (AtomicU64::new(seeds.start), OnceLock::new());
+    let (next, failed, step) = (AtomicU64::new(seeds.start), OnceLock::new(), seed_step());
     let work = || {
-        while let (seed, None) = (next.fetch_add(1, Relaxed), failed.get())
+        while let (seed, None) = (next.fetch_add(step, Relaxed), failed.get())
             && seed < seeds.end
         {
             let case = draw(seed);

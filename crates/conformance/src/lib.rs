@@ -17,7 +17,7 @@ use tessera_rdf::{Chunk, Format, parse_document};
 use tessera_reference::{Form, ReferenceClosure};
 use tessera_rules::RuleSet;
 
-pub use case::{Case, Triple, check_cases, check_random_cases, chunk, compare};
+pub use case::{Case, Triple, check_cases, check_random_cases, chunk, compare, seed_step};
 use engine::{Checkpoint, Setting};
 pub use stratified::DrawnRule;
 

@@ -244,7 +244,10 @@ for case in sys.stdin.read().split('\\n\\n'):
 fn check_against_the_oracle(seeds: Range<u64>) {
     let Some((python, tools)) = python().zip(shared("tools")) else { return };
     // The oracle is cubic in cliques.
-    let cases = seeds.map(Case::random_owl).map(|case| (case.closure(), case));
+    let cases = seeds
+        .step_by(tessera_conformance::seed_step() as usize)
+        .map(Case::random_owl)
+        .map(|case| (case.closure(), case));
     let cases = Vec::from_iter(cases.filter(|(closure, _)| closure.count(Form::Expanded) < 5000));
     let text = |(_, case): &(_, Case)| {
         let triples = case.triples();

@@ -1,8 +1,11 @@
 //! What the rest of a node sees of consensus.
+//!
+//! An `async fn` is compiled again in each crate that awaits it. Those that reach the catalog's encoding return a boxed future instead.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tessera_catalog::{
     Catalog, Command, DraftCommand, Holder, InputCommand, NodeId, Outcome, Refusal, RunCommand,
     SettingCommand, Slot,
@@ -37,7 +40,11 @@ pub struct Status {
 impl Consensus {
     /// Has a command applied, at most once, and returns when this node's copy shows it. A command that
     /// a seal or guard holds back waits until that is lifted. A client's change is then [confirmed](Self::confirm_history) too.
-    pub async fn propose(&self, command: Command) -> Result<Outcome, Error> {
+    pub fn propose(&self, command: Command) -> BoxFuture<'_, Result<Outcome, Error>> {
+        Box::pin(self.commit_and_confirm(command))
+    }
+
+    async fn commit_and_confirm(&self, command: Command) -> Result<Outcome, Error> {
         let outcome = self.commit(&command).await?;
         match &command {
             Command::Inputs(InputCommand::SaveBatch { upload, .. }) if upload.hold.is_some() => {}
@@ -99,14 +106,14 @@ impl Consensus {
     }
 
     /// The catalog, with everything that was committed before this call. That takes a majority of the voters, but no leader.
-    pub async fn read(&self) -> Result<Arc<Catalog>, Error> {
-        self.read_after(self.synchronise()).await
+    pub fn read(&self) -> BoxFuture<'_, Result<Arc<Catalog>, Error>> {
+        Box::pin(self.read_after(self.synchronise()))
     }
 
     /// A catalog with every version and [guard](crate::guarded) from before this call. It may lack other changes, so a reader of
     /// the latest version does not wait while checkpoints and merges are on their way to this node.
-    pub async fn read_latest_version(&self) -> Result<Arc<Catalog>, Error> {
-        self.read_after(async {
+    pub fn read_latest_version(&self) -> BoxFuture<'_, Result<Arc<Catalog>, Error>> {
+        Box::pin(self.read_after(async {
             let Committed { position, version, access_changes } = self.committed().await?;
             let has_it = |replica: &Replica| {
                 replica.epoch == position.epoch
@@ -115,8 +122,7 @@ impl Consensus {
                     && readable_version(&replica.catalog) >= version
             };
             self.wait_for_copy(|replica| has_it(replica) || replica.position() >= position).await
-        })
-        .await
+        }))
     }
 
     async fn read_after(&self, wait: impl Future<Output = Result<(), Error>>) -> Result<Arc<Catalog>, Error> {
@@ -124,7 +130,7 @@ impl Consensus {
             return Ok(self.local());
         }
         let read = async {
-            Box::pin(self.confirm_copy(wait)).await?;
+            self.confirm_copy(wait).await?;
             let compared = timeout(PATIENCE, self.until_compared()).await;
             compared
                 .map_err(|_| Error::unavailable("this node has yet to compare its history with the catalog"))
