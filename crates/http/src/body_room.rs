@@ -3,7 +3,7 @@
 //! One token cannot take all of it, and the updates that may have to wait for a run cannot take all that one token may.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
@@ -12,7 +12,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use hyper::body::Body as _;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tessera_peer::Room;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Problem;
@@ -24,12 +25,12 @@ const SHORT_QUERY_BYTES: u64 = 16 << 10;
 /// How long an update that has been read may wait to be among the lasting ones.
 const LASTING_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// A node's room for bodies. Its semaphores count KiB.
+/// A node's room for bodies.
 pub(crate) struct BodyRoom {
-    all: Arc<Semaphore>,
-    lasting: Arc<Semaphore>,
+    all: Room,
+    lasting: Room,
     /// Of those who have room, or wait for it.
-    by_holder: Mutex<HashMap<String, Weak<Semaphore>>>,
+    by_holder: Mutex<HashMap<String, Room>>,
     holder_bytes: u64,
 }
 
@@ -40,41 +41,34 @@ pub(crate) struct TakenRoom {
     permits: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
-fn semaphore(bytes: u64) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new((bytes >> 10) as usize))
-}
-
 impl BodyRoom {
     pub fn new(bytes: u64) -> Arc<Self> {
         let lasting_bytes = (bytes / 4).max(UPDATE_BYTES_MAX);
         let holder_bytes = (bytes / 2).max(lasting_bytes + QUERY_BYTES_MAX);
-        let all = semaphore(bytes.max(holder_bytes + QUERY_BYTES_MAX));
-        Arc::new(Self { all, lasting: semaphore(lasting_bytes), by_holder: Mutex::default(), holder_bytes })
+        let all = Room::new(bytes.max(holder_bytes + QUERY_BYTES_MAX));
+        Arc::new(Self { all, lasting: Room::new(lasting_bytes), by_holder: Mutex::default(), holder_bytes })
     }
 
-    fn share_of(&self, holder: String) -> Arc<Semaphore> {
+    fn share_of(&self, holder: String) -> Room {
         let mut shares = self.by_holder.lock();
-        shares.retain(|_, share| share.strong_count() > 0);
-        let share =
-            shares.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| semaphore(self.holder_bytes));
-        shares.insert(holder, Arc::downgrade(&share));
-        share
+        shares.retain(|_, share| share.is_in_use());
+        shares.entry(holder).or_insert_with(|| Room::new(self.holder_bytes)).clone()
     }
 }
 
 impl TakenRoom {
-    async fn take(&self, from: Arc<Semaphore>, deadline: Instant, others: &str) -> Result<(), Problem> {
-        let permit = timeout_at(deadline, from.acquire_many_owned((self.bytes >> 10) as u32)).await;
+    async fn take(&self, from: &Room, deadline: Instant, others: &str) -> Result<(), Problem> {
+        let permit = timeout_at(deadline, from.take(self.bytes)).await;
         let permit =
             permit.map_err(|_| Problem::retry(format!("this node is busy with other long {others}")))?;
-        self.permits.lock().extend(permit);
+        self.permits.lock().push(permit);
         Ok(())
     }
 
     /// For an update that needs its text for as long as a run takes.
     pub async fn make_lasting(head: &Parts) -> Result<(), Problem> {
         let Some(taken) = head.extensions.get::<Arc<Self>>() else { return Ok(()) };
-        taken.take(taken.room.lasting.clone(), Instant::now() + LASTING_WAIT_MAX, "updates").await
+        taken.take(&taken.room.lasting, Instant::now() + LASTING_WAIT_MAX, "updates").await
     }
 
     /// For a request that has dropped its text before it is answered.
@@ -99,7 +93,7 @@ pub(crate) async fn make_room(
         ([room.share_of(client.holder()), room.all.clone()], Instant::now() + IDLE_TIME_MAX);
     let taken = Arc::new(TakenRoom { room, bytes, permits: Mutex::default() });
     for share in shares {
-        taken.take(share, deadline, "queries").await?;
+        taken.take(&share, deadline, "queries").await?;
     }
     request.extensions_mut().insert(taken.clone());
     Ok(next.run(request).await)

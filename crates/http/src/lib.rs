@@ -139,7 +139,7 @@ pub fn routes(
             Extension(reads),
             Extension(Arc::<update::Updates>::default()),
             Extension(Arc::<publishers::Publishers>::default()),
-            Extension(unread::ChunkRoom::new(node.config.memory().backup_chunks())),
+            Extension(unread::ChunkRoom(tessera_peer::Room::new(node.config.memory().backup_chunks()))),
         ))
         .layer(middleware::from_fn_with_state(
             body_room::BodyRoom::new(node.config.memory().query_bodies()),

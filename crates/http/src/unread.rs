@@ -23,8 +23,9 @@ use bytes::Bytes;
 use hyper::body::{Body as _, Frame, SizeHint};
 use parking_lot::Mutex;
 use tessera_node::files::FileError;
+use tessera_peer::Room;
 use tessera_read::Output;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -143,29 +144,15 @@ impl hyper::body::Body for Counted<Body> {
     }
 }
 
-/// Room for the chunks on their way to a backup, in KiB. They get it in the order in which they ask.
+/// Room for the chunks on their way to a backup.
 #[derive(Clone)]
-pub(crate) struct ChunkRoom {
-    free: Arc<Semaphore>,
-    total: u32,
-}
+pub(crate) struct ChunkRoom(pub Room);
 
 /// Marks an answer that has room of its own.
 #[derive(Clone)]
 struct HasRoom;
 
 impl ChunkRoom {
-    pub fn new(bytes: u64) -> Self {
-        let total = (bytes >> 10).clamp(1, u32::MAX.into()) as u32;
-        Self { free: Arc::new(Semaphore::new(total as usize)), total }
-    }
-
-    /// A chunk of more `bytes` than there is room for goes alone.
-    async fn turn(&self, bytes: u64) -> OwnedSemaphorePermit {
-        let wanted = bytes.div_ceil(1024).min(self.total.into()) as u32;
-        self.free.clone().acquire_many_owned(wanted).await.expect("nobody closes it")
-    }
-
     /// Sends the chunk of so many `bytes` that `read` gives. While its client takes nothing it gives up its turn, and is then read again.
     pub async fn answer<F>(
         self,
@@ -175,7 +162,7 @@ impl ChunkRoom {
     where
         F: Future<Output = Result<Bytes, FileError>> + Send,
     {
-        let mut held = (self.turn(bytes).await, read().await?);
+        let mut held = (self.0.take(bytes).await, read().await?);
         let (pieces, mut received) = mpsc::channel(1);
         tokio::spawn(async move {
             for start in (0..bytes as usize).step_by(CHUNK_PIECE_BYTES) {
@@ -183,7 +170,7 @@ impl ChunkRoom {
                     Ok(place) => place.ok()?,
                     Err(_) => {
                         drop(held);
-                        let (place, turn) = (pieces.reserve().await.ok()?, self.turn(bytes).await);
+                        let (place, turn) = (pieces.reserve().await.ok()?, self.0.take(bytes).await);
                         held = (turn, read().await.ok()?);
                         place
                     }

@@ -9,9 +9,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufReader};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use crate::Room;
 use crate::wire::read_rest;
 
 /// So much of any request is read without asking, which is all of most, and tells the kind of the others.
@@ -21,17 +22,14 @@ const ARRIVAL_TIME_MAX: Duration = Duration::from_secs(1);
 const FILE_TIME_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) struct Quota {
-    room: Semaphore,
-    room_for_slow: Semaphore,
-    bytes: u32,
+    room: Room,
+    room_for_slow: Room,
     scratch: PathBuf,
 }
 
 impl Quota {
     pub fn new(bytes: u64, scratch: PathBuf) -> Self {
-        let bytes = bytes.try_into().unwrap_or(u32::MAX);
-        let [room, room_for_slow] = [bytes as usize; 2].map(Semaphore::new);
-        Self { room, room_for_slow, bytes, scratch }
+        Self { room: Room::new(bytes), room_for_slow: Room::new(bytes), scratch }
     }
 
     /// Reads on until `message` has all its `bytes`. It takes up room until the permit is dropped.
@@ -40,14 +38,13 @@ impl Quota {
         connection: &mut (impl AsyncRead + Unpin),
         message: &mut Vec<u8>,
         bytes: usize,
-    ) -> io::Result<SemaphorePermit<'_>> {
-        let counted = self.bytes.min(bytes as u32);
-        let room = async || self.room.acquire_many(counted).await.expect("it is never closed");
+    ) -> io::Result<OwnedSemaphorePermit> {
+        let room = || self.room.take(bytes as u64);
         let permit = room().await;
         if let Ok(arrived) = timeout(ARRIVAL_TIME_MAX, read_rest(connection, message, bytes)).await {
             return arrived.map(|()| permit);
         }
-        if let Ok(_as_slow) = self.room_for_slow.try_acquire_many(counted) {
+        if let Some(_as_slow) = self.room_for_slow.try_take(bytes as u64) {
             drop(permit);
             read_rest(connection, message, bytes).await?;
             return Ok(room().await);

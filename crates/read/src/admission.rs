@@ -63,9 +63,7 @@ pub(crate) struct Admission {
     export_threads: Arc<Semaphore>,
     /// For a sender's first export, if others have all the threads.
     spare_export_thread: Arc<Semaphore>,
-    /// In KiB.
-    large_proofs: Arc<Semaphore>,
-    large_proofs_max: usize,
+    large_proofs: tessera_peer::Room,
     /// Each large proof that waits for room holds a clone.
     large_proofs_waiting: Arc<()>,
     audits: Arc<Semaphore>,
@@ -85,7 +83,6 @@ impl Admission {
         let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
         let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
         let query_memory_bytes = (share_bytes / heavy).max(QUERY_MEMORY_BYTES_MIN);
-        let large_proofs_max = (config.memory().large_proofs() >> 10).clamp(1, u32::MAX.into()) as usize;
         let look_ups = (share_bytes / LOOK_UP_BYTES).min(LOOK_UPS_MAX);
         let light_gate =
             |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
@@ -99,8 +96,7 @@ impl Admission {
             own_reads: semaphore(OWN_READS_MAX),
             spare_export_thread: semaphore(1),
             export_threads: semaphore(config.memory().export_threads() as usize),
-            large_proofs: semaphore(large_proofs_max),
-            large_proofs_max,
+            large_proofs: tessera_peer::Room::new(config.memory().large_proofs()),
             large_proofs_waiting: Arc::default(),
             audits: audits.clone(),
             owner_permits: [light, light, heavy_permits(config.workers), config.workers, config.workers]
@@ -175,7 +171,9 @@ impl Admission {
     /// `bytes` than there is room for goes alone.
     pub async fn large_proof(&self, bytes: usize) -> Result<Permit, Error> {
         let _waiting = self.large_proofs_waiting.clone();
-        queue_for(&self.large_proofs, (bytes >> 10).min(self.large_proofs_max) as u32, "large proofs").await
+        timeout(QUEUE_TIME_MAX, self.large_proofs.take(bytes as u64))
+            .await
+            .map_err(|_| too_many("large proofs"))
     }
 
     /// Tells whether a large proof is waiting for room.

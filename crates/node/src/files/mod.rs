@@ -34,8 +34,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::{Catalog, FileId, Label};
-use tessera_peer::Network;
-use tokio::sync::{Semaphore, watch};
+use tessera_peer::{Network, Room};
+use tokio::sync::watch;
 
 pub(crate) use self::damage::is_damage;
 pub use self::erase::Readers;
@@ -56,7 +56,7 @@ pub struct Files {
     /// Held by the collector from looking at the catalog until it has deleted what it found.
     collecting: Arc<tokio::sync::Mutex<()>>,
     /// In bytes, for the large parts that are being sent.
-    sending: Arc<Semaphore>,
+    sending: Room,
 }
 
 /// How many segments a node may keep open for reads to come. A large one may have a scratch file too, so they take up to half its
@@ -82,7 +82,7 @@ impl Files {
     ) -> Self {
         store.refuse_purged(catalog.clone());
         _ = store.backdate_check_of_newer_folder();
-        let sending = Arc::new(Semaphore::new(copies_bytes.max(stored::PART_BYTES_MAX) as usize));
+        let sending = Room::new(copies_bytes.max(stored::PART_BYTES_MAX));
         let files = Self { store, network, catalog, collecting: Arc::default(), sending };
         files.serve(copies_bytes);
         files.serve_parts();

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, FileCommand, FileId, Holder, Label, NodeId, Purpose, policy};
-use tokio::sync::Semaphore;
+use tessera_peer::Room;
 use tokio::sync::watch::Sender;
 
 use super::release::Spare;
@@ -134,12 +134,11 @@ impl Node {
         let job = self.consensus.open(Purpose::Fetch(ids.clone())).await?;
         // Waits out a collection that began before the job was open. Later ones spare its files.
         drop(self.files.collecting.lock().await);
-        let bytes_max = self.config.memory().copies().clamp(PART_BYTES_MAX, u32::MAX.into());
-        let (room, catalog) = (&Semaphore::new(bytes_max as usize), &catalog);
+        let (room, catalog) = (&Room::new(self.config.memory().copies().max(PART_BYTES_MAX)), &catalog);
         let fetches = futures::stream::iter(ids).map(|id| async move {
             let part_bytes =
                 catalog.files.recorded().get(&id).map_or(0, |file| file.bytes.min(PART_BYTES_MAX));
-            let _room = room.acquire_many(part_bytes as u32).await;
+            let _room = room.take(part_bytes).await;
             (id, self.fetch_copy(id).await)
         });
         let (mut files, mut outcome) = (Vec::new(), Ok(()));

@@ -103,7 +103,7 @@ async fn files_of_any_size_arrive_whole_by_every_way() {
         let ((a, _a), (b, _b), (c, _c), (d, _d)) =
             (node(0).await, node(0).await, node(0).await, node(0).await);
         if !has_room {
-            [&a, &b, &c].iter().for_each(|node| _ = node.sending.forget_permits(usize::MAX));
+            [&a, &b, &c].iter().for_each(|node| node.sending.try_take(u64::MAX).unwrap().forget());
         }
         let files = [0, 1, PART_BYTES_MAX, 2 * PART_BYTES_MAX + 1, 1000].map(file);
         let labels = stage(&a.store, &files);

@@ -5,14 +5,13 @@
 //!
 //! Large parts have some room together until they have been sent. While that is taken, parts are small, so no transfer waits for another.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, Label};
-use tessera_peer::{Addressee, Call};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tessera_peer::{Addressee, Call, Room};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::stored::{PART_BYTES_MAX, Part, label_of};
 use super::{FileError, FileStore, Files};
@@ -212,14 +211,9 @@ impl Files {
 }
 
 /// How many of the `left_bytes` to send in one call, and the room for them if they are more than `small_bytes`.
-fn room_for_part(
-    sending: &Arc<Semaphore>,
-    left_bytes: u64,
-    small_bytes: u64,
-) -> (u64, Option<OwnedSemaphorePermit>) {
+fn room_for_part(sending: &Room, left_bytes: u64, small_bytes: u64) -> (u64, Option<OwnedSemaphorePermit>) {
     let wanted = left_bytes.min(PART_BYTES_MAX);
-    let room =
-        (wanted > small_bytes).then(|| sending.clone().try_acquire_many_owned(wanted as u32).ok()).flatten();
+    let room = (wanted > small_bytes).then(|| sending.try_take(wanted)).flatten();
     (if room.is_some() { wanted } else { small_bytes }, room)
 }
 
