@@ -11,7 +11,10 @@ did not even send the files. The README said that no program could mend this, al
 | The catalog has no holder, or only gone ones | Used for the status, the alert and the run, since it costs no I/O. Not enough for a retry: a copy that has rotted stays on record until the scrub. |
 | A holder reads each chunk before a retry is acknowledged | Chosen for retries. It is one read of the stored chunk, beside parsing the whole text again. One sound copy will do, since repair makes the others. |
 
-A retry whose holders are merely down is refilled too. To wait for them would be a 503 for a client who has brought the cure.
+At first a retry whose holders were merely silent was refilled too, since the client had brought the cure. But a node that has just started leads before it has joined, and its call to its own
+last process fails. So a sound batch was refilled, and for a record of 0.2, whose hash can be forged, with other rows. An unchanged release was saved anew in the same way.
+Now a chunk is damaged only if each holder says so or is gone, going by a catalog that is read after those answers. Anything else is a 503, for 15 seconds at most if the holders are dead.
+The other uses of "no holder is up" only wait, recompute a closure, or offer a copy. `restore` still lists such batches, and its refill waits for the same verdict.
 
 ## How to refill
 | option | verdict |

@@ -153,6 +153,7 @@ impl Consensus {
     }
 
     async fn join(&self) -> Result<(), Error> {
+        blocking(|| tessera_failpoints::failpoint("member-before-joining")).await?;
         if let Some(leader) = self.leader_if_disk_is_a_neighbours().await {
             self.remember(|identity| identity.disk = random()).await?;
             self.start_afresh(

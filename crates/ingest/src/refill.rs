@@ -1,4 +1,5 @@
-//! A batch is acknowledged again only if each of its chunks can be read. Otherwise what was sent refills it.
+//! A batch is acknowledged again only if each of its chunks can be read. If one is known to be damaged, what was sent refills
+//! the batch. While neither is known, the sender must try again.
 //!
 //! The rows are checked against the hashes in the record, so it does not matter how they are cut into chunks or encoded. Those
 //! hashes are of the rows as they were sent. Three things set the saved rows apart from them:
@@ -12,9 +13,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{BatchKind, LostBatches};
-use tessera_catalog::{Batch, Catalog, FileId, InputCommand, NewChunk, Refusal};
+use tessera_catalog::{Batch, Catalog, FileId, Health, InputCommand, NewChunk, Refusal};
 use tessera_consensus::addressee;
 use tessera_node::Error;
+use tessera_node::files::FileError;
 use tessera_rdf::{Chunk, Kind, Piece, Scope};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -43,7 +45,7 @@ impl Uploads {
         id: &str,
     ) -> Result<tessera_api::Batch, Error> {
         let batch = catalog.batch_in(draft, id)?;
-        if !self.can_read(catalog, batch).await {
+        if !self.can_read(catalog, id, batch).await? {
             let hindrance = batch
                 .source
                 .traces
@@ -69,22 +71,38 @@ impl Uploads {
     }
 
     /// Whether some holder of each chunk finds its copy sound. The catalog learns of a bad copy only once that has been read.
-    pub(crate) async fn can_read(&self, catalog: &Catalog, batch: &Batch) -> bool {
-        let slow = &self.node.consensus.slow_nodes();
-        let is_sound = |file: FileId| async move {
-            let mut holders = catalog.files.recorded()[&file].holders.clone();
-            holders.sort_by_key(|node| slow.contains(node));
-            for node in holders.into_iter().filter(|node| catalog.is_up(*node)) {
-                let to = addressee(catalog, node);
-                let read = self.node.while_up(node, self.node.files.verify(&to, file));
-                if let Ok(Ok(Ok(_))) = timeout(READ_TIME_MAX, read).await {
-                    return true;
-                }
+    /// It fails if that cannot be told, since silence shows no damage.
+    pub(crate) async fn can_read(&self, catalog: &Catalog, id: &str, batch: &Batch) -> Result<bool, Error> {
+        let reads = Vec::from_iter(batch.chunks.iter().map(|chunk| self.is_sound(catalog, chunk.file)));
+        let (mut reads, mut is_known) = (stream::iter(reads).buffer_unordered(READS_AT_ONCE), true);
+        while let Some(is_sound) = reads.next().await {
+            if is_sound == Some(false) {
+                return Ok(false);
             }
-            false
-        };
-        let reads = Vec::from_iter(batch.chunks.iter().map(|chunk| is_sound(chunk.file)));
-        stream::iter(reads).buffer_unordered(READS_AT_ONCE).all(std::future::ready).await
+            is_known &= is_sound.is_some();
+        }
+        let unknown = || Error::unavailable(format!("the nodes that hold batch {id} have not all answered"));
+        is_known.then_some(true).ok_or_else(unknown)
+    }
+
+    /// A file is unsound only if each of its holders is gone, or says so itself.
+    async fn is_sound(&self, catalog: &Catalog, file: FileId) -> Option<bool> {
+        let (slow, mut without_copy) = (self.node.consensus.slow_nodes(), Vec::new());
+        let mut holders = catalog.files.recorded()[&file].holders.clone();
+        holders.sort_by_key(|node| slow.contains(node));
+        for node in holders.into_iter().filter(|node| catalog.is_up(*node)) {
+            let to = addressee(catalog, node);
+            let read = self.node.while_up(node, self.node.files.verify(&to, file));
+            match timeout(READ_TIME_MAX, read).await {
+                Ok(Ok(Ok(_))) => return Some(true),
+                Ok(Ok(Err(FileError::Missing(_) | FileError::Corrupt(_)))) => without_copy.push(node),
+                _ => {}
+            }
+        }
+        // The file may have moved meanwhile, or a purge or a pack may have taken its place.
+        let now = self.node.consensus.read().await.ok()?;
+        let lacks_it = |node| without_copy.contains(node) || now.members.nodes()[node].health == Health::Gone;
+        now.files.recorded().get(&file)?.holders.iter().all(lacks_it).then_some(false)
     }
 
     /// Makes `pieces` the chunks of the batch `id`, if they have the rows that its record `saved` describes. A replacement's

@@ -109,6 +109,45 @@ fn a_resend_mends_damage_that_nobody_has_noticed() {
 }
 
 #[test]
+fn a_batch_whose_holder_is_silent_is_neither_refilled_nor_saved_anew() {
+    let mut cluster = Cluster::stopped(TESSERA, 3);
+    cluster.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    cluster.start_all();
+    cluster.tessera(&["init", "--nodes", "3", "--batch-copies", "1"]);
+    cluster.wait_ready();
+    let send = |cluster: &Cluster, node, id: &str| {
+        cluster.send(node, "PUT", &format!("/batches/{id}?graph=x:g&replace=true"), TURTLE, "<x:a> <x:p> 1 .")
+    };
+    assert_eq!(retried(|| send(&cluster, 0, "release")).status, 201);
+    let saved = chunks(&cluster);
+    let holder = (0..3).find(|node| saved[0].starts_with(cluster.data(*node))).unwrap();
+    let other = (holder + 1) % 3;
+    cluster.kill(holder);
+    // A retry, and the same rows as the next release.
+    for id in ["release", "unchanged"] {
+        wait_until("the node says that it cannot tell", || {
+            let answer = send(&cluster, other, id);
+            assert_eq!(answer.status, 503, "{answer:?}");
+            answer.text.contains("the nodes that hold batch release have not all answered")
+        });
+    }
+    cluster.start_all();
+    assert_eq!(["release", "unchanged"].map(|id| retried(|| send(&cluster, other, id)).status), [200; 2]);
+    assert!((0..3).all(|node| !cluster.log(node).contains("refilled")));
+}
+
+#[test]
+fn a_node_that_has_just_started_does_not_refill_its_own_batch() {
+    let mut cluster = Cluster::start(TESSERA, 1);
+    assert_eq!(put(&cluster, "sound", TURTLE, RELEASE), 201);
+    cluster.kill(0);
+    // It leads, and takes requests, while the catalog still has its last process as the holder.
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "member-before-joining=sleep:1000@1")]);
+    assert_eq!(put(&cluster, "sound", TURTLE, RELEASE), 200);
+    assert!(!cluster.log(0).contains("refilled"));
+}
+
+#[test]
 fn the_same_ingest_refills_each_kind_of_batch() {
     let cluster = Cluster::start(TESSERA, 1);
     for (name, text) in [

@@ -144,7 +144,7 @@ impl Uploads {
         let (catalog, draft) = (self.node.catalog().await?, state.draft.as_deref());
         catalog.check_unchanged(if_match)?;
         match self.head_of(&catalog, draft, head.source.graph.as_deref()).await? {
-            Some((now, head)) if now == *id && self.can_read(&catalog, &head).await => {
+            Some((now, head)) if now == *id && self.can_read(&catalog, id, &head).await? => {
                 self.node.consensus.confirm_history(Some(id)).await?;
                 Ok(Some(head.acknowledgement(id)))
             }

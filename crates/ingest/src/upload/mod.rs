@@ -314,7 +314,7 @@ impl Uploads {
             catalog.check_not_in_other_draft(draft.as_deref(), id)?;
         }
         let unreadable = match saved {
-            Some(saved) if !self.can_read(&catalog, saved).await => Some(saved.clone()),
+            Some(saved) if !self.can_read(&catalog, id, saved).await? => Some(saved.clone()),
             _ => None,
         };
         let is_repeat = saved.is_some() && unreadable.is_none();
