@@ -2,11 +2,13 @@
 //!
 //! It does so by being compressed, by a last line [`END_LINE`], by a syntax that has a closing mark, or by the status of its writer.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+
+use tempfile::TempDir;
 
 use crate::{Compression, Error, Format};
 
@@ -92,25 +94,40 @@ impl<R: Read> Read for Framed<R> {
     }
 }
 
-/// The output of a command, which fails instead of ending unless the command has succeeded.
-struct Writer(Child);
+/// The output of a command, which fails instead of ending unless each step of the command has succeeded.
+struct Writer {
+    shell: Child,
+    /// It has the file [`SIGN`]. The shell's status would not tell of a step in `<(...)`, for one.
+    folder: TempDir,
+}
+
+/// A step that fails empties this file, which it can do on a full disk too.
+const SIGN: &str = "whole";
 
 impl Writer {
     fn start(command: &str) -> io::Result<Self> {
-        // A plain shell would report only the last step of a pipeline.
-        let start = |shell, options: &[&str]| {
-            Command::new(shell).args(options).args(["-e", "-c", command]).stdout(Stdio::piped()).spawn()
-        };
-        start("bash", &["-o", "pipefail"]).or_else(|_| start("sh", &[])).map(Self)
+        let (folder, script) = (TempDir::new()?, [include_str!("pipe.bash"), command].concat());
+        let sign = folder.path().join(SIGN);
+        fs::write(&sign, "yes")?;
+        let shell = Command::new("bash")
+            .args(["-c", &script])
+            .env("tessera_sign", sign)
+            .stdout(Stdio::piped())
+            .spawn();
+        let shell = shell.map_err(|error| Error::unusable(format!("--exec cannot start bash: {error}")))?;
+        Ok(Self { shell, folder })
     }
 }
 
 impl Read for Writer {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let read = self.0.stdout.as_mut().expect("it is piped").read(buffer)?;
-        match (read == 0 && !buffer.is_empty()).then(|| self.0.wait()).transpose()? {
+        let read = self.shell.stdout.as_mut().expect("it is piped").read(buffer)?;
+        match (read == 0 && !buffer.is_empty()).then(|| self.shell.wait()).transpose()? {
             Some(status) if !status.success() => {
                 Err(Error::unusable(format!("the command of --exec has failed ({status})")).into())
+            }
+            Some(_) if fs::read(self.folder.path().join(SIGN))?.is_empty() => {
+                Err(Error::unusable("a step in the command of --exec has failed").into())
             }
             _ => Ok(read),
         }
@@ -119,7 +136,7 @@ impl Read for Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        _ = (self.0.kill(), self.0.wait());
+        _ = (self.shell.kill(), self.shell.wait());
     }
 }
 
@@ -155,9 +172,28 @@ fn a_pipe_is_read_only_if_it_shows_that_it_is_whole() {
     assert_eq!(read(&packed, Format::NTriples, &Piping::default()).as_deref(), Some(line));
     assert_eq!(read(&packed[..packed.len() - 1], Format::NTriples, &Piping::default()), None);
     assert!(read(b"{}\n", Format::JsonLd, &Piping::default()).is_some());
-    for (command, text) in
-        [("echo a", Some("a\n")), ("echo a; exit 1", None), ("false; echo '# end'", None), ("kill $$", None)]
-    {
+    let whole = [
+        "echo a",
+        "true && echo a | cat",
+        "cat /missing | cat || true; echo a",
+        "cat <(echo \"$(env echo a)\")",
+        "if false; then echo b; fi; echo a | while read line; do echo $line; done",
+    ];
+    let failed = [
+        "echo a; exit 1",
+        "false; echo '# end'",
+        "kill $$",
+        "false && echo b; echo a",
+        "for it in 1 2; do [ $it = 2 ] && echo a; done",
+        "{ false && echo b; echo a; } | cat",
+        "(echo cut; false) || echo a",
+        "cat <(cat /missing)",
+        "cat <(cat <(false && echo b)) | cat",
+        "echo \"$(cat /missing)\"",
+        "export it=`false`; echo a",
+        "false & wait",
+    ];
+    for (command, text) in whole.map(|it| (it, Some("a\n"))).into_iter().chain(failed.map(|it| (it, None))) {
         let piping = Piping { is_unframed: false, writer: Some(command.into()) };
         assert_eq!(read(b"", Format::NTriples, &piping).as_deref(), text, "{command}");
     }
