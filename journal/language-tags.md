@@ -16,6 +16,15 @@ An expression is a tag if it is `LANG`, a part of a tag, or a choice among tags 
 For joins we first meant to put the other side in lower case. But `DELETE { ?c :speaks ?t } WHERE { ?c :speaks ?t ... }` would then have missed its triple.
 So the right side gets another variable, a test compares the two, and the variable keeps the value that was not computed. That join is no look-up any more, and costs about as many times more as there are languages.
 
-**What remains.** In a `.srl` rule, a pattern that uses a tag from `SET` matches only lower case, since a rule's joins must stay look-ups. A `FILTER` there ignores case.
+**Tags inside other text.** `CONCAT("@", LANG(?l)) != "@en-GB"` still held. Text whose only letters are those of tags now counts as a tag: after `CONCAT`, `GROUP_CONCAT`, `REPLACE`, `ENCODE_FOR_URI` or a cast. Other text must keep its case:
+
+| option | |
+|---|---|
+| Ignore case in all of it | `"Tumour@en"` would equal `"tumour@en"`, which the standard forbids. Lower-case tags it allows. |
+| Evaluate it again with the tag in capitals, and ignore case where the two differ | Exact for `=`, but each search function would need code of its own. |
+| **Test it again with the tag as RFC 5646 spells it** | Chosen. One rule covers every function, even `IRI` and `MD5`. It misses spellings such as `EN-gb`. A `BIND` of such text gets a hidden twin. |
+
+**What remains.** The twin is not joined, and does not leave a subquery: a join with either of two values is no look-up, and a twin could split the rows of a `DISTINCT`.
+In a `.srl` rule, a pattern that uses a tag from `SET` matches only lower case, since a rule's joins must stay look-ups. A `FILTER` there ignores case.
 
 **Tests.** `a_tag_is_found_however_it_is_written`, and a case among those of SPARQL-RL.

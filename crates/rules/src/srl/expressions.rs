@@ -194,7 +194,7 @@ impl<'a> SrlParser<'a> {
         let input = |name: &str| inputs[name.parse::<usize>().expect("a number")].clone();
         let holds_tag = |it: &oxrdf::Variable| matches!(input(it.as_str()), Slot::Variable(it) if self.variables.tags.contains(&it));
         let is_tag = gives_tag(&tree, &holds_tag);
-        ignore_case_of_tags(&mut tree, &holds_tag);
+        ignore_case_of_tags(&mut tree, &holds_tag, &|_| Vec::new());
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
         let formula = Formula::compile(&tree, &CompileOptions { base_iri, now: None, is_limited: true })
             .map_err(|refusal| start.error(SrlError::Invalid("expression", refusal.to_string())))?;

@@ -7,7 +7,7 @@ use std::mem::take;
 use indexmap::IndexSet;
 use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, Function, GraphPattern};
-use tessera_expression::{gives_tag, ignore_case_of_tags};
+use tessera_expression::{gives_tag, ignore_case_of_tags, with_usual_tags};
 
 use super::rewrite::parts_mut;
 use super::statistics::DEPTH_MAX;
@@ -22,13 +22,15 @@ pub(super) fn follow_tags(pattern: &mut GraphPattern) {
     let parts = || Subtree::Pattern(pattern).descendants();
     // A deeper one is about to be refused.
     if parts().any(is_lang) && parts().all(|(_, depth)| depth <= DEPTH_MAX) {
-        Follower { hidden: 0 }.pattern(pattern, &Tags::new());
+        Follower { hidden: 0, respelt: Vec::new() }.pattern(pattern, &Tags::new());
     }
 }
 
 struct Follower {
     /// How many variables have been made up.
     hidden: usize,
+    /// Each variable that is bound to text with a tag in it, and a made-up one that has the tag in its usual spelling.
+    respelt: Vec<[Variable; 2]>,
 }
 
 /// A variable that two sides share, and that holds a tag on just one of them.
@@ -59,10 +61,14 @@ impl Follower {
             Project { variables, .. } => tags.retain(|it| variables.contains(it)),
             // An ungrouped variable stands for its sample.
             Group { aggregates, .. } => {
-                use AggregateFunction::{Max, Min, Sample};
+                use AggregateFunction::{GroupConcat, Max, Min, Sample};
                 tags.extend(aggregates.iter().filter_map(|(output, aggregate)| match aggregate {
                     AggregateExpression::FunctionCall { name: Min | Max | Sample, expr, .. } => {
                         gives_tag(expr, &holds_tag).then(|| output.clone())
+                    }
+                    AggregateExpression::FunctionCall { name: GroupConcat { separator }, expr, .. } => {
+                        let is_caseless = separator.iter().all(|it| !it.contains(char::is_alphabetic));
+                        (is_caseless && gives_tag(expr, &holds_tag)).then(|| output.clone())
                     }
                     _ => None,
                 }))
@@ -75,7 +81,15 @@ impl Follower {
         };
         for expression in parts_mut(pattern).1 {
             self.in_exists(expression, &scope, &seen);
-            ignore_case_of_tags(expression, &holds_tag);
+            ignore_case_of_tags(expression, &holds_tag, &|it| self.respelt(it));
+        }
+        if let Extend { variable, expression, inner } = pattern
+            && !tags.contains(variable)
+            && let Some(expression) = with_usual_tags(expression, &holds_tag, &|it| self.respelt(it))
+        {
+            let new = self.new_variable();
+            self.respelt.push([variable.clone(), new.clone()]);
+            **inner = Extend { inner: take(inner), variable: new, expression };
         }
         let shared = match pattern {
             Union { left, right } => {
@@ -115,6 +129,16 @@ impl Follower {
         &tags | &of_right
     }
 
+    /// Where one is out of scope, it is unbound.
+    fn respelt(&self, variable: &Variable) -> Vec<Variable> {
+        self.respelt.iter().filter(|it| it[0] == *variable).map(|it| it[1].clone()).collect()
+    }
+
+    fn new_variable(&mut self) -> Variable {
+        self.hidden += 1;
+        Variable::new_unchecked(format!("tag#{}", self.hidden))
+    }
+
     /// Follows them into each `EXISTS` of an expression, whose rows have the variables in `scope`.
     fn in_exists(&mut self, expression: &mut Expression, scope: &Tags, tags: &Tags) {
         operands_mut(expression).into_iter().for_each(|it| self.in_exists(it, scope, tags));
@@ -149,8 +173,7 @@ impl Follower {
         variable: &Variable,
         expression: Expression,
     ) -> Variable {
-        self.hidden += 1;
-        let new = Variable::new_unchecked(format!("tag#{}", self.hidden));
+        let new = self.new_variable();
         let inner = GraphPattern::Extend { inner: take(pattern).into(), variable: new.clone(), expression };
         // Within an `EXISTS`, a subquery sees only those of the row's variables that it selects.
         let mut variables = owned(&in_scope(&inner) | &Subtree::Pattern(&inner).mentioned());
@@ -164,7 +187,7 @@ impl Shared {
     fn is_equal(&self) -> Expression {
         let [one, other] = [&self.variable, &self.hidden].map(|it| Box::new(it.clone().into()));
         let mut test = Expression::SameTerm(one, other);
-        ignore_case_of_tags(&mut test, &|_| true);
+        ignore_case_of_tags(&mut test, &|_| true, &|_| Vec::new());
         test
     }
 
