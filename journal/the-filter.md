@@ -23,6 +23,23 @@ The old objection to always asking was that every script would pass the switch. 
 A path has steps, `^` and `+`. SPARQL's whole grammar was not taken, since `|` is a second path, `*` and `?` would make the person a record, and the filter has to follow each path through unsorted chunks.
 Unlike `erase`, `admin owns` takes the cluster's prefixes: a wrong expansion matches nothing, so `erase` stops.
 
+### IRIs that the person links to
+That left `:ada :gave :tube . :tube :hospitalNumber 4711`, and said "erased".
+
+| such an IRI with triples of its own is unclear | |
+|---|---|
+| if nothing else links to it | A freezer that holds the tube would hide it, and so would a result that links to its visit. |
+| if rules infer a link to the person | The filter runs no rules, and most data declares no inverse. |
+| **if nobody else links to it by the same predicate, and it is no class** | Chosen. A hospital with a second patient is shared. A class is what `rdf:type` leads to, or what RDFS or OWL calls one. |
+
+A hub costs a look-up of two links. What only the *records* link to is listed and makes it `purged`, but stops nothing: each real patient has some code that nobody else has.
+A later release is judged by its own rows, so it is read once more whenever an erased person in it links to an IRI, unless the answer was `keep`.
+
+### Blank nodes that rules equate with the person
+They have no name to block. Blocking the value that identifies them would take `4711` from everybody, and blocking all that they share with the person guesses what the rule was.
+So the filter gets the pair of predicate and value, for properties that are declared functional or inverse functional. It is stored as a record under a made-up IRI, so `--undo` and backups needed no change.
+A second entry for the predicate alone spares all other rows a hash. `owl:hasKey` and users' rules remain open.
+
 ## What the filter keeps
 Rows that name the person are not enough. A dump without them has the same orphaned records that `erase` used to leave.
 

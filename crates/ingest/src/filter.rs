@@ -14,7 +14,8 @@ use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
 use tessera_api::{OwningPath, Setting, SettingKind};
 use tessera_catalog::{Catalog, StandingSettings};
-use tessera_rdf::Chunk;
+use tessera_rdf::erasure::key_iri;
+use tessera_rdf::{Chunk, Kind};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::siphash::SipHash;
@@ -195,7 +196,7 @@ impl Filter {
     }
 
     /// Those of a chunk's terms that have any marks, by their positions. A literal also has those of its datatype, and of an
-    /// erased IRI that it spells.
+    /// erased IRI that it spells, and a blank node those of its keys.
     pub(crate) fn marks_in(&self, chunk: &Chunk) -> HashMap<u32, Marks> {
         let mut found = HashMap::<_, Marks>::new();
         let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
@@ -218,7 +219,28 @@ impl Filter {
                 }
             }
         }
+        self.mark_by_keys(chunk, &mut found);
         found
+    }
+
+    /// Blocks each blank node that has a [key](key_iri) of an erased one.
+    fn mark_by_keys(&self, chunk: &Chunk, found: &mut HashMap<u32, Marks>) {
+        let (text, mut has_keys) = (|at: u32| chunk.terms.get(at as usize), HashMap::new());
+        if self.is_empty() || !chunk.terms.iter().any(|it| Kind::of(it) == Kind::Blank) {
+            return;
+        }
+        let marks = |triple| self.marks(key_iri(triple).as_bytes());
+        for (triple, place) in chunk.triples.iter().flat_map(|it| [(it, 0), (it, 2)]) {
+            let predicate = || !marks([None, Some(text(triple[1])), None]).is_empty();
+            if Kind::of(text(triple[place])) == Kind::Blank
+                && *has_keys.entry(triple[1]).or_insert_with(predicate)
+            {
+                let marks = marks([0, 1, 2].map(|at| (at != place).then(|| text(triple[at]))));
+                if !marks.is_empty() {
+                    *found.entry(triple[place]).or_default() |= (marks - Marks::RECORD) | Marks::BLOCKED;
+                }
+            }
+        }
     }
 
     /// The changes of settings that give these `terms` some `marks`, and filter the `records` of each owner. All are in canonical text.
@@ -240,9 +262,9 @@ impl Filter {
         let of_terms = terms.chunks(LIST_ENTRIES_MAX).map(|some| entries(some, marks));
         let of_records = records.iter().flat_map(|(owner, records)| {
             let owner = [(hash(key, owner.as_bytes()), Marks::empty())];
-            records.chunks(LIST_ENTRIES_MAX).map(move |some| {
-                [&owner[..], &entries(some, Marks::RECORD | (marks & Marks::ERASE_UNCLEAR))].concat()
-            })
+            records
+                .chunks(LIST_ENTRIES_MAX)
+                .map(move |some| [&owner[..], &entries(some, Marks::RECORD | (marks & answers))].concat())
         });
         changes.extend(of_terms.chain(of_records).filter_map(|entries| List { key, entries }.added()));
         changes

@@ -11,6 +11,7 @@ mod chunk;
 mod chunk_builder;
 mod compression;
 mod document;
+pub mod erasure;
 mod error;
 mod fingerprint;
 mod format;

@@ -44,7 +44,7 @@ pub struct Args {
     /// Do not ask. Without this, nothing is erased unless the answer on stdin is "yes"
     #[arg(long)]
     yes: bool,
-    /// What to do with whatever links to the terms, and with the blank nodes that they link to, now and in later releases.
+    /// What to do with whatever links to the terms, with the blank nodes that they link to, and with the IRIs that only they link to, now and in later releases.
     /// Without this, nothing is erased while any of those has further triples
     #[arg(long, value_name = "CHOICE")]
     unclear: Option<Unclear>,
@@ -269,12 +269,12 @@ fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow
 fn warn_of_what_stays(found: &Mentions, choice: Option<Unclear>) -> bool {
     if found.terms.iter().any(|term| term.starts_with("_:")) {
         eprintln!(
-            "warning: a blank node has no name to block, so a later release may have it again. Tell its sender."
+            "warning: a blank node has no name to block, so a later release may have it again, unless a functional or inverse functional property identifies it. Tell its sender."
         );
     }
     if !found.further_links.is_empty() {
         eprintln!(
-            "warning: these stay, and link to a node that is linked with the terms, or are in its graph. If they are the person's too, give their path to `tessera admin owns` before erasing, \
+            "warning: these stay, and are linked with a node that is linked with the terms, or are in its graph. If they are the person's too, give their path to `tessera admin owns` before erasing, \
              or erase them by name:"
         );
         found.further_links.iter().for_each(|quad| eprintln!("  {} .", quad.join(" ")));

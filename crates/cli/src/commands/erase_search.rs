@@ -119,8 +119,16 @@ pub fn records_in(places: &[&Mentions], choice: Option<Unclear>) -> BTreeSet<[St
         let datatype = quad[2].rsplit_once("^^").map(|it| it.1).filter(|_| !terms.contains(&quad[2]));
         Some([datatype.unwrap_or(&quad[2]).to_owned(), quad[0].clone()]).filter(|it| terms.contains(&it[0]))
     };
-    let owned = places.iter().flat_map(|found| &found.owned);
-    links.filter_map(record).chain(owned.cloned()).filter(fits_a_request).collect()
+    let linked = places
+        .iter()
+        .flat_map(|found| &found.quads)
+        .filter(|quad| terms.contains(&quad[0]) && nodes.contains(&quad[2]));
+    let owned = places
+        .iter()
+        .flat_map(|found| &found.owned)
+        .cloned()
+        .chain(linked.map(|quad| [0, 2].map(|at| quad[at].clone())));
+    links.filter_map(record).chain(owned).filter(fits_a_request).collect()
 }
 
 /// What one closure has of any number of terms, and of some `records` that are known to be theirs. Its lists are sorted.

@@ -29,7 +29,12 @@ fn a_linked_node_that_may_be_somebody_else_is_the_operators_choice() {
         (":ada :address [ :street 'High' ] .", Some("keep"), 1),
         (":tube :donor :ada ; :label [ :says 7 ] . :ada a :Donor . :Donor :is 'kept' .", Some("erase"), 1),
         (":tube :donor :ada ; :says 7 .", Some("keep"), 1),
-        (":tube :donor :ada . :ada :has [], :flu . :flu :is 'kept' . :study :order (:ada :ben) .", None, 5),
+        (
+            ":tube :donor :ada . :ada :has [], :flu . :ben :has :flu . :flu :is 'kept' . :study :order (:ada :ben) .",
+            None,
+            6,
+        ),
+        (":ada :has :flu . :flu :is 'kept' .", Some("keep"), 1),
         ("[] a :Person ; :allergy 'nuts' ; :treatedBy :ada .", Some("keep"), 2),
         (":ada :treats [ :familyName 'Miller' ] .", Some("keep"), 1),
         (

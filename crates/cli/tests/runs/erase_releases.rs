@@ -71,6 +71,67 @@ fn later_records_follow_the_answer_and_erased_ones_need_no_link() {
 }
 
 #[test]
+fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = |night: u8| {
+        format!(
+            ":ada a :Rare ; :has :gout ; :at :clinic, :ward ; :gave :tube, :tube{night} ; :number :bare .
+             :Rare :says 'kept' . :gout a <http://www.w3.org/2002/07/owl#Class> . :clinic :says 'kept' .
+             :ward <http://www.w3.org/2002/07/owl#sameAs> :unit . :cem :at :clinic, :unit . :freezer :holds :tube .
+             :tube :says 'canary' . :tube{night} :says [ :it 'canary' ] ; :by :nurse . :nurse :says 'listed' .
+             :ben :gave :vial{night} . :night :is {night} . {}",
+            if night > 1 { format!(":vial{night} :says 'counted' .") } else { String::new() }
+        )
+    };
+    release(&cluster, "1?graph=x:g", &text(1));
+    let stopped = erase(&cluster, &["--no-purge", "<x:ada>"]).output().unwrap();
+    let said = String::from_utf8_lossy(&stopped.stderr);
+    assert_eq!((stopped.status.code(), said.matches(" <x:g> .").count()), (Some(2), 4), "{said}");
+    assert_ends(
+        &cluster,
+        &["--no-purge", "--unclear", "erase", "<x:ada>"],
+        0,
+        "<x:nurse> <x:says> \"listed\"",
+    );
+    assert_ends(&cluster, &["--no-purge", "<x:ben>"], 0, "deleted");
+    let erased = asserted(&cluster, &[]);
+    assert!(
+        !erased.concat().contains("canary") && erased.concat().matches("kept").count() == 2,
+        "{erased:?}"
+    );
+
+    // The vial is Ben's, for whom there is no answer, and others may know the ward by its alias.
+    assert!(release(&cluster, "2?graph=x:g", &text(2)).contains(". 2 nodes that"));
+    let left = asserted(&cluster, &[]);
+    assert!(!left.concat().contains("canary") && left.len() == erased.len() + 1, "{left:?}");
+    assert_eq!(cluster.put_batch(0, "edit", "<x:tube> <x:says> \"canary\" .").status, 400);
+}
+
+#[test]
+fn a_blank_node_that_a_key_shows_to_be_the_person_stays_out() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = |night: u8| {
+        format!(
+            "PREFIX owl: <http://www.w3.org/2002/07/owl#>
+             :number a owl:InverseFunctionalProperty . :donor a owl:FunctionalProperty .
+             _:a :name 'Ada {night}' ; :sex 'f' . :ada :number '4711' ; :sex 'f' . :tube :donor :ada, [ :name 'Ada' ] .
+             {} _:a :number '4711' . [] :number '4712' ; :sex 'f' ; :room '4711' . :night :is {night} .",
+            // Its key is in another chunk than its name.
+            String::from_iter((0..u32::from(night - 1) * 100_000).map(|it| format!(":many :is {it} . ")))
+        )
+    };
+    release(&cluster, "1?graph=x:g", &text(1));
+    assert_ends(&cluster, &["--no-purge", "--unclear", "keep", "<x:ada>"], 0, "deleted");
+    assert_eq!(release(&cluster, "2?graph=x:g", &text(2)), "8 triples about erased or blocked terms");
+    let left = asserted(&cluster, &[]).concat();
+    assert!(!left.contains("Ada") && left.contains("4712"));
+    let edit = || cluster.put_batch(0, "edit", "_:b <x:number> \"4711\" .").status;
+    assert_eq!(edit(), 400);
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
+    assert_eq!(edit(), 201);
+}
+
+#[test]
 fn an_erasure_and_later_releases_follow_the_paths_of_records() {
     let cluster = Cluster::start(TESSERA, 3);
     let records = |number| {

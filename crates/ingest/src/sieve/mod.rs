@@ -7,12 +7,13 @@
 //!
 //! | the operator's answer | what goes too |
 //! |---|---|
-//! | `--unclear erase` | whatever links to the term, the blank nodes that the term links to, and the blank nodes below all those |
+//! | `--unclear erase` | whatever links to the term, the blank nodes that the term links to, the IRIs that [only it links to](claims), and the blank nodes below all those |
 //! | `--unclear keep` | nothing |
 //! | none | the blank nodes below the term that nothing else links to |
 //!
 //! What is left depends only on the rows and on the filter, and not on their order or their chunks.
 
+mod claims;
 mod paths;
 
 use std::collections::{HashMap, HashSet};
@@ -21,9 +22,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tessera_api::Filtered;
 use tessera_node::Error;
+use tessera_rdf::erasure::leads_to_class;
 use tessera_rdf::{Chunk, ChunkBuilder, Kind};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
+use self::claims::Claims;
 use self::paths::{Link, Reached, Steps};
 use crate::blocking::stopping_term;
 use crate::filter::{Filter, Marks};
@@ -60,8 +63,9 @@ struct Found {
     /// The blank nodes whose rows go unless they are `shared`.
     hanging: Nodes,
     shared: Nodes,
-    /// The nodes that link to a term for which there is no answer.
+    /// The nodes that link to a term for which there is no answer, and the IRIs that only it links to.
     unclear: Nodes,
+    claims: Claims,
     reached: Reached,
     /// Those of the rows that have gone, by which a path may yet go on.
     links: Vec<Link>,
@@ -74,6 +78,8 @@ pub(crate) enum Pass {
     Alias,
     /// Follows the paths beyond their first steps.
     Follow,
+    /// Finds out which IRIs only erased terms link to.
+    Claim,
     /// Finds the aliases of the nodes that go, and the blank nodes below them.
     Descend,
     /// Finds those of them that something else links to.
@@ -119,7 +125,12 @@ impl Sieve {
         let (mut found, text) = (Found::default(), |at: u32| chunk.terms.get(at as usize));
         let marks = |at| marked.get(&at).copied().unwrap_or_default();
         let aliases = equalities(chunk).filter(|&[known, alias]| !marks(alias).contains(marks(known)));
+        // A blank node is known by one row, and may have others in any chunk.
+        let keyed =
+            marked.iter().filter(|(at, marks)| is_blank(text(**at)) && marks.contains(Marks::BLOCKED));
+        let aliases = aliases.chain(keyed.map(|(at, _)| [*at; 2]));
         let aliases = Vec::from_iter(aliases.map(|[known, alias]| (self.node(text(alias)), marks(known))));
+        let mut claims = Vec::new();
         let left = without(chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
             if stopping_term(&marked, graph, triple).is_none() {
                 return false;
@@ -148,6 +159,14 @@ impl Sieve {
             if is_blank(text(object)) {
                 note(object, marks(subject) | of_person(predicate), &mut found.hanging);
             }
+            if of_person(subject) & (Marks::BLOCKED | Marks::KEEP_UNCLEAR) == Marks::BLOCKED
+                && Kind::of(text(object)) == Kind::Iri
+                && marks(object).is_empty()
+                && !leads_to_class(text(predicate))
+            {
+                let link = [predicate, object].map(|at| self.node(text(at)));
+                claims.push((link, marks(subject).contains(Marks::ERASE_UNCLEAR)));
+            }
             if marks(subject).is_empty() && text(predicate) != FIRST {
                 note(subject, of_person(object), &mut found.unclear);
             }
@@ -158,6 +177,7 @@ impl Sieve {
         all.filtered.hash = all.filtered.hash.wrapping_add(found.filtered.hash);
         all.has_iris |= found.has_iris;
         aliases.into_iter().for_each(|(alias, marks)| *all.aliases.entry(alias).or_default() |= marks);
+        claims.into_iter().for_each(|(link, may_go)| all.claims.add(link, may_go));
         all.going.extend(found.going);
         all.hanging.extend(found.hanging);
         all.unclear.extend(found.unclear);
@@ -179,10 +199,17 @@ impl Sieve {
             links.iter().for_each(|link| found.follow(&self.steps, link));
         }
         found.links = links;
+        for (node, goes) in found.claims.unshared().filter(|_| pass == Pass::Descend) {
+            found.has_iris |= goes;
+            if goes { &mut found.going } else { &mut found.unclear }.insert(node);
+        }
         let is_any_going = [&found.hanging, &found.going, &found.records].iter().any(|it| !it.is_empty());
         match pass {
             Pass::Alias => [!found.aliases.is_empty(), true],
             Pass::Follow => [found.reached.nodes() > 0, true],
+            Pass::Claim => {
+                [found.claims.nodes().any(|it| !found.goes(it) && !found.aliases.contains_key(it)), true]
+            }
             Pass::Share => [!found.hanging.is_empty(), false],
             Pass::Descend | Pass::Remove => [is_any_going, found.has_iris],
         }
@@ -208,6 +235,7 @@ impl Sieve {
                 return self.without_marked(chunk, marked);
             }
             Pass::Follow => steps.for_each(|(link, _)| found.follow(&self.steps, &link)),
+            Pass::Claim => found.claims.weigh(chunk, &nodes),
             Pass::Descend => {
                 let Found { going, records, hanging, has_iris, .. } = found;
                 for [known, alias] in equalities(chunk) {
@@ -265,6 +293,7 @@ impl Found {
             + self.hanging.len()
             + self.shared.len()
             + self.unclear.len()
+            + self.claims.len()
             + self.reached.nodes()
             + self.links.len()
     }

@@ -22,7 +22,7 @@ impl Uploads {
         (held, has_all_blank_nodes): (&mut Vec<Chunk>, bool),
     ) -> Result<(), Error> {
         let Some(sieve) = &state.content.sieve else { return Ok(()) };
-        for pass in [Pass::Alias, Pass::Follow, Pass::Descend, Pass::Share, Pass::Remove] {
+        for pass in [Pass::Alias, Pass::Follow, Pass::Claim, Pass::Descend, Pass::Share, Pass::Remove] {
             let mut nodes = None;
             while let [true, is_for_all] = sieve.begin(pass)
                 && nodes.replace(sieve.nodes()) != nodes

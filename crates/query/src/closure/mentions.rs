@@ -2,8 +2,9 @@
 //!
 //! The graph cannot say whose a linked node is: `:ada :lives [ ... ]` has the shape of `:ada :treats [ ... ]`, and a specimen that of a
 //! cohort. So a node is a *record* of the terms only if one of the operator's paths leads to it. Whatever else links to the terms is
-//! *unclear*, but for the cell of a list, and so is each blank node that they link to. So is a blank node below a record that
-//! something else links to, such as the box that a specimen lies in. A person must choose.
+//! *unclear*, but for the cell of a list, and so is each blank node that they link to, and each
+//! [IRI that only they link to](Closure::unshared_ends). So is a blank node below a record that something else links to, such as the box
+//! that a specimen lies in. A person must choose.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -43,6 +44,9 @@ pub struct Mentioned {
     owned: BTreeSet<[Id; 2]>,
     /// Those, and the records that are known from elsewhere.
     records: BTreeSet<Id>,
+    /// The records, and the blank nodes below them.
+    going: BTreeSet<Id>,
+    terms: BTreeSet<Id>,
 }
 
 impl Mentioned {
@@ -97,7 +101,7 @@ impl Closure {
         let linking =
             links.iter().filter(|(triple, _)| Some(triple[1]) != first).map(|(triple, _)| triple[0]);
         let linked = all.iter().map(|(triple, _)| triple[2]).filter(is_blank);
-        let mut unclear = self.with_same(linking.chain(linked).filter(|it| !seen.contains(it)).collect())?;
+        let mut unclear = BTreeSet::from_iter(linking.chain(linked).filter(|it| !seen.contains(it)));
         let mut owned = BTreeSet::new();
         for OwningPath(steps) in paths {
             let start = seen.iter().map(|&term| [term; 2]).collect();
@@ -109,13 +113,16 @@ impl Closure {
         let records = BTreeSet::from_iter(owned.iter().map(|[_, it]| *it).chain(known.into_iter().flatten()));
         let mut going = records.clone();
         let of_records = self.with_all_below(&mut going)?;
+        let own = all.iter().map(|it| it.0).filter(|it| seen.contains(&it[0]) && !going.contains(&it[2]));
+        unclear.extend(self.unshared_ends(own.collect(), &(&going | &seen))?);
+        let mut unclear = self.with_same(unclear)?;
         let shared = self.shared(&(&going - &records), &(&going | &seen), &of_records, paths)?;
         all.extend(of_records.into_iter().filter(|(triple, _)| !shared.contains(&triple[0])));
         unclear.retain(|it| !seen.contains(it) && !going.contains(it));
         unclear.extend(shared);
         all.append(&mut links);
         self.check_size(all.len())?;
-        Ok(Mentioned { triples: all.into_iter().collect(), unclear, owned, records })
+        Ok(Mentioned { triples: all.into_iter().collect(), unclear, owned, records, going, terms: seen })
     }
 
     /// Those of the blank nodes `below` the records that a node which is not `inside` links to, or begins a path to, and those below them.
@@ -159,7 +166,14 @@ impl Closure {
     }
 
     /// The same for the nodes that paths have `reached`, each after the term at which its path began.
-    fn with_same_ends(&self, reached: BTreeSet<[Id; 2]>) -> Result<BTreeSet<[Id; 2]>> {
+    pub(super) fn with_same_ends(&self, reached: BTreeSet<[Id; 2]>) -> Result<BTreeSet<[Id; 2]>> {
+        let nodes = BTreeSet::from_iter(reached.iter().map(|it| it[1]));
+        let resources = Vec::from_iter(nodes.into_iter().filter(|it| it.is_resource()));
+        let distinct = BTreeSet::from_iter(self.representatives(&resources)?).len();
+        // Mostly no node has an alias, and one look-up shows that.
+        if distinct == resources.len() && self.with_same(resources.into_iter().collect())?.len() == distinct {
+            return Ok(reached);
+        }
         let (mut ends, mut all) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         reached.into_iter().for_each(|[term, node]| _ = ends.entry(term).or_default().insert(node));
         for (term, nodes) in ends {
@@ -205,11 +219,12 @@ impl Closure {
     }
 
     /// The other triples of the unclear nodes of what was `found`, and of the blank nodes below those. Then some of the triples by
-    /// which yet other nodes link to the unclear ones, or to the records, and of the triples in graphs that those name.
+    /// which yet other nodes link to the unclear ones, or to the records, of the triples in graphs that those name,
+    /// and of the triples of IRIs that only those link to.
     pub fn unclear(&self, found: &Mentioned) -> Result<[Mentioned; 2]> {
         let is_other = |it: &GraphTriple| found.triples.binary_search(it).is_err();
         let (mut nodes, mut links) = (found.unclear.clone(), BTreeSet::new());
-        let all = self.with_all_below(&mut nodes)?.into_iter().filter(is_other);
+        let all = Vec::from_iter(self.with_all_below(&mut nodes)?.into_iter().filter(is_other));
         let linked = found.unclear.iter().chain(&found.records);
         let graphs = GraphFilter::among(linked.clone().copied().filter(|it| !is_blank(it)));
         let patterns = Vec::from_iter(linked.map(|&node| at(2, node)));
@@ -222,6 +237,13 @@ impl Closure {
         };
         self.quads(&patterns, &GraphFilter::All, None, FETCH_ROWS, &mut note)?;
         self.quads(&[[None; 3]], &graphs, None, FETCH_ROWS, &mut note)?;
+        let of_records = found.triples.iter().filter(|it| found.going.contains(&it.0[0]));
+        let ends = self.unshared_ends(
+            of_records.chain(&all).map(|it| it.0).collect(),
+            &(&(&found.terms | &found.going) | &nodes),
+        )?;
+        let of_ends = self.held(ends.into_iter().take(LINKS_MAX).map(|node| at(0, node)).collect())?;
+        links.extend(of_ends.into_iter().filter(is_other).take(LINKS_MAX - links.len()));
         Ok([Mentioned::of(all), Mentioned::of(links)])
     }
 

@@ -133,7 +133,8 @@ impl Batches {
             }
             let further_links = texts_of(&closure, &links)?;
             let owned = texts_of(&closure, &found.records())?;
-            let owned = owned.into_iter().map(|it| [0, 2].map(|place| it[place].clone())).collect();
+            let owned = owned.into_iter().map(|it| [0, 2].map(|place| it[place].clone()));
+            let owned = owned.chain(closure.keys_of_blank_nodes(&terms)?).collect();
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| {
                 let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;

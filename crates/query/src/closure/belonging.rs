@@ -1,0 +1,100 @@
+//! What may belong to a person who is to be erased, although it does not name them.
+
+use std::collections::BTreeSet;
+
+use tessera_rdf::Kind;
+use tessera_rdf::erasure::{CLASS_SIGNS, key_iri, leads_to_class};
+use tessera_store::Id;
+
+use super::mentions::at;
+use crate::error::Result;
+use crate::{Closure, View};
+
+/// The kinds of property that identify a node, with that node's place.
+const KEY_KINDS: [(&str, usize); 2] = [
+    ("<http://www.w3.org/2002/07/owl#InverseFunctionalProperty>", 0),
+    ("<http://www.w3.org/2002/07/owl#FunctionalProperty>", 2),
+];
+const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
+
+impl Closure {
+    /// The IRIs that some asserted `links` lead to, that have triples, and that only the nodes `inside` link to in that way.
+    /// So a hospital is not among them once it has another patient, but a tube is, even if a freezer holds it. A class never is.
+    pub(super) fn unshared_ends(
+        &self,
+        mut links: Vec<[Id; 3]>,
+        inside: &BTreeSet<Id>,
+    ) -> Result<BTreeSet<Id>> {
+        links.retain(|it| it[2].kind() == Kind::Iri && !inside.contains(&it[2]));
+        let predicates = self.names(View::Asserted, links.iter().map(|it| it[1]).collect())?;
+        let classes = BTreeSet::from_iter(
+            links.iter().filter(|it| leads_to_class(predicates.one(it[1]))).map(|it| it[2]),
+        );
+        let ends = links.iter().filter(|it| !classes.contains(&it[2])).map(|it| [it[2]; 2]);
+        // Each end, with each of its names.
+        let names = self.with_same_ends(ends.collect())?;
+        let names_of =
+            |end: Id| names.range([end, Id::MIN]..).take_while(move |it| it[0] == end).map(|it| it[1]);
+        let has_any = |predicate, object| {
+            let patterns = Vec::from_iter(names.iter().map(|it| [Some(it[1]), predicate, object]));
+            let found = names.iter().zip(self.triples(View::Asserted, &patterns, Some(1))?);
+            Result::Ok(BTreeSet::from_iter(found.filter(|it| !it.1.is_empty()).map(|it| it.0[0])))
+        };
+        let mut ends = has_any(None, None)?;
+        for (predicate, object) in CLASS_SIGNS {
+            let keys = self.keys(View::Asserted, &[predicate, object.unwrap_or(predicate)])?;
+            if keys.iter().all(Option::is_some) {
+                ends = &ends - &has_any(keys[0], object.and(keys[1]))?;
+            }
+        }
+        links.retain(|it| ends.contains(&it[2]));
+        let ways = links.iter().flat_map(|&[_, predicate, end]| {
+            names_of(end).map(move |name| (end, [None, Some(predicate), Some(name)]))
+        });
+        let (mut ways, mut limit) = (Vec::from_iter(BTreeSet::from_iter(ways)), 2);
+        // A hub has millions of links, of which one from outside is enough.
+        while !ways.is_empty() {
+            let found =
+                self.triples(View::Asserted, &Vec::from_iter(ways.iter().map(|it| it.1)), Some(limit))?;
+            let mut found = found.into_iter();
+            ways.retain(|(end, _)| {
+                let triples = found.next().expect("one list for each pattern");
+                if triples.iter().any(|it| !inside.contains(&it[0])) {
+                    ends.remove(end);
+                }
+                triples.len() >= limit && ends.contains(end)
+            });
+            limit *= 4;
+        }
+        Ok(ends)
+    }
+
+    /// The [keys](key_iri) of the blank nodes among a person's `terms`, each after a name of that person.
+    pub fn keys_of_blank_nodes(&self, terms: &[String]) -> Result<BTreeSet<[String; 2]>> {
+        let mut keys = BTreeSet::new();
+        for label in terms.iter().filter(|it| Kind::of(it.as_bytes()) == Kind::Blank) {
+            let Some(node) = self.keys(View::Asserted, &[label.as_bytes()])?[0] else { continue };
+            let aliases = self.with_aliases(&[label.as_bytes()])?;
+            let owner = aliases.iter().find(|it| it.starts_with('<')).unwrap_or(label);
+            for (kind, place) in KEY_KINDS {
+                let mut triples = self.triples(View::Asserted, &[at(place, node)], None)?.concat();
+                triples.retain(|it| it[2 - place].kind() != Kind::Blank);
+                let names = self.names(View::Asserted, triples.concat())?;
+                for triple in triples {
+                    let mut texts = triple.map(|it| Some(names.one(it)));
+                    texts[place] = None;
+                    if self.is_of_kind(names.one(triple[1]), kind)? {
+                        keys.extend([texts, [None, texts[1], None]].map(|it| [owner.clone(), key_iri(it)]));
+                    }
+                }
+            }
+        }
+        Ok(keys)
+    }
+
+    fn is_of_kind(&self, property: &[u8], kind: &str) -> Result<bool> {
+        let keys = self.keys(View::Expanded, &[property, TYPE.as_bytes(), kind.as_bytes()])?;
+        Ok(keys.iter().all(Option::is_some)
+            && !self.triples(View::Expanded, &[[keys[0], keys[1], keys[2]]], Some(1))?[0].is_empty())
+    }
+}
