@@ -21,17 +21,21 @@ pub(crate) enum Secret {
     Shape,
     SubjectRank,
     ObjectRank,
-    Unmatched,
+    SubjectLabel,
+    ObjectLabel,
+    Inexact,
 }
 
-pub(crate) struct Hasher {
+/// Has the key of one comparison.
+pub struct Hasher {
     cipher: Aes128Enc,
-    secrets: [u128; 8],
+    secrets: [u128; 10],
 }
 
 impl Hasher {
+    /// The `key` is random, and unknown to the publisher.
     pub fn new(key: [u8; 16]) -> Self {
-        let mut hasher = Self { cipher: Aes128Enc::new(&key.into()), secrets: [0; 8] };
+        let mut hasher = Self { cipher: Aes128Enc::new(&key.into()), secrets: [0; 10] };
         let mut secrets = std::array::from_fn(|number| number as u128);
         hasher.scramble(&mut secrets);
         hasher.secrets = secrets.map(|secret| secret | 1);
@@ -39,49 +43,24 @@ impl Hasher {
     }
 
     #[inline]
-    pub fn secret(&self, secret: Secret) -> u128 {
+    pub(crate) fn secret(&self, secret: Secret) -> u128 {
         self.secrets[secret as usize]
     }
 
     /// Encrypts each.
-    pub fn scramble(&self, words: &mut [u128]) {
+    pub(crate) fn scramble(&self, words: &mut [u128]) {
         self.cipher.encrypt_blocks(Block::cast_slice_from_core_mut(bytemuck::cast_slice_mut(words)));
     }
 
-    pub fn terms(&self, terms: &Terms) -> Vec<u128> {
-        let (step, per_byte) = (self.secret(Secret::Position), self.secret(Secret::Length));
-        let (mut hashes, mut blocks, mut ends) = (Vec::with_capacity(terms.len()), Vec::new(), Vec::new());
-        let mut terms = terms.iter();
-        while terms.len() > 0 {
-            while let Some(term) = (blocks.len() < BLOCKS_AT_ONCE).then(|| terms.next()).flatten() {
-                let mut mask = step;
-                blocks.push(last_block(term) ^ mask);
-                blocks.extend(term[..term.len().saturating_sub(1)].as_chunks().0.iter().map(|block| {
-                    mask = mask.wrapping_add(step);
-                    u128::from_le_bytes(*block) ^ mask
-                }));
-                ends.push((blocks.len(), term.len()));
-            }
-            self.scramble(&mut blocks);
-            // Running sums spare a loop of uneven length for each term.
-            let (mut sum, mut before, first) = (0, 0, hashes.len());
-            for block in &mut blocks {
-                sum ^= *block;
-                *block = sum;
-            }
-            hashes.extend(ends.drain(..).map(|(end, bytes)| {
-                let own = blocks[end - 1] ^ std::mem::replace(&mut before, blocks[end - 1]);
-                own ^ per_byte.wrapping_mul(bytes as u128)
-            }));
-            self.scramble(&mut hashes[first..]);
-            blocks.clear();
-        }
-        hashes
+    pub(crate) fn terms(&self, terms: &Terms) -> Vec<u128> {
+        let mut hashes = TermHashes::new(self, terms.len());
+        terms.iter().for_each(|term| hashes.push(term));
+        hashes.finish()
     }
 
     /// Calls `take` with each of the `triples` and its hash. A term or a `graph` whose hash is 0 is left out of it.
     #[inline]
-    pub fn rows(
+    pub(crate) fn rows(
         &self,
         terms: &[u128],
         graph: u128,
@@ -97,6 +76,60 @@ impl Hasher {
             self.scramble(&mut hashes);
             triples.iter().zip(hashes.drain(..)).for_each(|(triple, hash)| take(*triple, hash));
         }
+    }
+}
+
+/// The hashes of terms that come one by one.
+pub(crate) struct TermHashes<'a> {
+    hasher: &'a Hasher,
+    hashes: Vec<u128>,
+    /// Of the terms that are not in `hashes` yet.
+    blocks: Vec<u128>,
+    /// For each of those, the end of its blocks and its length.
+    ends: Vec<(usize, usize)>,
+}
+
+impl<'a> TermHashes<'a> {
+    /// For about so many.
+    pub fn new(hasher: &'a Hasher, count: usize) -> Self {
+        Self { hasher, hashes: Vec::with_capacity(count), blocks: Vec::new(), ends: Vec::new() }
+    }
+
+    #[inline]
+    pub fn push(&mut self, term: &[u8]) {
+        let step = self.hasher.secret(Secret::Position);
+        let mut mask = step;
+        self.blocks.push(last_block(term) ^ mask);
+        self.blocks.extend(term[..term.len().saturating_sub(1)].as_chunks().0.iter().map(|block| {
+            mask = mask.wrapping_add(step);
+            u128::from_le_bytes(*block) ^ mask
+        }));
+        self.ends.push((self.blocks.len(), term.len()));
+        if self.blocks.len() >= BLOCKS_AT_ONCE {
+            self.flush();
+        }
+    }
+
+    fn flush(&mut self) {
+        let Self { hasher, hashes, blocks, ends } = self;
+        hasher.scramble(blocks);
+        // Running sums spare a loop of uneven length for each term.
+        let (mut sum, mut before, first, per_byte) = (0, 0, hashes.len(), hasher.secret(Secret::Length));
+        for block in &mut *blocks {
+            sum ^= *block;
+            *block = sum;
+        }
+        hashes.extend(ends.drain(..).map(|(end, bytes)| {
+            let own = blocks[end - 1] ^ std::mem::replace(&mut before, blocks[end - 1]);
+            own ^ per_byte.wrapping_mul(bytes as u128)
+        }));
+        hasher.scramble(&mut hashes[first..]);
+        blocks.clear();
+    }
+
+    pub fn finish(mut self) -> Vec<u128> {
+        self.flush();
+        self.hashes
     }
 }
 

@@ -4,34 +4,38 @@
 //! however often they are repeated, and equal structures each count. A structure that both sides have stays as it is stored, with its
 //! labels. One that came keeps the labels that it was delivered with, so those must be of a scope that was never used before.
 //!
-//! A comparison has a [`Plan`] and four steps. Each must have ended everywhere before the next begins. [`local::compare`] takes them all.
+//! Each file of the release is hashed into a [`Part`] as it comes. Then each node has a [`Share`] in five steps, of which each must have
+//! ended everywhere before the next begins:
 //!
-//! 1. [`Reader`]s hash the chunks of both sides, [`Part`] by part, and send an [`Entry`] for each unit to its [`Range`].
-//! 2. Each range sorts its entries, and sends those without a partner back, to the reader's [`Marks`].
-//! 3. Each [`SealedPart`] gives the marked rows.
-//! 4. The [`Tally`] of all that is checked. Until then no row may be used.
+//! 1. It reads parts of both sides, and sends an [`Entry`] for each structure, and for the rows of each subject, to the node of its hash.
+//! 2. It pairs the entries that it got, and answers those that differ.
+//! 3. It picks the rows of those. The structures are known by now. The other rows are *suspects*, and get an entry each.
+//! 4. It pairs those.
+//! 5. It picks the suspects that differ. No row may be used until the [`Tally`] of all nodes has been checked.
 //!
 //! Nothing but the head's rows is kept from one comparison to the next, and each has a new key. See `journal/difference.md`.
 
+mod bits;
 mod cycles;
+mod entry;
+mod gather;
 mod hash;
-pub mod local;
-mod marks;
+mod hashed;
 mod part;
-mod plan;
 mod range;
-mod reader;
+mod scopes;
 mod select;
 mod shapes;
+mod share;
 mod spool;
-mod stored;
 mod structures;
 mod tally;
 
-pub use self::marks::Marks;
-pub use self::part::{Changed, Part, SealedPart, Text};
-pub use self::plan::{Entry, Plan, Side};
-pub use self::range::Range;
-pub use self::reader::{Hashed, Outbox, Reader};
-pub use self::stored::StoredChunk;
+pub use self::entry::{Age, Entry};
+pub use self::gather::Gather;
+pub use self::hash::Hasher;
+pub use self::hashed::Hashed;
+pub use self::part::{Part, SealedPart};
+pub use self::scopes::{parts, scopes};
+pub use self::share::{Message, Plan, Post, Read, Share, Wanted};
 pub use self::tally::Tally;

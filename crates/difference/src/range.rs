@@ -1,95 +1,93 @@
-//! Finds the entries of one range of hashes that the other side lacks.
+//! Finds the entries of one node's range of hashes that differ between the two sides.
 //!
-//! Equal units lie together once they are sorted, the new before the old. So new entries wait, and each old one takes a partner from them.
+//! Entries that concern one thing lie together once they are sorted: the new first, and then the old in their order.
 
 use std::io;
 use std::path::Path;
 
 use tessera_spill::{Extent, HashSorter, Scratch};
 
-use crate::tally::Sum;
-use crate::{Entry, Plan, Side, Tally};
+use crate::Entry;
 
 const PAGE_ENTRIES: usize = 4096;
 
-/// The entries of both sides whose hashes lie in one range.
-pub struct Range {
-    plan: Plan,
-    number: u32,
-    sorter: HashSorter<Entry>,
+pub(crate) struct Range {
+    pub sorter: HashSorter<Entry>,
+    group: Group,
+}
+
+/// The entries so far of one structure, subject or suspect.
+struct Group {
+    /// Whether the entries that are no structures are suspects.
+    has_suspects: bool,
+    first: Option<Entry>,
+    sum: u128,
+    /// Those that differ, unless a later one makes up for them.
     waiting: Stack,
 }
 
 impl Range {
     /// Beyond `memory_bytes` it spills to `folder`.
-    pub fn new(plan: Plan, number: u32, folder: &Path, memory_bytes: usize) -> Self {
+    pub fn new(has_suspects: bool, folder: &Path, memory_bytes: usize) -> Self {
         let waiting = Stack { top: Vec::new(), pages: Vec::new(), file: Scratch::new(folder) };
-        Self { plan, number, sorter: HashSorter::new(folder, memory_bytes), waiting }
+        let group = Group { has_suspects, first: None, sum: 0, waiting };
+        Self { sorter: HashSorter::new(folder, memory_bytes), group }
     }
 
-    /// Takes what a reader has sent to this range.
-    pub fn extend(&mut self, entries: &[Entry]) -> io::Result<()> {
-        self.sorter.extend(entries)
-    }
-
-    /// Calls `send` with the number of a reader, and entries for its [`Marks`](crate::Marks).
-    pub fn finish(self, send: impl FnMut(u32, &[Entry]) -> io::Result<()>) -> io::Result<Tally> {
-        let Self { plan, number, sorter, mut waiting } = self;
-        let mut changed = Answers { plan, range: number, entries: Vec::new(), sum: Sum::default(), send };
-        let mut sum = Sum::default();
-        let (mut content, mut has_new) = (u128::MAX, false);
+    /// Shows all entries to `note`, and gives `answer` those that differ.
+    pub fn finish(
+        self,
+        mut note: impl FnMut(&[Entry]) -> io::Result<()>,
+        mut answer: impl FnMut(Entry) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Self { sorter, mut group } = self;
         sorter.for_each_sorted(|entries| {
-            sum.add(number, entries);
-            for &entry in entries {
-                if entry.content() != content {
-                    while let Some(came) = waiting.pop()? {
-                        changed.push(came)?;
-                    }
-                    (content, has_new) = (entry.content(), false);
-                }
-                // Each structure counts, but the repeats of a row do not. They all go if it goes, since each is stored.
-                let counts = entry.is_structure() || !has_new;
-                match entry.side() {
-                    Side::New if counts => waiting.push(entry)?,
-                    Side::Old if waiting.pop()?.is_none() && counts => changed.push(entry)?,
-                    _ => {}
-                }
-                has_new |= entry.side() == Side::New;
-            }
-            Ok(())
+            note(entries)?;
+            entries.iter().try_for_each(|entry| group.take(*entry, &mut answer))
         })?;
-        while let Some(came) = waiting.pop()? {
-            changed.push(came)?;
-        }
-        changed.flush()?;
-        Ok(Tally { sorted: sum, marked: changed.sum, ..Tally::default() })
+        group.end(&mut answer)
     }
 }
 
-struct Answers<F> {
-    plan: Plan,
-    range: u32,
-    entries: Vec<Entry>,
-    sum: Sum,
-    send: F,
-}
-
-impl<F: FnMut(u32, &[Entry]) -> io::Result<()>> Answers<F> {
-    fn push(&mut self, entry: Entry) -> io::Result<()> {
-        self.sum.add_changed(self.range, entry);
-        self.entries.push(entry);
-        if self.entries.len() == 16 * PAGE_ENTRIES { self.flush() } else { Ok(()) }
+impl Group {
+    #[inline]
+    fn take(&mut self, entry: Entry, answer: &mut impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
+        let is_subject = !self.has_suspects && !entry.is_structure();
+        let is_in = |first: Entry| first.key == entry.key && (is_subject || first.value == entry.value);
+        if !self.first.is_some_and(is_in) {
+            self.end(answer)?;
+            self.first = Some(entry);
+        }
+        if is_subject {
+            self.sum = self.sum.wrapping_add(entry.sum());
+            return self.waiting.push(entry);
+        }
+        match (entry.is_structure(), entry.is_old()) {
+            // Each structure counts.
+            (true, false) => self.waiting.push(entry),
+            (true, true) => self.waiting.pop()?.map_or_else(|| answer(entry), |_| Ok(())),
+            // The repeats of a new row do not. Those of a stored one all go if it goes.
+            (false, false) => Ok(()),
+            (false, true) if entry.deletes() => {
+                self.waiting.clear();
+                Ok(())
+            }
+            (false, true) => self.waiting.push(entry),
+        }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        let places = self.plan.places_for_each_reader();
-        let reader = |entry: &Entry| (entry.place() / places) as u32;
-        self.entries.sort_unstable_by_key(|entry| entry.place());
-        for entries in self.entries.chunk_by(|one, other| reader(one) == reader(other)) {
-            (self.send)(reader(&entries[0]), entries)?;
+    #[inline]
+    fn end(&mut self, answer: &mut impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
+        let Some(first) = self.first.filter(|it| !it.is_structure()) else {
+            return self.waiting.drain(answer);
+        };
+        let sum = std::mem::take(&mut self.sum);
+        if if self.has_suspects { first.is_old() } else { sum != 0 } {
+            return self.waiting.drain(answer);
         }
-        self.entries.clear();
-        Ok(())
+        let has_come = self.has_suspects && self.waiting.top.is_empty();
+        self.waiting.clear();
+        if has_come { answer(first) } else { Ok(()) }
     }
 }
 
@@ -108,6 +106,19 @@ impl Stack {
             self.top.clear();
         }
         self.top.push(entry);
+        Ok(())
+    }
+
+    #[inline]
+    fn clear(&mut self) {
+        self.top.clear();
+        self.pages.clear();
+    }
+
+    fn drain(&mut self, take: &mut impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
+        while let Some(entry) = self.pop()? {
+            take(entry)?;
+        }
         Ok(())
     }
 

@@ -99,7 +99,7 @@ fn any_terms_are_read_back() {
         };
         builder.push(tessera_rdf::Action::Add, None, [&term(20), &term(2)[..1], &term(6)]);
     }
-    let (chunk, rows) = (builder.finish(), Vec::from_iter(0..20_000));
+    let chunk = builder.finish();
     let packed = read(&write(chunk.clone()).unwrap()).unwrap();
-    assert!(crate::select::select(packed, &rows, tessera_rdf::Action::Add).unwrap().iter().eq(chunk.iter()));
+    assert!(crate::select::Opened::new(packed).unwrap().whole().unwrap().iter().eq(chunk.iter()));
 }

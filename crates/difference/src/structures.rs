@@ -2,6 +2,8 @@
 //!
 //! Each blank node of each chunk gets a number. Rows join numbers, and so do equal labels, which a sort brings together. The least
 //! number of a structure is its *root*. A structure within one chunk is shaped where it lies. The rows of the others are sorted by root.
+//!
+//! A structure is deleted whole, and its labels never come back. So one that has a node of any deleted row is *dead*, whatever the order.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -10,9 +12,9 @@ use bytemuck::{Pod, Zeroable};
 use hashbrown::HashMap;
 use tessera_spill::{Extent, HashSorter, HashedRecord, Scratch};
 
-use crate::hash::{Hasher, Secret};
-use crate::marks::Bits;
-use crate::reader::BlankRows;
+use crate::bits::Bits;
+use crate::hash::Hasher;
+use crate::hashed::BlankRows;
 use crate::shapes::{NO_NODE, Row, Shape, shapes};
 
 /// What shaping takes at most for a row, in a structure that is all cycles.
@@ -27,6 +29,7 @@ pub(crate) struct Structures {
     labels: HashSorter<u128>,
     /// Each node leads to a lesser one of its structure, or to itself.
     parents: Vec<u32>,
+    dead: Bits,
     file: Scratch,
     chunks: Vec<Waiting>,
 }
@@ -54,29 +57,25 @@ impl HashedRecord for NamedRow {
     }
 }
 
-/// The root of each node, on disk.
-pub(crate) struct Roots {
-    file: Scratch,
-    chunks: Vec<Extent>,
-    pub node_count: usize,
-    pub oversized: u64,
-}
+/// What sorts the labels, and the rows of the structures that span chunks, has this part of the memory.
+const SORTER_DIVISOR: usize = 8;
 
-impl Roots {
-    pub fn of_chunk(&self, chunk: usize) -> io::Result<Vec<u32>> {
-        let mut roots = Vec::new();
-        self.file.read_onto(self.chunks[chunk], &mut roots).map(|()| roots)
-    }
+/// What is known of a part once all its chunks are.
+pub(crate) enum Found<'a> {
+    /// For each chunk in turn, the root of each node. That of a dead structure is [`NO_NODE`].
+    Roots(&'a [u32]),
+    Shapes(&'a [Shape]),
 }
 
 impl Structures {
     pub fn new(folder: &Path, memory_bytes: usize) -> Self {
-        let (labels, file) = (HashSorter::new(folder, memory_bytes), Scratch::new(folder));
+        let (labels, file) = (HashSorter::new(folder, memory_bytes / SORTER_DIVISOR), Scratch::new(folder));
         Self {
             folder: folder.to_owned(),
             memory_bytes,
             labels,
             parents: Vec::new(),
+            dead: Bits::default(),
             file,
             chunks: Vec::new(),
         }
@@ -86,7 +85,7 @@ impl Structures {
         self.parents.len()
     }
 
-    pub fn push(&mut self, BlankRows { labels, rows, .. }: &BlankRows) -> io::Result<()> {
+    pub fn push(&mut self, BlankRows { labels, rows, deleted }: &BlankRows) -> io::Result<()> {
         let nodes = self.parents.len()..self.parents.len() + labels.len();
         if nodes.end >= NO_NODE as usize {
             return Err(io::Error::other("a file has over four billion blank nodes. Split it"));
@@ -96,6 +95,7 @@ impl Structures {
         for row in rows.iter().filter(|row| !row.ends.contains(&NO_NODE)) {
             join(&mut self.parents, row.ends.map(|node| first + node));
         }
+        deleted.iter().for_each(|node| _ = self.dead.insert((first + node) as usize));
         let numbered = labels.iter().zip(numbers).map(|(label, node)| label >> 32 << 32 | u128::from(node));
         self.labels.extend(&Vec::from_iter(numbered))?;
         let names = Vec::from_iter(labels.iter().map(|label| (*label as u64).max(1)));
@@ -103,20 +103,17 @@ impl Structures {
         Ok(())
     }
 
-    /// Gives `take` each structure once. One that is too large gets a shape that no other has, by the part's `first_place`.
-    pub fn find(
-        mut self,
-        hasher: &Hasher,
-        first_place: u64,
-        mut take: impl FnMut(&[Shape]) -> io::Result<()>,
-    ) -> io::Result<Roots> {
+    /// Gives `take` each living structure once, and says how many were too large. Such a one gets a shape that no other has.
+    pub fn find(mut self, hasher: &Hasher, mut take: impl FnMut(Found) -> io::Result<()>) -> io::Result<u64> {
         let spans_chunks = join_labels(self.labels, &mut self.parents)?;
-        let (mut file, mut chunks) = (Scratch::new(&self.folder), Vec::new());
-        let mut spanning = HashSorter::new(&self.folder, self.memory_bytes);
+        let mut dead = Bits::default();
+        self.dead.iter().for_each(|node| _ = dead.insert(self.parents[node] as usize));
+        self.parents.iter_mut().filter(|root| dead.has(**root as usize)).for_each(|root| *root = NO_NODE);
+        let mut spanning = HashSorter::new(&self.folder, self.memory_bytes / SORTER_DIVISOR);
         let (mut rows, mut names, mut named) = (Vec::<Row>::new(), Vec::<u64>::new(), Vec::new());
         for chunk in &self.chunks {
             let roots = &self.parents[chunk.nodes.clone()];
-            chunks.push(file.append(roots)?);
+            take(Found::Roots(roots))?;
             self.file.read_onto(chunk.rows, &mut rows)?;
             self.file.read_onto(chunk.names, &mut names)?;
             rows.retain(|&Row { ends, rest }| {
@@ -127,34 +124,30 @@ impl Structures {
                     let root = u64::from(root.wrapping_mul(0x9e37_79b1)) << 32 | u64::from(root);
                     named.push(NamedRow { root, names, rest });
                 }
-                !spans
+                !spans && root != NO_NODE
             });
             spanning.extend(&named)?;
-            take(&shapes(hasher, &mut rows, roots))?;
+            take(Found::Shapes(&shapes(hasher, &mut rows, roots)))?;
             rows.clear();
             names.clear();
             named.clear();
         }
-        let (node_count, rows_max) = (self.parents.len(), self.memory_bytes / ROW_BYTES);
+        let (rows_max, mut oversized) = (self.memory_bytes / ROW_BYTES, 0);
         drop((self.parents, self.file));
-        let mut oversized = 0;
         for_whole_structures(spanning, rows_max, |found| match found {
-            Ok(rows) => take(&shapes_of_named(hasher, rows)),
+            Ok(rows) => take(Found::Shapes(&shapes_of_named(hasher, rows))),
             Err(root) => {
                 oversized += 1;
-                let mut shape =
-                    [hasher.secret(Secret::Unmatched).wrapping_add((first_place + u64::from(root)).into())];
-                hasher.scramble(&mut shape);
-                take(&[(root, shape[0])])
+                take(Found::Shapes(&[(root, fastrand::u128(..))]))
             }
         })?;
-        Ok(Roots { file, chunks, node_count, oversized })
+        Ok(oversized)
     }
 }
 
 /// Leads each node straight to its root, and gives the roots of the structures that span chunks.
 fn join_labels(labels: HashSorter<u128>, parents: &mut [u32]) -> io::Result<Bits> {
-    let (mut is_shared, mut previous) = (Bits::new(parents.len()), None::<u128>);
+    let (mut is_shared, mut previous) = (Bits::default(), None::<u128>);
     labels.for_each_sorted(|labels| {
         for &label in labels {
             if let Some(same) = previous.replace(label).filter(|it| it >> 32 == label >> 32) {
@@ -174,7 +167,7 @@ fn join_labels(labels: HashSorter<u128>, parents: &mut [u32]) -> io::Result<Bits
 }
 
 #[inline]
-fn join(parents: &mut [u32], nodes: [u32; 2]) {
+pub(crate) fn join(parents: &mut [u32], nodes: [u32; 2]) {
     let [one, other] = nodes.map(|mut node| {
         while parents[node as usize] != node {
             parents[node as usize] = parents[parents[node as usize] as usize];

@@ -1,12 +1,17 @@
 //! Seeded releases, against a model that finds each structure's least form by trying every order of its nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 
 use fastrand::Rng;
-use tessera_difference::local::{Difference, Head, compare};
-use tessera_difference::{Entry, Part, Plan, Range, Reader, Side, StoredChunk, Tally, Text};
-use tessera_rdf::{Action, Chunk, ChunkBuilder};
+use tessera_difference::{
+    Age, Entry, Gather, Hasher, Message, Part, Plan, Share, Tally, Wanted, parts, scopes,
+};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, PackedChunk};
 
+/// The chunks of each of its batches.
+type Head = Vec<Vec<Chunk>>;
 /// Subject, predicate, object and graph. The unnamed graph is empty.
 type Row = [String; 4];
 /// A row or a structure, whose labels mean something only within it.
@@ -51,7 +56,11 @@ fn deliver(units: &[Unit], night: usize, random: &mut Rng) -> Vec<Vec<Row>> {
         let (home, salt) = (random.usize(..count), random.u32(..));
         for row in unit {
             let label = |term: &String| {
-                if is_blank(term) { format!("{term}x{night}x{number}x{salt}") } else { term.clone() }
+                if is_blank(term) {
+                    format!("_:tsrb{night:024}_f{home}_{}x{number}x{salt}", &term[2..])
+                } else {
+                    term.clone()
+                }
             };
             for _ in 0..if random.u8(..6) == 0 { random.u8(2..4) } else { 1 } {
                 let file = if row.iter().any(|term| is_blank(term)) { home } else { random.usize(..count) };
@@ -85,17 +94,92 @@ fn rows_of(chunk: &Chunk) -> Vec<Row> {
     rows.collect()
 }
 
-fn stored(head: &Head) -> BTreeSet<Row> {
-    head.iter().flatten().flat_map(|chunk| rows_of(&chunk.rows().unwrap())).collect()
+/// The rows of the `chunks` that take this `action`.
+fn rows_that(action: Action, chunks: &[Chunk]) -> BTreeSet<Row> {
+    chunks.iter().filter(|it| it.changes().all(|change| change.0 == action)).flat_map(rows_of).collect()
 }
 
-fn night(head: &Head, files: &[Vec<Row>], memory_bytes: usize, random: &mut Rng) -> Difference {
-    let plan =
-        Plan { key: random.u128(..).to_le_bytes(), readers: random.u32(1..4), ranges: random.u32(1..6) };
+fn stored(head: &Head) -> BTreeSet<Row> {
+    let after = |rows, batch: &Vec<Chunk>| {
+        &(&rows - &rows_that(Action::Delete, batch)) | &rows_that(Action::Add, batch)
+    };
+    head.iter().fold(BTreeSet::new(), after)
+}
+
+/// A whole comparison on one thread, in which one thing may go wrong.
+fn compare(
+    (plan, memory_bytes): (Plan, usize),
+    (head, is_exact): (&Head, bool),
+    files: &[Vec<Chunk>],
+    fault: &str,
+) -> io::Result<(Vec<Chunk>, Tally)> {
+    let (folder, hasher, nodes) = (tempfile::tempdir()?, Hasher::new(plan.key), plan.nodes as usize);
+    let shares = Vec::from_iter((0..plan.nodes).map(|it| Share::new(plan, it, folder.path(), memory_bytes)));
+    let post = |node: u32, message, entries: &[Entry]| {
+        let share = &shares[node as usize];
+        match (fault, message) {
+            ("an entry is lost", Message::Question) | ("an answer is lost", Message::Answer) => {
+                share.receive(message, &entries[1..])
+            }
+            ("an entry comes twice", Message::Question) => {
+                share.receive(message, &[entries, &entries[..1]].concat())
+            }
+            ("the nodes are mixed up", Message::Question) => {
+                shares[1 - node as usize].receive(message, entries)
+            }
+            _ => share.receive(message, entries),
+        }
+    };
+    let old = head
+        .iter()
+        .zip(1..)
+        .flat_map(|(chunks, batch)| chunks.iter().map(move |it| (it, Age { batch, is_exact })));
+    let old = Vec::from_iter(old.map(|(chunk, age)| (PackedChunk::decode(&chunk.encode()).unwrap(), age)));
+    let mut read = Vec::new();
+    for part in parts(Vec::from_iter(old.iter().map(|it| scopes(&it.0).unwrap())).iter()) {
+        let chunks = part.iter().filter(|_| fault != "the head is not read").map(|&at| Ok(old[at].clone()));
+        read.push((shares[read.len() % nodes].read_old(chunks, &post)?, part));
+    }
+    for chunks in files {
+        let mut part = Part::new(folder.path(), memory_bytes);
+        chunks.iter().try_for_each(|chunk| part.push(&hasher.hash(chunk.clone())?))?;
+        read.push((shares[read.len() % nodes].read_new(Arc::new(part.seal(&hasher)?), &post)?, Vec::new()));
+    }
+    let (mut result, mut tally) = (Vec::new(), Tally::default());
+    let mut gather = Gather::new(|chunk| Ok(chunk).map(|it| result.push(it)));
+    shares.iter().try_for_each(|share| share.pair(&post, || Ok(())))?;
+    for (number, (read, part)) in read.iter().enumerate() {
+        let again = |at: usize| Ok(old[part[at] ^ usize::from(fault == "other text is read")].0.clone());
+        shares[number % nodes].pick(read, again, &post, |rows| gather.push(rows))?;
+        gather.cut()?;
+    }
+    shares.iter().try_for_each(|share| share.pair(&post, || Ok(())))?;
+    for share in &shares {
+        tally.merge(share.finish(|rows| gather.push(rows))?);
+    }
+    gather.cut()?;
+    let [old_rows, new_rows] =
+        [&head[..], files].map(|it| it.iter().flatten().map(|it| it.triples.len() as u64).sum());
+    tally.check(old_rows, new_rows).map(|()| (result, tally))
+}
+
+fn plan(wanted: Wanted, random: &mut Rng) -> Plan {
+    Plan { key: random.u128(..).to_le_bytes(), nodes: random.u32(1..4), wanted }
+}
+
+fn cut(files: &[Vec<Row>], random: &mut Rng) -> Vec<Vec<Chunk>> {
     let all: usize = files.iter().map(Vec::len).sum();
     let cuts = [1 + all / 300, 2 + all / 30, 1 + all];
-    let files = files.iter().map(|rows| rows.chunks(cuts[random.usize(..3)]).map(|rows| Ok(chunk_of(rows))));
-    compare(plan, head, files, tempfile::tempdir().unwrap().path(), memory_bytes).unwrap()
+    files.iter().map(|rows| rows.chunks(cuts[random.usize(..3)]).map(chunk_of).collect()).collect()
+}
+
+/// Adds the difference to the `head`, and gives the rows that came and went.
+fn night(head: &mut Head, files: &[Vec<Row>], memory_bytes: usize, random: &mut Rng) -> [BTreeSet<Row>; 2] {
+    let (plan, files) = (plan(Wanted::Difference, random), cut(files, random));
+    let (batch, _) = compare((plan, memory_bytes), (head, random.u8(..4) > 0), &files, "").unwrap();
+    let rows = [Action::Add, Action::Delete].map(|action| rows_that(action, &batch));
+    head.push(batch);
+    rows
 }
 
 fn least_form(rows: &[Row], order: &mut Vec<String>) -> Unit {
@@ -145,19 +229,19 @@ fn exactly_the_units_that_differ_come_and_go() {
                 units.push(twin.unwrap_or_else(|| random_unit(random)));
             }
             let files = deliver(&units, number, random);
-            let difference = night(&head, &files, [2_560, 1 << 20][random.usize(..2)], random);
-            let (before, came) = (stored(&head), stored(&difference.came));
-            let went = BTreeSet::from_iter(difference.went.iter().flat_map(|(_, went)| rows_of(&went.patch)));
+            let (before, memory_bytes) = (stored(&head), [2_560, 1 << 20][random.usize(..2)]);
             let (old, new) = (census(&before), census(&files.concat().into_iter().collect()));
+            let (came, went);
+            if random.u8(..4) == 0 {
+                let (plan, files) = (plan(Wanted::Whole, random), cut(&files, random));
+                head = vec![compare((plan, memory_bytes), (&head, true), &files, "").unwrap().0];
+                (came, went) = (&stored(&head) - &before, &before - &stored(&head));
+            } else {
+                [came, went] = night(&mut head, &files, memory_bytes, random);
+            }
             assert_eq!(census(&came), surplus(&new, &old), "seed {seed}, night {number}");
             assert_eq!(census(&went), surplus(&old, &new), "seed {seed}, night {number}");
-
-            difference.apply(&mut head);
-            assert_eq!(stored(&head), &(&before - &went) | &came);
             assert_eq!(census(&stored(&head)), new);
-            for chunk in head.iter_mut().flatten().filter(|_| random.u8(..4) == 0) {
-                *chunk = StoredChunk::new(&chunk.rows().unwrap());
-            }
         }
     }
 }
@@ -194,14 +278,13 @@ fn a_large_or_regular_structure_stays_until_one_link_turns() {
             if number == 4 {
                 unit[7].swap(0, 2);
             }
-            let difference = night(&head, &deliver(&[unit.clone()], number, random), 8 << 20, random);
-            let counts = [stored(&difference.came).len(), usize::from(!difference.went.is_empty())];
+            let [came, went] = night(&mut head, &deliver(&[unit.clone()], number, random), 8 << 20, random);
+            let counts = [came.len(), usize::from(!went.is_empty())];
             assert_eq!(
                 counts,
                 [[unit.len(), 0], [0, 0], [0, 0], [0, 0], [unit.len(), 1]][number],
                 "{case}, {number}"
             );
-            difference.apply(&mut head);
             assert_eq!(stored(&head).len(), unit.len(), "{case}");
         }
     }
@@ -220,9 +303,7 @@ fn two_rings_are_not_one_ring_and_any_number_of_equal_structures_each_count() {
         (vec![], 0, 0),
     ];
     for (number, (units, came, left)) in nights.into_iter().enumerate() {
-        let difference = night(&head, &deliver(&units, number, random), 100_000, random);
-        assert_eq!(stored(&difference.came).len(), came);
-        difference.apply(&mut head);
+        assert_eq!(night(&mut head, &deliver(&units, number, random), 100_000, random)[0].len(), came);
         assert_eq!(stored(&head).len(), left);
     }
 }
@@ -230,75 +311,70 @@ fn two_rings_are_not_one_ring_and_any_number_of_equal_structures_each_count() {
 #[test]
 fn a_structure_beyond_the_memory_is_replaced_and_counted() {
     let (random, mut head) = (&mut Rng::with_seed(3), Head::new());
-    let plan = Plan { key: [3; 16], readers: 1, ranges: 1 };
     let units = [linked([(0, 1)]), linked((0..100).map(|it| (it, it + 1))), linked([(0, 1), (1, 2)])];
     for (number, came) in [103, 100].into_iter().enumerate() {
-        let rows = deliver(&units, number, random).concat();
-        let file = rows.chunks(9).map(|rows| Ok(chunk_of(rows)));
-        let difference = compare(plan, &head, [file], tempfile::tempdir().unwrap().path(), 2_560).unwrap();
-        assert_eq!((stored(&difference.came).len(), difference.tally.oversized), (came, 1));
-        difference.apply(&mut head);
+        let file = deliver(&units, number, random).concat().chunks(9).map(chunk_of).collect();
+        let (batch, tally) =
+            compare((plan(Wanted::Difference, random), 2_560), (&head, true), &[file], "").unwrap();
+        assert_eq!((rows_that(Action::Add, &batch).len(), tally.oversized), (came, 1));
+        head.push(batch);
         assert_eq!(stored(&head).len(), 103);
     }
 }
 
 #[test]
-fn a_row_that_is_stored_twice_stays_or_goes_in_both_places() {
+fn a_row_that_is_stored_twice_may_go_and_come_and_only_changed_subjects_are_suspects() {
     let (random, rows) = (&mut Rng::with_seed(4), ["<e:a>", "<e:b>"].map(|it| row(it, "<e:p>", "<e:o>")));
-    let mut head = vec![vec![StoredChunk::new(&chunk_of(&rows))]; 2];
-    let difference = night(&head, &[rows[..1].to_vec()], 1 << 20, random);
-    assert!(difference.came.is_empty());
-    difference.apply(&mut head);
-    assert!(head.iter().all(|part| part[0].gone == [1]));
+    let mut head = vec![vec![chunk_of(&rows), chunk_of(&rows[1..])]];
+    // (rows of the release, rows that are stored for it, suspects)
+    for (count, changes, suspects) in [(1, 2, 2), (1, 0, 0), (2, 1, 5), (2, 0, 0), (1, 1, 5)] {
+        let files = [vec![chunk_of(&rows[..count])]];
+        let (batch, tally) =
+            compare((plan(Wanted::Difference, random), 1 << 20), (&head, true), &files, "").unwrap();
+        assert_eq!(
+            (batch.iter().map(|it| it.triples.len()).sum::<usize>(), tally.suspects),
+            (changes, suspects)
+        );
+        head.push(batch);
+        assert!(stored(&head).iter().eq(&rows[..count]));
+    }
 }
 
-/// A first release, in which one thing may go wrong.
-fn load_with(fault: &str) -> std::io::Result<()> {
-    let (plan, folder) = (Plan { key: [4; 16], readers: 1, ranges: 2 }, tempfile::tempdir()?);
-    let release = |word| {
-        let subjects = (0..40).map(|it| if it % 2 == 0 { format!("_:{it}") } else { format!("<e:{it}>") });
-        chunk_of(&Vec::from_iter(subjects.map(|subject| row(&subject, "<e:p>", word))))
-    };
-    let (reader, mut part) = (Reader::new(plan, 0), Part::new(Side::New, folder.path(), 1 << 20));
-    let mut ranges = [0, 1].map(|number| Range::new(plan, number, folder.path(), 1 << 20));
-    let mut send = |range: u32, entries: &[Entry]| match fault {
-        "an entry is lost" => ranges[range as usize].extend(&entries[1..]),
-        "an entry comes twice" => ranges[range as usize].extend(&[entries, &entries[..1]].concat()),
-        "the ranges are mixed up" => ranges[1 - range as usize].extend(entries),
-        _ => ranges[range as usize].extend(entries),
-    };
-    let kept = release(if fault == "other text is kept" { "<e:b>" } else { "<e:a>" });
-    part.push(reader.hash(Side::New, &release("<e:a>"), &[], &mut send)?, Text::Parsed(kept))?;
-    let part = part.seal(&reader, &mut send)?;
-    let (mut marks, mut tally) = (reader.marks(), Tally::default());
-    for range in ranges {
-        let is_lost = |entries: &[Entry], at| match fault {
-            "a row's answer is lost" => at == 0,
-            "a structure's answer is lost" => at == entries.len() - 1,
-            _ => false,
-        };
-        tally.merge(range.finish(|_, entries| {
-            (0..entries.len())
-                .filter(|&at| !is_lost(entries, at))
-                .try_for_each(|at| marks.extend(&entries[at..=at]))
-        })?);
-    }
-    tally.merge(part.changes(&reader, &marks, |_| Ok(()))?);
-    tally.check(u64::from(fault == "the head is not read"), 40)
+#[test]
+fn an_inexact_deletion_hides_no_row() {
+    let (random, rows) = (&mut Rng::with_seed(5), [row("<e:a>", "<e:p>", "<e:o>")]);
+    let mut head = vec![vec![chunk_of(&rows)]];
+    night(&mut head, &[], 1 << 20, random);
+    // The first addition is gone, so the deletion and the next addition have the sum 0.
+    head = vec![head.remove(1), vec![chunk_of(&rows)]];
+    let (batch, _) = compare((plan(Wanted::Difference, random), 1 << 20), (&head, false), &[], "").unwrap();
+    assert!(rows_that(Action::Delete, &batch).iter().eq(&rows));
 }
 
 #[test]
 fn the_sums_notice_each_fault_between_the_two_ends() {
-    load_with("none").unwrap();
-    for fault in [
-        "an entry is lost",
-        "an entry comes twice",
-        "the ranges are mixed up",
-        "other text is kept",
-        "a row's answer is lost",
-        "a structure's answer is lost",
-        "the head is not read",
-    ] {
-        assert!(load_with(fault).unwrap_err().to_string().contains("must be repeated"), "{fault}");
+    let plan = Plan { key: [4; 16], nodes: 2, wanted: Wanted::Difference };
+    let chunk = |start: &str, word| {
+        chunk_of(&Vec::from_iter((0..40).map(|it| row(&format!("{start}{it}>"), "<e:p>", word))))
+    };
+    for start in ["<e:", "_:"] {
+        let head = vec![vec![chunk(start, "<e:a>"), chunk(start, "<e:b>")]];
+        let with = |fault| compare((plan, 1 << 20), (&head, true), &[vec![chunk(start, "<e:c>")]], fault);
+        with("none").unwrap().1.check(80, 40).unwrap();
+        let faults = [
+            "an entry is lost",
+            "an entry comes twice",
+            "the nodes are mixed up",
+            "an answer is lost",
+            "the head is not read",
+        ];
+        for fault in faults {
+            assert!(with(fault).unwrap_err().to_string().contains("must be repeated"), "{fault}");
+        }
     }
+    let head = vec![vec![chunk("<e:", "<e:a>"), chunk("<f:", "<e:a>")]];
+    assert!(
+        compare((plan, 1 << 20), (&head, true), &[vec![chunk("<e:", "<e:a>")]], "other text is read")
+            .is_err()
+    );
 }

@@ -1,0 +1,47 @@
+//! A set of small numbers.
+
+#[derive(Clone, Default)]
+pub(crate) struct Bits(pub Vec<u64>);
+
+impl Bits {
+    #[inline]
+    pub fn has(&self, at: usize) -> bool {
+        self.0.get(at / 64).is_some_and(|word| word >> (at % 64) & 1 == 1)
+    }
+
+    /// Says whether that is news.
+    #[inline]
+    pub fn insert(&mut self, at: usize) -> bool {
+        let is_new = !self.has(at);
+        if at / 64 >= self.0.len() {
+            self.0.resize(at / 64 + 1, 0);
+        }
+        self.0[at / 64] |= 1 << (at % 64);
+        is_new
+    }
+
+    pub fn ranks(&self) -> Ranks<'_> {
+        let counts =
+            self.0.iter().scan(0, |sum, word| Some(std::mem::replace(sum, *sum + word.count_ones())));
+        Ranks(self, counts.collect())
+    }
+
+    /// In rising order.
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().enumerate().flat_map(|(at, &word)| {
+            let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests.take_while(|rest| *rest != 0).map(move |rest| 64 * at + rest.trailing_zeros() as usize)
+        })
+    }
+}
+
+/// With how many numbers the set has before each of its words.
+pub(crate) struct Ranks<'a>(&'a Bits, Vec<u32>);
+
+impl Ranks<'_> {
+    /// How many numbers of the set are less than this one of them.
+    #[inline]
+    pub fn of(&self, at: u32) -> u32 {
+        self.1[at as usize / 64] + (self.0.0[at as usize / 64] & ((1 << (at % 64)) - 1)).count_ones()
+    }
+}

@@ -1,0 +1,125 @@
+//! What the nodes send each other in the place of rows.
+//!
+//! A change is missed only if two units have the same 127 bits, or if the 86 bits of a subject's sum are 0 by chance. Among two
+//! releases of 12 billion rows, even if all have changed, that is under one in 10^15.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+use tessera_spill::HashedRecord;
+
+/// A *place* names a subject in a chunk, a structure or a suspect, for as long as one comparison lasts.
+pub(crate) const PLACE_BITS: u32 = 40;
+const IS_OLD: u64 = 1 << PLACE_BITS;
+const DELETES: u64 = IS_OLD << 1;
+const SPARE_SHIFT: u32 = PLACE_BITS + 2;
+const SUM_BITS: u32 = 128 - SPARE_SHIFT;
+
+/// Which release a chunk is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Age {
+    /// Rises along the batches of the head, from 1. It is under 2^22.
+    pub batch: u32,
+    /// Whether its batch deletes a row just as often as the earlier ones have added it. Otherwise all rows of that subject are suspects.
+    pub is_exact: bool,
+}
+
+impl Age {
+    /// That of the release that is being delivered.
+    pub const NEW: Self = Self { batch: 0, is_exact: true };
+
+    pub(crate) fn is_old(self) -> bool {
+        self.batch > 0
+    }
+}
+
+/// A structure, the sum of a subject's rows in one chunk, or a suspect. Entries are sent as their bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct Entry {
+    /// Of a hash. The lowest bit is set for a structure.
+    pub(crate) key: u64,
+    /// More of that hash, or of the sum.
+    pub(crate) value: u64,
+    /// From the top: a suspect's batch or the rest of the sum, whether it deletes, whether it is old, and its place.
+    pub(crate) tail: u64,
+}
+
+impl HashedRecord for Entry {
+    #[inline]
+    fn leading_bits(&self) -> u64 {
+        self.key
+    }
+}
+
+impl Entry {
+    #[inline]
+    pub(crate) fn of_subject(subject: u128, sum: u128, place: u64) -> Self {
+        Self {
+            key: subject as u64 & !1,
+            value: sum as u64,
+            tail: ((sum >> 64) as u64) << SPARE_SHIFT | place,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn of_structure(shape: u128, is_old: bool, place: u64) -> Self {
+        Self {
+            key: shape as u64 | 1,
+            value: (shape >> 64) as u64,
+            tail: (u64::from(is_old) * IS_OLD) | place,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn of_suspect(row: u128, age: Age, deletes: bool, place: u64) -> Self {
+        let flags = (u64::from(age.is_old()) * IS_OLD) | (u64::from(deletes) * DELETES);
+        Self {
+            key: row as u64 & !1,
+            value: (row >> 64) as u64,
+            tail: u64::from(age.batch) << SPARE_SHIFT | flags | place,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn moved_by(self, places: u64) -> Self {
+        Self { tail: self.tail + places, ..self }
+    }
+
+    #[inline]
+    pub(crate) fn is_structure(self) -> bool {
+        self.key & 1 == 1
+    }
+
+    #[inline]
+    pub(crate) fn is_old(self) -> bool {
+        self.tail & IS_OLD != 0
+    }
+
+    #[inline]
+    pub(crate) fn deletes(self) -> bool {
+        self.tail & DELETES != 0
+    }
+
+    #[inline]
+    pub(crate) fn place(self) -> u64 {
+        self.tail & (IS_OLD - 1)
+    }
+
+    /// In the highest bits, so that such sums wrap as they should.
+    #[inline]
+    pub(crate) fn sum(self) -> u128 {
+        (u128::from(self.tail >> SPARE_SHIFT) << 64 | u128::from(self.value)) << (128 - SUM_BITS)
+    }
+
+    /// Which of so many nodes pairs it.
+    #[inline]
+    pub(crate) fn node(self, nodes: u32) -> u32 {
+        ((u64::from(self.key as u32) * u64::from(nodes)) >> 32) as u32
+    }
+
+    /// What the node that picks its rows can work out again. A structure is not hashed a second time.
+    #[inline]
+    pub(crate) fn witness(self) -> u64 {
+        if self.is_structure() { self.place() + 1 } else { self.value }
+    }
+}
