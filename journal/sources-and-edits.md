@@ -66,8 +66,11 @@ The price is that the whole release passes through one command and one node. Ove
 0.3 and 0.4 send no such header. They were first left to be plain clients, as curl is, but then the command of 0.3 saved a file a second time, and that of 0.4 could apply one anew over an edit.
 So a `PUT` under an id of the form that the command derives must have a `User-Agent`. `/sparql` takes any release, since a `SERVICE` of an older cluster sends the same header.
 
+## A plain file that races a first release
+The state machine knows no sources, since it reads no volume. So it counts replacements, and refuses a plain file that was checked under another count. The node then checks again.
+To require that no batch at all had come would make concurrent files refuse each other, and to search the later batches would cost each commit a scan.
+
 ## What is left
-- A plain file is checked when it begins and again just before its commit, but not within the commit. If a source's *first* release is committed in between, the file is saved as an edit.
 - Imports still have graphs of their own. To move them into the release needs a step of the upgrade that empties those graphs.
 - A file that 0.4 saved is no longer recognised once it has been packed anew. It is a new file then.
 - The retry of a file that an earlier release read otherwise still gets 409 under an explicit id.

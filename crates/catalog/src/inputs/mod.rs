@@ -36,6 +36,8 @@ pub struct Inputs {
     /// The memory of the records that wait for the next version, unless there are none.
     pending_bytes: u64,
     last_sequence: u64,
+    /// Rises whenever the record of a replacement is written.
+    replacements: u64,
     /// What the latest updates did, by their sequence numbers and ids.
     effects: OrdMap<(u64, String), tessera_api::Effect>,
     /// The id of the link of the last batch.
@@ -52,6 +54,7 @@ stored_fields!(Inputs {
     optional ledger,
     optional pending_bytes,
     required last_sequence,
+    optional replacements,
     required effects in OrdMap,
     optional last_link,
     optional purge,
@@ -70,6 +73,11 @@ impl Inputs {
     /// Where the other records of batches and versions are.
     pub fn ledger(&self) -> &Arc<Ledger> {
         &self.ledger
+    }
+
+    /// While this number stays the same, no graph gets a release.
+    pub fn replacements(&self) -> u64 {
+        self.replacements
     }
 
     /// That of the batch that was saved last.
@@ -113,7 +121,7 @@ impl Inputs {
             // History, and what changes only together with it.
             batches, ledger, lost, last_purge: _, last_sequence: _, last_link: _,
             // A restore goes without these, and they quote no data.
-            followers: _, pending_bytes: _, effects: _,
+            followers: _, pending_bytes: _, effects: _, replacements: _,
             // Work in progress, which a purge ends or waits for.
             purge: _, restore: _,
         } = self;

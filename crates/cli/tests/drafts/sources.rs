@@ -1,6 +1,6 @@
 //! Releases, and the plain files and edits beside them.
 
-use tessera_testkit::cluster::request;
+use tessera_testkit::cluster::{request, wait_until};
 
 use crate::Site;
 use crate::repeats::REPLACE;
@@ -45,6 +45,24 @@ fn over_http_a_release_is_judged_as_the_command_judges_it() {
     assert_eq!(site.put(&format!("wednesday{lab}&again=true"), release), (201, "wednesday".into()));
     assert_eq!(site.in_the_lab(), "ann");
     assert_eq!(site.put(&format!("cut{lab}&tenth=false"), ":cy :is :here .").0, 201);
+}
+
+#[test]
+fn a_plain_file_that_a_first_release_overtakes_is_refused() {
+    for (released, status) in [("x:lab", 409), ("x:other", 201)] {
+        let mut site = Site::start(1);
+        site.kill(0);
+        site.start_node(0, &[("TESSERA_FAILPOINTS", "upload-before-save=sleep:2000@1")]);
+        site.wait_ready();
+        std::thread::scope(|scope| {
+            let plain = scope.spawn(|| site.put("plain?graph=x:lab", ":ben :is :here .").0);
+            wait_until("it has been checked", || site.log(0).contains("failpoint upload-before-save"));
+            assert_eq!(site.put(&format!("first?graph={released}&replace=true"), ":ann :is :here .").0, 201);
+            let (plain, is_overtaken) =
+                (plain.join().unwrap(), site.json("GET", "/batches/first")["sequence"] == 1);
+            assert_eq!(plain, if is_overtaken { status } else { 201 });
+        });
+    }
 }
 
 #[test]

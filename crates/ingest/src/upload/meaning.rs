@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tessera_api::{BatchKind, GraphPatterns, Part, Source, Transfer};
+use tessera_api::{BatchKind, Part, Source, Transfer};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{Chunk, Piece, graph_hash};
@@ -152,20 +152,24 @@ impl Uploads {
         }
     }
 
-    /// Has a plain file sent again, if a source may have taken one of the `graphs` of its rows while it came.
+    /// Has a plain file sent again, if a source may have taken one of the graphs of its rows while it came.
+    /// Otherwise gives the number of replacements for which that holds. A draft is checked again when it is published.
     pub(super) async fn check_still_plain(
         &self,
         state: &UploadState,
-        graphs: &GraphPatterns,
-    ) -> Result<(), Error> {
-        let Some(before) = &state.meaning.sources else { return Ok(()) };
-        let now = self.sources(&self.node.consensus.local(), state.draft.as_deref()).await?;
+        source: &Source,
+    ) -> Result<Option<u64>, Error> {
+        let (Some(before), Some(reach)) = (&state.meaning.sources, &source.traces.reach) else {
+            return Ok(None);
+        };
+        let catalog = self.node.consensus.local();
+        let now = self.sources(&catalog, state.draft.as_deref()).await?;
         if now != *before
-            && now.heads().any(|it| graphs.covers(&it.graph) && before.head(&it.graph).is_none())
+            && now.heads().any(|it| reach.graphs.covers(&it.graph) && before.head(&it.graph).is_none())
         {
             return Err(Error::unavailable("a release has come meanwhile, so the file must be sent again"));
         }
-        Ok(())
+        Ok(state.draft.is_none().then(|| catalog.inputs.replacements()))
     }
 
     /// For the record of an update that sees only some graphs. If it empties all those, it ends only the sources that it has deleted from.

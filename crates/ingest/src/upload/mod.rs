@@ -181,7 +181,6 @@ impl Uploads {
         if let Some(head) = self.unchanged_head(&state, sent, if_match).boxed().await? {
             return Ok((false, head));
         }
-        self.check_still_plain(&state, &state.reached.graphs()).boxed().await?;
         let repeats = state.sent.distinct.lock().repeats();
         delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
         if let Some(test) = size_test {

@@ -80,6 +80,9 @@ impl Uploads {
             (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
             let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
+            batch.upload.if_replacements =
+                self.check_still_plain(&batch.state, &batch.upload.source).boxed().await?;
+            let may_retry = !has_condition && (known.is_some() || batch.upload.if_replacements.is_some());
             let guard = self.guard(&batch.state, &batch.upload.source);
             match guarded(
                 guard,
@@ -87,7 +90,7 @@ impl Uploads {
             )
             .await
             {
-                Err(Error::Refused(Refusal::Changed(_))) if known.is_some() && !has_condition => tries += 1,
+                Err(Error::Refused(Refusal::Changed(_))) if may_retry => tries += 1,
                 outcome => return outcome,
             }
         }

@@ -122,7 +122,8 @@ impl Catalog {
             return self.hold(None, (job, id), upload);
         }
         self.check_none_after(if_after)?;
-        if if_at.is_some_and(|it| it != self.position()) {
+        let is_replaced = upload.if_replacements.is_some_and(|it| it != self.inputs.replacements);
+        if is_replaced || if_at.is_some_and(|it| it != self.position()) {
             return Err(Refusal::Changed(self.latest().version));
         }
         self.save_held(None, id, upload)?;
@@ -238,6 +239,7 @@ impl Catalog {
             self.inputs.pending_bytes = self.pending_bytes() + batch.record_bytes(&id.to_owned()) as u64;
             self.runs.set_pending(id, true);
         }
+        self.inputs.replacements += u64::from(batch.source.kind == BatchKind::Replace);
         self.inputs.batches.insert(id.to_owned(), Arc::new(batch));
     }
 

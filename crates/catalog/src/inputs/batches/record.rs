@@ -57,6 +57,8 @@ pub struct Upload {
     pub if_after: Option<u64>,
     /// It is refused unless the catalog is still at this position.
     pub if_at: Option<Position>,
+    /// It is refused unless the number of replacements is still this.
+    pub if_replacements: Option<u64>,
     /// Its sender has found that no batch up to this sequence number has its id. It is refused if a later one has been sealed.
     pub new_through: u64,
     /// Its parts, if they are in the pack of a group.
