@@ -46,7 +46,8 @@ Two changes that knew nothing of each other have no order but that of the clocks
 | A salvage of old disks | Yes. But that the command cannot tell is no reason for it to say nothing. | It refuses. |
 
 `salvage` now needs an archive that vouches for the disks: one that it can read, whose last backup is sound and of the same cluster. A cluster that leaves its archive says so in the claim there, since that archive would otherwise vouch for
-disks from before any later purge. If the place hangs at that moment, the note is missing; a way out must not wait for it.
+disks from before any later purge. A way out must not wait for a place that hangs, so each leader tries every former archive until it has the note. That also reaches those that 0.5 left.
+If the place is never writable again while the cluster lives, its files and the old disks are exactly those of a cluster that died at that moment, and nothing can tell.
 
 Asking only when the disks name an archive would have spared the clusters without one a flag, and those are the very ones at risk. `--partial` accepts the risk too: it has always accepted disks that are *known* to be old, and the runbook for lost history has it.
 

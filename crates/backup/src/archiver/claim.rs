@@ -3,24 +3,25 @@
 //! By its disks such a copy is the original after a full stop. So each new group of voters claims the archive in a file there, and
 //! does without it on either sign of an original: the last claim came from quite other addresses, or its group is alive and objects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{ArchiveClaim, ArchiveNote, ArchiveState};
 use tessera_node::Node;
 use tokio::time::{sleep, timeout};
 
-use super::Archiver;
 use super::leader::Leader;
+use super::{Archiver, blocking, mark_of};
 use crate::Archive;
 use crate::store::if_sound;
 
 const FILE: &str = "writer.json";
 const LOOK_EVERY: Duration = Duration::from_millis(1500);
 const TIME_TO_LEAVE: Duration = Duration::from_secs(3);
+const PAUSE_TO_LEAVE_MAX: Duration = Duration::from_secs(20);
 const TIME_TO_OBJECT: Duration = Duration::from_secs(5);
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -91,7 +92,43 @@ impl Archiver {
         let say = async { self.open(&archive.place).await?.with(write).await };
         if archive.claim != ArchiveClaim::Refused && !matches!(timeout(TIME_TO_LEAVE, say).await, Ok(Ok(())))
         {
-            tracing::warn!(archive.place, "could not note in the archive that it ends here");
+            tracing::warn!(
+                archive.place,
+                "cannot note in the archive that it ends here, and will keep trying"
+            );
+        }
+    }
+
+    /// The leader says so in each former archive that could not be told at the time, as soon as that can be written.
+    pub(super) async fn keep_leaving(self: Arc<Self>) {
+        let (consensus, mut next_tries) = (&self.node.consensus, BTreeMap::new());
+        loop {
+            sleep(LOOK_EVERY).await;
+            let (catalog, is_leader) = (consensus.local(), consensus.leadership().borrow().is_some());
+            let former = catalog.settings.former_archives();
+            next_tries.retain(|place, _| former.contains(place));
+            for place in former.iter().filter(|_| is_leader) {
+                let next = next_tries.entry(place.clone()).or_insert(Some((Instant::now(), LOOK_EVERY)));
+                let Some((_, pause)) = next.filter(|(due, _)| *due <= Instant::now()) else { continue };
+                let (place, cluster, own) = (place.clone(), catalog.cluster, Claim::of(&self.node));
+                let (addresses, current) = (own_addresses(&self.node), catalog.settings.archive().clone());
+                let told = blocking(move || {
+                    let archive = Archive::open_unattended(&place, false)?;
+                    let mark = archive.mark()?.context("it is not mounted")?;
+                    if let Some(now) = current.filter(|it| it.mark.as_ref() == Some(&mark)) {
+                        let is_behind =
+                            !archive.backups()?.contains(now.backup.as_ref().context("no backup yet")?);
+                        ensure!(is_behind, "it may be the present archive, under another name");
+                    }
+                    let is_own = mark.starts_with(&mark_of(cluster));
+                    // A copy must leave its original's alone.
+                    let last = archive.claim()?.unwrap_or(own);
+                    let is_due = is_own && !last.has_left && !last.addresses.is_disjoint(&addresses);
+                    if is_due { archive.set_claim(&Claim { has_left: true, ..last }) } else { Ok(()) }
+                });
+                *next =
+                    told.await.is_err().then(|| (Instant::now() + pause, PAUSE_TO_LEAVE_MAX.min(2 * pause)));
+            }
         }
     }
 }

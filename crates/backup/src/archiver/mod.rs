@@ -93,6 +93,7 @@ impl Archiver {
         archiver.serve_writes();
         archiver.serve_waiting();
         node.spawn("late writes to the archive", archiver.clone().keep_reporting_late_writes());
+        node.spawn("former archives", archiver.clone().keep_leaving());
         node.spawn("archive", leader::whenever_leading(archiver.clone()));
         archiver
     }

@@ -159,6 +159,26 @@ fn so_it_is_if_the_cluster_has_left_its_archive_just_after_a_restart() {
 }
 
 #[test]
+fn so_it_is_if_the_archive_could_not_be_written_when_the_cluster_left_it() {
+    let (mut cluster, place) = crate::archive::archiving(1);
+    save(&cluster, "person", "<x:ada> <x:diagnosis> \"rare\" .\n");
+    cluster.copy_disks(&[0]);
+    crate::archive::catch_up(&cluster);
+    let away = format!("{place}-unmounted");
+    fs::rename(&place, &away).unwrap();
+    cluster.tessera(&["admin", "archive", "--off"]);
+    cluster.kill(0);
+    cluster.start_all();
+    cluster.tessera(&["withdraw", "person"]);
+    fs::rename(&away, &place).unwrap();
+    let claim = || fs::read_to_string(format!("{place}/writer.json")).unwrap();
+    wait_until("the archive has been told", || claim().contains("has_left"));
+    let old = cluster.data(0).with_extension("old").display().to_string();
+    let salvage = ["salvage", &old, "--to", &format!("{place}-salvaged")];
+    crate::refused(&cluster, &salvage, 1, "has gone on without it");
+}
+
+#[test]
 fn so_it_is_if_a_draft_has_been_discarded_and_purged_since() {
     let (mut cluster, place) = crate::archive::archiving(1);
     save(&cluster, "person?draft=night", "<x:ada> <x:diagnosis> \"rare\" .\n");
