@@ -6,6 +6,7 @@
 
 mod direct;
 mod hurry;
+mod mapped;
 
 use std::{
     fs::{self, File, OpenOptions},
@@ -28,6 +29,7 @@ use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fcntl_setfl, linkat};
 
 pub use self::direct::{read_around_cache, write_around_cache};
 pub use self::hurry::without_waiting;
+pub use self::mapped::{Mapped, has_slept};
 
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);

@@ -3,6 +3,8 @@
 //! Uploads, queries and the node itself go on during a run, so each has a share of its own, and reasoning gets
 //! what they leave. The catalog, audits and large replacements borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use serde::{Deserialize, Serialize};
 use tessera_peer::Call;
 
@@ -174,8 +176,14 @@ pub fn allow_huge_pages(_allowed: bool) {
 }
 
 /// The most memory that this process has had resident, or 0 if the system does not say.
+///
+/// The system's own peak has the pages of mapped files, which are the page cache's. So once there are such, it is the most that any
+/// call has seen.
 pub fn peak_memory_bytes() -> u64 {
-    bytes_in_status("VmHWM:")
+    static PEAK_BYTES: AtomicU64 = AtomicU64::new(0);
+    let of_system = bytes_in_status("VmHWM:");
+    let seen = if tessera_disk::Mapped::has_been_used() { held_memory_bytes() } else { of_system };
+    PEAK_BYTES.fetch_max(seen, Relaxed).max(seen)
 }
 
 /// What it has resident now, apart from its executable.

@@ -62,7 +62,7 @@ pub use opening::Opening;
 pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use pipe::{END_LINE, Piping};
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_bytes};
 pub use removals::{Deletions, Removals, Survivors};
 pub use scope::{OboIris, Scope, file_iri};
 pub use source::{BadLines, Source};

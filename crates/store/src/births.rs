@@ -2,11 +2,37 @@
 
 use crate::{
     Entry, Flags, Order, Partition,
+    reader::find_newest,
     sorted_run::{
         Cursor,
         births::{NONE, needs_birth, unmerged_birth},
     },
 };
+
+/// The flags of a stored triple, and its birth if it is live, is not asserted, and that was asked for.
+pub type Born = (Flags, Option<u32>);
+
+impl Partition {
+    /// The same as [`Partition::find_stored`], with the birth of each triple that `wants_birth`, given its stored flags.
+    pub fn find_born(&self, entries: &[Entry], wants_birth: impl Fn(Entry) -> bool) -> Vec<Option<Born>> {
+        self.find_in_both_orders(entries, |order, entries, found: &mut [Option<Born>]| {
+            let filled = Vec::from_iter(self.segments.iter().filter(|it| !it.run(order).is_empty()));
+            let mut cursors = Vec::from_iter(filled.iter().map(|it| Cursor::new(it.run(order), Flags::NONE)));
+            find_newest(&mut cursors, entries, |segment, position, hit| {
+                let (stored, (flags, birth)) =
+                    (hit.stored, found[position].get_or_insert((hit.stored.flags(), None)));
+                let triple = if order == Order::BySubject { stored } else { stored.flipped() };
+                if !needs_birth(stored) || !wants_birth(triple.bare().with(*flags)) {
+                    return true;
+                }
+                let own =
+                    hit.stored_birth().unwrap_or_else(|| unmerged_birth(stored, filled[segment].generation));
+                *birth = (own != NONE).then_some(own);
+                birth.is_some()
+            });
+        })
+    }
+}
 
 /// Looks up births in one order of a partition. A rising sequence of look-ups is fastest.
 #[derive(Debug)]
@@ -21,12 +47,6 @@ impl<'a> Births<'a> {
         let runs = partition.segments.iter().rev().map(|segment| (segment.run(order), segment.generation));
         let runs = runs.filter(|(run, _)| !run.is_empty());
         Self { cursors: runs.map(|(run, generation)| (Cursor::new(run, Flags::NONE), generation)).collect() }
-    }
-
-    /// The same as [`Reader::announce`](crate::Reader::announce).
-    #[inline]
-    pub fn announce(&mut self, targets: impl Iterator<Item = Entry> + Clone) {
-        self.cursors.iter_mut().for_each(|(cursor, _)| cursor.announce(targets.clone()));
     }
 
     /// The newest entry for the triple of the bare `entry`. Asking for its birth next takes no further search.

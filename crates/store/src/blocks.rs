@@ -1,11 +1,11 @@
 //! Bytes in memory or in a file, read a checksummed block at a time.
 //!
-//! Files are read, not mapped: a truncated file is then an error rather than a signal, damage is noticed
-//! however late it happens, and the page cache does not count against a memory budget.
+//! A block of a file is copied, and the copy is checked, each time it is read. So damage is noticed however late it happens.
 
 mod ahead;
 mod bytes;
 mod hot;
+mod mapping;
 
 use std::{
     borrow::Cow,
@@ -20,14 +20,14 @@ use std::{
     time::Instant,
 };
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use tessera_disk as disk;
+use tessera_rdf::prefetch_bytes;
 
 pub(crate) use self::{ahead::ReadAhead, bytes::BlockBytes};
 use self::{
     ahead::{CACHED_READ_TIME_MAX, SEEK_BYTES},
     hot::HotBlocks,
+    mapping::Mapping,
 };
 use crate::{Error, Table, contents::Contents, scratch, table::Finger};
 
@@ -37,7 +37,25 @@ const PIECE_BYTES: usize = 256 << 10;
 /// At most so much is fetched for one [announcement](Blocks::announce), lest it be evicted before it is read.
 const ANNOUNCED_BYTES_MAX: u64 = 8 << 20;
 
+/// No more of a block is prefetched.
+const PREFETCHED_BYTES_MAX: u64 = 4 << 10;
+
 type Ends = Finger<(u64, u32)>;
+
+/// XXH3, from the library that chooses its vector instructions at run time.
+#[inline]
+fn checksum_of(block: &[u8]) -> u32 {
+    twox_hash::XxHash3_64::oneshot(block) as u32
+}
+
+/// Where a block lies in its list.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BlockPlace {
+    pub index: usize,
+    start: u64,
+    end: u64,
+    checksum: u32,
+}
 
 /// An open file that knows its name.
 #[derive(Debug)]
@@ -48,11 +66,14 @@ pub(crate) struct OpenFile {
     end: Mutex<Option<u64>>,
     /// The ends of some stretches that were lately fetched around pages of tables.
     fetched: [AtomicU64; 16],
+    /// If its blocks may be copied from a mapping.
+    mapping: OnceLock<Mapping>,
 }
 
 impl OpenFile {
     pub fn new(file: File, path: &Path) -> Arc<Self> {
-        Arc::new(Self { file, path: path.to_owned(), end: Mutex::default(), fetched: Default::default() })
+        let (end, fetched, mapping) = Default::default();
+        Arc::new(Self { file, path: path.to_owned(), end, fetched, mapping })
     }
 
     pub fn nameless(directory: &Path) -> Result<Arc<Self>, Error> {
@@ -88,6 +109,20 @@ impl OpenFile {
             disk::fetch(&self.file, start..end);
         }
         self.read(offset, bytes)
+    }
+
+    #[inline]
+    fn mapped(&self) -> Option<&disk::Mapped> {
+        self.mapping.get()?.in_use(&self.file)
+    }
+
+    /// Notes whether a read that `began` then, of a block with this `end`, has had to wait.
+    #[inline]
+    fn note_time(&self, began: Instant, end: u64, ahead: &mut ReadAhead) {
+        if began.elapsed() > CACHED_READ_TIME_MAX && disk::has_slept() {
+            ahead.has_waited |= *ahead.fetched.get_or_insert(0) < end;
+            self.mapping.get().inspect(|it| it.note_wait());
+        }
     }
 
     fn unreadable(&self, error: io::Error) -> Error {
@@ -183,7 +218,7 @@ impl Blocks {
                 }
             }
         }
-        self.ends.push((start + block.len() as u64, xxh3_64(block) as u32));
+        self.ends.push((start + block.len() as u64, checksum_of(block)));
     }
 
     /// Says that the list is complete. This writes what is left to write, and gives back the room that was kept for more.
@@ -210,16 +245,42 @@ impl Blocks {
     /// The same for a reader that keeps `ahead` between calls.
     #[inline]
     pub(crate) fn get_next<'a>(&'a self, index: usize, ahead: &mut ReadAhead) -> BlockBytes<'a> {
-        let ends = &mut ahead.ends;
+        self.get_at(self.place_of(index, ahead), ahead)
+    }
+
+    #[inline]
+    pub(crate) fn place_of(&self, index: usize, ReadAhead { ends, .. }: &mut ReadAhead) -> BlockPlace {
         let (start, (end, checksum)) = (self.start(index, ends), self.ends.at_with(ends, index));
+        BlockPlace { index, start, end, checksum }
+    }
+
+    /// Starts to bring a block that will soon be read into the core's cache, and makes the reader's own guesses needless.
+    #[inline]
+    pub(crate) fn prefetch(&self, BlockPlace { start, end, .. }: BlockPlace, ahead: &mut ReadAhead) {
+        ahead.prefetched = end;
+        self.prefetch_range(start..end);
+    }
+
+    #[inline]
+    fn prefetch_range(&self, Range { start, end }: Range<u64>) {
+        let address = match &self.place {
+            Backing::Memory(bytes) => Some(bytes.as_ptr().wrapping_add(start as usize)),
+            Backing::File { source, offset, .. } => source.mapped().map(|it| it.place(offset + start)),
+        };
+        address.inspect(|&it| prefetch_bytes(it, (end - start).min(PREFETCHED_BYTES_MAX) as usize));
+    }
+
+    pub(crate) fn get_at<'a>(&'a self, place: BlockPlace, ahead: &mut ReadAhead) -> BlockBytes<'a> {
+        let BlockPlace { index, start, end, checksum } = place;
         let within = |offset: u64| (start - offset) as usize..(end - offset) as usize;
-        if let Backing::Memory(bytes) = &self.place {
-            return BlockBytes::Borrowed(&bytes[within(0)]);
-        }
+        let (source, offset) = match &self.place {
+            Backing::Memory(bytes) => return BlockBytes::Borrowed(&bytes[within(0)]),
+            Backing::File { source, offset, .. } => (source, offset),
+        };
         if let Some(hot) = self.hot.get() {
             if ahead.cached.as_ref().is_none_or(|extent| !extent.blocks.contains(&index)) {
                 ahead.cached = hot.get((index, self.len()), &mut ahead.group, |blocks, bytes| {
-                    self.read(blocks, bytes, ends)
+                    self.read(blocks, bytes, &mut ahead.ends)
                 });
             }
             if let Some(extent) = &ahead.cached {
@@ -228,21 +289,28 @@ impl Blocks {
         }
         let (copied_end, fetched) = ahead.plan(start..end);
         fetched.inspect(|bytes| self.fetch(bytes.clone()));
-        let buffer = ahead.buffer.get_or_insert_default();
-        if start < ahead.copied.start || end > ahead.copied.end {
+        let is_copied = ahead.copied.start <= start && end <= ahead.copied.end;
+        if let Some(mapped) = source.mapped().filter(|_| !is_copied) {
+            ahead.guess(end, copied_end).inspect(|bytes| self.prefetch_range(bytes.clone()));
+            let began = ahead.is_due_for_timing().then(Instant::now);
+            let block = ahead.room_for(start..end);
+            mapped.copy(offset + start, block);
+            if checksum_of(block) == checksum {
+                began.inspect(|began| source.note_time(*began, end, ahead));
+                return ahead.share(within(start));
+            }
+            source.mapping.get().inspect(|it| it.give_up());
+        }
+        if !is_copied {
             let (began, wanted) = (Instant::now(), start..copied_end.min(self.bytes()));
-            if Arc::get_mut(buffer).is_none() {
-                *buffer = Arc::default();
-            }
-            ahead.copied = 0..0;
-            self.read_unchecked(wanted.clone(), Arc::get_mut(buffer).expect("it is not shared"));
-            if began.elapsed() > CACHED_READ_TIME_MAX {
-                ahead.has_waited |= *ahead.fetched.get_or_insert(0) < end;
-            }
+            self.read_unchecked(wanted.clone(), ahead.room_for(wanted.clone()));
+            source.mapping.get().inspect(|it| it.note_plain_read());
+            source.note_time(began, end, ahead);
             ahead.copied = wanted;
         }
-        self.checked(&buffer[within(ahead.copied.start)], checksum);
-        BlockBytes::Shared(buffer.clone(), within(ahead.copied.start))
+        let block = ahead.share(within(ahead.copied.start));
+        self.checked(&block, checksum);
+        block
     }
 
     /// If the reader has had to wait, has the disk fetch all at once the rising `blocks` that it will want next.
@@ -281,6 +349,11 @@ impl Blocks {
 
     pub(crate) fn leave_page_cache(&self) {
         if let Some((source, offset)) = self.file() {
+            source
+                .mapping
+                .get()
+                .and_then(Mapping::made)
+                .inspect(|it| it.let_go(offset..offset + self.bytes()));
             disk::forget_cached_part(&source.file, offset..offset + self.bytes());
         }
     }
@@ -289,36 +362,28 @@ impl Blocks {
     fn read(&self, blocks: Range<usize>, bytes: &mut Vec<u8>, ends: &mut Ends) -> u64 {
         let (offset, mut start) = (self.start(blocks.start, ends), 0);
         let last_end = self.start(blocks.end, ends);
+        bytes.resize((last_end - offset) as usize, 0);
         self.read_unchecked(offset..last_end, bytes);
-        bytes.truncate((last_end - offset) as usize);
         for (end, checksum) in blocks.map(|index| self.ends.at_with(ends, index)) {
             start += self.checked(&bytes[start..(end - offset) as usize], checksum).len();
         }
         offset
     }
 
-    /// Fills the start of `bytes`, which grows if need be.
-    fn read_unchecked(&self, Range { start, end }: Range<u64>, bytes: &mut Vec<u8>) {
+    fn read_unchecked(&self, Range { start, end }: Range<u64>, bytes: &mut [u8]) {
         let Backing::File { source, offset, unwritten } = &self.place else {
             unreachable!("the blocks are in memory")
         };
         let unwritten = unwritten.as_deref().unwrap_or_default();
         let written = self.bytes() - unwritten.len() as u64;
-        let length = (end - start) as usize;
-        if bytes.len() < length {
-            bytes.clear();
-            bytes.reserve(length);
-            bytes.resize(bytes.capacity(), 0);
-        }
-        let (in_file, others) =
-            bytes[..length].split_at_mut((end.min(written) - start.min(written)) as usize);
+        let (in_file, others) = bytes.split_at_mut((end.min(written) - start.min(written)) as usize);
         let outcome = disk::read_into(&source.file, offset + start, in_file);
         outcome.unwrap_or_else(|error| source.unreadable(error).raise());
         others.copy_from_slice(&unwritten[start.saturating_sub(written) as usize..][..others.len()]);
     }
 
     fn checked<'a>(&self, block: &'a [u8], checksum: u32) -> &'a [u8] {
-        if xxh3_64(block) as u32 != checksum {
+        if checksum_of(block) != checksum {
             self.refuse("a block fails its checksum");
         }
         block
@@ -331,6 +396,11 @@ impl Blocks {
 
     pub(crate) fn cache_when_hot(&self) {
         self.hot.get_or_init(Arc::default);
+    }
+
+    /// Lets the blocks of the whole file be copied from a mapping.
+    pub(crate) fn allow_mapping(&self) {
+        self.file().map(|(source, _)| source.mapping.get_or_init(Mapping::default));
     }
 
     /// Reports a block that is damaged, or makes no sense.
@@ -380,7 +450,7 @@ impl Blocks {
     }
 
     fn are_sound(&self) -> bool {
-        (0..self.len()).all(|index| xxh3_64(&self.get(index)) as u32 == self.ends.at(index).1)
+        (0..self.len()).all(|index| checksum_of(&self.get(index)) == self.ends.at(index).1)
     }
 
     /// Says that the blocks are in `source`, from `offset` on.

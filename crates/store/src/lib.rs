@@ -34,7 +34,7 @@ mod table;
 mod term_list;
 mod tuples;
 
-pub use births::Births;
+pub use births::{Births, Born};
 pub use blocks::Blocks;
 pub use cache::{cached_bytes, set_cache_room};
 pub use derived::Derived;

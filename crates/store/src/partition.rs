@@ -6,9 +6,10 @@ use tessera_rdf::{Kind, Terms, packing::PackedTerms, prefetch};
 
 use crate::{
     Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, Strip, TermList,
-    Tuples,
+    Tuples, WORD_BITS,
     dictionary::WantedTerm,
     id::TERMS_MAX,
+    sort_words,
     sorted_run::{Cursor, Scan},
 };
 
@@ -106,14 +107,27 @@ impl Partition {
     }
 
     fn find_with(&self, entries: &[Entry], reader: fn(&Self, Order) -> Reader<'_>) -> Vec<Option<Flags>> {
+        self.find_in_both_orders(entries, |order, entries, found| {
+            reader(self, order).get_each(entries, |position, stored| found[position] = Some(stored.flags()));
+        })
+    }
+
+    /// Has `find` fill in what it finds for sorted entries of one order. The triples of hub subjects are found by object.
+    pub(crate) fn find_in_both_orders<T: Copy>(
+        &self,
+        entries: &[Entry],
+        find: impl Fn(Order, &[Entry], &mut [Option<T>]),
+    ) -> Vec<Option<T>> {
         let mut found = vec![None; entries.len()];
-        reader(self, Order::BySubject)
-            .get_each(entries, |position, stored| found[position] = Some(stored.flags()));
-        let of_hubs = entries.iter().enumerate().filter(|(_, entry)| entry.key().partition() != self.index);
-        let mut by_object = None;
-        for (position, entry) in of_hubs {
-            let by_object = by_object.get_or_insert_with(|| reader(self, Order::ByObject));
-            found[position] = by_object.get(entry.flipped()).map(Entry::flags);
+        find(Order::BySubject, entries, &mut found);
+        let of_hubs = entries.iter().zip(0..).filter(|(entry, _)| entry.key().partition() != self.index);
+        let mut of_hubs = Vec::from_iter(of_hubs.map(|(entry, position)| (entry.flipped(), position)));
+        if !of_hubs.is_empty() {
+            of_hubs.sort_unstable();
+            let (flipped, positions): (Vec<Entry>, Vec<usize>) = of_hubs.into_iter().unzip();
+            let mut by_object = vec![None; flipped.len()];
+            find(Order::ByObject, &flipped, &mut by_object);
+            positions.into_iter().zip(by_object).for_each(|(position, it)| found[position] = it);
         }
         found
     }
@@ -166,7 +180,7 @@ impl Partition {
                 candidates.push((entry.value().bits() as u32, wanted));
             });
         }
-        candidates.sort_unstable_by_key(|&(sequence, _)| sequence);
+        sort_by_sequence(&mut candidates);
         let (mut buffer, mut visited) = (Vec::new(), 0);
         self.visit_terms(&candidates, usize::MAX, |(sequence, wanted), text| {
             visited += 1;
@@ -205,7 +219,7 @@ impl Partition {
     pub fn texts_within(&self, ids: &[Id], bytes_max: usize, mut take: impl FnMut(usize, &[u8])) {
         assert!(ids.iter().all(|id| id.partition() == self.index), "a term of another partition");
         let mut wanted = Vec::from_iter(ids.iter().map(|id| id.sequence()).zip(0..));
-        wanted.sort_unstable_by_key(|&(sequence, _)| sequence);
+        sort_by_sequence(&mut wanted);
         self.visit_terms(&wanted, bytes_max, |(_, position), text| take(position, text));
     }
 
@@ -216,20 +230,22 @@ impl Partition {
         if reader.first_from(Span::predicate(Id::ALIAS_OF).start).is_none() {
             return representatives;
         }
-        let mut rising = Vec::from_iter(ids.iter().copied().zip(0..));
-        rising.sort_unstable_by_key(|&(id, _)| id);
-        let mut next_alias = Entry::default();
-        for same in rising.chunk_by(|a, b| a.0 == b.0) {
-            let mut span = Span::key(Id::ALIAS_OF, same[0].0);
-            if next_alias < span.start {
-                next_alias = reader.first_from(span.start).unwrap_or(Entry::END);
-            }
-            if next_alias >= span.end {
-                continue;
-            }
-            while reader.read(&mut span, &mut entries) {
-                if let Some(alias) = entries.iter().find(|entry| entry.is_live()) {
-                    same.iter().for_each(|&(_, position)| representatives[position] = alias.value());
+        const POSITION_BITS: u32 = WORD_BITS - Id::BITS;
+        for some in representatives.chunks_mut(1 << POSITION_BITS) {
+            let mut rising =
+                Vec::from_iter(some.iter().zip(0..).map(|(id, at)| id.bits() << POSITION_BITS | at));
+            sort_words(&mut rising, &mut vec![0; some.len()]);
+            let mut next_alias = Entry::default();
+            for same in rising.chunk_by(|a, b| (a ^ b) >> POSITION_BITS == 0) {
+                let mut span = Span::key(Id::ALIAS_OF, Id::from_bits(same[0] >> POSITION_BITS));
+                if next_alias < span.start {
+                    next_alias = reader.first_from(span.start).unwrap_or(Entry::END);
+                }
+                while next_alias < span.end && reader.read(&mut span, &mut entries) {
+                    if let Some(alias) = entries.iter().find(|entry| entry.is_live()) {
+                        same.iter()
+                            .for_each(|word| some[(word % (1 << POSITION_BITS)) as usize] = alias.value());
+                    }
                 }
             }
         }
@@ -253,6 +269,19 @@ impl Partition {
             (own, wanted) = wanted.split_at(wanted.partition_point(|it| it.0 < holder.sequences().end));
             holder.visit(own, bytes_max, &mut take);
         }
+    }
+}
+
+fn sort_by_sequence(wanted: &mut [WantedTerm]) {
+    const POSITION_BITS: u32 = WORD_BITS - u32::BITS;
+    if wanted.iter().any(|&(_, position)| position >> POSITION_BITS > 0) {
+        return wanted.sort_unstable();
+    }
+    let mut words =
+        Vec::from_iter(wanted.iter().map(|&(sequence, at)| u64::from(sequence) << POSITION_BITS | at as u64));
+    sort_words(&mut words, &mut vec![0; wanted.len()]);
+    for (term, word) in wanted.iter_mut().zip(words) {
+        *term = ((word >> POSITION_BITS) as u32, (word % (1 << POSITION_BITS)) as usize);
     }
 }
 

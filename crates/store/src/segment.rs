@@ -234,6 +234,12 @@ impl Segment {
         self.parts().iter().for_each(|part| part.cache_when_hot());
     }
 
+    /// Lets the segment copy its blocks from a mapping of its file, which is nearly as quick as a cache, and takes no memory of the
+    /// process's own. The system counts the mapped pages as resident all the same.
+    pub fn map_blocks(&self) {
+        self.parts().iter().for_each(|part| part.allow_mapping());
+    }
+
     /// Reads every block and every page, and so checks it.
     pub fn verify(&self) -> Result<(), Error> {
         guarded(|| self.list_in(SectionWriter::new(&mut io::sink())).expect("a sink takes anything"))

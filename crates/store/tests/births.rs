@@ -7,7 +7,7 @@ use proptest::{
     prelude::*,
     sample::select,
 };
-use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Segment, Span};
+use tessera_store::{Births, Entry, Flags, Id, Order, PARTITIONS_MAX, Partition, Segment, Span};
 
 /// A triple's flags and birth, if it is live.
 type Model = BTreeMap<Entry, (Flags, u32)>;
@@ -15,7 +15,7 @@ type Model = BTreeMap<Entry, (Flags, u32)>;
 fn triple(number: u64) -> Entry {
     Entry::new(
         Id::from_bits(number % 2 + number / 9000 * 2),
-        Id::from_bits(number / 10),
+        Id::from_bits(number / 10 * PARTITIONS_MAX as u64),
         Id::from_bits(number % 10),
     )
 }
@@ -57,6 +57,16 @@ proptest! {
         let partition = Partition::new(0, segments);
         let mut births = Births::new(&partition, Order::BySubject);
         prop_assert_eq!(partition.reader(Order::BySubject).count(Span::FACTS), model.len() as u64);
+        for stride in [1, 700] {
+            let mut wanted = Vec::from_iter((0..27_000).step_by(stride).map(triple));
+            wanted.sort_unstable();
+            let found = partition.find_born(&wanted, |it| !it.flags().has(Flags::MARKED));
+            for (triple, found) in wanted.iter().zip(found) {
+                let found = found.filter(|it| it.0.is_live()).map(|(flags, birth)| (flags.without(Flags::AMENDS), birth));
+                let expected = model.get(triple).map(|&(flags, birth)| (flags, (flags == Flags::NONE).then_some(birth)));
+                prop_assert_eq!(found, expected);
+            }
+        }
         for triple in (0..27_000).map(triple) {
             let expected = model.get(&triple).filter(|(flags, _)| !flags.has(Flags::ASSERTED));
             prop_assert_eq!(births.get(triple), expected.map(|&(_, birth)| birth));

@@ -4,6 +4,7 @@ use std::{fs, os::unix::fs::FileExt, sync::Arc};
 
 use tessera_store::{
     Blocks, Change, Dictionary, Entry, Error, Id, Quad, QuadRun, Reader, Segment, SharedScratch, Span, Stamp,
+    guarded,
 };
 
 /// Every part has blocks, and those by subject have several levels of pages.
@@ -61,6 +62,29 @@ fn damage_to_any_page_is_noticed() {
         let outcome = Segment::open(&path).and_then(|segment| segment.verify());
         assert!(matches!(outcome, Err(Error::Corrupt { .. })), "byte {at}: {outcome:?}");
         file.write_all_at(&[sound[at]], at as u64).unwrap();
+    }
+}
+
+#[test]
+fn a_mapped_file_that_is_damaged_or_cut_short_gives_an_error_and_is_read_again_once_it_is_mended() {
+    let (folder, written) = (tempfile::tempdir().unwrap(), segment(0, 4000));
+    let (sound, expected) = (content(&written), entries(&written));
+    for is_cut in [false, true] {
+        let path = folder.path().join(format!("segment-{is_cut}"));
+        fs::write(&path, &sound).unwrap();
+        let (opened, file) =
+            (Segment::open(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        opened.map_blocks();
+        while !fs::read_to_string("/proc/self/maps").unwrap().contains(path.to_str().unwrap()) {
+            assert!(entries(&opened) == expected);
+        }
+        match is_cut {
+            true => file.set_len(0).unwrap(),
+            false => file.write_all_at(&vec![1; sound.len()], 0).unwrap(),
+        }
+        assert!(matches!(guarded(|| entries(&opened)), Err(Error::Corrupt { .. })));
+        file.write_all_at(&sound, 0).unwrap();
+        assert!(entries(&opened) == expected);
     }
 }
 

@@ -5,6 +5,7 @@
 //! enough: its tail holds the checksum of its table of contents, and that table the checksum of every block.
 
 use std::fs::File;
+use std::hash::Hasher;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -15,7 +16,8 @@ use tessera_catalog::{Checksums, FileId, Label};
 use tessera_consensus::history::volume;
 use tessera_disk as disk;
 use tessera_rdf::Chunk;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The most of a file that is in memory, or in one call, at a time.
 pub(super) const PART_BYTES_MAX: u64 = 8 << 20;
@@ -41,25 +43,26 @@ pub(super) struct Labelling<W> {
     out: W,
     id: FileId,
     bytes: u64,
-    whole: Xxh3,
+    /// This library chooses its vector instructions at run time.
+    whole: XxHash3_64,
     tail: Vec<u8>,
 }
 
 impl<W: Write> Labelling<W> {
     pub fn new(id: FileId, out: W) -> Self {
-        let whole = Xxh3::with_seed(seed_of(id));
+        let whole = XxHash3_64::with_seed(seed_of(id));
         Self { out, id, bytes: 0, whole, tail: Vec::new() }
     }
 
     /// The label of what has been written so far.
     pub fn label(&self) -> Label {
-        let checksums = Checksums { whole: self.whole.digest(), tail: xxh3_64(&self.tail) };
+        let checksums = Checksums { whole: self.whole.finish(), tail: xxh3_64(&self.tail) };
         Label { id: self.id, bytes: self.bytes, checksums }
     }
 
     fn add(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len() as u64;
-        self.whole.update(bytes);
+        self.whole.write(bytes);
         self.tail.extend_from_slice(&bytes[bytes.len().saturating_sub(TAIL_BYTES)..]);
         self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
     }

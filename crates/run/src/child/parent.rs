@@ -58,6 +58,8 @@ impl Parent {
         thread::spawn(move || {
             while !disk::hangs() {
                 beater.tell(&Event::Alive);
+                // It is kept up to date by being asked for.
+                tessera_node::peak_memory_bytes();
                 thread::sleep(disk::LOOK_EVERY);
             }
             beater.tell(&Event::Failed(Fault::Disk(member, "it hangs".into())));

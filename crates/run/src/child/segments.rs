@@ -64,7 +64,7 @@ impl OpenSegments {
     fn open_all(&self, labels: &[Label]) -> Result<Vec<(FileId, OpenSegment)>, FileError> {
         let open = |label: &Label| {
             let (stamp, segment) = (self.store.stamp(label.id), self.store.open_segment(*label)?);
-            segment.cache_blocks();
+            segment.map_blocks();
             Ok((label.id, OpenSegment { stamp, segment }))
         };
         let (own, rest) = labels.split_at(labels.len().min(FILES_PER_THREAD));

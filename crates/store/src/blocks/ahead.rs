@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use super::{
-    Ends,
+    BlockBytes, Ends,
     hot::{Extent, LastGroup},
 };
 
@@ -17,6 +17,10 @@ const CALL_BYTES: u64 = 3 << 10;
 /// The most that the disk is asked for in advance, and that is copied from the page cache at a time.
 const FETCHED_BYTES_MAX: u64 = 1 << 20;
 const COPIED_BYTES_MAX: u64 = 32 << 10;
+/// How far beyond its block a scan of a mapping prefetches.
+const GUESSED_BYTES: u64 = 3 << 10;
+/// One in so many copies from a mapping is timed, since the clock costs a good part of one.
+const TIMED_EVERY: u8 = 8;
 /// A read that takes longer has not come from the page cache.
 pub(super) const CACHED_READ_TIME_MAX: Duration = Duration::from_micros(50);
 
@@ -24,11 +28,14 @@ pub(super) const CACHED_READ_TIME_MAX: Duration = Duration::from_micros(50);
 #[derive(Debug, Default)]
 pub(crate) struct ReadAhead {
     /// It begins with the bytes of the list that were last `copied`. They have not been checked.
-    pub(super) buffer: Option<Arc<Vec<u8>>>,
+    buffer: Option<Arc<Vec<u8>>>,
     pub(super) copied: Range<u64>,
     pub(super) cached: Option<Arc<Extent>>,
     pub(super) group: LastGroup,
     pub(super) ends: Ends,
+    /// Up to where the list has been prefetched.
+    pub(super) prefetched: u64,
+    copies: u8,
     /// The last block that was asked for.
     last: Range<u64>,
     copying: Stretch,
@@ -68,9 +75,49 @@ impl ReadAhead {
         let gap = if start < last.start { u64::MAX } else { start.saturating_sub(last.end) };
         let copied = self.copying.reach(start, gap, CALL_BYTES, COPIED_BYTES_MAX);
         let reach = self.fetching.reach(start, gap, SEEK_BYTES, FETCHED_BYTES_MAX);
-        self.fetched.take_if(|_| start < last.start);
+        if start < last.start {
+            (self.fetched, self.prefetched) = (None, 0);
+        }
         let fetched = self.fetched.as_mut().filter(|it| reach >= SEEK_BYTES && **it < end + reach / 2);
         (end + copied, fetched.map(|it| std::mem::replace(it, end + reach).max(start)..end + reach))
+    }
+
+    /// What to prefetch after a block with this `end`, if the [plan](Self::plan) is to go on far beyond it.
+    #[inline]
+    pub(super) fn guess(&mut self, end: u64, planned_end: u64) -> Option<Range<u64>> {
+        let guessed = self.prefetched.max(end)..end + GUESSED_BYTES;
+        (planned_end > guessed.end && !guessed.is_empty())
+            .then_some(guessed)
+            .inspect(|it| self.prefetched = it.end)
+    }
+
+    #[inline]
+    pub(super) fn is_due_for_timing(&mut self) -> bool {
+        self.copies = (self.copies + 1) % TIMED_EVERY;
+        self.copies == 1
+    }
+
+    /// The start of the buffer, for some `bytes` of the list.
+    #[inline]
+    pub(super) fn room_for(&mut self, bytes: Range<u64>) -> &mut [u8] {
+        let (shared, length) = (self.buffer.get_or_insert_default(), (bytes.end - bytes.start) as usize);
+        if Arc::strong_count(shared) > 1 {
+            *shared = Arc::default();
+        }
+        let buffer = Arc::get_mut(shared).expect("it is not shared");
+        if buffer.len() < length {
+            buffer.clear();
+            buffer.reserve(length);
+            buffer.resize(buffer.capacity(), 0);
+        }
+        self.copied = 0..0;
+        &mut buffer[..length]
+    }
+
+    /// A `part` of the buffer.
+    #[inline]
+    pub(super) fn share(&mut self, part: Range<usize>) -> BlockBytes<'static> {
+        BlockBytes::Shared(self.buffer.get_or_insert_default().clone(), part)
     }
 }
 

@@ -7,7 +7,7 @@ pub use self::by_key::PredicatesByKey;
 use crate::{
     Entry, Flags, Id, SortedRun, Span,
     sorted_lists::{SortedLists, Triple},
-    sorted_run::Cursor,
+    sorted_run::{Cursor, Hit},
 };
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
@@ -121,29 +121,10 @@ impl<'a> Reader<'a> {
             let stored = entries.iter().enumerate().filter_map(|(at, &it)| Some((at, self.get(it)?)));
             return stored.for_each(|(position, stored)| found(position, stored));
         }
-        let (mut wanted, mut positions) = (Vec::new(), Vec::new());
-        for (start, portion) in (0..).step_by(WANTED_MAX).zip(entries.chunks(WANTED_MAX)) {
-            portion.clone_into(&mut wanted);
-            positions.clear();
-            positions.extend(start..start + portion.len());
-            for (older, cursor) in self.cursors.iter_mut().enumerate().rev() {
-                let mut first_found = wanted.len();
-                cursor.get_each(&wanted, |place, stored| {
-                    found(std::mem::replace(&mut positions[place], FOUND), stored);
-                    first_found = first_found.min(place);
-                });
-                if older > 0 {
-                    drop_found(&mut wanted, &mut positions, first_found);
-                }
-            }
-        }
-    }
-
-    /// Says where the next look-ups start, in rising order. If the last one had to wait for the disk, that fetches their blocks
-    /// together. Otherwise `targets` is not looked at.
-    #[inline]
-    pub fn announce(&mut self, targets: impl Iterator<Item = Entry> + Clone) {
-        self.cursors.iter_mut().for_each(|cursor| cursor.announce(targets.clone()));
+        find_newest(&mut self.cursors, entries, |_, position, hit| {
+            found(position, hit.stored);
+            true
+        });
     }
 
     /// The least bare entry at or after `start` for which some run has an entry, live or not.
@@ -185,6 +166,32 @@ impl<'a> Reader<'a> {
         let first = self.first_from(span.start).filter(|&first| first < span.end)?;
         span.start = Span::predicate(first.predicate()).end;
         Some(first.predicate())
+    }
+}
+
+/// Looks for the sorted `entries` with each of the `cursors`, from the last to the first. `settles` is told which cursor has found the
+/// entry at which position, and says whether the older runs can be spared it.
+pub(crate) fn find_newest(
+    cursors: &mut [Cursor],
+    entries: &[Entry],
+    mut settles: impl FnMut(usize, usize, Hit) -> bool,
+) {
+    let (mut wanted, mut positions) = (Vec::new(), Vec::new());
+    for (start, portion) in (0..).step_by(WANTED_MAX).zip(entries.chunks(WANTED_MAX)) {
+        portion.clone_into(&mut wanted);
+        positions.clear();
+        positions.extend(start..start + portion.len());
+        for (older, cursor) in cursors.iter_mut().enumerate().rev() {
+            let mut first_found = wanted.len();
+            cursor.find_batch(&wanted, |place, hit| {
+                if settles(older, positions[place], hit) {
+                    (positions[place], first_found) = (FOUND, first_found.min(place));
+                }
+            });
+            if older > 0 {
+                drop_found(&mut wanted, &mut positions, first_found);
+            }
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Headers, SortedRun, births::NONE, format_9::Records};
 use crate::{
     Entry, Flags, Id,
-    blocks::{BlockBytes, ReadAhead},
+    blocks::{BlockBytes, BlockPlace, ReadAhead},
     columns::{
         Column, EntryGroup, FLAG_BITS, GROUP_ROWS, GROUPS_MAX, ROWS_MAX, append_entries, count_below, level,
         number_of,
@@ -55,6 +55,14 @@ impl BlockHeader {
     }
 }
 
+/// What the tables of a run say of one block.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Listing {
+    pub first: Entry,
+    pub entries: u16,
+    pub place: BlockPlace,
+}
+
 /// One block, ready to be read, with the group of entries that was last asked for. By default it is empty.
 #[derive(Debug, Default)]
 pub(super) struct Block<'a> {
@@ -78,17 +86,31 @@ pub(super) struct Block<'a> {
 impl<'a> Block<'a> {
     /// Becomes the block at `index`.
     pub fn open(&mut self, run: &'a SortedRun, index: usize, ahead: &mut ReadAhead) {
-        let first = run.firsts.at_with(&mut self.firsts, index);
-        (self.predicate, self.entries) =
-            (first.predicate(), run.headers.at(&mut self.headers, index).entries.into());
+        let (first, header) =
+            (run.firsts.at_with(&mut self.firsts, index), run.headers.at(&mut self.headers, index));
+        self.open_listed(
+            run,
+            Listing { first, entries: header.entries, place: run.blocks.place_of(index, ahead) },
+            ahead,
+        );
+    }
+
+    /// The same for a block that has been looked up in the tables.
+    pub fn open_listed(
+        &mut self,
+        run: &'a SortedRun,
+        Listing { first, entries, place }: Listing,
+        ahead: &mut ReadAhead,
+    ) {
+        (self.predicate, self.entries) = (first.predicate(), entries.into());
         // The last block has to leave the reader's buffer first.
         self.bytes = BlockBytes::default();
-        (self.bytes, self.group, self.records) = (run.blocks.get_next(index, ahead), None, None);
+        (self.bytes, self.group, self.records) = (run.blocks.get_at(place, ahead), None, None);
         self.births_asked = 0;
         let fits = match &run.headers {
             Headers::Columns(_) => dispatch!(level(), simd => self.find_columns(simd)).is_some(),
             Headers::Records(headers) => {
-                self.records = Records::of(headers.at(index), first, &self.bytes);
+                self.records = Records::of(headers.at(place.index), first, &self.bytes);
                 self.records.is_some()
             }
         };
@@ -236,49 +258,44 @@ impl<'a> Block<'a> {
         })
     }
 
-    /// Takes off the start of the sorted `wanted` those of this predicate that are before `end`, and looks for them from the
-    /// entry at `from` on. Calls `found` with each that is there, and with how many were left before it was taken. A block of
-    /// records takes none.
-    pub fn find_each(
-        &mut self,
-        from: usize,
-        end: Entry,
-        wanted: &mut &[Entry],
-        found: &mut dyn FnMut(usize, Entry),
-    ) {
-        let end = end.min(Entry::new(self.predicate, Id::MAX, Id::MAX).successor());
-        if self.records.is_some() || wanted.first().is_none_or(|&it| it >= end) {
-            return;
+    /// Looks for the sorted `wanted`, which have its predicate and are not before it. Calls `found` with the position and the row of
+    /// each that is there.
+    pub fn find_each(&mut self, wanted: &[Entry], found: &mut dyn FnMut(&mut Self, usize, usize)) {
+        if self.records.is_none() {
+            return dispatch!(level(), simd => self.find_in_groups(simd, wanted, found));
         }
-        dispatch!(level(), simd => self.find_in_groups(simd, from, end, wanted, found));
+        for (position, target) in wanted.iter().enumerate() {
+            let row = self.find(0, target.bare());
+            if row < self.entries && self.entry(row).bare() == target.bare() {
+                found(self, position, row);
+            }
+        }
     }
 
     #[inline(always)]
     fn find_in_groups<S: Simd>(
         &mut self,
         simd: S,
-        from: usize,
-        end: Entry,
-        wanted: &mut &[Entry],
-        found: &mut dyn FnMut(usize, Entry),
+        wanted: &[Entry],
+        found: &mut dyn FnMut(&mut Self, usize, usize),
     ) {
-        let mut hits = [(0, 0); HITS_MAX];
-        while let Some(&first) = wanted.first().filter(|&&it| it < end) {
-            let start = self.unpack_for(simd, from, first);
+        let (mut hits, mut done) = ([(0, 0); HITS_MAX], 0);
+        while let Some(&first) = wanted.get(done) {
+            let start = self.unpack_for(simd, 0, first);
             let rows = GROUP_ROWS.min(self.entries - start);
             let group_end = self.unpacked.entry(self.predicate, rows - 1).max(first).successor();
             // Free of branches that could not be predicted.
             let (mut count, mut taken) = (0, 0);
-            for &target in wanted.iter().take(HITS_MAX).take_while(|&&it| it < group_end) {
+            for &target in wanted[done..].iter().take(HITS_MAX).take_while(|&&it| it < group_end) {
                 let row = self.unpacked.row_of(simd, target);
                 hits[count % HITS_MAX] = (taken as u8, row as u8);
                 count += usize::from(row < rows);
                 taken += 1;
             }
             for &(place, row) in &hits[..count] {
-                found(wanted.len() - usize::from(place), self.unpacked.entry(self.predicate, row.into()));
+                found(self, done + usize::from(place), start + usize::from(row));
             }
-            *wanted = &wanted[taken.max(1)..];
+            done += taken.max(1);
         }
     }
 

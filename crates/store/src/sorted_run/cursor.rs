@@ -1,8 +1,10 @@
 //! Finds entries in a sorted run, unpacking as little as it can.
 
+use std::ops::Range;
+
 use super::{
     SortedRun,
-    block::{BLOCK_ENTRIES, Block, BlockHeader, gallop},
+    block::{BLOCK_ENTRIES, Block, BlockHeader, Listing, gallop},
 };
 use crate::{Entry, Flags, Id, Span, blocks::ReadAhead};
 
@@ -10,6 +12,24 @@ use crate::{Entry, Flags, Id, Span, blocks::ReadAhead};
 const FEW_ENTRIES: usize = 128;
 /// To unpack all of a block's keys costs as much as to search it for so many.
 const KEYS_PER_BLOCK_MIN: usize = 8;
+
+/// A batch prefetches each block so many blocks before its turn.
+const BLOCKS_AHEAD: usize = 4;
+
+/// An entry that a batch has found.
+pub(crate) struct Hit<'h, 'a> {
+    pub stored: Entry,
+    /// Its block and its row, if the run stores births.
+    place: Option<(&'h mut Block<'a>, usize)>,
+}
+
+impl Hit<'_, '_> {
+    /// As [`Cursor::stored_birth`].
+    #[inline]
+    pub fn stored_birth(self) -> Option<u32> {
+        self.place.map(|(block, row)| block.birth(row))
+    }
+}
 
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
@@ -126,24 +146,55 @@ impl<'a> Cursor<'a> {
         self.get(target)
     }
 
-    /// Calls `found` with the position and the stored entry of each of the sorted `wanted` whose triple the run has.
-    pub fn get_each(&mut self, all: &[Entry], mut found: impl FnMut(usize, Entry)) {
-        let (mut wanted, needed) = (all, self.needed);
-        while let Some(target) = wanted.split_off_first() {
-            if let Some(stored) = self.get(target.bare()) {
-                found(all.len() - wanted.len() - 1, stored);
+    /// Calls `found` with the position of each of the sorted `wanted` whose triple the run has. It lists their blocks first, so that
+    /// memory and disk can bring the next while it searches one.
+    pub fn find_batch(&mut self, wanted: &[Entry], mut found: impl FnMut(usize, Hit)) {
+        let (run, needed, due) = (self.run, self.needed, self.blocks_for(wanted));
+        due.iter().take(BLOCKS_AHEAD).skip(1).for_each(|it| run.blocks.prefetch(it.0.place, &mut self.ahead));
+        for (turn, (listing, positions)) in due.iter().enumerate() {
+            due.get(turn + BLOCKS_AHEAD).inspect(|it| run.blocks.prefetch(it.0.place, &mut self.ahead));
+            if self.blocks_begun != listing.place.index + 1 || self.block.entries == 0 {
+                self.block.open_listed(run, *listing, &mut self.ahead);
+                self.blocks_begun = listing.place.index + 1;
             }
-            self.announce(wanted.iter().copied());
-            if self.index < self.block.entries {
-                self.block.find_each(self.index, self.block_end, &mut wanted, &mut |left, stored| {
-                    if passes(stored.flags(), needed) {
-                        found(all.len() - left, stored);
-                    }
-                });
-            } else {
-                wanted = &wanted[gallop(0, wanted.len(), |it| wanted[it] < self.block_end)..];
+            run.blocks.announce(due[turn + 1..].iter().map(|it| it.0.place.index), &mut self.ahead);
+            self.block.find_each(&wanted[positions.clone()], &mut |block, position, row| {
+                let stored = block.entry(row);
+                if passes(stored.flags(), needed) {
+                    found(
+                        positions.start + position,
+                        Hit { stored, place: run.has_births.then_some((block, row)) },
+                    );
+                }
+            });
+        }
+        if !due.is_empty() {
+            // The next seek searches anew, but need not open that block again.
+            (self.block_end, self.floor, self.head) =
+                (self.start_of(self.blocks_begun), Entry::END, Entry::END);
+            self.index = self.block.entries;
+        }
+    }
+
+    /// The blocks that may have some of the sorted `wanted`, each with the positions of those.
+    fn blocks_for(&mut self, wanted: &[Entry]) -> Vec<(Listing, Range<usize>)> {
+        let (firsts, mut due, mut begun, mut end) = (&self.run.firsts, Vec::new(), 0, 0);
+        while let Some(&target) = wanted.get(end) {
+            begun = firsts.partition_point_with(&mut self.block.firsts, begun, |first| first <= target);
+            let (start, next) = (end, self.start_of(begun));
+            end = gallop(start + 1, wanted.len(), |it| wanted[it] < next);
+            let Some(index) = begun.checked_sub(1) else { continue };
+            let (first, header) = (self.start_of(index), self.header(index));
+            if !header.ends_before(first, target) && passes(header.possible_flags, self.needed) {
+                let own = match header.ends_before(first, wanted[end - 1]) {
+                    true => gallop(start + 1, end, |it| !header.ends_before(first, wanted[it])),
+                    false => end,
+                };
+                let place = self.run.blocks.place_of(index, &mut self.ahead);
+                due.push((Listing { first, entries: header.entries, place }, start..own));
             }
         }
+        due
     }
 
     /// Calls `found` with each entry of a `run` that has the `predicate` and one of the rising `keys`, and with that key's position.

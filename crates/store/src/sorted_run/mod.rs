@@ -11,7 +11,11 @@ mod writer;
 
 use std::{io, path::Path};
 
-pub(crate) use self::{asserted::Lender, cursor::Cursor, scan::Scan};
+pub(crate) use self::{
+    asserted::Lender,
+    cursor::{Cursor, Hit},
+    scan::Scan,
+};
 pub use self::{block::gallop, writer::SortedRunWriter};
 use self::{
     block::{Block, BlockHeader},

@@ -15,6 +15,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tessera_rdf::prefetch_bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{PAGE_ITEMS, Table, TableItem};
@@ -256,6 +257,8 @@ impl<T: TableItem> Stored<T> {
         loop {
             let parent = reached.as_ref().unwrap_or(&self.root);
             let Some((places, shelf)) = &parent.children else {
+                // Its items are read in no order that the processor could foresee.
+                prefetch_bytes(parent.items.as_ptr().cast(), size_of_val(&*parent.items));
                 return Finger {
                     table: self.number,
                     first,

@@ -10,7 +10,7 @@
 use std::{collections::BTreeSet, mem, rc::Rc};
 
 use tessera_failpoints::planted;
-use tessera_store::{Births, Entry, Flags, Order, SortedRun, SortedRunWriter};
+use tessera_store::{Flags, Order, SortedRun, SortedRunWriter};
 
 use crate::{
     dataflow::Any,
@@ -42,20 +42,11 @@ impl Suspects {
         for_each_portion(candidates.by_partition, worker, |place, mut entries, store| {
             let mut is_gone = gone.partitions[place].find_stored(&entries).into_iter();
             entries.retain(|_| is_gone.next() == Some(None));
-            let stored = &before.partitions[place].stored;
-            let mut births = [Order::BySubject, Order::ByObject].map(|order| Births::new(stored, order));
+            let found = before.partitions[place].stored.find_born(&entries, |it| it.flags().has(DIRECT));
             let mut writers = [(); 3].map(|()| SortedRunWriter::new(None));
             let [to_asserted, to_derived, to_hopeless] = &mut writers;
-            for (position, &triple) in entries.iter().enumerate() {
-                births[0].announce(entries[position..].iter().copied());
-                // The triples of hub subjects are found by object.
-                let (births, filed) = match triple.key().partition() == stored.index {
-                    true => (&mut births[0], triple.bare()),
-                    false => (&mut births[1], triple.bare().flipped()),
-                };
-                let Some(flags) = births.stored(filed).map(Entry::flags).filter(|it| it.is_live()) else {
-                    continue;
-                };
+            for (triple, found) in entries.into_iter().zip(found) {
+                let Some((flags, birth)) = found.filter(|it| it.0.is_live()) else { continue };
                 let (entry, predicate) = (triple.bare().with(flags), triple.predicate());
                 match () {
                     () if planted("deleted-fact-survives") && !flags.has(DIRECT) => {}
@@ -67,9 +58,7 @@ impl Suspects {
                     () if !flags.has(DIRECT) => to_hopeless.push(entry),
                     // Paths that were doubled may be older than their parts.
                     () if program.is_transitive(predicate) => to_hopeless.push(entry),
-                    () => {
-                        to_derived.push_born(entry, births.get(filed).expect("a derived triple has a birth"))
-                    }
+                    () => to_derived.push_born(entry, birth.expect("a derived triple has a birth")),
                 }
             }
             let all = [&mut asserted, &mut derived, &mut hopeless].into_iter().zip(writers);
