@@ -125,3 +125,15 @@ impl PastChange {
         if let Self::Batch { record, .. } = self { Some(record) } else { None }
     }
 }
+
+/// The live changes that a draft has seen: those in its base, and those that waited for a run when it began.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Seen {
+    /// The base.
+    pub version: u64,
+    /// The sequence of the last batch that waited.
+    pub through: u64,
+    /// The sequences of the batches whose withdrawals waited.
+    pub withdrawn: Vec<u64>,
+}

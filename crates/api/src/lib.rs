@@ -28,7 +28,7 @@ pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PatchForm, PredicateChange, Unconcluded,
 };
 pub use datasets::{Dataset, NewDataset};
-pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft};
+pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, Seen};
 pub use forks::{DraftIds, Link, Overruled, PastPlace, VersionVector, first_after_fork};
 pub use names::check_name;
 pub use owning::{OwningPath, OwningStep};

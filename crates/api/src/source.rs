@@ -61,6 +61,8 @@ pub struct Traces {
     pub numbers_by_graph: bool,
     /// If it was sent to a draft, the sequence of the last live batch at that time, or 1 if there was none. Release 0.4 did not record it.
     pub drafted_after: Option<std::num::NonZeroU64>,
+    /// If it was sent to a draft, what that draft had seen. Release 0.5 did not record it.
+    pub seen: Option<Box<crate::Seen>>,
 }
 
 impl Traces {

@@ -159,7 +159,7 @@ impl Publication<'_> {
             _ if draft.contents().rules.is_none_or(|own| own == live) => true,
             Some(replaced) => replaced == RulesId::of(live),
             None => {
-                let (then, base) = self.base_by_date(catalog).await?;
+                let (then, base) = self.uploads.base_by_date(catalog, self.name).await?;
                 let are_live = |rules: &Rules| RuleFile::renewed(rules) == RuleFile::renewed(live);
                 // Its own may have been set at any time since it began, in the place of any of these.
                 let changes = catalog.changes().filter_map(Event::change_of_rules);
@@ -179,26 +179,6 @@ impl Publication<'_> {
         )))
     }
 
-    /// The last version that is known to be older than the draft, and a catalog with its record. Release 0.4 kept no better sign of what
-    /// a change has seen, unless that was an update which read.
-    pub async fn base_by_date(&self, catalog: &Arc<Catalog>) -> Result<(Arc<Catalog>, u64), Error> {
-        let (created_ms, mut last) = (catalog.draft(self.name)?.created_ms, catalog.last_outdated());
-        loop {
-            let view = self.node.with_version(catalog.clone(), last).await?;
-            match view
-                .runs
-                .main()
-                .versions
-                .range(..=last)
-                .next_back()
-                .map(|(number, it)| (*number, it.published_ms))
-            {
-                Some((number @ 1.., date)) if date.is_none_or(|it| it > created_ms) => last = number - 1,
-                found => return Ok((view, found.map_or(0, |it| it.0))),
-            }
-        }
-    }
-
     /// Holds each update against the draft's new base and the changes before it.
     pub async fn check_updates(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
         let draft = catalog.draft(self.name)?;
@@ -212,7 +192,7 @@ impl Publication<'_> {
                 None => match &mut unnoted {
                     Some(known) => &*known,
                     unknown => {
-                        let base = self.base_by_date(catalog).await?.1;
+                        let base = self.uploads.base_by_date(catalog, self.name).await?.1;
                         unknown.insert(DraftUpdate { base, request: Some(ONLY_EMPTIES.into()) })
                     }
                 },

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tessera_api::first_derived_id;
 use tessera_catalog::{Batch, Catalog, Draft, DraftCommand, ToDraft};
+use tessera_ingest::drafts::HeadConflict;
 use tessera_node::{Error, now_ms};
 
 use crate::Problem;
@@ -41,6 +42,29 @@ fn likenesses<'a>(id: &'a str, batch: &'a Batch) -> impl Iterator<Item = Likenes
 }
 
 impl Publication<'_> {
+    /// Refuses a draft that changes a head which it has not seen. If one of its releases has gone live meanwhile, this withdraws that
+    /// from the draft, and says so.
+    pub(crate) async fn settle_heads(&self, catalog: &Arc<Catalog>) -> Result<bool, Problem> {
+        let conflict = match self.uploads.misplaced_difference(catalog, self.name).await? {
+            Some((HeadConflict { batch, .. }, true)) => {
+                return Ok(self.withdraw_all(catalog.draft(self.name)?, [batch].into()).await?);
+            }
+            // On another head it would give rows that nobody has sent, so nothing overrides this.
+            Some((conflict, false)) => Some(conflict),
+            None if self.force || self.if_match.is_some() => None,
+            None => self.uploads.head_conflict(catalog, self.name).await?,
+        };
+        let Some(HeadConflict { graph, batch, is_withdrawal }) = conflict else { return Ok(false) };
+        let batch = self.caller.shown_id(&batch);
+        Err(self.refusal(&match is_withdrawal {
+            true => format!("it withdraws the release {batch}, and has not seen a later one of <{graph}>. Discard the draft"),
+            false => format!(
+                "the live release of <{graph}> has changed, and its batch {batch} has not seen that. \
+                 Withdraw that batch from the draft, and send it again if it is still meant"
+            ),
+        }))
+    }
+
     /// Whoever names the version has seen what the draft does to it.
     pub(crate) async fn check_conflicts(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
         let draft = catalog.draft(self.name)?;

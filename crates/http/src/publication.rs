@@ -220,7 +220,7 @@ impl Publication<'_> {
         if self.unless_undone {
             Box::pin(self.check_not_undone(&catalog, &mut tries.checked_withdrawals)).await?;
         }
-        if Box::pin(self.settle_releases(&catalog)).await? {
+        if Box::pin(self.settle_releases(&catalog)).await? || Box::pin(self.settle_heads(&catalog)).await? {
             return Ok(None);
         }
         if !self.force {

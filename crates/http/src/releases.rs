@@ -3,7 +3,7 @@
 //! An import's IRI is whatever a downloaded file says. So it gets only a graph that holds nothing, or only what an import has put there.
 //! Its graph is emptied on the same condition, and only if nothing imports it any more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -205,7 +205,6 @@ impl Publication<'_> {
         }
         if !self.force {
             self.check_withdrawn_imports(catalog, &view).await?;
-            self.check_passed_over_imports(catalog, &staying).await?;
             self.check_tenths(catalog, &staying).await?;
             self.check_plain_files(catalog, &staying).await?;
         }
@@ -249,44 +248,6 @@ impl Publication<'_> {
         Ok(())
     }
 
-    /// Refuses a release that has found an import in force, if another release of its graph has since replaced that.
-    async fn check_passed_over_imports(
-        &self,
-        catalog: &Arc<Catalog>,
-        batches: &[(&String, &Batch)],
-    ) -> Result<(), Problem> {
-        let replacements = batches.iter().filter(|it| it.1.source.kind == BatchKind::Replace);
-        let last = BTreeMap::from_iter(replacements.map(|it| (it.1.source.graph.as_ref(), *it)));
-        let releases =
-            last.values().filter(|(id, it)| it.source.part(id) == Part::Own && !it.source.imports.is_empty());
-        for (id, release) in Vec::from_iter(releases) {
-            let Some(sequence) = release.source.traces.drafted_after else { continue };
-            let mut pages =
-                self.node.pages(catalog.clone(), sequence.get()).only_from(|it| it.has_replacements);
-            let mut later = Vec::new();
-            while let Some(mut page) = pages.next().await? {
-                page.retain(|(_, it)| it.source.kind == BatchKind::Replace && it.withdrawn.is_none());
-                later.extend(page);
-            }
-            let is_rival = |other: &str| {
-                later.iter().any(|it| it.0 == other && it.1.source.graph == release.source.graph)
-            };
-            for (other, import) in &later {
-                if let Some(graph) = &import.source.graph
-                    && import.source.part(other) == Part::Import
-                    && release.source.imports.contains(graph)
-                    && !last.contains_key(&Some(graph))
-                    && import.source.release().is_some_and(is_rival)
-                {
-                    return Err(self.refusal(&format!(
-                        "its release {id} counts on what <{graph}> held, and another release has replaced that since. Ingest the release into the draft once more"
-                    )));
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Release 0.4 did not record whether a file was forced. So its file is judged again if the graph has since changed live.
     async fn must_leave_a_tenth(
         &self,
@@ -302,7 +263,7 @@ impl Publication<'_> {
         if source.kind != BatchKind::Replace || batch.triples() == 0 || source.part(id) == Part::Dropped {
             return Ok(false);
         }
-        let since = self.base_by_date(catalog).await?.1;
+        let since = self.uploads.base_by_date(catalog, self.name).await?.1;
         Ok(self.reads.queries.edit_of_cleared_graph(catalog, (self.name, batch), since).await?.is_some())
     }
 

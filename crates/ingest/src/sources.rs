@@ -29,7 +29,7 @@ struct Known {
     sources: Sources,
 }
 
-fn change_of(id: &str, batch: &Batch) -> Option<SourceChange> {
+pub(crate) fn change_of(id: &str, batch: &Batch) -> Option<SourceChange> {
     let triples = if batch.source.kind == tessera_api::BatchKind::Replace { batch.triples() } else { 0 };
     SourceChange::of(id, &batch.source, triples)
 }

@@ -47,6 +47,11 @@ impl SourceChange {
             }
         }
     }
+
+    /// Whether it gives the graph with this IRI a head, or takes it from its source.
+    pub fn reaches(&self, graph: &str) -> bool {
+        (self.ends_named && graph != UNNAMED_GRAPH) || self.graphs.iter().any(|it| it.0 == graph_hash(graph))
+    }
 }
 
 /// The sources after some batches, which may be added and removed in any order. A clone costs nothing.

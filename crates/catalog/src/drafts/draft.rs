@@ -35,6 +35,9 @@ pub struct Draft {
     /// The base that it began with, or 0 if that is not known.
     #[serde(default)]
     pub first_base: u64,
+    /// What it had seen when it began.
+    #[serde(default)]
+    pub(super) seen: tessera_api::Seen,
     /// The live rules when its own were last set, which those are meant to replace.
     #[serde(default)]
     pub replaced_rules: Option<RulesId>,
@@ -224,12 +227,13 @@ impl Catalog {
         }
         let draft = self.open_draft(to)?;
         let (sequence, base) = (draft.positions.len() as u64 + 1, draft.base);
+        let mut source = upload.source.clone();
+        source.traces.seen = Some(draft.seen_by(request.is_some()).into());
         self.finish(job)?;
         let chunks =
             upload.chunks.iter().map(|chunk| self.add_chunk(job, chunk)).collect::<Result<_, _>>()?;
-        let (content_hash, source) = (upload.content_hash, upload.source.clone());
         let record = Arc::new(Batch {
-            content_hash,
+            content_hash: upload.content_hash,
             chunks,
             sequence,
             source,
@@ -351,7 +355,7 @@ impl Catalog {
                 return Err(Refusal::TooManyDrafts(DRAFTS_MAX));
             }
             let (id, owner) = (self.new_job_id().0, to.sender.clone());
-            let draft = Draft { id, owner, created_ms: to.at_ms, ..Draft::default() };
+            let draft = Draft { id, owner, created_ms: to.at_ms, seen: self.seen_now(), ..Draft::default() };
             self.drafts.open.insert(to.name.clone(), Arc::new(draft));
             self.rebase(&to.name);
             let draft = self.draft_mut(&to.name);

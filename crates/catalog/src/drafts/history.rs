@@ -97,7 +97,7 @@ impl Catalog {
             let &Draft {
                 id, ref owner, created_ms, ref changes, ref links, replaced_rules,
                 // A restore computes these again.
-                base: _, stranded: _, first_base: _, base_sequence: _, room: _, preview: _, earlier_preview: _, positions: _,
+                base: _, stranded: _, first_base: _, seen: _, base_sequence: _, room: _, preview: _, earlier_preview: _, positions: _,
                 // And it goes without these.
                 last_cancellation: _, requests: _, reports: _, is_partial: _, scratch: _,
             } = &**draft;

@@ -20,6 +20,7 @@ mod queue;
 mod restoring;
 mod runs;
 mod scratch;
+mod seen;
 
 use std::sync::Arc;
 

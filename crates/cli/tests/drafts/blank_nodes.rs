@@ -19,6 +19,13 @@ impl Site {
         self.ok("run", "");
     }
 
+    /// Publishes a draft over the releases that have gone live since it began.
+    pub fn publish_over(&self, draft: &str) {
+        self.ok("run", "");
+        let status: serde_json::Value = serde_json::from_str(&self.ok("status --json", "")).unwrap();
+        self.ok(&format!("draft publish --if-match {}", status["version"]), draft);
+    }
+
     fn donors_in_the_lab(&self) -> String {
         self.select("", "GRAPH :lab { ?s a :Sample } ?s :donor ?x")
     }
@@ -131,7 +138,7 @@ fn a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first() 
         site.deliver("--draft night", 2);
         site.deliver(option, 1);
         (!option.is_empty()).then(|| site.ok("draft publish first", ""));
-        site.ok("draft publish night", "");
+        site.publish_over("night");
         assert!(!site.ok("diff", "").contains("_:"));
     }
 }
@@ -143,7 +150,7 @@ fn the_nodes_that_a_discarded_draft_has_lent_are_not_made_again() {
     site.deliver("--draft night", 2);
     site.deliver("", 1);
     site.update("", NOTE);
-    assert!(site.fails("draft publish night", "").contains("blank nodes"));
+    assert!(site.fails("draft publish night", "").contains("has not seen"));
     site.ok("draft discard night", "");
     site.deliver("--draft night", 2);
     site.ok("draft publish night", "");
@@ -215,7 +222,7 @@ fn jobs_that_share_a_staging_graph_are_all_published_with_nodes_of_their_own() {
         for (name, draft) in jobs {
             site.update(draft, &update.replace("{}", &format!("{name}{night}")));
         }
-        jobs.iter().filter(|it| !it.1.is_empty()).for_each(|(name, _)| _ = site.ok("draft publish", name));
+        jobs.iter().filter(|it| !it.1.is_empty()).for_each(|(name, _)| site.publish_over(name));
         assert_eq!(site.select("", "?x a :Sample").split(' ').count(), 2 * night);
     }
 }

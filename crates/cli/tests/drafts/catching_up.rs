@@ -5,7 +5,7 @@ use std::process::{Output, Stdio};
 use fastrand::Rng;
 use tessera_testkit::cluster::{Cluster, Signal, wait_until};
 
-use crate::datasets::changes::{Change, GRAPHS, Row, publishing, random_rows, replay};
+use crate::datasets::changes::{Change, GRAPHS, Row, random_rows, replay};
 use crate::histories::{patch, seeds};
 use crate::{Site, TESSERA};
 
@@ -29,8 +29,8 @@ impl Site {
     }
 
     /// Publishes that draft, with `live` changes between its checks and its publication. Also gives the last version before it.
-    fn publish_around(&self, drafted: &[Change], live: impl FnOnce()) -> (Output, u64) {
-        let mut command = self.command(&publishing("night", drafted));
+    fn publish_around(&self, options: &str, live: impl FnOnce()) -> (Output, u64) {
+        let mut command = self.command(&crate::arguments("draft publish night", options));
         command.args(["--url", &self.url(PUBLISHER, "")]);
         let publisher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         wait_until("the draft has been checked", || self.log(PUBLISHER).contains("failpoint draft-before"));
@@ -68,7 +68,7 @@ fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_ow
         extend(&mut live, 8);
         site.ok("dataset create open --graphs x:open/a", "");
         let (ended, before) =
-            site.publish_around(&drafted[6..], || live[6..].iter().for_each(|change| site.save(change, "")));
+            site.publish_around("--force", || live[6..].iter().for_each(|change| site.save(change, "")));
         assert!(ended.status.success(), "{ended:?}");
         caught_up += usize::from(site.log(PUBLISHER).contains("has_caught_up=true"));
 
@@ -102,7 +102,7 @@ fn the_gate_judges_the_closure_that_has_caught_up() {
         site.ok("admin shapes", &site.file("shapes.ttl", shapes));
         site.update("", "INSERT DATA { :old :donor :a, :b }");
         site.update("--draft night --no-wait", "INSERT DATA { :new :donor :a . :old :donor :b }");
-        let (ended, _) = site.publish_around(&[], || drop(site.update("", live)));
+        let (ended, _) = site.publish_around("", || drop(site.update("", live)));
         assert!(String::from_utf8_lossy(&ended.stderr).contains("lacks: 1"), "{live}: {ended:?}");
         assert_eq!(site.lines("diff --draft night").len(), 51 + usize::from(live.starts_with("DELETE")));
     }

@@ -193,8 +193,14 @@ impl History {
                 self.drafts.get_mut(name).unwrap().0 = self.published;
             }
             17 | 18 if self.drafts.contains_key(name) => {
-                self.site.ok("draft publish", name);
-                self.live.extend(self.drafts.remove(name).unwrap().1);
+                // The model of writes says which drafts conflict.
+                let answer = self.site.ask("POST", &format!("/drafts/{name}/publish?force=true"), "", "");
+                let own = self.drafts.remove(name).unwrap().1;
+                match answer.status {
+                    200 => self.live.extend(own),
+                    _ if is_unseen(&answer.text) => _ = self.site.ok("draft discard", name),
+                    _ => panic!("{answer:?}"),
+                }
                 self.published = self.live.len();
             }
             19 if self.drafts.remove(name).is_some() => _ = self.site.ok("draft discard", name),
@@ -234,4 +240,9 @@ fn drafts_and_versions_are_the_closures_of_their_changes() {
 /// The parameters by which a batch has just the effect of its rows, after it `clears` its graph or not.
 pub fn meaning(clears: bool) -> &'static str {
     if clears { "replace=true&again=true&tenth=false" } else { "edit=true" }
+}
+
+/// Whether a publication was refused with this `text` for a live change that its draft had not seen.
+pub fn is_unseen(text: &str) -> bool {
+    text.contains("has not seen")
 }

@@ -26,6 +26,7 @@ mod settings;
 mod sources;
 mod steps;
 mod tags;
+mod three_ways;
 mod undo;
 mod updates;
 

@@ -165,7 +165,9 @@ impl History {
             let has_shared = |change: &Change| matches!(change, Change::Batch(id, ..) if answer.text.contains(&format!("replacement {id} has kept")));
             let is_stale = (first..=self.live.len()).any(|count| self.is_stale(&self.live[..count], &own));
             assert!(
-                is_stale || own.iter().any(|it| has_shared(it) && self.is_named_elsewhere(it)),
+                is_stale
+                    || crate::histories::is_unseen(&answer.text)
+                    || own.iter().any(|it| has_shared(it) && self.is_named_elsewhere(it)),
                 "a sound draft is refused"
             );
         }

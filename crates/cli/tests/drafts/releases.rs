@@ -237,7 +237,7 @@ fn a_withdrawal_leaves_the_imports_that_others_count_on_until_those_go_too() {
     let bad = site.ontology("a", "a5", "upper", "");
     site.ontology("a", "a6", "upper", "--draft=mend");
     site.ok("withdraw", &bad);
-    site.ok("draft publish mend", "");
+    site.publish_over("mend");
     assert!(site.here().contains("a6 deep new"));
 
     site.file("module.ttl", ":module :is :here .");
@@ -333,7 +333,8 @@ fn a_release_is_not_published_with_the_import_of_another() {
         site.ontology("a", release, "upper", option);
     }
     site.ok("draft publish one", "");
-    assert!(site.fails("draft publish two", "").contains("<x:upper>"));
+    assert!(site.fails("draft publish two", "").contains("<x:a>"));
+    site.ok("draft discard two", "");
     site.ontology("a", "a3", "upper", "--draft=two");
     site.ok("draft publish two", "");
     assert_eq!(site.here(), "a3 deep good");

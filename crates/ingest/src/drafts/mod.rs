@@ -1,4 +1,8 @@
-//! The batches of drafts in purges, backups and restores.
+//! The batches of drafts in publications, purges, backups and restores.
 
 pub mod backup;
+mod heads;
 pub(crate) mod purge;
+mod unseen;
+
+pub use self::heads::HeadConflict;

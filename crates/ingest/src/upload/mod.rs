@@ -214,6 +214,7 @@ impl Uploads {
                 transfer,
                 numbers_by_graph,
                 drafted_after: draft.as_ref().and(state.new_through.max(1).try_into().ok()),
+                seen: None,
                 keyed_hash: Some(state.sent.keyed_hash(sent)),
                 reach: Some(reach),
                 is_erasure: state.is_erasure,

@@ -46,23 +46,6 @@ pub fn replay(changes: &[Change], patterns: &str) -> Quads {
     quads
 }
 
-/// The command that publishes a draft of these changes. An update that empties a graph stops it, if that graph has changed live.
-pub fn publishing<'a>(draft: &'a str, changes: &[Change]) -> Vec<&'a str> {
-    let clears_by_update = |change: &Change| match change {
-        Change::Batch(_, rows) => match &rows[..] {
-            [Row::Clear(graph), rest @ ..] => {
-                !rest.iter().all(|it| matches!(it, Row::Add(_, to) if to == graph))
-            }
-            _ => rows.iter().any(|it| matches!(it, Row::Clear(_))),
-        },
-        Change::Withdrawal(_) => false,
-    };
-    ["draft", "publish", draft]
-        .into_iter()
-        .chain(changes.iter().any(clears_by_update).then_some("--force"))
-        .collect()
-}
-
 /// An addition, a replacement or a patch of some of these `graphs`, which may delete what is `held`.
 pub fn random_rows(random: &mut Rng, step: usize, graphs: &[&'static str], held: &Quads) -> Vec<Row> {
     let (kind, first) = (random.u8(..4), graphs[random.usize(..graphs.len())]);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::changes::{Change, GRAPHS, publishing, random_rows, replay};
+use super::changes::{Change, GRAPHS, random_rows, replay};
 use crate::Site;
 use crate::histories::{patch, seeds};
 
@@ -64,9 +64,8 @@ impl History {
                 drafted.push(batch);
             }
             9..12 if !drafted.is_empty() => {
-                let command = publishing("edit", drafted);
                 live.append(drafted);
-                self.publish(&command);
+                self.publish(&["draft", "publish", "edit"]);
             }
             choice => {
                 site.save(&batch, "");
@@ -92,7 +91,12 @@ impl History {
             self.site.start_node(victim, &[]);
         }
         let ended = client.wait_with_output().unwrap();
-        assert!(ended.status.success(), "{command:?}: {}", String::from_utf8_lossy(&ended.stderr));
+        let said = String::from_utf8_lossy(&ended.stderr);
+        // The model of writes says which drafts conflict.
+        if crate::histories::is_unseen(&said) || said.contains("it empties") {
+            return self.publish(&[command, &["--force"]].concat());
+        }
+        assert!(ended.status.success(), "{command:?}: {said}");
         self.check();
     }
 

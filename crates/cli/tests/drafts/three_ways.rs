@@ -1,0 +1,54 @@
+//! A publication overwrites no change that its draft has not seen.
+
+use crate::Site;
+
+impl Site {
+    /// Each step is `[draft] VERB NAME`, for the graph `x:lab`. A release and a row each say that one name is here.
+    fn play(&self, steps: &str) {
+        for (number, step) in steps.split(", ").enumerate() {
+            let (to, step) = step.strip_prefix("draft ").map_or(("", step), |it| ("--draft review", it));
+            let (verb, name) = step.split_once(' ').unwrap_or((step, ""));
+            let (options, row) = (format!("{to} --id {name}{number}"), format!(":{name} :is :here ."));
+            match verb {
+                "release" => {
+                    self.ok(&format!("ingest --replace --graph x:lab {options}"), &self.file("lab.ttl", &row))
+                }
+                "note" => {
+                    self.update(&options, &format!("INSERT DATA {{ GRAPH :notes {{ :{name} a :Note }} }}"))
+                }
+                "drop" => self.update(&options, "DROP GRAPH :lab"),
+                "withdraw" => self.ok(&format!("withdraw {to}"), name),
+                "refused" => self.fails("draft publish review", ""),
+                _ => self.ok(&format!("{step} {to}"), ""),
+            };
+        }
+    }
+}
+
+#[test]
+fn a_release_is_not_published_over_one_that_its_draft_has_not_seen() {
+    for (steps, is_published, left) in [
+        ("release mon, run, draft release tue, release wed", false, "wed"),
+        ("draft release tue, release wed, run, admin purge", false, "wed"),
+        ("release mon, run, draft note a, release tue, run, draft release wed", false, "tue"),
+        ("release mon, release tue, run, draft release wed, withdraw tue1", false, "mon"),
+        ("release mon, run, draft release tue, drop", false, ""),
+        ("release mon, run, draft drop, release tue", false, "tue"),
+        ("release mon, release tue, run, draft withdraw tue1, release wed", false, "wed"),
+        // What waited for a run has been seen.
+        ("release mon, draft note a, draft release tue", true, "tue"),
+        ("release mon, release tue, run, withdraw tue1, draft release wed", true, "wed"),
+        // The live head is as it was, or is the draft's.
+        ("release mon, run, draft release tue, release wed, run, withdraw wed3", true, "tue"),
+        ("release mon, run, draft release tue, release tue", true, "tue"),
+        ("draft release mon, release tue, refused, draft withdraw mon0, draft release wed", true, "wed"),
+    ] {
+        let site = Site::start(1);
+        site.play(steps);
+        match is_published {
+            true => _ = site.ok("draft publish review", ""),
+            false => assert!(site.fails("draft publish review", "").contains("<x:lab>"), "{steps}"),
+        }
+        assert_eq!(site.in_the_lab(), left, "{steps}");
+    }
+}

@@ -1,0 +1,139 @@
+//! Compares the heads that a draft changes three ways: as it has seen them, as they are live, and as it leaves them. The records suffice.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessera_api::{GraphPatterns, Part, Seen, first_derived_id};
+use tessera_catalog::{Batch, Catalog};
+use tessera_node::Error;
+use tessera_rdf::UNNAMED_GRAPH;
+use tessera_writes::Sources;
+
+use super::unseen::Record;
+use crate::Uploads;
+use crate::sources::change_of;
+
+/// A head that a draft would change, although it has not seen the live one.
+pub struct HeadConflict {
+    /// The IRI of the source's graph.
+    pub graph: String,
+    /// The id of the draft's batch, or of the live release that it withdraws.
+    pub batch: String,
+    /// Whether it is the latter.
+    pub is_withdrawal: bool,
+}
+
+/// The `live` sources, without the changes that `batch` has not `seen`.
+fn sources_seen(live: &Sources, changed: &[Record], batch: &Batch, seen: &Seen) -> Sources {
+    // A release is compared with the head as it begins to come in, which may be before its draft begins.
+    let sent_after = batch.source.traces.drafted_after.map_or(u64::MAX, |it| it.get());
+    let mut sources = live.clone();
+    for (id, other) in changed {
+        let Some(change) = change_of(id, other) else { continue };
+        match other.was_in_force(seen) && other.sequence <= sent_after {
+            true => sources.add(other.sequence, &change),
+            false => sources.remove(other.sequence, &change),
+        }
+    }
+    sources
+}
+
+/// A release gets other blank nodes with each id, and so another hash.
+fn is_same_release((id, one): &Record, (other_id, other): &Record) -> bool {
+    one.content_hash == other.content_hash
+        || first_derived_id(id).is_some_and(|file| first_derived_id(other_id) == Some(file))
+}
+
+impl Uploads {
+    /// The first release of a `draft` that is stored as its difference from another head than the one before it, and whether it is
+    /// that head's like, which nothing else in the draft builds on.
+    pub async fn misplaced_difference(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: &str,
+    ) -> Result<Option<(HeadConflict, bool)>, Error> {
+        let own = Vec::from_iter(self.own_batches(catalog, draft).await?.into_iter().map(|it| it.0));
+        if !own.iter().any(|(_, it)| it.is_difference()) {
+            return Ok(None);
+        }
+        let (sources, view) =
+            (self.sources(catalog, Some(draft)).await?, catalog.clone().with_draft(Some(draft)));
+        for (at, ours @ (id, batch)) in own.iter().enumerate() {
+            let Some(difference) = batch.source.difference() else { continue };
+            let graph = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+            let before = sources.head_before(graph, view.batch(id)?.sequence).map(|it| &it.batch);
+            if before != Some(&difference.base) {
+                let patterns = GraphPatterns(vec![graph.to_owned()]);
+                let is_last = !own[at + 1..].iter().any(|(_, it)| it.may_reach(&patterns));
+                let theirs = self.head_of(catalog, None, Some(graph)).await?;
+                let is_live = theirs.is_some_and(|it| before == Some(&it.0) && is_same_release(ours, &it));
+                let (graph, batch) = (graph.to_owned(), id.clone());
+                return Ok(Some((HeadConflict { graph, batch, is_withdrawal: false }, is_last && is_live)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first conflict of a `draft` with the live heads.
+    pub async fn head_conflict(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: &str,
+    ) -> Result<Option<HeadConflict>, Error> {
+        if let found @ Some(_) = self.withdrawal_beneath_head(catalog, draft).await? {
+            return Ok(found);
+        }
+        let mut own = self.own_batches(catalog, draft).await?;
+        own.retain(|((id, batch), _)| change_of(id, batch).is_some());
+        let Some(oldest) = own.iter().map(|(_, seen)| seen.version).min() else { return Ok(None) };
+        let is_change = |id: &str, batch: &Batch| change_of(id, batch).is_some();
+        let changed = self.changed_after(catalog, oldest.saturating_sub(1), is_change).await?;
+        let (live, mut settled) = (self.sources(catalog, None).await?, BTreeSet::new());
+        for ((id, batch), seen) in own.iter().filter(|_| !changed.is_empty()) {
+            let (then, change) = (sources_seen(&live, &changed, batch, seen), change_of(id, batch));
+            let graphs = Vec::from_iter(then.heads().chain(live.heads()).map(|it| it.graph.clone()));
+            for graph in graphs {
+                if then.head(&graph) == live.head(&graph)
+                    || !change.as_ref().is_some_and(|it| it.reaches(&graph))
+                    || !settled.insert(graph.clone())
+                {
+                    continue;
+                }
+                let theirs = self.head_of(catalog, None, Some(&graph)).await?;
+                match (self.head_of(catalog, Some(draft), Some(&graph)).await?, theirs) {
+                    (None, None) => {}
+                    (Some(ours), Some(theirs)) if is_same_release(&ours, &theirs) => {}
+                    _ => return Ok(Some(HeadConflict { graph, batch: id.clone(), is_withdrawal: false })),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// A live release that the `draft` withdraws, and that a later one has replaced.
+    async fn withdrawal_beneath_head(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: &str,
+    ) -> Result<Option<HeadConflict>, Error> {
+        let (after_live, mut sources) = (catalog.inputs.last_sequence() + 1, None);
+        for id in catalog.draft(draft)?.contents().withdrawn {
+            let is_release = |it: &&Batch| it.source.is_replacing_file(id) && it.source.part(id) == Part::Own;
+            let Some(release) = catalog.batch(id).ok().filter(is_release).filter(|it| it.withdrawn.is_none())
+            else {
+                continue;
+            };
+            if sources.is_none() {
+                sources = Some(self.sources(catalog, Some(draft)).await?);
+            }
+            let graph = release.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+            let [then, now] =
+                [release.sequence, after_live].map(|it| sources.as_ref()?.head_before(graph, it));
+            if now.is_some() && now != then {
+                let (graph, batch) = (graph.to_owned(), id.clone());
+                return Ok(Some(HeadConflict { graph, batch, is_withdrawal: true }));
+            }
+        }
+        Ok(None)
+    }
+}
