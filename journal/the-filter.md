@@ -30,7 +30,7 @@ That left `:ada :gave :tube . :tube :hospitalNumber 4711`, and said "erased".
 |---|---|
 | if nothing else links to it | A freezer that holds the tube would hide it, and so would a result that links to its visit. |
 | if rules infer a link to the person | The filter runs no rules, and most data declares no inverse. |
-| **if nobody else links to it by the same predicate, and it is no class** | Chosen. A hospital with a second patient is shared. A class is what `rdf:type` leads to, or what RDFS or OWL calls one. |
+| **if nobody else links to it by the same predicate, and it is no class** | Chosen. A hospital with a second patient is shared. A class is what `rdf:type` leads to, or what RDFS or OWL calls one. A SKOS concept counts too, or `--unclear erase` would take a rare diagnosis out of its vocabulary. |
 
 A hub costs a look-up of two links. What only the *records* link to is listed and makes it `purged`, but stops nothing: each real patient has some code that nobody else has.
 A later release is judged by its own rows, so it is read once more whenever an erased person in it links to an IRI, unless the answer was `keep`.

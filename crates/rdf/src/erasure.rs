@@ -4,11 +4,13 @@ use crate::IdentityHash;
 
 const TYPE: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
-/// The predicates and objects by which a subject is a class, and so nobody's record. `None` is any object.
-pub const CLASS_SIGNS: [(&[u8], Option<&[u8]>); 3] = [
+/// The predicates and objects by which a subject is a class or a concept of a vocabulary, and so nobody's record. `None` is any object.
+pub const CLASS_SIGNS: [(&[u8], Option<&[u8]>); 5] = [
     (b"<http://www.w3.org/2000/01/rdf-schema#subClassOf>", None),
     (TYPE, Some(b"<http://www.w3.org/2000/01/rdf-schema#Class>")),
     (TYPE, Some(b"<http://www.w3.org/2002/07/owl#Class>")),
+    (TYPE, Some(b"<http://www.w3.org/2004/02/skos/core#Concept>")),
+    (b"<http://www.w3.org/2004/02/skos/core#inScheme>", None),
 ];
 
 /// Whether an object of this predicate is a class.

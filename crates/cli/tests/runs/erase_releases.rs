@@ -75,8 +75,9 @@ fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
     let cluster = Cluster::start(TESSERA, 1);
     let text = |night: u8| {
         format!(
-            ":ada a :Rare ; :has :gout ; :at :clinic, :ward ; :gave :tube, :tube{night} ; :number :bare .
+            ":ada a :Rare ; :has :gout, :code ; :at :clinic, :ward ; :gave :tube, :tube{night} ; :number :bare .
              :Rare :says 'kept' . :gout a <http://www.w3.org/2002/07/owl#Class> . :clinic :says 'kept' .
+             :code a <http://www.w3.org/2004/02/skos/core#Concept> .
              :ward <http://www.w3.org/2002/07/owl#sameAs> :unit . :cem :at :clinic, :unit . :freezer :holds :tube .
              :tube :says 'canary' . :tube{night} :says [ :it 'canary' ] ; :by :nurse . :nurse :says 'listed' .
              :ben :gave :vial{night} . :night :is {night} . {}",
