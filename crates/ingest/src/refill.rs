@@ -73,6 +73,7 @@ impl Uploads {
     /// Whether some holder of each chunk finds its copy sound. The catalog learns of a bad copy only once that has been read.
     /// It fails if that cannot be told, since silence shows no damage.
     pub(crate) async fn can_read(&self, catalog: &Catalog, id: &str, batch: &Batch) -> Result<bool, Error> {
+        tessera_failpoints::failpoint("retry-before-reading");
         let reads = Vec::from_iter(batch.chunks.iter().map(|chunk| self.is_sound(catalog, chunk.file)));
         let (mut reads, mut is_known) = (stream::iter(reads).buffer_unordered(READS_AT_ONCE), true);
         while let Some(is_sound) = reads.next().await {

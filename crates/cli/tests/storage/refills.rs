@@ -141,8 +141,9 @@ fn a_node_that_has_just_started_does_not_refill_its_own_batch() {
     let mut cluster = Cluster::start(TESSERA, 1);
     assert_eq!(put(&cluster, "sound", TURTLE, RELEASE), 201);
     cluster.kill(0);
-    // It leads, and takes requests, while the catalog still has its last process as the holder.
-    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "member-before-joining=sleep:1000@1")]);
+    // The retry gets a catalog that has the node's last process as the holder, and goes on once the new one is up.
+    let pauses = "member-before-joining=sleep:500@1,retry-before-reading=sleep:2000@1";
+    cluster.start_node(0, &[("TESSERA_FAILPOINTS", pauses)]);
     assert_eq!(put(&cluster, "sound", TURTLE, RELEASE), 200);
     assert!(!cluster.log(0).contains("refilled"));
 }
