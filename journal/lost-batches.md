@@ -14,6 +14,7 @@ did not even send the files. The README said that no program could mend this, al
 At first a retry whose holders were merely silent was refilled too, since the client had brought the cure. But a node that has just started leads before it has joined, and its call to its own
 last process fails. So a sound batch was refilled, and for a record of 0.2, whose hash can be forged, with other rows. An unchanged release was saved anew in the same way.
 Now a chunk is damaged only if each holder says so or is gone, going by a catalog that is read after those answers. Anything else is a 503, for 15 seconds at most if the holders are dead.
+The test's first version delayed only the joining, and passed on the old code too: the verdict must come from a catalog of before the joining, and the refill after it.
 The other uses of "no holder is up" only wait, recompute a closure, or offer a copy. `restore` still lists such batches, and its refill waits for the same verdict.
 
 ## How to refill

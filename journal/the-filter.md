@@ -33,7 +33,7 @@ That left `:ada :gave :tube . :tube :hospitalNumber 4711`, and said "erased".
 | **if nobody else links to it by the same predicate, and it is no class** | Chosen. A hospital with a second patient is shared. A class is what `rdf:type` leads to, or what RDFS or OWL calls one. A SKOS concept counts too, or `--unclear erase` would take a rare diagnosis out of its vocabulary. |
 
 A hub costs a look-up of two links. What only the *records* link to is listed and makes it `purged`, but stops nothing: each real patient has some code that nobody else has.
-A later release is judged by its own rows, so it is read once more whenever an erased person in it links to an IRI, unless the answer was `keep`.
+A later release is judged by its own rows, so it is read once more whenever an erased person in it links to an IRI, unless the answer was `keep`. For 2 million triples the node then took 1.56 to 1.66 s of CPU, against 1.42 to 1.62 s.
 
 ### Blank nodes that rules equate with the person
 They have no name to block. Blocking the value that identifies them would take `4711` from everybody, and blocking all that they share with the person guesses what the rule was.
