@@ -9,6 +9,7 @@ import argparse
 import json
 import random
 import resource
+import statistics
 import sys
 import tempfile
 import threading
@@ -25,8 +26,8 @@ from .stage import PATIENCE_SECONDS, Figures, Graph, Night, Stage, patiently
 from .traffic import Sample
 
 WARM_UP_SECONDS, MOVE_SECONDS = 2, 2
-NIGHTS_OF_SAVES, SMALL_UPDATES = 5, 10
-SCENES = ["slow", "moving", "crashes", "rebuild", "stops", "pair", "overload", "saves", "growth"]
+NIGHTS_OF_SAVES, SMALL_UPDATES, JOINS = 5, 10, 10
+SCENES = ["slow", "moving", "crashes", "rebuild", "stops", "pair", "overload", "saves", "growth", "crowded"]
 
 
 @contextmanager
@@ -45,9 +46,10 @@ def meanwhile(act: Callable[[threading.Event], None]) -> Iterator[threading.Even
 class Fault:
     """That of a scene. It is given up after some times the calm night, since a cluster may get nowhere under it."""
 
-    def __init__(self, stage: Stage, options: argparse.Namespace, scene: str, calm_seconds: float) -> None:
-        self.stage, self.scene, self.calm_seconds, self.victims = stage, scene, calm_seconds, stage.victims()
-        self.seconds_max = options.give_up * calm_seconds or PATIENCE_SECONDS
+    def __init__(self, stage: Stage, options: argparse.Namespace, scene: str, calm: Figures) -> None:
+        self.stage, self.scene, self.victims = stage, scene, stage.victims()
+        self.seconds_max = options.give_up * calm.get("seconds", 0) or PATIENCE_SECONDS
+        self.between_crashes = calm.get("longest_round" if scene == "rebuild" else "seconds", 0) / 2
         self.capacity = traffic.capacity(stage.addresses) if scene == "overload" else 0
         self.further_reads, self.samples = 2 * self.capacity - options.reads, list[Sample]()
 
@@ -61,24 +63,24 @@ class Fault:
                     return
 
     def in_the_run(self, is_over: threading.Event) -> None:
-        draws, due = random.Random(0), time.monotonic() + self.calm_seconds / 4
-        while self.calm_seconds and not is_over.wait(due - time.monotonic()):
+        draws, due = random.Random(0), time.monotonic() + self.between_crashes / 2
+        while self.between_crashes and not is_over.wait(due - time.monotonic()):
             if self.scene in ("crashes", "stops", "rebuild"):
                 victim = draws.choice(self.victims)
                 (self.stage.terminate if self.scene == "stops" else self.stage.kill)(victim)
                 self.stage.start(victim)
             for victim in self.victims[-2:] if self.scene == "pair" else []:
                 self.stage.kill(victim)
-            due = max(due + self.calm_seconds / 2, time.monotonic())
+            due = max(due + self.between_crashes, time.monotonic())
 
-    def strike(self, file: Path | None) -> Night:
-        """At the night of `file`, or else at a rebuild."""
+    def strike(self, files: list[Path]) -> Night:
+        """At the night of the last of `files`, or else at a rebuild. Each file is sent while the one before is reasoned over."""
         with meanwhile(self.from_before_the_upload) as lasting:
             time.sleep(WARM_UP_SECONDS)
-            if file:
+            for file in files:
                 self.stage.save(file)
             with meanwhile(self.in_the_run) as striking, ThreadPoolExecutor(1) as pool:
-                night = pool.submit(partial(self.stage.night, file) if file else self.stage.rebuild)
+                night = pool.submit(partial(self.stage.night, files[-1]) if files else self.stage.rebuild)
                 wait([night], self.seconds_max)
                 lasting.set()
                 striking.set()
@@ -89,7 +91,6 @@ class Fault:
         seconds = min(night.seconds, self.seconds_max)
         reads = [it for it in samples if it.kind == "read" and night.began <= it.due < night.began + seconds]
         waits = sorted(read.seconds for read in reads if read.is_good)
-        saves = [it.seconds for it in samples if it.kind == "save" and night.meets(it)]
         figures = {
             "seconds": night.seconds,
             "attempts": len(night.report["attempts"]),
@@ -98,26 +99,49 @@ class Fault:
             "refused": len(reads) - len(waits),
             "not_sent": sum(read.answer.status == traffic.NOT_SENT for read in reads),
             "p99_seconds": waits[len(waits) * 99 // 100] if waits else seconds,
-            "longest_save": max(saves, default=0) / night.seconds,
+            "longest_save": max((it.seconds for it in samples if it.kind == "save"), default=0),
+            "longest_round": max(it["seconds"] for it in night.report["rounds"]),
         }
         if self.capacity:
             figures |= {"capacity": self.capacity, "answered": len(waits) / seconds / self.capacity}
         return figures
 
 
-def play(options: argparse.Namespace, graph: Graph, scene: str, calm_seconds: float = 0) -> Figures:
-    """Without `calm_seconds`, nothing fails. A rebuild has no updates beside it."""
+def play(options: argparse.Namespace, graph: Graph, scene: str, calm: Figures) -> Figures:
+    """Without the figures of a `calm` scene, nothing fails. A rebuild has no updates beside it."""
     files = [graph.night(1 + n) for n in range({"rebuild": 0, "saves": NIGHTS_OF_SAVES}.get(scene, 1))]
     with ExitStack() as stack:
         stage = Stage(options, stack, can_slow=scene in ("slow", "moving"))
         stage.load(graph)
-        fault, updates = Fault(stage, options, scene, calm_seconds), options.updates / 2 if files else 0
+        fault, updates = Fault(stage, options, scene, calm), options.updates / 2 if files else 0
         with traffic.steady(stage.addresses, stage.folder, read=options.reads, save=updates, update=updates) as samples:
-            nights = [fault.strike(file) for file in files] or [fault.strike(None)]
+            night = fault.strike(files)
         samples += fault.samples
         stage.audit(graph.expectations(len(files)), samples)
-    figures = max((fault.figures(night, samples) for night in nights), key=lambda it: it["longest_save"])
-    return said(scene, figures | ({"night": figures["seconds"] / calm_seconds} if calm_seconds else {}))
+    if options.verbose:
+        print(*(f"  {attempt}" for attempt in night.report["attempts"]), night.report["phases"], sep="\n")
+    return said(scene, fault.figures(night, samples))
+
+
+def crowded(options: argparse.Namespace, graph: Graph) -> Figures:
+    """Many more nodes than cores publish a base, an update and a night."""
+    figures, night = Figures(), graph.night(1)
+    with ExitStack() as stack:
+        stage = Stage(argparse.Namespace(**vars(options) | {"nodes": options.crowd}), stack)
+        works: dict[str, Callable[[], object]] = {
+            "base": lambda: [stage.client(0, "ingest", str(file)) for file in graph.base()],
+            "update": partial(stage.client, 0, "update", "--no-wait", traffic.insertion("<x:a>").text),
+            "night": partial(stage.save, night),
+        }
+        for name, save in works.items():
+            save()
+            report = json.loads(stage.client(0, "run", "--json"))
+            figures |= {f"{name}_seconds": report["seconds"], f"{name}_attempts": len(report["attempts"])}
+            if options.verbose:
+                print(name, *(f"  {attempt}" for attempt in report["attempts"]), sep="\n", flush=True)
+        stage.audit(graph.expectations(1), [])
+        figures["elections"] = sum(log.read_text().count(": leading") for log in stage.folder.glob("*.log"))
+    return said("crowded", figures)
 
 
 def costs(options: argparse.Namespace, graph: Graph, nodes: int, partitions: int) -> Figures:
@@ -138,7 +162,8 @@ def costs(options: argparse.Namespace, graph: Graph, nodes: int, partitions: int
 
     def join() -> None:
         query = "SELECT ?c (COUNT(*) AS ?n) { ?x <https://ontology.verdant.example/core#name> ?y ; a ?c } GROUP BY ?c"
-        stage.post("query", query)
+        for _ in range(JOINS):
+            stage.post("query", query)
 
     with ExitStack() as stack:
         stage = Stage(argparse.Namespace(**vars(options) | {"nodes": nodes}), stack, "--partitions", str(partitions))
@@ -172,17 +197,26 @@ def said(scene: str, figures: Figures) -> Figures:
 
 def measure(options: argparse.Namespace, folder: Path) -> Iterator[tuple[str, Figures]]:
     graph = Graph(options.binary, folder, options.triples, options.step)
-    calm = cache(partial(play, options, graph))
+    small = graph._replace(triples=options.small_triples, step=1)
+
+    @cache
+    def calm(scene: str) -> Figures:
+        turns = [play(options, graph, scene, {}) for _ in range(options.calm_turns)]
+        return {name: statistics.median(turn[name] for turn in turns) for name in turns[0]}
+
     for scene in options.scenes or SCENES:
         if scene == "growth":
-            yield from growth(options, graph._replace(triples=options.small_triples, step=1))
-        elif scene == "saves":
-            yield scene, {"longest_save": calm(scene)["longest_save"]}
+            yield from growth(options, small)
+        elif scene == "crowded":
+            yield scene, crowded(options, small)
         else:
-            calm_seconds = calm("rebuild" if scene == "rebuild" else "calm")["seconds"]
-            figures = play(options, graph, scene, calm_seconds) | {"calm_seconds": calm_seconds}
+            usual = calm("rebuild" if scene == "rebuild" else "calm")
+            figures = play(options, graph, scene, usual)
+            figures |= {"night": figures["seconds"] / usual["seconds"], "calm_seconds": usual["seconds"]}
+            figures["longest_save"] /= usual["seconds"]
             more = {"pair": ["from_batches"], "overload": ["answered", "p99_seconds"]}.get(scene, [])
-            yield scene, {name: figures[name] for name in ["night", "calm_seconds", "attempts", "refused", *more]}
+            names = ["longest_save"] if scene == "saves" else ["night", "calm_seconds", "attempts", "refused", *more]
+            yield scene, {name: figures[name] for name in names}
 
 
 def main() -> None:
@@ -192,16 +226,20 @@ def main() -> None:
     )
     parser.add_argument("--binary", required=True)
     parser.add_argument("--sizes", type=int, nargs="+", default=[8, 32, 64], help="the clusters of the growth scene")
+    parser.add_argument("--slow-by", choices=["quota", "neighbours"], default="quota", help="what takes a node's core")
+    parser.add_argument("--verbose", action="store_true", help="show each run's attempts")
     for name, default, meaning in [
         ("folder", "target", "where the data and the nodes' files go"),
         ("triples", "12M", "of the base"),
         ("step", 16, "so many generated nights, each 1.25%% of the base, make one night"),
         ("nodes", 6, "at least five"),
-        ("segment-copies", 2, "of each partition"),
+        ("crowd", 200, "the nodes of the crowded scene"),
+        ("segment-copies", 0, "of each partition, unless it is 0"),
+        ("calm-turns", 3, "the calm night is the median of so many"),
         ("reads", 1500, "look-ups a second"),
         ("updates", 6, "a second, of which half wait until they are visible"),
         ("give-up", 10, "end a fault after so many times the calm night"),
-        ("small-triples", "400k", "of the base in the growth scene"),
+        ("small-triples", "400k", "of the base in the growth and crowded scenes"),
         ("partitions", 4096, "the most in the growth scene"),
         ("ram-mib", 4096, "of each node's machine"),
         ("port", 21000, "of the first node; each takes ten"),

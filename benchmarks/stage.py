@@ -72,16 +72,14 @@ class Night(NamedTuple):
     seconds: float
     report: dict[str, Any]
 
-    def meets(self, sample: Sample) -> bool:
-        return sample.due < self.began + self.seconds and sample.answer.at >= self.began
-
 
 class Stage(Cluster):
     """The first node is never stopped, and is the one that the benchmark itself asks."""
 
     def __init__(self, options: argparse.Namespace, stack: ExitStack, *init: str, can_slow: bool = False) -> None:
-        self.can_slow, self.cpus = can_slow, list[Path]()
-        super().__init__(options.binary, options, stack, "--segment-copies", str(options.segment_copies), *init)
+        self.can_slow, self.cpus, self.slow_by = can_slow, list[Path](), options.slow_by
+        copies = ["--segment-copies", str(options.segment_copies)] if options.segment_copies else []
+        super().__init__(options.binary, options, stack, *copies, *init)
         self.addresses = [url.removeprefix("http://") for url in self.urls]
         os.sched_setaffinity(0, CORES[options.nodes :] or CORES)
 
@@ -105,9 +103,15 @@ class Stage(Cluster):
 
     @contextmanager
     def at_a_third(self, index: int) -> Iterator[None]:
-        (quota := self.cpus[index] / "cpu.cfs_quota_us").write_text(str(PERIOD_MICROSECONDS // 3))
-        yield
-        quota.write_text("-1")
+        with ExitStack() as stack:
+            if self.slow_by == "quota":
+                (quota := self.cpus[index] / "cpu.cfs_quota_us").write_text(str(PERIOD_MICROSECONDS // 3))
+                stack.callback(quota.write_text, "-1")
+            # The node's group has the weight of one such program.
+            for _ in range(2 if self.slow_by == "neighbours" else 0):
+                command = ["taskset", "-c", str(CORES[index % len(CORES)]), "sh", "-c", "while :; do :; done"]
+                stack.callback(stack.enter_context(subprocess.Popen(command, start_new_session=True)).kill)
+            yield
 
     def get(self, path: str) -> Any:
         with urllib.request.urlopen(self.urls[0] + path, timeout=PATIENCE_SECONDS) as response:

@@ -19,6 +19,7 @@ from .kinds import (
     partitions,
     processes,
     purges,
+    relief,
     rivals,
     runaways,
     sealing,
@@ -92,6 +93,8 @@ SUITE = {
     "readers": Scenario(5, [moments.slow_reader, moments.kills_under_a_reader], load=False),
     "large": Scenario(5, [moments.kills_in_large_nights], load=False),
     "slowness": Scenario(5, SLOWNESS),
+    "relief": Scenario(5, [relief.short_of_cores, relief.shortage_that_moves], look_ups=True),
+    "stand-ins": Scenario(5, [relief.version_made_with_stand_ins], load=False),
     "slow-links": Scenario(
         5, [hindrances.slow_link(incoming, coordinator) for incoming in (False, True) for coordinator in (False, True)]
     ),
@@ -315,6 +318,7 @@ PLANTED = {
     "superseded-publication": ("only-loaded", {"exact"}),
     "early-acknowledgement": ("copies-when-acknowledged", {"saved"}),
     "resume-without-delta": ("unfinished-attempt", {"exact"}),
+    "stand-in-counts-as-whole": ("stand-ins", {"durable"}),
     "unerased-old-disk": ("disk-from-before-a-purge", {"erased"}),
     "omitted-batch": ("batch-in-the-midst", {"exact"}),
     "deleted-fact-survives": ("last-reasons", {"exact"}),

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_catalog::{
-    Catalog, Command, Holder, LayoutId, MemberCommand, NodeId, Placement, Profile, Rules, RunCommand, Slot,
-    policy,
+    Catalog, Command, Holder, LayoutId, MemberCommand, NodeId, Placement, Profile, Rules, RunCommand,
+    SettingCommand, Slot, policy,
 };
+
+const TWO_COPIES: SettingCommand = SettingCommand::SetCopies { batch: None, segment: Some(2), at_ms: 0 };
 
 fn profile(node: usize, machine: usize, workers: u32) -> Profile {
     let (address, machine) = (format!("node-{node}"), format!("machine-{machine}"));
@@ -26,6 +28,7 @@ fn cluster(machines: usize, nodes_each: usize, workers: &[u32]) -> Catalog {
         .map(|node| profile(node, node / nodes_each, workers[node % workers.len()]));
     let mut catalog = Catalog::default();
     catalog.apply(&Command::Create { nodes: nodes.collect(), rules: Rules::default() }).unwrap();
+    catalog.apply(&TWO_COPIES.into()).unwrap();
     catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
     let mut nodes = catalog.usable_nodes();
     nodes.pop_last();
@@ -38,7 +41,10 @@ fn attempt(catalog: &mut Catalog, nodes: &BTreeSet<NodeId>) -> Placement {
     let placement =
         policy::place(catalog, catalog.runs.main().run.as_ref().unwrap().closure.as_deref(), nodes).unwrap();
     catalog
-        .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: false, at_ms: 0 }.into())
+        .apply(
+            &RunCommand::StartAttempt { term: 0, run: 1, placement, keepers: None, afresh: false, at_ms: 0 }
+                .into(),
+        )
         .unwrap();
     assert_balanced(catalog, nodes);
     current(catalog)
@@ -58,8 +64,10 @@ fn assert_balanced(catalog: &Catalog, nodes: &BTreeSet<NodeId>) {
     assert_eq!(policy::place(catalog, closure, nodes).unwrap(), placement, "a placement must come to rest");
 }
 
+/// The keepers of the open attempt, or else the homes.
 fn current(catalog: &Catalog) -> Placement {
-    Placement::clone(catalog.runs.layouts().values().next().unwrap())
+    let keepers = catalog.attempt(Slot::Live).map(|attempt| &attempt.keepers);
+    Placement::clone(keepers.or(catalog.runs.layouts().values().next()).unwrap())
 }
 
 /// How many copies of partitions must be made, and how many partitions are worked on where they are not.
@@ -133,9 +141,8 @@ fn many_partitions_are_shared_out_closely_by_speed() {
         let nodes = (0..speeds.len()).map(|node| profile(node, node, 1)).collect();
         let mut catalog = Catalog::default();
         catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
-        catalog
-            .apply(&tessera_catalog::SettingCommand::SetPartitions { count: partitions, at_ms: 0 }.into())
-            .unwrap();
+        catalog.apply(&TWO_COPIES.into()).unwrap();
+        catalog.apply(&SettingCommand::SetPartitions { count: partitions, at_ms: 0 }.into()).unwrap();
         catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
         let nodes = catalog.usable_nodes();
         let before = attempt(&mut catalog, &nodes);
@@ -143,7 +150,9 @@ fn many_partitions_are_shared_out_closely_by_speed() {
         catalog.apply(&MemberCommand::NoteSpeeds { percent }.into()).unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().id;
         catalog.apply(&RunCommand::EndAttempt { term: 0, attempt, reason: String::new() }.into()).unwrap();
-        catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &nodes, 0).unwrap()).unwrap();
+        catalog
+            .apply(&policy::next_attempt(&catalog, Slot::Live, &nodes.clone().into(), 0).unwrap())
+            .unwrap();
 
         let after = current(&catalog);
         let given = |node: &NodeId| after.homes.iter().filter(|homes| homes[0] == *node).count() as f64;
@@ -176,7 +185,9 @@ fn an_attempt_waits_for_no_partition_to_move() {
         let mut catalog = cluster(machines, nodes_each, workers);
         let (before, mut nodes) = (current(&catalog), catalog.usable_nodes());
         let lost = lose_one.then(|| nodes.pop_first().unwrap());
-        catalog.apply(&policy::next_attempt(&catalog, Slot::Live, &nodes, 0).unwrap()).unwrap();
+        catalog
+            .apply(&policy::next_attempt(&catalog, Slot::Live, &nodes.clone().into(), 0).unwrap())
+            .unwrap();
         let after = current(&catalog);
         let held = before.homes.iter().filter(|homes| lost.is_some_and(|it| homes.contains(&it))).count();
         assert_eq!(movement(&before, &after), (held, 0), "{machines} x {nodes_each}");
@@ -236,7 +247,17 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
         let mut catalog = cluster(200, nodes_each, &[workers]);
         let placement = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap();
         catalog
-            .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }.into())
+            .apply(
+                &RunCommand::StartAttempt {
+                    term: 0,
+                    run: 1,
+                    placement,
+                    keepers: None,
+                    afresh: true,
+                    at_ms: 0,
+                }
+                .into(),
+            )
             .unwrap();
         let mut figures = BTreeMap::<&str, Vec<usize>>::new();
         let mut note = |what, figure| figures.entry(what).or_default().push(figure);
@@ -251,7 +272,9 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
                 catalog.apply(&MemberCommand::Drain { node: *node, draining: true }.into()).unwrap();
             }
             catalog
-                .apply(&policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes(), 0).unwrap())
+                .apply(
+                    &policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes().into(), 0).unwrap(),
+                )
                 .unwrap();
             let resumed = current(&catalog);
             let mut copied = Vec::from_iter(before.homes.iter().zip(&resumed.homes));
@@ -287,7 +310,9 @@ fn few_pairs_of_200_machines_share_a_partition_whatever_has_happened() {
                 catalog.apply(&MemberCommand::Ready { holder, missing: Vec::new() }.into()).unwrap();
             }
             catalog
-                .apply(&policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes(), 0).unwrap())
+                .apply(
+                    &policy::next_attempt(&catalog, Slot::Live, &catalog.usable_nodes().into(), 0).unwrap(),
+                )
                 .unwrap();
             settle(&mut catalog);
             assert_eq!(catalog.machines(current(&catalog).nodes()), 200);
@@ -351,7 +376,9 @@ fn load_portions(catalog: &mut Catalog, speed: impl Fn(u32, u32) -> f64) -> Vec<
         catalog.apply(&policy::note_present_speeds(catalog, &efforts).unwrap()).unwrap();
         if let Step::Propose(end) = coordinator.next(catalog, &observed) {
             catalog.apply(&end).unwrap();
-            catalog.apply(&policy::next_attempt(catalog, Slot::Live, &members, 0).unwrap()).unwrap();
+            catalog
+                .apply(&policy::next_attempt(catalog, Slot::Live, &members.clone().into(), 0).unwrap())
+                .unwrap();
             assert_eq!(catalog.attempt(Slot::Live).unwrap().begun, loaded);
             efforts.clear();
             restarts.push(round);

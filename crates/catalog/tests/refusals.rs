@@ -57,7 +57,7 @@ fn save(job: u64, batch: &str, holders: &[u32]) -> Command {
 
 fn start_attempt(term: u64) -> Command {
     let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
-    RunCommand::StartAttempt { term, run: 1, placement, afresh: false, at_ms: 0 }.into()
+    RunCommand::StartAttempt { term, run: 1, placement, keepers: None, afresh: false, at_ms: 0 }.into()
 }
 
 fn checkpoint(fixpoint: bool, holders: &[u32]) -> Command {
@@ -526,12 +526,16 @@ fn a_new_leader_publishes_the_attempt_of_the_last_unless_their_shares_differ() {
     // (the checkpoint was recorded before the election, how the second member's input was shared out)
     for (is_recorded, sharing) in [(true, 7), (false, 7), (false, 8)] {
         let (mut catalog, now) = (running(), Instant::now());
-        let Command::Runs(RunCommand::Checkpoint { checkpoint: whole, .. }) = checkpoint(true, &[0, 1])
-        else {
+        let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(1), NodeId(0)]] };
+        let start =
+            RunCommand::StartAttempt { term: 0, run: 1, placement, keepers: None, afresh: true, at_ms: 0 };
+        let Ok(Outcome::Job(attempt)) = catalog.apply(&start.into()) else { panic!("no attempt") };
+        let checkpoint = checkpoint_of(attempt, true, &[0, 1]);
+        let Command::Runs(RunCommand::Checkpoint { checkpoint: whole, .. }) = checkpoint.clone() else {
             unreachable!()
         };
-        let recorded = is_recorded.then(|| checkpoint(true, &[0, 1]));
-        let seal = RunCommand::NextChangeset { term: 0, attempt: ATTEMPT, changeset: 1 }.into();
+        let recorded = is_recorded.then_some(checkpoint);
+        let seal = RunCommand::NextChangeset { term: 0, attempt, changeset: 1 }.into();
         for command in recorded.into_iter().chain([seal, RunCommand::Elected { term: 1 }.into()]) {
             catalog.apply(&command).unwrap();
         }
@@ -576,7 +580,17 @@ fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken(
         let (mut catalog, start) = (running(), Instant::now());
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(2), NodeId(0)]] };
         catalog
-            .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }.into())
+            .apply(
+                &RunCommand::StartAttempt {
+                    term: 0,
+                    run: 1,
+                    placement,
+                    keepers: None,
+                    afresh: true,
+                    at_ms: 0,
+                }
+                .into(),
+            )
             .unwrap();
         let mut coordinator = Coordinator::new(Slot::Live, 0, None, start);
         let observe = |second: u64, is_slow: bool| Observation {
@@ -599,8 +613,8 @@ fn a_slow_member_is_waited_for_as_long_as_the_work_that_would_be_lost_has_taken(
         let next = (second + 1..second + 9).find_map(|second| {
             coordinator.answering([0, 1, 2].map(NodeId).into());
             match coordinator.next(&catalog, &observe(second, false)) {
-                Step::Propose(Command::Runs(RunCommand::StartAttempt { placement, .. })) => {
-                    Some(placement.nodes())
+                Step::Propose(Command::Runs(RunCommand::StartAttempt { placement, keepers, .. })) => {
+                    Some(keepers.unwrap_or(placement).nodes())
                 }
                 _ => None,
             }
@@ -703,7 +717,15 @@ fn new_rules_start_from_the_batches_only_if_that_is_asked_for_or_the_partitions_
         let mut catalog = running();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]; partitions] };
         let attempt = |run, afresh| {
-            RunCommand::StartAttempt { term: 0, run, placement: placement.clone(), afresh, at_ms: 0 }.into()
+            RunCommand::StartAttempt {
+                term: 0,
+                run,
+                placement: placement.clone(),
+                keepers: None,
+                afresh,
+                at_ms: 0,
+            }
+            .into()
         };
         let publish =
             RunCommand::Publish { term: 0, attempt: JobId(4), triples: 9, details: String::new(), at_ms: 0 }
@@ -772,7 +794,10 @@ fn versions_under_the_same_rules_share_one_copy_of_them() {
         catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
         catalog
-            .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }.into())
+            .apply(
+                &RunCommand::StartAttempt { term: 0, run, placement, keepers: None, afresh: true, at_ms: 0 }
+                    .into(),
+            )
             .unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().id;
         catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
@@ -823,7 +848,10 @@ fn an_earlier_version_is_kept_while_its_holders_may_return() {
     }
     let placement = Placement { homes: vec![vec![NodeId(2), NodeId(4)]] };
     catalog
-        .apply(&RunCommand::StartAttempt { term: 0, run: 2, placement, afresh: true, at_ms: 0 }.into())
+        .apply(
+            &RunCommand::StartAttempt { term: 0, run: 2, placement, keepers: None, afresh: true, at_ms: 0 }
+                .into(),
+        )
         .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[2, 4])).unwrap();
@@ -899,7 +927,10 @@ fn publish_another(catalog: &mut Catalog) {
     };
     let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
     catalog
-        .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }.into())
+        .apply(
+            &RunCommand::StartAttempt { term: 0, run, placement, keepers: None, afresh: true, at_ms: 0 }
+                .into(),
+        )
         .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     catalog.apply(&checkpoint_of(attempt, true, &[0, 1])).unwrap();
@@ -1052,7 +1083,10 @@ fn a_purge_hides_no_lost_conclusion_behind_its_stand_in() {
         rewrite_and_rebuild(&mut catalog);
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
         catalog
-            .apply(&RunCommand::StartAttempt { term: 0, run: 2, placement, afresh, at_ms: 0 }.into())
+            .apply(
+                &RunCommand::StartAttempt { term: 0, run: 2, placement, keepers: None, afresh, at_ms: 0 }
+                    .into(),
+            )
             .unwrap();
         let attempt = catalog.attempt(Slot::Live).unwrap().clone();
         assert_eq!(attempt.changesets[0].batches, [if afresh { "a" } else { "b" }]);
@@ -1153,7 +1187,17 @@ fn a_run_is_no_runaway_while_large_steps_take_its_room() {
         if catalog.runs.main().run.is_some() && catalog.attempt(Slot::Live).is_none() {
             let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
             catalog
-                .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: true, at_ms: 0 }.into())
+                .apply(
+                    &RunCommand::StartAttempt {
+                        term: 0,
+                        run,
+                        placement,
+                        keepers: None,
+                        afresh: true,
+                        at_ms: 0,
+                    }
+                    .into(),
+                )
                 .unwrap();
         }
         if let Some(tracker) = coordinator.tracker() {
@@ -1285,7 +1329,10 @@ fn a_dataset_whose_failure_may_pass_is_tried_again_unasked_and_ever_more_rarely(
         let run = catalog.run(Slot::Live).unwrap().id;
         let placement = Placement { homes: vec![vec![NodeId(0), NodeId(1)]] };
         catalog
-            .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }.into())
+            .apply(
+                &RunCommand::StartAttempt { term: 0, run, placement, keepers: None, afresh: false, at_ms: 0 }
+                    .into(),
+            )
             .unwrap();
         (run, catalog.attempt(Slot::Live).unwrap().id)
     }
@@ -1345,7 +1392,10 @@ fn end_next_run(catalog: &mut Catalog, succeeds: bool) {
     let (run, placement) =
         (catalog.run(Slot::Live).unwrap().id, Placement { homes: vec![vec![NodeId(0), NodeId(1)]] });
     catalog
-        .apply(&RunCommand::StartAttempt { term: 0, run, placement, afresh: false, at_ms: 0 }.into())
+        .apply(
+            &RunCommand::StartAttempt { term: 0, run, placement, keepers: None, afresh: false, at_ms: 0 }
+                .into(),
+        )
         .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     if succeeds {

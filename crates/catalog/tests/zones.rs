@@ -23,6 +23,9 @@ fn cluster(zones: &str) -> Catalog {
     let (mut catalog, nodes) = (Catalog::default(), (0..).zip(zones.chars()).map(profile).collect());
     catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
     catalog
+        .apply(&tessera_catalog::SettingCommand::SetCopies { batch: None, segment: Some(2), at_ms: 0 }.into())
+        .unwrap();
+    catalog
 }
 
 fn with_zone(catalog: &Catalog, zone: &str, health: Health) -> Catalog {
@@ -193,7 +196,10 @@ fn finish_on(catalog: &mut Catalog, homes: [u32; 2]) -> (JobId, Command) {
     let placement = Placement { homes: vec![holders.clone()] };
     catalog.apply(&RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).unwrap();
     catalog
-        .apply(&RunCommand::StartAttempt { term: 0, run: 1, placement, afresh: true, at_ms: 0 }.into())
+        .apply(
+            &RunCommand::StartAttempt { term: 0, run: 1, placement, keepers: None, afresh: true, at_ms: 0 }
+                .into(),
+        )
         .unwrap();
     let attempt = catalog.attempt(Slot::Live).unwrap().id;
     let segments = vec![label(attempt, 0), label(attempt, 1)];

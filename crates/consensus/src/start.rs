@@ -112,6 +112,7 @@ impl Consensus {
         tasks.spawn(node.clone().ping_leader());
         tasks.spawn(node.clone().follow_relay());
         tasks.spawn(node.clone().watch_for_stalls());
+        tasks.spawn(node.clone().measure_cpu());
         tasks.spawn(node.clone().measure_link());
         tasks.spawn(node.clone().measure_loss());
         tasks.spawn(node.clone().take_part());

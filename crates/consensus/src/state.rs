@@ -137,12 +137,19 @@ impl Consensus {
     }
 
     /// The nodes that answer, but keep being stopped or have a very slow link, as the leader last said.
-    pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
+    pub fn unfit_nodes(&self) -> BTreeSet<NodeId> {
         self.0.slow.lock().clone()
     }
 
+    /// Those, and the nodes that are short of CPU. Any others are better asked.
+    pub fn slow_nodes(&self) -> BTreeSet<NodeId> {
+        let mut slow = self.unfit_nodes();
+        slow.extend(self.local().members.relieved().keys());
+        slow
+    }
+
     pub(crate) fn is_slow(&self) -> bool {
-        self.holder().is_some_and(|me| self.0.slow.lock().contains(&me.node))
+        self.holder().is_some_and(|me| self.slow_nodes().contains(&me.node))
     }
 
     pub(crate) fn disk_fails(&self) -> bool {

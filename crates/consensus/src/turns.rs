@@ -134,7 +134,7 @@ impl Ordering {
             C::Create { .. }
             | C::Recovered { .. }
             | C::Runs(R::Elected { .. })
-            | C::Members(M::Overridden | M::Silent { .. })
+            | C::Members(M::Overridden | M::Silent { .. } | M::Relieve { .. })
             | C::Settings(S::RaiseCopies { .. }) => return None,
             // These name a job, term, run or version, and the catalog refuses or ignores them once that is over.
             C::InTurn(_)
@@ -156,12 +156,12 @@ impl Ordering {
                 | I::Reopen { .. }
                 | I::Repack { .. },
             )
-            | C::Runs(R::StartAttempt { .. } | R::NextChangeset { .. } | R::Checkpoint { .. })
+            | C::Runs(R::StartAttempt { .. } | R::EndAttempt { .. } | R::MoveWork { .. })
+            | C::Runs(R::NextChangeset { .. } | R::Checkpoint { .. })
             | C::Runs(
                 R::TurnToRebuild { .. }
                 | R::DoublePartitions { .. }
                 | R::LiftGuard { .. }
-                | R::EndAttempt { .. }
                 | R::Publish { .. }
                 | R::FailRun { .. }
                 | R::StopRunaway { .. }

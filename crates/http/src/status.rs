@@ -66,7 +66,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         machine: member.profile.machine.clone(),
         zone: member.profile.zone.clone(),
         workers: member.profile.workers as usize,
-        speed_percent: member.speed_percent,
+        speed_percent: catalog.present_speed_percent(*id),
         live: member.health == Health::Up,
         gone: member.health == Health::Gone,
         voter: consensus.voters.contains(id),

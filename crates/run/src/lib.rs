@@ -22,7 +22,7 @@ mod segment_files;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{JobId, Outcome, RunCommand, Slot};
+use tessera_catalog::{Catalog, JobId, Outcome, RunCommand, Slot};
 use tessera_node::{Error, Node, now_ms};
 
 use self::calls::{attempt_ended, call_coordinator, most_derived};
@@ -41,6 +41,18 @@ pub fn start(node: &Arc<Node>) {
     coordinator::start(node);
     Slot::ALL.into_iter().for_each(|slot| node.spawn("member", member::take_part(node.clone(), slot)));
     node.spawn("merge", merge::keep_merging(node.clone()));
+}
+
+/// Waits until this node could leave without costing the live run a step: until the next checkpoint, if it is in an attempt.
+pub async fn end_of_step(node: &Node) {
+    let me = node.consensus.holder().map(|holder| holder.node);
+    let step = |catalog: &Catalog| {
+        let attempt = catalog.attempt(Slot::Live)?;
+        attempt.participants.contains(&me?).then_some((attempt.id, attempt.checkpoints))
+    };
+    if let Some(present) = step(&node.consensus.local()) {
+        _ = node.consensus.watch().wait_for(|catalog| step(catalog) != Some(present)).await;
+    }
 }
 
 /// Starts a run, or names the one in progress.

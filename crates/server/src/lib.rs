@@ -17,6 +17,8 @@ use tokio_util::sync::CancellationToken;
 
 /// How long a node that is told to stop goes on answering. The last second is for its refusals to go out.
 const GRACE_PERIOD: Duration = tessera_http::GRACE_PERIOD.saturating_add(Duration::from_secs(1));
+/// For how long it goes on reasoning, so that the step under way is saved. Docker kills it after ten seconds.
+const STEP_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// What is to become of the process once its node has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,10 +82,12 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     }
     tracing::info!("stopping");
     closing.cancel();
+    let deadline = tokio::time::Instant::now() + STEP_TIME_MAX;
     let (answered, ()) = tokio::join!(tokio::time::timeout(GRACE_PERIOD, server), node.consensus.hand_over());
     if answered.is_err() {
         tracing::warn!("breaking off the requests that are still under way");
     }
+    _ = tokio::time::timeout_at(deadline, tessera_run::end_of_step(&node)).await;
     node.consensus.sign_off().await;
     node.stopped.cancel();
     node.consensus.shutdown().await;

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use super::Fault;
+use super::{Fault, Straggler};
 use crate::NodeId;
 
 const FAULT_REMEMBERED: Duration = Duration::from_secs(30);
@@ -23,7 +23,8 @@ pub struct AvoidedNodes {
     broken: BTreeMap<NodeId, Instant>,
     /// One crash may be chance, and the node has its partitions at hand. A second makes it `broken`.
     crashed: BTreeMap<NodeId, Instant>,
-    slow: BTreeMap<NodeId, Instant>,
+    /// Each also with whether it is slow to save. If not, it may keep files.
+    slow: BTreeMap<NodeId, (Instant, bool)>,
     /// The run in progress, and the slow nodes for which one of its attempts was ended. Such a node may seem well once it is idle, and
     /// would cost the next attempt too.
     slow_in_run: (Option<u64>, BTreeSet<NodeId>),
@@ -58,11 +59,25 @@ impl AvoidedNodes {
         }
     }
 
-    /// Whether leaving out this one of `members` is worth ending the attempt.
-    pub fn add_slow(&mut self, node: NodeId, members: usize, now: Instant) -> bool {
+    /// Whether doing without this one of `members` is worth ending the attempt.
+    pub fn add_slow(
+        &mut self,
+        Straggler { node, saves_slowly, .. }: Straggler,
+        members: usize,
+        now: Instant,
+    ) -> bool {
         self.expire(now);
-        self.slow.len() < members.div_ceil(MEMBERS_PER_SLOW_ONE)
-            && self.slow.insert(node, now + SLOWNESS_REMEMBERED).is_none()
+        let is_news = match self.slow.get(&node) {
+            Some((_, saved_slowly)) => saves_slowly && !saved_slowly,
+            None => self.slow.len() < members.div_ceil(MEMBERS_PER_SLOW_ONE),
+        };
+        self.slow.extend(is_news.then_some((node, (now + SLOWNESS_REMEMBERED, saves_slowly))));
+        is_news
+    }
+
+    /// The nodes that should not reason.
+    pub fn stragglers(&self) -> impl Iterator<Item = NodeId> {
+        self.slow.keys().copied()
     }
 
     /// Keeps this one of `members` out until the run has ended, unless too many are.
@@ -101,7 +116,8 @@ impl AvoidedNodes {
         };
         self.broken.keys().for_each(|node| _ = leave_out(&mut chosen, *node));
         while self.ends_of_cuts(&chosen).into_iter().any(|node| leave_out(&mut chosen, node)) {}
-        self.slow.keys().chain(&self.slow_in_run.1).for_each(|node| _ = leave_out(&mut chosen, *node));
+        let slow = self.slow.iter().filter(|(_, (_, saves_slowly))| *saves_slowly).map(|(node, _)| node);
+        slow.chain(&self.slow_in_run.1).for_each(|node| _ = leave_out(&mut chosen, *node));
         chosen
     }
 
@@ -119,7 +135,7 @@ impl AvoidedNodes {
 
     fn expire(&mut self, now: Instant) {
         self.broken.retain(|_, until| *until > now);
-        self.slow.retain(|_, until| *until > now);
+        self.slow.retain(|_, (until, _)| *until > now);
         self.cuts.retain(|_, until| *until > now);
     }
 }

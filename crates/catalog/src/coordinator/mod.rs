@@ -8,6 +8,7 @@
 
 mod avoided;
 mod pace;
+mod relief;
 mod reports;
 mod runaway;
 mod sealed_share;
@@ -25,7 +26,7 @@ pub use self::reports::{Fault, Portion, Saved, Share};
 pub use self::runaway::DiskUse;
 pub use self::sealed_share::SealedShare;
 use self::step::LOOK_EVERY;
-pub use self::step::{Observation, Step};
+pub use self::step::{Observation, Step, Straggler};
 pub use self::tracker::AttemptTracker;
 pub use self::wait::WaitForHolders;
 use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunCommand, RunState, Slot, policy};
@@ -182,7 +183,7 @@ impl Coordinator {
         } else if progress != self.tries.progress {
             self.tries = RetryState { progress, ..RetryState::default() };
             (self.not_before, self.idle_since) = (now, now);
-        } else if let Some(ended) = ended {
+        } else if let Some(ended) = ended.filter(|it| !it.was_moved()) {
             self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
         }
         if catalog.runs.term() == self.term && catalog.attempt(self.slot).is_some() {
@@ -236,8 +237,10 @@ impl Coordinator {
         let present = answering & &catalog.usable_nodes();
         let are_enough = |nodes: &BTreeSet<_>| catalog.keeps_partition(nodes.iter().copied());
         let quick = &present - &observed.slow;
-        let present = if are_enough(&quick) { quick } else { present };
-        let nodes = self.avoided.choose(present, are_enough, observed.now);
+        let fit = if are_enough(&quick) { quick } else { present.clone() };
+        let nodes = self.avoided.choose(fit, are_enough, observed.now);
+        let relieved = self.avoided.stragglers().chain(catalog.members.relieved().keys().copied()).collect();
+        let crew = policy::Crew { unfit: &present - &nodes, nodes, relieved };
 
         if let Some(waited) = self.wait.look(catalog, self.slot, observed.now) {
             // After a time without a leader, the holders may be just about to report in.
@@ -253,7 +256,7 @@ impl Coordinator {
             self.tries.failure = is_in_vain.then_some(reason);
             return None;
         }
-        policy::next_attempt(catalog, self.slot, &nodes, observed.at_ms)
+        policy::next_attempt(catalog, self.slot, &crew, observed.at_ms)
             .filter(|_| catalog.runs.term() == self.term)
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bundle, Catalog, Change, Chunk, Loaded, NodeId, Patch, SealedChanges};
 
-/// One member has finished a round, and all that it made is fsynced on its partitions' homes.
+/// One member has finished a round, and all that it made is fsynced on its partitions' keepers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Saved {
     /// The member.

@@ -16,8 +16,19 @@ pub struct Observation {
     pub at_ms: u64,
     /// The nodes that keep being stopped, or have a very slow link.
     pub slow: BTreeSet<NodeId>,
-    /// A member of the attempt whose rounds have taken much longer than the others', and how much time that has cost.
-    pub straggler: Option<(NodeId, Duration)>,
+    /// A node that holds up the attempt.
+    pub straggler: Option<Straggler>,
+}
+
+/// A node whose part in the rounds has taken much longer than the others'.
+#[derive(Clone, Copy, Debug)]
+pub struct Straggler {
+    /// The node.
+    pub node: NodeId,
+    /// How much time that has cost.
+    pub cost: Duration,
+    /// Whether it is slow to save segments, and not only to reason.
+    pub saves_slowly: bool,
 }
 
 /// What the driver is to do before it asks again.

@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 
 use super::avoided::AvoidedNodes;
 use super::pace::Pace;
+use super::relief::Relief;
 use super::runaway::DiskUse;
 use super::shares::{ChunkShares, chunks_of, fingerprint, share_out};
 use super::step::LOOK_EVERY;
 use super::weighing::{UnsavedWork, others_have_room, saved_bytes};
-use super::{Fault, Observation, Portion, Saved, Share, Step, pace, runaway};
+use super::{Fault, Observation, Portion, Saved, Share, Step, Straggler, pace, runaway};
 use crate::policy::Effort;
 use crate::runs::loading::Portions;
 use crate::{
@@ -45,6 +46,9 @@ pub struct AttemptTracker {
     portions: BTreeMap<(u32, Option<u32>), SharedOut>,
     cut: Portions,
     pace: Pace,
+    /// The member that `pace` has just found to hold up the others.
+    overloaded: Option<NodeId>,
+    relief: Relief,
     unsaved: UnsavedWork,
     faults: Vec<(NodeId, Fault)>,
     disks: BTreeMap<NodeId, DiskUse>,
@@ -70,8 +74,23 @@ struct SharedOut {
 
 struct Ending {
     reason: String,
-    /// Whether time or other nodes may mend it, as they would not mend a bug or a lack of memory.
-    is_explained: bool,
+    cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    /// Time or other nodes may mend it.
+    Explained,
+    /// It may be a bug or a lack of memory.
+    Unexplained,
+    /// The next attempt should be quicker, and this much is thrown away for that.
+    Move(Duration),
+}
+
+impl Cause {
+    fn explained_if(is_explained: bool) -> Self {
+        if is_explained { Self::Explained } else { Self::Unexplained }
+    }
 }
 
 impl AttemptTracker {
@@ -81,12 +100,14 @@ impl AttemptTracker {
             slot,
             term: catalog.runs.term(),
             attempt: attempt.id,
-            members: attempt.participants.clone(),
+            members: attempt.members.clone(),
             waiting: BTreeMap::new(),
             unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
             portions: BTreeMap::new(),
             cut: pace::portions(catalog, slot, portion_triples),
             pace: Pace::default(),
+            overloaded: None,
+            relief: Relief::new(now),
             faults: Vec::new(),
             disks: BTreeMap::new(),
             had_old_steps: catalog.has_old_large_steps(),
@@ -124,8 +145,10 @@ impl AttemptTracker {
 
     /// The catalog has refused a step.
     pub fn refused(&mut self, refusal: &Refusal) {
-        self.ending
-            .get_or_insert(Ending { reason: refusal.to_string(), is_explained: refusal.retry_may_help() });
+        self.ending.get_or_insert(Ending {
+            reason: refusal.to_string(),
+            cause: Cause::explained_if(refusal.retry_may_help()),
+        });
     }
 
     /// A member's share of a portion. `None` until `catalog` shows what [`RunCommand::NextChangeset`](crate::RunCommand::NextChangeset) has decided about it.
@@ -182,15 +205,20 @@ impl AttemptTracker {
 
     /// A portion has its checkpoint. The `efforts` are those of the whole attempt, and `catalog` has not been told of them yet.
     pub fn portion_loaded(&mut self, catalog: &Catalog, efforts: &BTreeMap<NodeId, Effort>) {
-        if let Some(slow) = self.pace.overloaded_member(catalog, self.slot, efforts) {
-            let reason =
-                format!("{} is slower than the others, and gets less of the work", catalog.name(slow));
-            self.ending.get_or_insert(Ending { reason, is_explained: true });
-        }
+        self.overloaded = self.pace.overloaded_member(catalog, self.slot, efforts);
+    }
+
+    /// A member took so long to begin its first round.
+    pub fn started(&mut self, time: Duration) {
+        self.relief.note_start(time);
+    }
+
+    pub(super) fn was_moved(&self) -> bool {
+        matches!(self.ending, Some(Ending { cause: Cause::Move(_), .. }))
     }
 
     pub(super) fn unexplained(self) -> Option<String> {
-        self.ending.filter(|ending| !ending.is_explained).map(|ending| ending.reason)
+        self.ending.filter(|ending| ending.cause == Cause::Unexplained).map(|ending| ending.reason)
     }
 
     /// `catalog` must show the attempt as open.
@@ -208,8 +236,12 @@ impl AttemptTracker {
                 Err(ending) => ending,
             },
         };
-        let reason = self.ending.insert(ending).reason.clone();
-        Step::Propose(RunCommand::EndAttempt { term: self.term, attempt: self.attempt, reason }.into())
+        let (term, attempt, reason, cause) = (self.term, self.attempt, ending.reason.clone(), ending.cause);
+        self.ending = Some(ending);
+        Step::Propose(match cause {
+            Cause::Move(cost) => RunCommand::MoveWork { term, attempt, reason, cost }.into(),
+            _ => RunCommand::EndAttempt { term, attempt, reason }.into(),
+        })
     }
 
     fn go_on(
@@ -221,8 +253,9 @@ impl AttemptTracker {
     ) -> Result<Step, Ending> {
         let (term, attempt, open) =
             (self.term, self.attempt, catalog.attempt(self.slot).expect("the attempt is open"));
-        let slow = observed.slow.iter().copied().find(|node| self.members.binary_search(node).is_ok());
+        let slow = observed.slow.iter().copied().find(|node| open.participants.binary_search(node).is_ok());
         self.unsaved.look(open.checkpoints, slow.is_some(), observed.now);
+        let relief = self.relief.look(catalog, self.slot, observed.now);
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(RunCommand::TurnToRebuild { term, attempt }.into()));
         }
@@ -241,8 +274,7 @@ impl AttemptTracker {
             return Ok(Step::Propose(self.record(checkpoint, open, observed.at_ms)));
         }
         let closure = catalog.checkpointed(self.slot);
-        let is_finished =
-            open.sealed && open.changesets_taken as usize == open.changesets.len() && closure.fixpoint;
+        let is_finished = open.is_finished(closure);
         // The catalog refuses the publication if the copies are still not there.
         if is_finished
             && let Some(triples) = self.checkpointed_lines(catalog)
@@ -264,10 +296,23 @@ impl AttemptTracker {
         if !self.faults.is_empty() {
             return self.find_cause(catalog, observed.now, answering, avoided);
         }
-        if !is_finished && let Some(slow) = self.member_to_leave_out(catalog, slow, observed, avoided) {
-            return Err(Ending { reason: format!("{} is too slow", catalog.name(slow)), is_explained: true });
+        let overloaded = self.overloaded.take();
+        if is_finished || !catalog.may_move(self.slot, observed.at_ms) {
+            return Ok(Step::Wait(observed.now + LOOK_EVERY));
         }
-        Ok(Step::Wait(observed.now + LOOK_EVERY))
+        let slow = self.member_to_leave_out(catalog, slow, observed, avoided);
+        let reason =
+            (slow.map(|slow| format!("{} is too slow", catalog.name(slow))).or(relief)).or_else(|| {
+                Some(format!(
+                    "{} is slower than the others, and gets less of the work",
+                    catalog.name(overloaded?)
+                ))
+            });
+        match reason {
+            Some(reason) => Err(Ending { reason, cause: Cause::Move(self.relief.price()) }),
+            None if self.relief.is_pending() => Ok(Step::Wait(observed.now + LOOK_EVERY / 20)),
+            None => Ok(Step::Wait(observed.now + LOOK_EVERY)),
+        }
     }
 
     /// The checkpoint after the catalog's last, if all have saved its round. Its statistics are the driver's to add.
@@ -286,12 +331,12 @@ impl AttemptTracker {
         let first = reports.values().next().expect("an attempt has members");
         if reports.values().any(|report| report.sharing != first.sharing) {
             let reason = "the leader changed while the input was being shared out".to_owned();
-            return Err(Ending { reason, is_explained: true });
+            return Err(Ending { reason, cause: Cause::Explained });
         }
         if reports.values().any(|report| !report.agrees_with(first)) {
             return Err(Ending {
                 reason: format!("the members disagree about round {round}"),
-                is_explained: false,
+                cause: Cause::Unexplained,
             });
         }
         Ok(Some(Checkpoint {
@@ -346,7 +391,7 @@ impl AttemptTracker {
         if now - *self.freeing_since.get_or_insert(now) < FREEING_TIME {
             return Ok(Step::Wait(now + LOOK_EVERY));
         }
-        Err(Ending { reason: "it needed the room of old changes".to_owned(), is_explained: true })
+        Err(Ending { reason: "it needed the room of old changes".to_owned(), cause: Cause::Explained })
     }
 
     /// The `slow` member or a straggler, if the others can do without it and are better off so.
@@ -357,8 +402,9 @@ impl AttemptTracker {
         observed: &Observation,
         avoided: &mut AvoidedNodes,
     ) -> Option<NodeId> {
+        let participants = &catalog.attempt(self.slot)?.participants;
         let can_go = |node: NodeId, leaves: &dyn Fn(&NodeId) -> bool| {
-            let staying = self.members.iter().copied().filter(|it| catalog.is_up(*it) && !leaves(it));
+            let staying = participants.iter().copied().filter(|it| catalog.is_up(*it) && !leaves(it));
             catalog.keeps_partition(staying) && others_have_room(catalog, self.slot, &self.disks, node)
         };
         let copying = |node| crate::policy::repair_time(saved_bytes(catalog, self.slot, node));
@@ -368,10 +414,14 @@ impl AttemptTracker {
             return Some(slow);
         }
         // A straggler has cost more than the rounds that would be lost, or it would not be called one.
-        let (straggler, _) = observed
-            .straggler
-            .filter(|(it, cost)| *cost >= copying(*it) && can_go(*it, &|member| member == it))?;
-        avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler)
+        let straggler =
+            observed.straggler.filter(|&Straggler { node, cost, saves_slowly }| match saves_slowly {
+                true => cost >= copying(node) && can_go(node, &|member| *member == node),
+                false => {
+                    pace::other_owners(catalog, self.slot, [node].into()).homes.iter().all(|it| it[0] != node)
+                }
+            })?;
+        avoided.add_slow(straggler, self.members.len(), observed.now).then_some(straggler.node)
     }
 
     /// Ends the attempt with the most telling of the members' faults, once that is known.
@@ -390,16 +440,17 @@ impl AttemptTracker {
             }
             // A node that was killed cannot name itself as the cause.
             let Some(answering) = answering else { return Ok(Step::PingNodes) };
-            if let Some(absent) = self.members.iter().find(|member| !answering.contains(member)) {
+            let mut participants = catalog.attempt(self.slot).into_iter().flat_map(|it| &it.participants);
+            if let Some(absent) = participants.find(|member| !answering.contains(member)) {
                 return Err(Ending {
                     reason: format!("{} no longer answers", catalog.name(*absent)),
-                    is_explained: true,
+                    cause: Cause::Explained,
                 });
             }
         }
         self.faults.iter().for_each(|(member, fault)| avoided.add_fault(*member, fault, now));
         let (member, fault) = cause.unwrap_or(&self.faults[0]);
         let is_explained = !matches!(fault, Fault::Stopped(_) | Fault::Crashed(_));
-        Err(Ending { reason: fault.describe(*member, catalog), is_explained })
+        Err(Ending { reason: fault.describe(*member, catalog), cause: Cause::explained_if(is_explained) })
     }
 }

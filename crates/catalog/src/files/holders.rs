@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
-use crate::{Catalog, FileId, Health, Holder, JobId, LayoutId, NodeId, Purpose, Refusal};
+use crate::{Catalog, FileId, Health, Holder, JobId, LayoutId, NodeId, Purpose, Refusal, Slot};
 
 /// A file that a batch, a kept version or the run's checkpoint refers to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +183,16 @@ impl Catalog {
         }
     }
 
+    /// Whether an open attempt has the node keep the partition of a segment.
+    pub(crate) fn is_keeper(&self, file: &File, node: NodeId) -> bool {
+        let Content::Segment { layout, partition } = file.content else { return false };
+        let is_there = |slot: Slot| {
+            let keepers = self.attempt(slot).and_then(|it| it.keepers.homes.get(partition as usize));
+            keepers.is_some_and(|it| it.contains(&node)) && self.checkpointed(slot).layout == layout
+        };
+        Slot::ALL.into_iter().any(is_there)
+    }
+
     /// Whether a chunk would have its copies on those of these nodes that are up.
     pub fn keeps_chunk(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
         self.are_enough(&self.up_among(holders), self.settings.copies().batch)
@@ -286,7 +296,7 @@ impl Catalog {
         for (id, read) in files {
             let Some(file) = self.files.recorded.get(id) else { continue };
             let sound = file.holders.iter().copied().filter(|it| *it != node && read.contains(it));
-            if self.keeps(file, sound) && !self.homes(file).contains(&node) {
+            if self.keeps(file, sound) && !self.homes(file).contains(&node) && !self.is_keeper(file, node) {
                 self.forget_copy(*id, node);
             }
         }

@@ -21,6 +21,8 @@ pub enum MemberCommand {
     Drain { node: NodeId, draining: bool },
     /// Records how quickly these nodes reason, by which they are given work.
     NoteSpeeds { percent: Vec<(NodeId, u16)> },
+    /// Says which nodes are [relieved](crate::Members::relieved) from now on.
+    Relieve { percent: std::collections::BTreeMap<NodeId, u8> },
     /// Forgets a node whose files all have their copies elsewhere.
     Remove { node: NodeId },
     /// An operator has made the cluster go on from a state that may be older than the last.
@@ -37,6 +39,7 @@ impl Catalog {
             C::Silent { holder, health } => self.silent(*holder, *health)?,
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::NoteSpeeds { percent } => self.note_speeds(percent)?,
+            C::Relieve { percent } => self.members.relieved.clone_from(percent),
             C::Remove { node } => self.remove(*node)?,
             C::Overridden => self.overridden()?,
         }

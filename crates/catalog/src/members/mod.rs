@@ -5,6 +5,7 @@ mod erasing;
 pub(crate) mod nodes;
 pub(crate) mod zones;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -22,6 +23,7 @@ pub struct Members {
     /// The hashes of the addresses that members have left.
     left_addresses: OrdSet<u64>,
     next_node: u32,
+    relieved: BTreeMap<NodeId, u8>,
 }
 
 stored_fields!(Members {
@@ -29,12 +31,18 @@ stored_fields!(Members {
     required removed_disks,
     required left_addresses,
     required next_node,
+    optional relieved,
 });
 
 impl Members {
     /// The members.
     pub fn nodes(&self) -> &OrdMap<NodeId, Arc<Node>> {
         &self.nodes
+    }
+
+    /// The nodes that are short of CPU, each with the percentage that it has. They keep their files, but are given no work.
+    pub fn relieved(&self) -> &BTreeMap<NodeId, u8> {
+        &self.relieved
     }
 }
 

@@ -237,6 +237,12 @@ impl Catalog {
             .try_for_each(|&(node, percent)| self.node_mut(node).map(|node| node.speed_percent = percent))
     }
 
+    /// The speed of a member, with the CPU that it has now.
+    pub fn present_speed_percent(&self, node: NodeId) -> u16 {
+        let share = self.members.relieved.get(&node).map_or(100, |percent| u32::from(*percent));
+        (u32::from(self.members.nodes[&node].speed_percent) * share / 100) as u16
+    }
+
     fn admit(&mut self, profile: &Profile) -> NodeId {
         let id = NodeId(self.members.next_node);
         self.members.next_node += 1;
@@ -336,7 +342,7 @@ impl Catalog {
         if self.holder(holder.node) == Some(holder) { Ok(()) } else { Err(Refusal::NodeLost(holder.node)) }
     }
 
-    fn machines_staying(&self) -> usize {
+    pub(crate) fn machines_staying(&self) -> usize {
         self.machines(self.members.nodes.iter().filter(|(_, node)| !node.draining).map(|(id, _)| *id))
     }
 

@@ -28,7 +28,7 @@ impl<'a> Backups<'a> {
         given: &[Vec<NodeId>],
         preferred: &[Vec<NodeId>],
     ) -> Self {
-        let copies = catalog.settings.copies().segment;
+        let copies = catalog.homes_wanted().min(catalog.machines(nodes.iter().copied()));
         let shares = PartitionShares::of_copies(catalog, nodes, given.len() * copies);
         let homes = vec![Vec::new(); given.len()];
         let mut backups = Self { catalog, partners, homes, shares, pairs: BTreeMap::new() };

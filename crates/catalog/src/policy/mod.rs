@@ -3,6 +3,7 @@
 
 mod backups;
 mod copysets;
+mod keepers;
 mod partners;
 mod patience;
 mod placement;
@@ -14,8 +15,9 @@ mod speeds;
 mod voters;
 
 pub use copysets::chunk_holders;
+pub(crate) use keepers::keepers;
+pub use keepers::{Crew, is_due_to_fetch};
 pub use patience::{SILENCE_MAX, is_given_up};
-pub(crate) use placement::place_with_the_files;
 pub use placement::{next_attempt, place, rebalance};
 pub use repair::{Repair, Watch, repair_time, spare_on_leaving};
 pub use room::{Room, Shortage};

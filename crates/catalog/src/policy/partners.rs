@@ -34,9 +34,9 @@ impl Partners {
                 neighbours.entry(*next).or_default().insert(*one);
             }
         }
-        let mut partners = BTreeMap::new();
+        let (mut partners, homes) = (BTreeMap::new(), catalog.homes_wanted());
         for (machine, mut others) in neighbours {
-            if ring.len() <= SCATTER_WIDTH + 1 || others.len() + 1 < catalog.settings.copies().segment {
+            if ring.len() <= SCATTER_WIDTH + 1 || others.len() + 1 < homes {
                 others.extend(&ring);
             }
             others.remove(machine);

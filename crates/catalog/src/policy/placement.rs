@@ -1,43 +1,41 @@
 //! Where partitions go.
 //!
-//! Each node works on a share of the partitions in proportion to its workers and their speed. A partition
+//! Each node is the first home of a share of the partitions in proportion to its workers and their speed. A partition
 //! stays where its files are whenever the shares allow. Its backups are on partners of its machine, so when a machine is lost,
 //! those few take over its work and supply its repair.
 
 use std::collections::BTreeSet;
 
 use super::backups::Backups;
+use super::keepers::{Crew, keepers};
 use super::partners::Partners;
 use super::shares::PartitionShares;
 use super::{copysets::is_staying, primaries};
 use crate::{Catalog, ClosureFiles, Command, NodeId, Placement, RunCommand, Slot};
 
-/// The command that starts the next attempt of the run in progress on `nodes`, building from nothing if
-/// the checkpoint is out of reach. `None` if there is no run, or there are too few machines.
-pub fn next_attempt(catalog: &Catalog, slot: Slot, nodes: &BTreeSet<NodeId>, at_ms: u64) -> Option<Command> {
-    let run = catalog.run(slot)?;
+/// The command that starts the next attempt of the run in progress, building from nothing if
+/// the checkpoint is out of reach. `None` if there is no run, or the `crew` is on too few machines.
+pub fn next_attempt(catalog: &Catalog, slot: Slot, crew: &Crew, at_ms: u64) -> Option<Command> {
+    let has_machines = catalog.machines(crew.nodes.iter().copied()) >= catalog.settings.copies().segment;
+    let run = catalog.run(slot).filter(|_| has_machines)?;
     let closure = run.closure.as_deref().filter(|closure| !catalog.is_unreachable(closure));
-    let mut placement = match closure {
-        Some(closure) => place_with_the_files(catalog, closure, nodes)?,
-        None => place(catalog, None, nodes)?,
+    let can_stay = |homes: &Vec<NodeId>| {
+        homes.iter().all(|home| is_staying(catalog, *home))
+            && catalog.keeps_partition(homes.iter().copied().filter(|home| !crew.unfit.contains(home)))
     };
-    // Any other placement would end the attempt beside this one, and only the live run may do that.
-    if let Some(shared) = closure.map(|it| it.layout).filter(|layout| catalog.is_in_use(*layout)) {
-        let current = &catalog.runs.layouts()[&shared];
-        let has_copies = |homes: &Vec<NodeId>| catalog.keeps_partition(homes.iter().copied());
-        if current.nodes().is_subset(nodes) && current.homes.iter().all(has_copies) {
-            placement = Placement::clone(current);
-        } else if slot == Slot::Side {
-            return None;
-        }
-    }
-    let afresh = closure.is_none();
-    Some(RunCommand::StartAttempt { term: catalog.runs.term(), run: run.id, placement, afresh, at_ms }.into())
+    let placement = match closure.map(|it| (it, &catalog.runs.layouts()[&it.layout])) {
+        Some((_, current)) if current.homes.iter().all(can_stay) => Placement::clone(current),
+        Some((closure, _)) => place_with_the_files(catalog, closure, &crew.nodes)?,
+        None => place(catalog, None, &crew.nodes)?,
+    };
+    let keepers = Some(keepers(catalog, closure, &placement, crew)).filter(|it| *it != placement);
+    let (term, afresh) = (catalog.runs.term(), closure.is_none());
+    Some(RunCommand::StartAttempt { term, run: run.id, placement, keepers, afresh, at_ms }.into())
 }
 
 /// Moving a partition takes longer than an incremental run's work on it. So an attempt uses the nodes that hold a
 /// partition whole before any that would have to fetch it, and leaves balance to [`rebalance`].
-pub(crate) fn place_with_the_files(
+fn place_with_the_files(
     catalog: &Catalog,
     closure: &ClosureFiles,
     nodes: &BTreeSet<NodeId>,

@@ -13,9 +13,7 @@ pub(super) fn choose(
     partners: &Partners,
     preferred: &[Vec<NodeId>],
 ) -> Vec<NodeId> {
-    let shares = PartitionShares::of_work(catalog, nodes, preferred.len());
-    let spare = preferred.len() - nodes.iter().map(|node| shares.lack(*node)).sum::<usize>();
-    let mut primaries = Primaries { preferred, shares, spare, partitions: BTreeMap::new() };
+    let mut primaries = Primaries::new(catalog, nodes, preferred);
 
     // A partition that has lost a home chooses before any other can use up the room of its last one.
     // Those that could move to a new node and keep a home as their backup choose last.
@@ -26,13 +24,7 @@ pub(super) fn choose(
         let homes = &preferred[*partition];
         (homes.len(), homes.iter().filter(|home| beside_newcomers.contains(home)).count())
     });
-    left.retain(|partition| {
-        let first = preferred[*partition].first().filter(|node| primaries.has_room(**node));
-        first.map(|node| primaries.add(*node, *partition)).is_none()
-    });
-    let mut dead_ends = BTreeSet::new();
-    left.retain(|partition| !primaries.make_room(*partition, &mut dead_ends));
-    for partition in left {
+    for partition in primaries.add_where_preferred(left) {
         let shares = &primaries.shares;
         let need = |node: &NodeId| {
             let keeps_a_home = preferred[partition].iter().any(|home| partners.of(*node).contains(home));
@@ -41,8 +33,19 @@ pub(super) fn choose(
         let node = nodes.iter().copied().min_by_key(need).expect("there is a node");
         primaries.add(node, partition);
     }
-    let chosen = primaries.partitions.iter().flat_map(|(node, its)| its.iter().map(|it| (*it, *node)));
-    BTreeMap::from_iter(chosen).into_values().collect()
+    primaries.finish()
+}
+
+/// One of its `candidates` for each partition, as evenly as those allow.
+pub(super) fn among(catalog: &Catalog, candidates: &[Vec<NodeId>]) -> Vec<NodeId> {
+    let mut primaries = Primaries::new(catalog, &candidates.iter().flatten().copied().collect(), candidates);
+    let mut order = Vec::from_iter(0..candidates.len());
+    order.sort_by_key(|partition| candidates[*partition].len());
+    for partition in primaries.add_where_preferred(order) {
+        let lightest = candidates[partition].iter().min_by_key(|node| primaries.shares.load(**node));
+        primaries.add(*lightest.expect("a partition has a keeper"), partition);
+    }
+    primaries.finish()
 }
 
 struct Primaries<'a> {
@@ -53,13 +56,35 @@ struct Primaries<'a> {
     partitions: BTreeMap<NodeId, BTreeSet<usize>>,
 }
 
-impl Primaries<'_> {
+impl<'a> Primaries<'a> {
+    fn new(catalog: &Catalog, nodes: &BTreeSet<NodeId>, preferred: &'a [Vec<NodeId>]) -> Self {
+        let shares = PartitionShares::of_work(catalog, nodes, preferred.len());
+        let spare = preferred.len() - nodes.iter().map(|node| shares.lack(*node)).sum::<usize>();
+        Self { preferred, shares, spare, partitions: BTreeMap::new() }
+    }
+
+    /// Gives these partitions, in order, to their preferred nodes. Returns those for which the shares leave no room there.
+    fn add_where_preferred(&mut self, mut left: Vec<usize>) -> Vec<usize> {
+        left.retain(|partition| {
+            let first = self.preferred[*partition].first().filter(|node| self.has_room(**node));
+            first.map(|node| self.add(*node, *partition)).is_none()
+        });
+        let mut dead_ends = BTreeSet::new();
+        left.retain(|partition| !self.make_room(*partition, &mut dead_ends));
+        left
+    }
+
+    fn finish(self) -> Vec<NodeId> {
+        let chosen = self.partitions.iter().flat_map(|(node, its)| its.iter().map(|it| (*it, *node)));
+        BTreeMap::from_iter(chosen).into_values().collect()
+    }
+
     fn has_room(&self, node: NodeId) -> bool {
         self.shares.lack(node) > 0 || (self.spare > 0 && self.shares.has_room(node))
     }
 
     fn add(&mut self, node: NodeId, partition: usize) {
-        self.spare -= usize::from(self.shares.lack(node) == 0);
+        self.spare = self.spare.saturating_sub(usize::from(self.shares.lack(node) == 0));
         self.shares.add(node, 1.0);
         self.partitions.entry(node).or_default().insert(partition);
     }

@@ -120,6 +120,7 @@ fn repair<'a>(
         let settled = wanted.iter().all(|home| catalog.is_up(*home) && file.holders.contains(home));
         match (wanted.contains(&node), file.holders.contains(&node)) {
             (true, false) if reachable => repair.fetch.push(*id),
+            (false, true) if catalog.is_keeper(file, node) => _ = restless.insert(*id),
             (false, true) if settled && catalog.can_spare(file, node) => repair.release.push(*id),
             _ => {}
         }

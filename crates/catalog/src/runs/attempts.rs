@@ -4,6 +4,7 @@
 //! nodes restarts or falls silent. A new leader takes it over, and only that one is heeded. The run's checkpoint follows the current
 //! rules or is on its way to them, so any attempt may go on from it. Its first changeset takes back the withdrawn batches.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,9 @@ pub struct Run {
     /// Half as many have proved too few for its terms.
     #[serde(default)]
     pub(crate) partitions_min: usize,
+    /// The attempts that it has lost to its machines.
+    #[serde(default)]
+    pub(crate) lost: super::moves::LostAttempts,
 }
 
 /// What the engine must know of a closure, to take it from its rules to others.
@@ -65,8 +69,14 @@ pub struct EarlierRules {
 pub struct Attempt {
     /// Names it and its files.
     pub id: JobId,
-    /// The homes of its partitions, in the order of their processes.
+    /// For each partition, the nodes that sync its new segments. The first owns it.
+    #[serde(default)]
+    pub keepers: Arc<Placement>,
+    /// All those nodes, in order.
     pub participants: Vec<NodeId>,
+    /// Those of them that own a partition, in the order of their processes.
+    #[serde(default)]
+    pub members: Vec<NodeId>,
     /// What it has been given. The first changeset is known from the start, and may be empty.
     pub changesets: Vec<Changeset>,
     /// How much of the first changeset it found loaded.
@@ -86,6 +96,13 @@ pub struct Attempt {
     pub is_beside: bool,
 }
 
+impl Attempt {
+    /// Whether nothing is left to do, if `closure` is its last checkpoint.
+    pub fn is_finished(&self, closure: &ClosureFiles) -> bool {
+        self.sealed && self.changesets_taken as usize == self.changesets.len() && closure.fixpoint
+    }
+}
+
 impl Run {
     pub(crate) fn new(id: u64) -> Self {
         Self {
@@ -100,6 +117,7 @@ impl Run {
             rebuilds_datasets: false,
             finished: None,
             partitions_min: 0,
+            lost: Default::default(),
         }
     }
 }
@@ -134,7 +152,7 @@ impl Catalog {
     pub(crate) fn start_attempt(
         &mut self,
         run: u64,
-        placement: &Placement,
+        (placement, keepers): (&Placement, &Placement),
         afresh: bool,
         at_ms: u64,
     ) -> Result<JobId, Refusal> {
@@ -142,7 +160,7 @@ impl Catalog {
         self.run(slot).filter(|current| current.id == run).ok_or(Refusal::Superseded)?;
         self.check_may_attempt(slot)?;
         self.end_attempt(slot, "a new attempt was started");
-        let participants = Vec::from_iter(placement.nodes());
+        let participants = Vec::from_iter(keepers.nodes());
         if let Some(node) = participants.iter().find(|node| !self.is_up(**node)) {
             return Err(Refusal::NodeLost(*node));
         }
@@ -158,10 +176,9 @@ impl Catalog {
             self.run_mut(slot).closure = Some(Arc::new(empty));
         }
         let layout = self.checkpointed(slot).layout;
-        if slot == Live && self.is_in_use(layout) && *self.runs.layouts[&layout] != *placement {
-            self.end_attempt(Side, "the live run has moved its partitions");
-        }
         self.place(layout, placement)?;
+        require(keepers.homes.len() == placement.homes.len(), "keepers for each partition")?;
+        self.check_machines_of(keepers)?;
 
         let from_round = self.next_round(slot);
         let report =
@@ -170,7 +187,9 @@ impl Catalog {
         let begun = self.run_mut(slot).loading.clone();
         let attempt = Attempt {
             id,
+            keepers: Arc::new(keepers.clone()),
             participants,
+            members: Vec::from_iter(BTreeSet::from_iter(keepers.homes.iter().map(|it| it[0]))),
             changesets: vec![
                 begun.as_ref().map_or_else(|| self.pending_changes(slot), |it| it.changeset.clone()),
             ],
@@ -199,7 +218,7 @@ impl Catalog {
 
     pub(crate) fn give_up(&mut self, id: JobId, reason: &str) -> Result<(), Refusal> {
         let (slot, _) = self.open_attempt(id)?;
-        self.end_attempt(slot, reason);
+        self.lose_attempt(slot, reason);
         Ok(())
     }
 
@@ -283,7 +302,7 @@ impl Catalog {
     pub(crate) fn end_attempt_with(&mut self, node: NodeId, because_it: &str) {
         for slot in Slot::ALL {
             if self.attempt(slot).is_some_and(|attempt| attempt.participants.contains(&node)) {
-                self.end_attempt(slot, &format!("{} {because_it}", self.name(node)));
+                self.lose_attempt(slot, &format!("{} {because_it}", self.name(node)));
             }
         }
     }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::require;
 use crate::{
-    Catalog, ClosureFiles, Content, FileId, JobId, Label, Loaded, Loading, NodeId, Refusal, Round, RuleCounts,
+    Attempt, Catalog, ClosureFiles, Content, FileId, JobId, Label, Loaded, Loading, NodeId, Refusal, Round,
+    RuleCounts,
 };
 
 /// The state after a round, as a change to the run's closure.
@@ -79,7 +80,7 @@ pub struct Change {
 pub struct Bundle {
     /// The file.
     pub label: Label,
-    /// The partitions that have segments in it. The homes of the first have fsynced it.
+    /// The partitions that have segments in it. The keepers of the first have fsynced it.
     pub partitions: Vec<u32>,
 }
 
@@ -111,7 +112,7 @@ impl Catalog {
             )?;
             replaced.push((change.partition as usize, self.change_partition(id, &mut closure, change)?));
         }
-        self.replace_bundles(id, &mut closure, &checkpoint.bundles)?;
+        self.replace_bundles(&attempt, &mut closure, &checkpoint.bundles)?;
         let layout = closure.layout;
         self.run_mut(slot).closure = Some(Arc::new(closure));
         self.run_mut(slot).round = Some(checkpoint.round);
@@ -129,18 +130,18 @@ impl Catalog {
 
     fn replace_bundles(
         &mut self,
-        attempt: JobId,
+        attempt: &Attempt,
         closure: &mut ClosureFiles,
         bundles: &[Bundle],
     ) -> Result<(), Refusal> {
         require(bundles.is_empty() || !closure.fixpoint, "no bundle at a fixpoint")?;
         self.drop_bundles(closure);
-        let (layout, placement) = (closure.layout, self.runs.layouts[&closure.layout].clone());
+        let (layout, placement) = (closure.layout, &attempt.keepers);
         for Bundle { label, partitions } in bundles {
             let are_known = partitions.iter().all(|&it| (it as usize) < placement.homes.len());
             require(are_known && !partitions.is_empty(), "partitions in a bundle")?;
             let homes = placement.homes[partitions[0] as usize].clone();
-            self.add_file(attempt, *label, Content::Segment { layout, partition: partitions[0] }, homes)?;
+            self.add_file(attempt.id, *label, Content::Segment { layout, partition: partitions[0] }, homes)?;
         }
         closure.bundles = bundles.to_vec();
         Ok(())

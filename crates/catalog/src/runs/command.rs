@@ -20,13 +20,20 @@ pub enum RunCommand {
     CreateDataset { definition: Arc<crate::DatasetDefinition>, at_ms: u64 },
     /// Takes a dataset out of all versions.
     DropDataset { name: String, at_ms: u64 },
-    /// Gives the partitions of a layout new homes, between attempts. Repair then moves the files.
+    /// Gives the partitions of a layout new homes. Repair then moves the files.
     Place { layout: LayoutId, placement: Placement },
     /// Starts a run, or names the one in progress. Yields [`Outcome::Run`].
     StartRun { rebuild: bool, at_ms: u64 },
     /// The leader of `term` starts an attempt, ending any other. It goes on from the run's checkpoint,
-    /// or builds from nothing if there is none or `afresh` says so. Yields [`Outcome::Job`].
-    StartAttempt { term: u64, run: u64, placement: Placement, afresh: bool, at_ms: u64 },
+    /// or builds from nothing if there is none or `afresh` says so. Its `keepers` are given unless they are the homes. Yields [`Outcome::Job`].
+    StartAttempt {
+        term: u64,
+        run: u64,
+        placement: Placement,
+        keepers: Option<Placement>,
+        afresh: bool,
+        at_ms: u64,
+    },
     /// At the fixpoint of changeset `changeset - 1`: is there a changeset `changeset`? Everyone who asks gets the same
     /// [`Outcome::Changeset`]. The log of batches is sealed with the last changeset, or when there is none.
     NextChangeset { term: u64, attempt: JobId, changeset: u32 },
@@ -40,6 +47,8 @@ pub enum RunCommand {
     LiftGuard { guard: Guard },
     /// Ends an attempt, lifting its seal.
     EndAttempt { term: u64, attempt: JobId, reason: String },
+    /// The same, only so that the next is quicker. Its `cost` goes to the run's budget for that.
+    MoveWork { term: u64, attempt: JobId, reason: String, cost: std::time::Duration },
     /// Adds to the report of an attempt, open or not, that it got as far as this round.
     NoteRound { attempt: JobId, round: u32 },
     /// Makes the last checkpoint the next [`Outcome::Version`], or else the closure of its draft. `triples` counts the canonical form;
@@ -74,6 +83,7 @@ impl RunCommand {
             | Self::TurnToRebuild { term, .. }
             | Self::DoublePartitions { term, .. }
             | Self::EndAttempt { term, .. }
+            | Self::MoveWork { term, .. }
             | Self::Publish { term, .. }
             | Self::FailRun { term, .. }
             | Self::StopRunaway { term, .. } => Some(term),
@@ -113,8 +123,9 @@ impl Catalog {
             C::Place { layout, placement } => self.place(*layout, placement)?,
             C::StartRun { .. } if self.awaits_any() => return Err(Refusal::Restoring),
             C::StartRun { rebuild, at_ms } => return Ok(Outcome::Run(self.start_run(*rebuild, *at_ms))),
-            C::StartAttempt { run, placement, afresh, at_ms, .. } => {
-                return self.start_attempt(*run, placement, *afresh, *at_ms).map(Outcome::Job);
+            C::StartAttempt { run, placement, keepers, afresh, at_ms, .. } => {
+                let places = (placement, keepers.as_ref().unwrap_or(placement));
+                return self.start_attempt(*run, places, *afresh, *at_ms).map(Outcome::Job);
             }
             C::NextChangeset { attempt, changeset, .. } => {
                 return self.next_changeset(*attempt, *changeset).map(Outcome::Changeset);
@@ -124,6 +135,7 @@ impl Catalog {
             C::DoublePartitions { attempt, .. } => self.double_partitions(*attempt)?,
             C::LiftGuard { guard } => self.lift_guard(*guard),
             C::EndAttempt { attempt, reason, .. } => self.give_up(*attempt, reason)?,
+            C::MoveWork { attempt, reason, cost, .. } => self.move_work(*attempt, reason, *cost)?,
             C::NoteRound { attempt, round } => self.note_round(*attempt, *round),
             C::Publish { attempt, triples, details, at_ms, .. } => {
                 return self.publish(*attempt, *triples, details, *at_ms);

@@ -10,6 +10,9 @@ use crate::{Changeset, Chunk};
 /// With more, the terms of each would be looked for in too many dictionaries.
 const PORTIONS_MAX: u64 = 8;
 
+/// Failures make no portion smaller than this.
+const SLICE_TRIPLES_MIN: u64 = 100_000;
+
 /// How a changeset is cut.
 #[derive(Clone, Copy)]
 pub(crate) struct Portions {
@@ -17,6 +20,8 @@ pub(crate) struct Portions {
     pub triples_min: u64,
     /// Whether the first is cut in two, so that it shows whether the members' speeds last.
     pub halves_the_first: bool,
+    /// There are so many times more, since attempts have ended without saving one.
+    pub slices: u64,
 }
 
 /// The changeset that a run's checkpoint has in part.
@@ -56,7 +61,9 @@ impl Loaded {
 
     /// With one more portion, unless that is the last.
     pub(crate) fn and_a_portion(mut self, chunks: &[&Chunk], portions: Portions) -> Option<Self> {
-        let count = (self.all_triples / portions.triples_min.max(1)).min(PORTIONS_MAX);
+        let count = (self.all_triples / portions.triples_min.max(1)).clamp(1, PORTIONS_MAX);
+        let least = portions.triples_min.clamp(1, SLICE_TRIPLES_MIN);
+        let count = (count * portions.slices).min(self.all_triples / least);
         let half = (portions.halves_the_first && count > 1).then(|| self.all_triples / count / 2);
         let mut ends = half.into_iter().chain((1..count).map(|it| self.all_triples * it / count));
         let end = ends.find(|&end| end > self.triples)?;

@@ -13,6 +13,7 @@ pub(crate) mod edition;
 mod edits;
 mod keeping;
 pub(crate) mod loading;
+mod moves;
 pub(crate) mod partition_count;
 pub(crate) mod publication;
 pub(crate) mod report;

@@ -3,7 +3,7 @@
 //! Attempts, checkpoints and their coordination are the same in both slots. This module has all that differs: where the run is
 //! kept, what it builds on, and what it is to take in. A command names a run or an attempt, and the slot follows from that.
 //!
-//! Invariant: two open attempts on one layout have the same placement, and each has half of the memory.
+//! Invariant: of two open attempts, each has half of the memory.
 
 use std::sync::Arc;
 
@@ -74,7 +74,7 @@ impl Catalog {
         self.run(slot).and_then(|run| run.closure.as_ref()).expect("an attempt has a closure")
     }
 
-    /// Whether an open attempt relies on the placement of a layout.
+    /// Whether an open attempt works on a layout.
     pub(crate) fn is_in_use(&self, layout: LayoutId) -> bool {
         Slot::ALL.into_iter().any(|it| self.attempt(it).is_some() && self.checkpointed(it).layout == layout)
     }

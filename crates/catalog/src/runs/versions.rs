@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::refusal::require;
 use crate::{
     Bundle, Catalog, Content, File, FileId, Health, JobId, LayoutId, NewFile, NodeId, PublishedDraft,
-    Purpose, Refusal, Rules, RulesId, Sequences,
+    Purpose, Refusal, Rules, RulesId, Sequences, planted,
 };
 
 /// How many of the latest versions keep their files in a new cluster.
@@ -71,7 +71,7 @@ pub struct ClosureFiles {
 /// Where the partitions of a layout belong.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// For each partition the node that works on it, then its backups, all on different machines.
+    /// For each partition the node that usually works on it, then its backups, all on different machines.
     pub homes: Vec<Vec<NodeId>>,
 }
 
@@ -182,10 +182,22 @@ impl Catalog {
         let holders = |id: &FileId| self.files.recorded().get(id).map_or(&[][..], |file| &file.holders);
         let homes =
             self.runs.layouts.get(&closure.layout).map_or(&[][..], |it| &it.homes[partition as usize]);
-        let others = segments.first().into_iter().flat_map(holders).filter(|node| !homes.contains(node));
+        // No stand-in could be told from other nodes by its files.
+        let anyone = (segments.is_empty() && !homes.iter().all(|it| self.is_up(*it)))
+            .then(|| self.members.nodes().keys());
+        let others = segments.first().into_iter().flat_map(holders).chain(anyone.into_iter().flatten());
         let serves =
             |node: &NodeId| self.is_up(*node) && segments.iter().all(|id| holders(id).contains(node));
-        homes.iter().chain(others).copied().filter(serves).collect()
+        homes.iter().chain(others.filter(|node| !homes.contains(node))).copied().filter(serves).collect()
+    }
+
+    /// For each partition of a closure that is in use, its homes, or its servers while one of those is not up.
+    pub fn homes_at_hand(&self, closure: &ClosureFiles) -> Vec<Vec<NodeId>> {
+        let at_hand = |(partition, homes): (u32, &Vec<NodeId>)| {
+            let servers = (!homes.iter().all(|it| self.is_up(*it))).then(|| self.servers(closure, partition));
+            servers.filter(|it| !it.is_empty()).unwrap_or_else(|| homes.clone())
+        };
+        (0..).zip(&self.runs.layouts[&closure.layout].homes).map(at_hand).collect()
     }
 
     /// The [servers](Self::servers) of each partition of a closure that is in use.
@@ -241,6 +253,11 @@ impl Catalog {
     /// A partition that is whole on fewer machines, or in fewer zones, than a publication needs.
     pub fn partition_short_of_copies(&self, closure: &ClosureFiles) -> Option<u32> {
         let is_short = |servers: Vec<NodeId>| !self.keeps_partition(servers);
+        if planted("stand-in-counts-as-whole") {
+            let newest = closure.partitions.iter().map(|it| Vec::from_iter(it.last().copied())).collect();
+            let servers = self.all_servers(&ClosureFiles { partitions: newest, ..closure.clone() });
+            return servers.into_iter().position(is_short).map(|partition| partition as u32);
+        }
         self.all_servers(closure).into_iter().position(is_short).map(|partition| partition as u32)
     }
 
@@ -249,9 +266,6 @@ impl Catalog {
     }
 
     pub(crate) fn place(&mut self, layout: LayoutId, placement: &Placement) -> Result<(), Refusal> {
-        if self.is_in_use(layout) && *self.runs.layouts[&layout] != *placement {
-            return Err(Refusal::Busy);
-        }
         require(!placement.homes.is_empty(), "a partition")?;
         if self.runs.layouts.get(&layout).is_none_or(|current| current.homes.len() != placement.homes.len()) {
             return Err(Refusal::Superseded);
@@ -261,12 +275,17 @@ impl Catalog {
         {
             return Err(Refusal::NodeLost(node));
         }
-        let machines = placement.homes.iter().map(|homes| self.machines(homes.iter().copied())).min();
-        if let Some(machines) = machines.filter(|machines| *machines < self.settings.copies().segment) {
-            return Err(Refusal::TooFewMachines { machines, copies: self.settings.copies().segment });
-        }
+        self.check_machines_of(placement)?;
         self.runs.layouts.insert(layout, Arc::new(placement.clone()));
         Ok(())
+    }
+
+    pub(crate) fn check_machines_of(&self, placement: &Placement) -> Result<(), Refusal> {
+        let machines = placement.homes.iter().map(|homes| self.machines(homes.iter().copied())).min();
+        let copies = self.settings.copies().segment;
+        machines
+            .filter(|it| *it < copies)
+            .map_or(Ok(()), |machines| Err(Refusal::TooFewMachines { machines, copies }))
     }
 
     /// Leaves the run's checkpoint alone: the attempt's changes count positions in its lists.

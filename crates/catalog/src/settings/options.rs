@@ -8,6 +8,8 @@ use crate::runs::versions::VERSIONS_KEPT;
 use crate::{Catalog, Copies, Refusal};
 
 pub(crate) const COPIES: Copies = Copies { batch: 3, segment: 2 };
+/// From so many machines on, some two are too often down at once. The simulation has only a few.
+const SPARE_COPY_FROM_MACHINES: usize = if cfg!(test) { 6 } else { 32 };
 
 pub(crate) const BATCH_COPIES: &str = "batch-copies";
 pub(crate) const SEGMENT_COPIES: &str = "segment-copies";
@@ -24,6 +26,15 @@ impl super::Settings {
 }
 
 impl Catalog {
+    /// How many homes a partition should have. Unless an operator has named the copies, a large cluster has one more than a version needs.
+    /// It then publishes without copying while a machine is down, and rebuilds nothing if two are lost. See journal/spare-copy.md.
+    pub fn homes_wanted(&self) -> usize {
+        let has_spare = self.members.nodes().len() >= SPARE_COPY_FROM_MACHINES
+            && self.machines_staying() >= SPARE_COPY_FROM_MACHINES
+            && self.setting(SettingKind::Option, SEGMENT_COPIES).is_none();
+        self.settings.copies.segment + usize::from(has_spare)
+    }
+
     pub(crate) fn keep_versions(&mut self, count: u64) -> Result<(), Refusal> {
         require(count >= 2, "at least two versions, so that the latest can be compared with the one before")?;
         self.settings.versions_kept = count;

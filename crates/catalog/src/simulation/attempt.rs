@@ -23,7 +23,7 @@ pub async fn take_part(world: World, slot: Slot) {
             let members = Members {
                 world: world.clone(),
                 id: attempt.id,
-                members: attempt.participants.clone(),
+                members: attempt.members.clone(),
                 slot,
                 lists: start.checkpointed(slot).partitions.clone(),
                 bundled: Vec::new(),
@@ -66,6 +66,10 @@ impl Members {
 
     async fn run(&mut self) -> Result<(), Fault> {
         let world = self.world.clone();
+        let turns = world.state().starting_turns;
+        for _ in 0..turns {
+            give_way().await;
+        }
         let read = |id| if world.can_read(id) { Ok(()) } else { Err(Fault::Lacks(id.to_string())) };
         let contents = |id: &FileId| world.state().contents[id].clone();
         let bundles = Vec::from_iter(self.start.checkpointed(self.slot).bundles.iter().map(|it| it.label.id));
@@ -276,7 +280,7 @@ impl Members {
     }
 
     fn homes(&self, partition: usize) -> &[NodeId] {
-        &self.start.runs.layouts()[&self.start.checkpointed(self.slot).layout].homes[partition]
+        &self.start.attempt(self.slot).unwrap().keepers.homes[partition]
     }
 }
 

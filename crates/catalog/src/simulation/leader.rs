@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::world::{World, give_way};
-use crate::coordinator::{AttemptTracker, Coordinator, Observation, Portion, Share, Step};
+use crate::coordinator::{AttemptTracker, Coordinator, Observation, Portion, Share, Step, Straggler};
 use crate::{Catalog, JobId, NodeId, RunCommand, Slot};
 
 /// The coordinator of the latest term, with its copy of the catalog.
@@ -37,7 +37,11 @@ async fn coordinate(world: World, slot: Slot, term: u64) {
                 now: world.now(),
                 at_ms: 0,
                 slow: anyone().into_iter().collect(),
-                straggler: anyone().map(|node| (node, std::time::Duration::MAX)),
+                straggler: anyone().map(|node| Straggler {
+                    node,
+                    cost: Duration::MAX,
+                    saves_slowly: node.0 % 2 == 0,
+                }),
             };
             coordinator.next(view, &observed)
         };

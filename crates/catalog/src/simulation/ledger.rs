@@ -124,6 +124,10 @@ impl Process {
                 batches.extend((!known.inputs.batches().contains_key(&batch)).then_some((batch, upload)));
             }
             let pack = self.new_chunk(id).await.file;
+            // Long enough for another to save one of those ids, and for that record to be sealed.
+            if self.world.has_faults() && self.world.one_in(4) {
+                self.world.idle(100).await;
+            }
             self.propose(InputCommand::SaveBatches { job, pack, batches }.into()).await
         };
         self.world.has_clients().then_some(())?;

@@ -52,6 +52,20 @@ fn no_order_of_events_breaks_a_promise() {
 }
 
 #[test]
+fn no_order_of_events_with_slowness_that_moves_breaks_a_promise() {
+    fn new(seed: u64) -> Sim {
+        let sim = Sim::with_drafts(seed, seed.is_multiple_of(4), false);
+        let (turns_max, starting_turns) = [(1, 20), (40, 0)][seed as usize % 2];
+        sim.world.state().starting_turns = starting_turns;
+        sim.world.spawn(None, outside::relieve_in_turn(sim.world.clone(), turns_max));
+        sim
+    }
+    explore(new);
+    PLANTED.set("moves-without-a-budget");
+    assert!((0..100).any(|seed| simulate(new(seed)).is_err_and(|it| it.promise == "progress")));
+}
+
+#[test]
 fn no_order_of_events_with_purges_breaks_a_promise() {
     explore(|seed| Sim::new(seed, true));
 }
@@ -159,6 +173,7 @@ fn planted_bugs_are_caught() {
         ("checkpoint-without-a-member", "exact"),
         ("shared-out-anew", "exact"),
         ("early-acknowledgement", "copies"),
+        ("stand-in-counts-as-whole", "copies"),
         ("unchecked-disk", "copies"),
         ("collect-while-open", "copies"),
         ("fetch-without-job", "copies"),

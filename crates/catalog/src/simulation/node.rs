@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tessera_api::{BatchKind, Source};
 
@@ -9,7 +10,7 @@ use super::world::{World, give_way, label};
 use super::{planted, promises};
 use crate::{
     Command, DraftCommand, FileCommand, FileId, Holder, InputCommand, JobId, MemberCommand, NewChunk,
-    NewFile, NodeId, Outcome, Purpose, Upload, policy,
+    NewFile, NodeId, Outcome, Purpose, Slot, Upload, policy,
 };
 
 #[derive(Clone)]
@@ -114,6 +115,15 @@ impl Process {
         let policy::Repair { mut fetch, release, stand_in } = repair;
         // As if the first in line were always late.
         fetch.extend(stand_in.iter().filter(|(_, place)| *place == 1).map(|(id, _)| *id));
+        for (slot, attempt) in Slot::ALL.into_iter().filter_map(|slot| Some((slot, view.attempt(slot)?))) {
+            let (closure, long) = (view.checkpointed(slot), Duration::MAX);
+            for (partition, segments) in (0..).zip(&closure.partitions) {
+                let finished = attempt.is_finished(closure).then_some(long);
+                if policy::is_due_to_fetch(&view, slot, (partition, me.node), long, finished) {
+                    fetch.extend(segments);
+                }
+            }
+        }
         if !release.is_empty() {
             let files =
                 release.into_iter().map(|id| (id, view.members.nodes().keys().copied().collect())).collect();
@@ -196,8 +206,8 @@ impl Process {
     async fn merge(self) -> Option<()> {
         let (world, view) = (&self.world, self.world.view(self.me.node));
         let closures = view.latest_closures().filter(|_| world.has_clients());
-        let segments =
-            world.pick(closures.flat_map(|it| &it.partitions).filter(|segments| segments.len() > 1))?;
+        let partitions = closures.flat_map(|it| it.partitions.iter().zip(view.homes_at_hand(it)));
+        let (segments, homes) = &world.pick(partitions.filter(|(segments, _)| segments.len() > 1))?;
         let replaced = segments[world.below(segments.len() - 1)..][..2].to_vec();
         let work = async |job| {
             let id = FileId { job, number: 0 };
@@ -206,7 +216,7 @@ impl Process {
             }
             let facts = replaced.iter().flat_map(|id| world.state().contents[id].clone()).collect();
             world.state().contents.insert(id, facts);
-            let merged = self.spread(id, view.homes(&view.files.recorded()[&replaced[0]])).await;
+            let merged = self.spread(id, homes).await;
             self.propose(FileCommand::Merge { job, merges: vec![(replaced.clone(), merged)] }.into()).await
         };
         self.with_job(Purpose::Merge, work).await

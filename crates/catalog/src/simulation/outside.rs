@@ -99,6 +99,17 @@ async fn restart(world: World, node: NodeId) {
     }
 }
 
+/// Slowness that moves on before any attempt could end, for as long as there are clients.
+pub async fn relieve_in_turn(world: World, turns_max: usize) {
+    while world.has_clients() {
+        let node = world.pick(world.catalog().members.nodes().keys().copied());
+        world
+            .apply(MemberCommand::Relieve { percent: node.map(|it| (it, 10)).into_iter().collect() }.into())
+            .unwrap();
+        world.idle(turns_max).await;
+    }
+}
+
 /// Notices, in time, the processes that have ended.
 async fn judge(world: World) {
     loop {

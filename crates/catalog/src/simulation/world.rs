@@ -65,6 +65,8 @@ pub struct State {
     pub has_drafts: bool,
     /// Other curators mostly discard, publish or rebase a draft before it has anything to catch up with.
     pub has_slow_curators: bool,
+    /// How many turns an attempt takes before its first round.
+    pub starting_turns: usize,
     spawned: Vec<Task>,
 }
 

@@ -24,6 +24,7 @@ mod portions;
 mod purge;
 mod purge_room;
 mod random_rules;
+mod relief;
 mod resident;
 mod shortages;
 mod stopping;

@@ -16,6 +16,7 @@ use crate::Error;
 use crate::entry::Proposal;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, Reach};
 use crate::replica::{CatchUp, Position};
+use crate::slow::relief::to_relieve;
 use crate::slow::verdict::verdict;
 use crate::system::now_ms;
 
@@ -173,6 +174,26 @@ impl LeaderState {
                 tracing::warn!(?slow, "the nodes to work around have changed");
                 *self.slow.lock() = slow;
             }
+        }
+    }
+
+    /// Keeps the catalog's list of the nodes that are short of CPU up to date.
+    pub(super) async fn relieve(&self) {
+        loop {
+            // By then all have answered a new leader. It also bounds how often the list changes.
+            sleep(HEARTBEAT).await;
+            let catalog = self.instance.applied.borrow().replica.catalog.clone();
+            let percent = loop {
+                let share = |(node, reply): (&NodeId, &HeartbeatReply)| Some((*node, reply.fitness.cpu?));
+                let shares = self.node.0.heartbeat_replies.borrow().iter().filter_map(share).collect();
+                let percent = to_relieve(&shares, catalog.members.relieved());
+                if percent != *catalog.members.relieved() {
+                    break percent;
+                }
+                sleep(TICK / 2).await;
+            };
+            tracing::info!(?percent, "the nodes that are short of CPU have changed");
+            self.write(MemberCommand::Relieve { percent }.into()).await;
         }
     }
 

@@ -64,7 +64,7 @@ impl Consensus {
             leader,
             predecessor,
             handed_over_before: *self.0.handed_over.lock(),
-            slow: self.slow_nodes().into(),
+            slow: self.unfit_nodes().into(),
             latest_replies: Default::default(),
             replicas_under_way: Semaphore::new(REPLICAS_AT_ONCE_MAX),
             started: Default::default(),
@@ -88,7 +88,14 @@ impl Consensus {
             self.watch().wait_for(|catalog| catalog.runs.term() == term).await.ok();
             self.0.leadership.send_replace(Some(term));
         };
-        tokio::join!(push, announce, state.keep_voters(), state.judge_speeds(), state.raise_copies());
+        tokio::join!(
+            push,
+            announce,
+            state.keep_voters(),
+            state.judge_speeds(),
+            state.relieve(),
+            state.raise_copies()
+        );
     }
 }
 

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::NodeId;
 
-/// At most one node in so many is slow for its link. More would point at the network, not at machines.
-const NODES_PER_SLOW_LINK: usize = 10;
+/// At most one node in so many is slow. More would point at the network or the host, not at machines.
+const NODES_PER_SLOW_ONE: usize = 10;
+/// So many may be slow in any cluster, if they are a minority.
+const FEW: usize = 2;
 
 /// A slow link is this many times worse than the typical one.
 const RATIO: f32 = 8.0;
@@ -60,6 +62,7 @@ impl LinkSpeed {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Fitness {
     pub is_stalling: bool,
+    pub cpu: Option<super::cpu::CpuShare>,
     /// The best of its last few echoes, and the very last.
     pub link: Option<[LinkSpeed; 2]>,
     /// The share of its machine's TCP segments that it has lately had to send again.
@@ -79,7 +82,7 @@ fn lossy_node(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> O
     (has_no_queue && is_above(RESENT_SHARES.0)).then_some(node)
 }
 
-/// The slow nodes, given those that were slow `before`. None, unless they are a minority.
+/// The slow nodes, given those that were slow `before`. None if they are many: each would have its files copied, by nodes that are nearly as slow.
 pub fn verdict(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let mut links = Vec::from_iter(nodes.iter().filter_map(|(node, fitness)| Some((*node, fitness.link?))));
     let typical = |which: usize| LinkSpeed::typical(links.iter().map(|(_, link)| link[which]));
@@ -92,10 +95,14 @@ pub fn verdict(nodes: &BTreeMap<NodeId, Fitness>, before: &BTreeSet<NodeId>) -> 
     }
     links.sort_by_key(|(node, _)| !before.contains(node));
     let slow_links = links.iter().map(|(node, _)| *node).chain(lossy_node(nodes, before));
-    let slow_links = slow_links.take(nodes.len().div_ceil(NODES_PER_SLOW_LINK));
+    let slow_links = slow_links.take(nodes.len().div_ceil(NODES_PER_SLOW_ONE));
     let stalling = nodes.iter().filter(|(_, fitness)| fitness.is_stalling).map(|(node, _)| *node);
     let slow: BTreeSet<_> = stalling.chain(slow_links).collect();
-    if 2 * slow.len() < nodes.len() { slow } else { BTreeSet::new() }
+    if 2 * slow.len() < nodes.len() && slow.len() <= nodes.len().div_ceil(NODES_PER_SLOW_ONE).max(FEW) {
+        slow
+    } else {
+        BTreeSet::new()
+    }
 }
 
 #[test]
@@ -142,6 +149,7 @@ fn a_link_that_loses_packets_counts_although_its_best_echo_is_quick() {
     for (case, most, odd, echo_ms, was_slow, is_slow) in cases {
         let fitness = |percent: f32, ms: u8| Fitness {
             is_stalling: false,
+            cpu: None,
             link: Some([LinkSpeed { echo_seconds: f32::from(ms) / 1e3, bytes_per_second: 60e6 }; 2]),
             resent_share: Some(percent / 100.0),
         };

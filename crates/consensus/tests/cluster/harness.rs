@@ -294,7 +294,8 @@ impl Cluster {
         node.propose(RunCommand::StartRun { rebuild: true, at_ms: 0 }.into()).await.unwrap();
         let (term, run) = (node.local().runs.term(), node.local().runs.main().run.as_ref().unwrap().id);
         let placement = Placement { homes: vec![node.status().voters] };
-        let start = RunCommand::StartAttempt { term, run, placement, afresh: true, at_ms: 0 }.into();
+        let start =
+            RunCommand::StartAttempt { term, run, placement, keepers: None, afresh: true, at_ms: 0 }.into();
         let Ok(Outcome::Job(attempt)) = node.propose(start).await else { panic!("no attempt") };
         let checkpoint = Checkpoint { changesets_taken: 1, fixpoint: true, ..Checkpoint::default() };
         for command in [

@@ -23,7 +23,7 @@ use crate::stream::Output;
 use crate::versions::VersionReader;
 
 /// A query, and how it is to be answered.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "`Query` has the same fields")]
 pub struct QueryRequest {
     pub text: String,
@@ -56,6 +56,18 @@ impl Queries {
         sender: Principal,
     ) -> Result<QueryOutput, tessera_node::Error> {
         self.versions.node.network.throttle.note_query();
+        match self.pass_on(&request, reader.version, &sender).await {
+            Some(answer) => Ok(answer),
+            None => self.answer_here(reader, request, sender).await,
+        }
+    }
+
+    pub(super) async fn answer_here(
+        self: &Arc<Self>,
+        reader: VersionReader,
+        request: QueryRequest,
+        sender: Principal,
+    ) -> Result<QueryOutput, tessera_node::Error> {
         let place =
             self.versions.admission.long_query(sender.id(), &request.text, request.time_limit / 2).await?;
         let permit = self.versions.admission.look_up(sender.id()).await?;

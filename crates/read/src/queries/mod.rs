@@ -5,6 +5,7 @@ mod dispatch;
 mod interference;
 mod leases;
 mod negotiate;
+mod passing_on;
 mod running;
 mod sandboxed;
 mod service;
@@ -38,6 +39,8 @@ pub(crate) fn start(versions: &Arc<Versions>) -> Arc<Queries> {
     let queries = Arc::new(Queries::new(versions));
     let worker = queries.clone();
     versions.node.network.handle(move |task| tasks::run(worker.clone(), task, true));
+    let stand_in = queries.clone();
+    versions.node.network.handle(move |look_up| stand_in.clone().answer_for_another(look_up));
     spill::start(&queries.leases);
     queries
 }

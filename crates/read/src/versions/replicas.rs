@@ -233,13 +233,13 @@ impl Replicas {
             tokio::select! {
                 Some((server, positions, replies)) = calls.next() => {
                     if let Err(why) = deliver(&mut pending, &positions, replies) {
-                        self.avoid([server]);
+                        self.versions.avoid([server]);
                         trouble = format!("{}: {why}", routes.catalog.name(server));
                     }
                 }
                 () = sleep_until(overdue_at) => {
                     let open = pending.iter().filter(|request| request.reply.is_none());
-                    self.avoid(open.filter_map(|request| request.asked.first().copied()));
+                    self.versions.avoid(open.filter_map(|request| request.asked.first().copied()));
                     (overdue_at, awaited_max) = (Instant::now() + timeouts.slow * 4, usize::MAX);
                     pending.iter_mut().filter(|request| request.awaited == 0).for_each(|request| request.asked.clear());
                 }
@@ -307,11 +307,6 @@ impl Replicas {
         assigned
     }
 
-    fn avoid(&self, servers: impl IntoIterator<Item = NodeId>) {
-        let until = Instant::now() + AVOID_FOR;
-        self.versions.avoided.lock().extend(servers.into_iter().map(|server| (server, until)));
-    }
-
     pub fn routes(&self) -> Result<Arc<Routes>, Error> {
         let (catalog, number) = (self.versions.node.consensus.local(), self.version.number);
         let dropped =
@@ -322,6 +317,20 @@ impl Replicas {
             *routes = Arc::new(Routes::new(catalog, partitions));
         }
         Ok(routes.clone())
+    }
+}
+
+impl Versions {
+    pub(crate) fn avoid(&self, servers: impl IntoIterator<Item = NodeId>) {
+        let until = Instant::now() + AVOID_FOR;
+        self.avoided.lock().extend(servers.into_iter().map(|server| (server, until)));
+    }
+
+    /// One of the nodes that are up, and neither slow nor avoided.
+    pub(crate) fn any_quick_node(&self, catalog: &Catalog) -> Option<NodeId> {
+        let (slow, now, avoided) = (self.node.consensus.slow_nodes(), Instant::now(), self.avoided.lock());
+        let is_avoided = |node: &NodeId| slow.contains(node) || avoided.get(node).is_some_and(|it| *it > now);
+        fastrand::choice(Vec::from_iter(catalog.usable_nodes().into_iter().filter(|it| !is_avoided(it))))
     }
 }
 

@@ -50,6 +50,7 @@ impl CoordinatorHandle {
             async |handle, _, SavedRound { attempt, term, saved, costs }| {
                 let report = handle.with(attempt, |tracker, statistics| {
                     (tracker.term() == term).then(|| {
+                        tracker.started(Duration::from_secs_f64(costs.start_seconds));
                         statistics.add(saved.round, saved.member, costs);
                         tracker.saved(saved);
                     })
@@ -119,7 +120,7 @@ impl CoordinatorHandle {
         let straggler =
             statistics.as_ref().filter(|_| is_current).and_then(|statistics| statistics.straggler);
         let observed =
-            Observation { now: Instant::now(), at_ms, slow: node.consensus.slow_nodes(), straggler };
+            Observation { now: Instant::now(), at_ms, slow: node.consensus.unfit_nodes(), straggler };
         let mut step = coordinator.next(catalog, &observed);
 
         let attempt = coordinator.tracker().map(|tracker| tracker.attempt());

@@ -120,7 +120,9 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
                 failpoint("purge-before-publication");
             }
         }
-        Command::Runs(RunCommand::EndAttempt { attempt, reason, .. }) => {
+        Command::Runs(
+            RunCommand::EndAttempt { attempt, reason, .. } | RunCommand::MoveWork { attempt, reason, .. },
+        ) => {
             tracing::warn!(%attempt, reason, "ending an attempt")
         }
         Command::Runs(RunCommand::FailRun { run, reason, .. }) => {
@@ -137,7 +139,7 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
     }
     match node.consensus.propose(command).await {
         Ok(Outcome::Job(attempt)) => {
-            let nodes = node.consensus.local().attempt(handle.slot).map(|attempt| attempt.participants.len());
+            let nodes = node.consensus.local().attempt(handle.slot).map(|attempt| attempt.members.len());
             tracing::info!(%attempt, nodes, "an attempt has started");
         }
         Ok(Outcome::Version(version)) => {

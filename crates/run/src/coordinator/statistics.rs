@@ -1,9 +1,10 @@
 //! Gathers what rounds cost the members of an attempt, for the run's report and to tell how quick each is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tessera_api::{Load, Loading, Phase};
+use tessera_catalog::coordinator::Straggler;
 use tessera_catalog::policy::{Effort, median};
 use tessera_catalog::{Catalog, Checkpoint, Command, Loaded, NodeId, Round, RuleCounts, RunCommand, Slot};
 use tessera_engine::{RuleStatistics, Statistics};
@@ -12,15 +13,15 @@ use tessera_rules::RuleSet;
 use crate::calls::{Costs, Derived, Names};
 use crate::pipe::UNSAVED_ROUNDS_MAX;
 
-/// A member is a straggler once it has taken this many times as long as the typical one ...
-const STRAGGLER_RATIO: f64 = 4.0;
+/// A node is a straggler once it has taken so many times as long as the typical one, to reason or to save ...
+const STRAGGLER_RATIOS: [f64; 2] = [2.0, 4.0];
 /// ... and that has cost more than starting another attempt would.
 const STRAGGLER_SECONDS: f64 = 10.0;
 
 pub struct AttemptStatistics {
     slot: Slot,
     /// A member that has been much slower than the others, and by how much.
-    pub straggler: Option<(NodeId, Duration)>,
+    pub straggler: Option<Straggler>,
     /// What each member has derived most, in the rounds that have not ended too.
     pub derived: BTreeMap<NodeId, Derived>,
     pub names: Names,
@@ -38,8 +39,8 @@ pub struct AttemptStatistics {
     last: Option<Checkpoint>,
     /// The work of each member's workers.
     work: BTreeMap<NodeId, Vec<u64>>,
-    /// For each member the sum, over rounds, of the time of its slowest part: workers, or disk and network.
-    member_seconds: BTreeMap<NodeId, f64>,
+    /// For each node, the time of its workers, and that of its disk and network.
+    member_seconds: BTreeMap<NodeId, [f64; 2]>,
     /// How long each member has at least held up the run. Rounds are saved side by side, so one stall shows in several saves.
     delay_seconds: BTreeMap<NodeId, f64>,
     phase_seconds: Vec<(&'static str, f64)>,
@@ -54,7 +55,7 @@ impl AttemptStatistics {
         let inherited = catalog.attempt(slot).filter(|attempt| attempt.checkpoints > 0);
         Self {
             slot,
-            inherited: inherited.map(|attempt| (catalog.next_round(slot) - 1, attempt.participants.len())),
+            inherited: inherited.map(|attempt| (catalog.next_round(slot) - 1, attempt.members.len())),
             straggler: None,
             derived: BTreeMap::new(),
             names: Names::new(),
@@ -146,12 +147,19 @@ impl AttemptStatistics {
             .extend(statistics.by_rule(|rule| &self.rules[rule.min(self.rules.len() - 1)]).map(counts));
     }
 
-    fn find_straggler(&self) -> Option<(NodeId, Duration)> {
-        let typical = median(self.member_seconds.values().copied());
-        let (member, seconds) = self.member_seconds.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
-        let cost = self.delay_seconds[member] - median(self.delay_seconds.values().copied());
-        (*seconds > STRAGGLER_RATIO * typical && cost > STRAGGLER_SECONDS)
-            .then(|| (*member, Duration::from_secs_f64(cost)))
+    fn find_straggler(&self) -> Option<Straggler> {
+        let slowest = |seconds: &[f64; 2]| seconds[0].max(seconds[1]);
+        let typical = median(self.member_seconds.values().map(slowest));
+        let (&node, seconds) =
+            self.member_seconds.iter().max_by(|a, b| slowest(a.1).total_cmp(&slowest(b.1)))?;
+        let cost = self.delay_seconds[&node] - median(self.delay_seconds.values().copied());
+        let [works_slowly, saves_slowly] =
+            [0, 1].map(|part| seconds[part] > STRAGGLER_RATIOS[part] * typical);
+        ((works_slowly || saves_slowly) && cost > STRAGGLER_SECONDS).then(|| Straggler {
+            node,
+            cost: Duration::from_secs_f64(cost),
+            saves_slowly,
+        })
     }
 
     /// The parts of the run's report that the catalog does not keep, as JSON.
@@ -195,15 +203,18 @@ impl AttemptStatistics {
         }
         let work = |costs: &Costs| median(costs.work.iter().map(|work| *work as f64));
         let typical_work = median(reports.values().map(work));
-        for (member, costs) in reports {
-            // What it was given beyond the others would slow down whoever took its place.
-            let own_fault = if work(costs) > typical_work { typical_work / work(costs) } else { 1.0 };
-            // The median, since one slow sender makes every home look slow to itself.
-            let saving = median(saves.remove(member).unwrap_or_default());
-            // The median, since a slow machine slows all of its workers, and skewed data mostly one.
-            let working = own_fault * median(costs.busy_seconds.iter().copied());
-            *self.member_seconds.entry(*member).or_default() += working.max(saving);
-            *self.delay_seconds.entry(*member).or_default() +=
+        for node in BTreeSet::from_iter(reports.keys().chain(saves.keys())) {
+            let working = reports.get(node).map_or(0.0, |costs| {
+                // What it was given beyond the others would slow down whoever took its place.
+                let own_fault = if work(costs) > typical_work { typical_work / work(costs) } else { 1.0 };
+                // The median, since a slow machine slows all of its workers, and skewed data mostly one.
+                own_fault * median(costs.busy_seconds.iter().copied())
+            });
+            // The median, since one slow sender makes every keeper look slow to itself.
+            let saving = median(saves.get(node).into_iter().flatten().copied());
+            let sums = self.member_seconds.entry(*node).or_default();
+            *sums = [sums[0] + working, sums[1] + saving];
+            *self.delay_seconds.entry(*node).or_default() +=
                 working.max(saving / f64::from(UNSAVED_ROUNDS_MAX));
         }
         let (part, is_first) = (1.0 / reports.len() as f64, self.phase_seconds.is_empty());
@@ -245,7 +256,7 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
             quick,
             false,
         ),
-        ("a long round", |member, _| if member == 2 { 300.0 } else { 100.0 }, quick, false),
+        ("a long round", |member, _| if member == 2 { 190.0 } else { 100.0 }, quick, false),
         ("not worth a new start", |member, _| if member == 2 { 8.0 } else { 1.0 }, quick, false),
         ("one short stall", quick, |_, to| if to == 2 { 8.0 } else { 1.0 }, false),
     ];
@@ -258,8 +269,8 @@ fn only_a_member_that_is_slow_in_itself_is_a_straggler() {
         }
         statistics.fill_in(&mut Checkpoint { round: 2, ..Checkpoint::default() });
         assert_eq!(
-            statistics.straggler.map(|(member, cost)| (member, cost.as_secs_f64().round())),
-            is_straggler.then_some((NodeId(2), 19.0)),
+            statistics.straggler.map(|it| (it.node, it.cost.as_secs_f64().round(), it.saves_slowly)),
+            is_straggler.then_some((NodeId(2), 19.0, case != "slow cores")),
             "{case}"
         );
     }
@@ -274,5 +285,5 @@ fn a_member_that_was_given_more_work_is_no_straggler() {
         statistics.add(0, NodeId(member), costs);
     }
     statistics.fill_in(&mut Checkpoint::default());
-    assert_eq!(statistics.straggler, None);
+    assert!(statistics.straggler.is_none());
 }

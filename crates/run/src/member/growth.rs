@@ -21,7 +21,7 @@ impl Member {
     pub(super) async fn report_growth(&self) {
         let Some(measured) = self.measurement.borrow().clone() else { return };
         // A member holds about as much of the others' segments as they do of its own.
-        let segment_bytes = measured.segment_bytes * self.catalog.settings.copies().segment as u64;
+        let segment_bytes = measured.segment_bytes * self.catalog.homes_wanted() as u64;
         let run_bytes = self.bytes_of_earlier_attempts() + segment_bytes + measured.scratch_bytes;
         let disk = DiskUse { run_bytes, room_bytes: measured.room_bytes };
         let (derived, names) = (measured.derived, measured.names);

@@ -1,10 +1,11 @@
 //! A node's part in attempts.
 //!
-//! Every node follows its own copy of the catalog: while that shows an open attempt with the node in it,
-//! the node runs a reasoning process, supplies it, and copies what it writes. A node whose copy is stale may
+//! Every node follows its own copy of the catalog: while that shows an open attempt in which the node owns partitions,
+//! it runs a reasoning process, supplies it, and copies what it writes. Any other node only looks after its files. A node whose copy is stale may
 //! go on for a while, but the catalog refuses all that comes of it.
 
 mod growth;
+mod keeping;
 mod links;
 mod process;
 mod reporting;
@@ -39,8 +40,9 @@ struct Member {
     id: NodeId,
     slot: Slot,
     attempt: JobId,
-    /// The catalog as it was before the attempt's first checkpoint, which cannot be made without this member.
+    /// If the node owns partitions, the catalog as it was before the attempt's first checkpoint, which cannot be made without it.
     catalog: Arc<Catalog>,
+    /// The keepers.
     placement: Arc<Placement>,
     /// To the reasoning process.
     orders: UnboundedSender<Order>,
@@ -64,15 +66,13 @@ struct Pace {
     start_seconds: f64,
 }
 
-/// Takes part in every attempt of a slot that names this node, one after the other.
+/// Takes part in every attempt of a slot, one after the other.
 pub async fn take_part(node: Arc<Node>, slot: Slot) {
     let id = node.consensus.ready().await.node;
     let (mut catalogs, mut last, mut is_wary) = (node.consensus.watch(), None, false);
     let (mut resting, stalls) = (None, Stalls::default());
     loop {
-        let is_new = |catalog: &Arc<Catalog>| {
-            catalog.attempt(slot).is_some_and(|it| Some(it.id) > last && it.participants.contains(&id))
-        };
+        let is_new = |catalog: &Arc<Catalog>| catalog.attempt(slot).is_some_and(|it| Some(it.id) > last);
         let started = async { catalogs.wait_for(is_new).await.map(|catalog| catalog.clone()) };
         let catalog = tokio::select! {
             Ok(catalog) = started => catalog,
@@ -85,6 +85,15 @@ pub async fn take_part(node: Arc<Node>, slot: Slot) {
             catalog.attempt(slot).map(|it| (it.id, it.is_beside)).expect("it was waited for");
         last = Some(attempt);
         let (mut member, mut orders) = Member::new(&node, &catalog, slot, id, is_wary, &stalls);
+        if catalog.attempt(slot).is_some_and(|it| !it.members.contains(&id)) {
+            if let Some(resting) = resting.take() {
+                resting.kill().await;
+            }
+            tokio::select! {
+                () = attempt_ended(&node, attempt) => continue,
+                never = member.keep_files() => match never {},
+            }
+        }
 
         is_wary = false;
         let memory = node.loans.begin_attempt(node.memory(), &node.audits, is_beside).await;
@@ -137,13 +146,14 @@ impl Member {
         stalls: &Stalls,
     ) -> (Self, mpsc::UnboundedReceiver<Order>) {
         let (orders, pending) = mpsc::unbounded_channel();
+        let attempt = catalog.attempt(slot).expect("an attempt is open");
         let member = Self {
             node: node.clone(),
             id,
             slot,
-            attempt: catalog.attempt(slot).expect("an attempt is open").id,
+            attempt: attempt.id,
             catalog: catalog.clone(),
-            placement: catalog.runs.layouts()[&catalog.checkpointed(slot).layout].clone(),
+            placement: attempt.keepers.clone(),
             orders,
             pace: Mutex::new(Pace { round: None, since: Instant::now(), start_seconds: 0.0 }),
             sharings: Mutex::default(),
@@ -191,6 +201,7 @@ impl Member {
             self.save_rounds(spec, unsaved, saved),
             self.report_rounds(unreported),
             self.follow_checkpoints(),
+            self.complete_copies(),
             self.watch_links(),
             self.keep_reporting_growth(),
         )

@@ -20,7 +20,9 @@ use crate::calls::Fault;
 use crate::pipe::{AttemptSpec, Event, Order};
 
 /// A process shows signs of life twice a second, from a thread that does nothing else.
-const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// It may miss so many in a row. A time in which this node did not get to listen counts as one.
+const SILENT_BEATS_MAX: u32 = 10;
+const BEAT: Duration = Duration::from_millis(500);
 /// To start another process is quicker than to wait longer for this one to come to rest.
 const RESTING_TIME_MAX: Duration = Duration::from_millis(500);
 
@@ -99,15 +101,19 @@ impl Process {
     }
 
     async fn next_event(&mut self) -> Result<Event, Fault> {
-        match timeout(SILENCE_MAX, self.events.recv()).await {
-            Ok(Some(Event::Failed(fault))) => Err(fault),
-            Ok(Some(event)) => Ok(event),
-            Ok(None) => {
-                let status = self.child.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
-                Err(Fault::Crashed(status))
+        for _ in 0..SILENT_BEATS_MAX {
+            match timeout(BEAT, self.events.recv()).await {
+                Ok(Some(Event::Failed(fault))) => return Err(fault),
+                Ok(Some(event)) => return Ok(event),
+                Ok(None) => {
+                    let status =
+                        self.child.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
+                    return Err(Fault::Crashed(status));
+                }
+                Err(_) => {}
             }
-            Err(_) => Err(Fault::Crashed("it fell silent".into())),
         }
+        Err(Fault::Crashed("it fell silent".into()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! From a round's segments on this node's disk to this member's part of a checkpoint.
 //!
-//! Invariant: the coordinator hears of a round only once every home has fsynced its new segments.
+//! Invariant: the coordinator hears of a round only once every keeper has fsynced its new segments.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -28,11 +28,12 @@ struct Unsynced {
     bundle: Option<(Label, Bytes)>,
 }
 
-/// The bundle for a round and its content, unless every segment has a file.
-fn bundle_of(parts: &[Written], name: FileId) -> Option<(Bundle, Bytes)> {
+/// The bundle for a round and its content, unless every segment has a file. It goes to the keepers of a partition that is not slow, if it can.
+fn bundle_of(parts: &[Written], name: FileId, is_slow: impl Fn(&u32) -> bool) -> Option<(Bundle, Bytes)> {
     let segments = Vec::from_iter(parts.iter().flat_map(|part| &part.bundled));
     let mut partitions = Vec::from_iter(segments.iter().map(|segment| segment.partition));
     partitions.dedup();
+    partitions.sort_by_key(is_slow);
     let content = Bytes::from(postcard::to_stdvec(&segments).expect("a vector takes any segments"));
     (!segments.is_empty()).then(|| (Bundle { label: label_of(name, &content), partitions }, content))
 }
@@ -64,7 +65,10 @@ impl Member {
         bundle_name: FileId,
     ) -> Result<(Saved, Costs), Fault> {
         parts.sort_by_key(|part| part.worker);
-        let bundle = bundle_of(&parts, bundle_name);
+        let relieved = self.catalog.members.relieved();
+        let is_slow =
+            |it: &u32| self.placement.homes[*it as usize].iter().any(|it| relieved.contains_key(it));
+        let bundle = bundle_of(&parts, bundle_name, is_slow);
         let copies = self.make_durable(&parts, bundle.as_ref()).await?;
         failpoint("checkpoint-after-copies");
 

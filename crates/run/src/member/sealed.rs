@@ -13,8 +13,9 @@ impl Member {
             Share::Chunks { sealed, .. } if !sealed.is_empty() => sealed.clone(),
             _ => return Ok(()),
         };
-        let (catalog, members) = (self.node.consensus.read().await?, self.placement.nodes());
-        let mut own = SealedShare::new(&changes, members.range(..self.id).count(), members.len());
+        let (catalog, members) =
+            (self.node.consensus.read().await?, &self.catalog.open_attempt(self.attempt)?.1.members);
+        let mut own = SealedShare::new(&changes, members.partition_point(|it| *it < self.id), members.len());
         let dataset = self.catalog.dataset_in(self.slot);
         let is_wanted = |batch: &Batch| dataset.is_none_or(|dataset| batch.may_reach(&dataset.graphs));
         for volume in catalog.volumes_to_load(self.slot).iter().filter(|volume| changes.needs(volume)) {

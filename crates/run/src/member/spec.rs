@@ -21,11 +21,11 @@ pub fn prepare(
     memory_bytes: u64,
 ) -> Result<AttemptSpec, Fault> {
     let (attempt, closure) = (catalog.attempt(slot).expect("an attempt is open"), catalog.checkpointed(slot));
-    let homes = &catalog.runs.layouts()[&closure.layout].homes;
-    let process_of = |node| attempt.participants.binary_search(&node).expect("every home takes part");
+    let homes = &attempt.keepers.homes;
+    let process_of = |node| attempt.members.binary_search(&node).expect("every owner is a member");
     let workers_of = |node| catalog.members.nodes()[&node].profile.workers as usize;
     // The dataflow needs equal processes. A smaller node leaves its extra workers without partitions.
-    let workers = attempt.participants.iter().map(|node| workers_of(*node)).max().expect("there are members");
+    let workers = attempt.members.iter().map(|node| workers_of(*node)).max().expect("there are members");
     let mut dealt = BTreeMap::new();
     let owner = |homes: &Vec<NodeId>| {
         let dealt = dealt.entry(homes[0]).and_modify(|dealt| *dealt += 1).or_insert(0);
@@ -55,7 +55,7 @@ pub fn prepare(
         slot,
         attempt: attempt.id,
         members: attempt
-            .participants
+            .members
             .iter()
             .map(|it| (*it, catalog.members.nodes()[it].profile.address.clone()))
             .collect(),

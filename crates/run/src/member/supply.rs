@@ -18,12 +18,14 @@ const CHUNKS_AHEAD: usize = 4;
 const TURN_BYTES_MAX: usize = 4 << 20;
 
 impl Member {
-    /// Fetches what this node lacks of the partitions that it works on, lets the workers begin, and then
-    /// fetches those that it backs up, which only publication has to wait for.
+    /// Fetches what this node lacks of the partitions that it works on, and lets the workers begin. Then it makes sure of
+    /// the others that it is on record as having, on which only publication relies.
     pub(super) async fn fetch_segments(&self) -> Result<(), Fault> {
-        self.fetch_partitions(|position| position == 0).await?;
+        self.fetch_partitions(|position, _| position == 0).await?;
         self.order(Order::Begin(self.read_bundles().await?));
-        self.fetch_partitions(|position| position > 0).await
+        let is_held = |id| self.catalog.files.recorded()[&id].holders.contains(&self.id);
+        self.fetch_partitions(|position, segments| position > 0 && segments.iter().copied().all(is_held))
+            .await
     }
 
     /// The segments that the checkpoint has in bundles, of the partitions that this node works on.
@@ -40,11 +42,12 @@ impl Member {
         Ok(own)
     }
 
-    /// `wanted` is asked about this node's position among a partition's homes.
-    async fn fetch_partitions(&self, wanted: fn(usize) -> bool) -> Result<(), Fault> {
+    /// `wanted` is asked about this node's position among a partition's keepers, and about its segments.
+    async fn fetch_partitions(&self, wanted: impl Fn(usize, &[FileId]) -> bool) -> Result<(), Fault> {
         let partitions = self.start().partitions.iter().zip(&self.placement.homes);
-        let partitions =
-            partitions.filter(|(_, homes)| homes.iter().position(|it| *it == self.id).is_some_and(wanted));
+        let partitions = partitions.filter(|(segments, keepers)| {
+            keepers.iter().position(|it| *it == self.id).is_some_and(|position| wanted(position, segments))
+        });
         let ids: Vec<FileId> = partitions.flat_map(|(segments, _)| segments).copied().collect();
         if self.is_wary {
             // A corrupt file is set aside, and so is fetched below.
@@ -56,15 +59,7 @@ impl Member {
             let bad = check.await.map_err(|error| fault_of_files(self.id, &error))?;
             tracing::info!(bad, "checked this node's segments");
         }
-        let Err(problem) = self.node.fetch_copies(ids.clone()).await else { return Ok(()) };
-
-        let store = &self.node.files.store;
-        let lacking_bytes =
-            ids.iter().filter(|id| !store.has(**id)).map(|id| self.catalog.files.recorded()[id].bytes).sum();
-        match store.room_bytes() {
-            Ok(room) if room > lacking_bytes => Err(Fault::Lacks(problem.to_string())),
-            _ => Err(Fault::Disk(self.id, problem.to_string())),
-        }
+        self.fetch(ids).await
     }
 
     /// Answers the process's requests for changesets and for their chunks.

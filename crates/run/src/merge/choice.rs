@@ -63,7 +63,8 @@ fn merges_in(
     let is_short = LazyCell::new(|| catalog.old_version_bytes(me) > room_bytes / ROOM_OVER_OLD_VERSIONS);
     let sizes = |ids: &[FileId]| Vec::from_iter(ids.iter().map(|id| catalog.files.recorded()[id].bytes));
     let bytes = |ids: &[FileId]| sizes(ids).iter().sum::<u64>();
-    let partitions = latest.partitions.iter().zip(&catalog.runs.layouts()[&latest.layout].homes).enumerate();
+    let homes = catalog.homes_at_hand(latest);
+    let partitions = latest.partitions.iter().zip(&homes).enumerate();
     let own = partitions.filter(|(_, (_, homes))| homes[0] == me);
 
     let mut merges = Vec::from_iter(own.clone().filter_map(|(partition, (segments, homes))| {
