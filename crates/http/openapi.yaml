@@ -1413,7 +1413,7 @@ components:
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
-        delivery: { type: [object, "null"], description: "The parameters `part`, `release`, `files` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, and `is_edit` if it came through /store. A release may have its `rows`, and the `difference` that was stored: the `base` that it was compared with, and how many rows `came` and `went`." }
+        delivery: { type: [object, "null"], description: "The parameters `part`, `release`, `files` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, `is_edit` if it came through /store, and `keeps_edits` if it left the edits of its graph in force. A release may have its `rows`, and the `difference` that was stored: the `base` that it was compared with, and how many rows `came` and `went`." }
         traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
     Dataset:
       type: object

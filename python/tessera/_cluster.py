@@ -114,7 +114,7 @@ class Cluster(Closure):
         """Makes all of `data` together the release of the source `graph`. Each of its imports replaces the graph of its own IRI.
 
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
-        The same release again changes nothing, unless `again` ends the edits since.
+        Edits of the graph outlive its releases, unless `again` ends them.
         With `one_scope`, a blank node's label means the same node in all files.
         """
         with as_files(data) as files:

@@ -39,7 +39,7 @@ pub use releases::{Delivery, Difference, Holdings, ListedSource, Part, first_der
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
-pub use source::{Filtered, Found, KeyedHash, Reach, Source, Traces, Transfer};
+pub use source::{Filtered, Found, HashedMasks, KeyedHash, Reach, Source, Traces, Transfer};
 pub use status::{ArchiveStatus, LostBatches, NodeStatus, Status};
 
 /// The header that names the one version an answer came from.

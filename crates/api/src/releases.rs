@@ -33,6 +33,8 @@ pub struct Delivery {
     pub is_edit: bool,
     /// How many files it was made of, if the sender has said.
     pub files: Option<u32>,
+    /// Whether it is a release that leaves the edits of its graphs in force. No release of 0.5 did.
+    pub keeps_edits: bool,
     /// How many rows the filter has passed of the whole release, if it was staged. Otherwise its chunks have them all.
     pub rows: Option<u64>,
     /// If only this has been stored of it.
@@ -112,6 +114,11 @@ impl Source {
     /// If it is a release of which only that has been stored.
     pub fn difference(&self) -> Option<&Difference> {
         self.delivery.as_ref()?.difference.as_ref()
+    }
+
+    /// Whether it is a release that leaves the edits of its graphs in force.
+    pub fn keeps_edits(&self) -> bool {
+        self.delivery.as_ref().is_some_and(|it| it.keeps_edits)
     }
 
     /// The id of the release that it came with, unless it is that itself.

@@ -63,6 +63,8 @@ pub struct Traces {
     pub drafted_after: Option<std::num::NonZeroU64>,
     /// If it was sent to a draft, what that draft had seen. Release 0.5 did not record it.
     pub seen: Option<Box<crate::Seen>>,
+    /// If it is an edit that a purge has rewritten, what it masks in the graphs of sources.
+    pub masks: Vec<HashedMasks>,
 }
 
 impl Traces {
@@ -77,8 +79,20 @@ impl Traces {
     }
 }
 
-/// The rows of a release that were left out, because they have an erased term or belong to one.
+/// Triples that an edit masks in one graph, as keyed hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashedMasks {
+    /// That of the hashes.
+    pub key: u64,
+    /// The hash of the graph's IRI.
+    pub graph: u64,
+    /// 16 bytes for each, in Base64.
+    pub triples: String,
+}
+
+/// The rows of a release that were left out, because they have an erased term, belong to one, or were deleted and purged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Filtered {
     /// How many they are.
     pub triples: u64,
@@ -86,11 +100,19 @@ pub struct Filtered {
     pub hash: u64,
     /// How many nodes have lost only their links to such a term, because nobody has said whether they belong to it.
     pub unclear: u64,
+    /// How many of the rows a correction has deleted, before a purge.
+    pub masked: u64,
 }
 
 impl std::fmt::Display for Filtered {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} triples about erased or blocked terms", self.triples)?;
+        let counts = [
+            (self.masked, "that corrections have deleted"),
+            (self.triples - self.masked, "about erased or blocked terms"),
+        ];
+        let counts =
+            counts.iter().filter(|it| it.0 > 0).map(|(count, which)| format!("{count} triples {which}"));
+        write!(formatter, "{}", Vec::from_iter(counts).join(", and "))?;
         match self.unclear {
             0 => Ok(()),
             nodes => write!(
@@ -115,11 +137,19 @@ pub struct Transfer {
     pub empties_named: bool,
     /// Whether it may have emptied others: it deletes all matches of a pattern, or the lists had no room.
     pub may_empty_more: bool,
+    /// Those that it drops, clears or moves away without adding to them again, and so takes from their sources, and whether it does that to all named graphs.
+    /// Release 0.5 did not record that.
+    pub dropped: Option<(Vec<u64>, bool)>,
 }
 
 impl Transfer {
-    /// The most graphs in each of its lists.
+    /// The most graphs in each of its lists, but for those that it drops.
     pub const GRAPHS_MAX: usize = 256;
+
+    /// The graphs that it takes from their sources, and whether all named graphs are among them.
+    pub fn dropped(&self) -> (&[u64], bool) {
+        self.dropped.as_ref().map_or((&self.emptied, self.empties_named), |(graphs, named)| (graphs, *named))
+    }
 }
 
 /// The graphs that a batch changes. Many graphs are recorded by the starts of their IRIs, so this may cover others too.

@@ -37,7 +37,7 @@ use tessera_failpoints::planted;
 pub use command::{Command, Outcome};
 pub use drafts::{
     AwaitedInDraft, BackedUpChange, Draft, DraftBatchKey, DraftChange, DraftContents, DraftPart, DraftRecord,
-    DraftUpdate, Preview, PublishedDraft, ToDraft, is_preview, is_scratch_draft, public_draft_id,
+    DraftUpdate, Preview, PublishedDraft, ToDraft, ToRewrite, is_preview, is_scratch_draft, public_draft_id,
     scratch_draft,
 };
 pub use drafts::{DraftCommand, Drafts};

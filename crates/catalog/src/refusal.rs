@@ -42,7 +42,9 @@ pub enum Refusal {
         "a purge waits for the lost batch {0}; to withdraw that, first stop the purge with `tessera run --cancel`"
     )]
     PurgeNeeds(String),
-    #[error("release {later} has only what changed since {batch}, so withdraw {later} first")]
+    #[error(
+        "only the latest release of a source can be withdrawn, and {batch} is not that: withdraw {later} first"
+    )]
     RestedOn { batch: String, later: String },
     #[error("node {0} has yet to erase what was purged")]
     NotErased(NodeId),

@@ -1,10 +1,10 @@
 //! Random histories of additions, replacements, patches and withdrawals, and what comes of replaying them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use tessera_engine::{Changeset, StampedChunks};
-use tessera_rdf::{Action, Chunk, ChunkBuilder};
+use tessera_rdf::{Action, Band, Chunk, ChunkBuilder};
 
 use crate::Triple;
 
@@ -20,6 +20,8 @@ pub struct Batch {
     pub replaces: Option<String>,
     /// Its additions, deletions and clearings, in order. A clearing ignores its triple.
     pub rows: Vec<(Action, Graph, Triple)>,
+    /// What its rows are.
+    pub band: Band,
     /// Whether it has been withdrawn.
     pub is_withdrawn: bool,
 }
@@ -90,17 +92,22 @@ impl History {
                 (None, rows)
             }
         };
-        batches.push(Batch { replaces, rows, is_withdrawn: false });
+        batches.push(Batch { replaces, rows, band: Band::Edit, is_withdrawn: false });
         count
     }
 
-    /// The same with more withdrawals. Its patches may also delete what is not there, clear a graph on their way, and
+    /// The same with more withdrawals, and in all bands. Its edits may also delete what is not there, clear a graph on their way, and
     /// delete from every graph.
     pub fn harder_step(&mut self) {
         let count = self.batches.len();
         if count > 0 && self.rng.usize(..8) == 0 {
             self.batches[self.rng.usize(..count)].is_withdrawn = true;
-        } else if self.step() == count && self.batches[count].rows.iter().any(|row| row.0 == Action::Delete) {
+        } else if self.step() != count {
+        } else if self.rng.bool() {
+            let batch = &mut self.batches[count];
+            batch.band =
+                if batch.replaces.is_some() && self.rng.u8(..3) == 0 { Band::Reset } else { Band::Release };
+        } else if self.batches[count].rows.iter().any(|row| row.0 == Action::Delete) {
             let Self { batches, triples, graphs, rng, .. } = self;
             let rows = &mut batches[count].rows;
             for action in [
@@ -148,25 +155,42 @@ impl History {
     }
 
     fn patch(&mut self, rows: Vec<(Action, Graph, Triple)>) -> usize {
-        self.batches.push(Batch { replaces: None, rows, is_withdrawn: false });
+        self.batches.push(Batch { replaces: None, rows, band: Band::Edit, is_withdrawn: false });
         self.batches.len() - 1
     }
 
     /// What comes of the batches that have not been withdrawn.
     pub fn replay(&self) -> Dataset {
-        let mut dataset = Dataset::new();
+        let (mut supplied, mut edits) = (Dataset::new(), BTreeMap::new());
+        let asserted = |supplied: &Dataset, edits: &BTreeMap<(Graph, Triple), bool>| {
+            Dataset::from_iter(
+                supplied.iter().chain(edits.keys()).filter(|it| edits.get(*it) != Some(&false)).cloned(),
+            )
+        };
         for batch in self.batches.iter().filter(|batch| !batch.is_withdrawn) {
-            dataset.retain(|(graph, _)| batch.replaces.is_none() || *graph != batch.replaces);
-            for (action, graph, triple) in batch.rows.iter().cloned() {
-                match action {
-                    Action::Add => _ = dataset.insert((graph, triple)),
-                    Action::Delete => _ = dataset.remove(&(graph, triple)),
-                    Action::DeleteEverywhere => dataset.retain(|(_, other)| *other != triple),
-                    Action::Clear => dataset.retain(|(other, _)| *other != graph),
+            let clearing =
+                batch.replaces.is_some().then(|| (Action::Clear, batch.replaces.clone(), Triple::default()));
+            for (action, graph, triple) in clearing.into_iter().chain(batch.rows.iter().cloned()) {
+                let reaches = |quad: &(Graph, Triple)| {
+                    (quad.0 == graph || action == Action::DeleteEverywhere)
+                        && (quad.1 == triple || action == Action::Clear)
+                };
+                if batch.band == Band::Reset {
+                    edits.retain(|quad, _| !reaches(quad));
+                }
+                match (batch.band, action) {
+                    (Band::Edit, Action::Add | Action::Delete) => {
+                        _ = edits.insert((graph, triple), action == Action::Add)
+                    }
+                    (Band::Edit, _) => edits.extend(
+                        asserted(&supplied, &edits).into_iter().filter(reaches).map(|it| (it, false)),
+                    ),
+                    (_, Action::Add) => _ = supplied.insert((graph, triple)),
+                    _ => supplied.retain(|quad| !reaches(quad)),
                 }
             }
         }
-        dataset
+        asserted(&supplied, &edits)
     }
 
     /// The next changeset is for a closure that has nothing.
@@ -178,25 +202,34 @@ impl History {
     /// and shuffled, each with its position.
     pub fn changeset(&mut self) -> (Changeset, Vec<Chunk>) {
         let (mut changeset, mut builders) = (Changeset::default(), Vec::new());
-        // The graphs that no batch has cleared since the last withdrawn one.
+        // For each band, the graphs that no batch has cleared since the last withdrawn one, or for edits since the last release after that.
         let mut in_doubt = BTreeSet::new();
         for (number, batch) in self.batches.iter().enumerate() {
             let clearings = batch.rows.iter().filter(|row| row.0 == Action::Clear).map(|row| &row.1);
             let cleared = clearings.chain(batch.replaces.is_some().then_some(&batch.replaces));
             let is_forgotten = self.loaded.contains(&number)
                 && (batch.is_withdrawn
-                    || cleared.filter(|graph| in_doubt.remove(graph)).count() > 0
+                    || cleared.filter(|graph| in_doubt.remove(&(batch.band, *graph))).count() > 0
                     || (!changeset.forgotten.is_empty()
                         && batch.rows.iter().any(|row| row.0 == Action::DeleteEverywhere)));
             if is_forgotten {
                 self.loaded.remove(&number);
                 changeset.forgotten.push(number as u64);
-                in_doubt.extend(self.graphs.iter().filter(|_| batch.is_withdrawn));
+            }
+            for band in [Band::Edit, Band::Release, Band::Reset] {
+                let follows_release =
+                    (band, batch.band) == (Band::Edit, Band::Release) && !changeset.forgotten.is_empty();
+                let is_in_doubt = (is_forgotten && batch.is_withdrawn) || follows_release;
+                in_doubt.extend(self.graphs.iter().filter(|_| is_in_doubt).map(|graph| (band, graph)));
             }
             if batch.is_withdrawn || !self.loaded.insert(number) {
                 continue;
             }
-            changeset.stamps.push(StampedChunks { first_chunk: builders.len() as u32, stamp: number as u64 });
+            changeset.stamps.push(StampedChunks {
+                first_chunk: builders.len() as u32,
+                stamp: number as u64,
+                band: batch.band,
+            });
             let first = builders.push_mut(ChunkBuilder::default());
             batch.replaces.iter().for_each(|graph| first.clear(Some(graph.as_bytes())));
             for (action, graph, triple) in &batch.rows {

@@ -147,15 +147,9 @@ impl Ordering {
                 | D::RewriteDrafts { .. },
             )
             | C::Settings(S::NoteArchive { .. })
-            | C::Inputs(
-                I::RestorePart { .. }
-                | I::NoteKeyedHashes { .. }
-                | I::RewriteBatches { .. }
-                | I::RefillBatch { .. }
-                | I::Seal { .. }
-                | I::Reopen { .. }
-                | I::Repack { .. },
-            )
+            | C::Inputs(I::NoteKeyedHashes { .. } | I::NoteMasks { .. } | I::RewriteBatches { .. })
+            | C::Inputs(I::RestorePart { .. } | I::RefillBatch { .. })
+            | C::Inputs(I::Seal { .. } | I::Reopen { .. } | I::Repack { .. })
             | C::Runs(R::StartAttempt { .. } | R::EndAttempt { .. } | R::MoveWork { .. })
             | C::Runs(R::NextChangeset { .. } | R::Checkpoint { .. })
             | C::Runs(

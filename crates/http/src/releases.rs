@@ -195,6 +195,9 @@ impl Publication<'_> {
         for &id in &contents.withdrawn {
             let Ok(batch) = view.batch(id) else { continue };
             view.check_none_rests_on(id)?;
+            if catalog.release_resting_on(id).is_some_and(|later| !contents.withdrawn.contains(later)) {
+                catalog.check_none_rests_on(id)?;
+            }
             going.extend(batches.going_with(&view, id).await?);
             if batch.source.kind != BatchKind::Add && batch.source.part(id) != Part::Dropped {
                 first_removing = first_removing.min(batch.sequence);

@@ -79,6 +79,7 @@ impl Options {
         let viewer = caller.clone();
         Ok(Intent {
             is_plain: !self.edit,
+            resets: self.again,
             unless_head: (self.replace && !self.again && is_alone)
                 .then(|| Arc::new(move |it: &_| viewer.knows(it)) as _),
             in_force: self.in_force.then(|| InForceTest { followers, readable: caller.readable.clone() }),

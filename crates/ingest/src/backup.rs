@@ -14,8 +14,9 @@ use tessera_catalog::{
     last_settings,
 };
 use tessera_node::{Error, Node, now_ms};
-use tessera_rdf::{Chunk, Survivors};
+use tessera_rdf::Chunk;
 use tessera_rules::RuleFile;
+use tessera_writes::Survivors;
 use tokio::task::spawn_blocking;
 
 use crate::drafts::backup as drafts;

@@ -217,7 +217,7 @@ impl Uploads {
         Ok(rows)
     }
 
-    /// For each of the `graphs`, the chunks that may have added to it before `sequence`, back to its last replacement.
+    /// For each of the `graphs`, the chunks that may have added to it before `sequence`, back to the last replacement that has left no earlier row.
     async fn chunks_filling(
         &self,
         catalog: &Arc<Catalog>,
@@ -233,7 +233,10 @@ impl Uploads {
             for (graph, chunks) in &mut found {
                 let pattern = GraphPatterns(vec![graph.as_deref().unwrap_or(UNNAMED_GRAPH).to_owned()]);
                 for (_, batch) in &page {
-                    if batch.is_whole_replacement() && batch.source.graph == *graph {
+                    if batch.source.kind == BatchKind::Replace
+                        && batch.source.graph == *graph
+                        && !batch.source.keeps_edits()
+                    {
                         chunks.clear();
                     }
                     if batch.may_reach(&pattern) {

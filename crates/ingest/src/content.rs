@@ -12,7 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use tessera_api::BatchKind;
 use tessera_node::{Error, Node};
-use tessera_rdf::{Action, Chunk, ChunkBuilder, Survivors, imports_in};
+use tessera_rdf::{Action, Chunk, ChunkBuilder, imports_in};
+use tessera_writes::Survivors;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::sieve::Sieve;
@@ -35,7 +36,7 @@ pub(crate) struct Content {
     imports: Mutex<BTreeSet<String>>,
     /// Of a restored batch that this cluster has purged too, what that left.
     pub survivors: Option<Survivors>,
-    /// Of a release, unless the filter is empty.
+    /// Of a release, unless it has nothing to lose.
     pub sieve: Option<Arc<Sieve>>,
 }
 

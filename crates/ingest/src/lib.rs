@@ -23,6 +23,7 @@ mod group;
 mod history;
 mod labels;
 mod load;
+mod masks;
 pub mod obo_iris;
 mod pace;
 mod packs;
@@ -136,6 +137,8 @@ pub struct Intent {
     pub is_plain: bool,
     /// It is a release that changes nothing if the head has the same rows. Only a head whose record passes this test counts.
     pub unless_head: Option<RecordTest>,
+    /// It is a release that ends the edits of its graphs, even if it is not its source's first.
+    pub resets: bool,
     /// It is a repeat that is refused unless its rows are in force.
     pub in_force: Option<InForceTest>,
     /// It is an update for which all graphs are only those of a dataset or a token.

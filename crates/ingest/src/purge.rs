@@ -1,6 +1,6 @@
 //! The first step of a purge: the leader rewrites the batches before it.
 //!
-//! A row stays if it adds a triple to a graph and no later row deletes it there or clears the graph. What stays is copied
+//! A row stays if it adds a triple to a graph, no later row undoes that, and no edit [masks](crate::masks) it. What stays is copied
 //! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
 //! or without any later batches. Chunks that lose nothing are not copied, and those after the last deletion are not even read.
 //!
@@ -22,11 +22,13 @@ use tessera_catalog::{
 use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{Error, Node};
-use tessera_rdf::{Chunk, Removals};
+use tessera_rdf::{Band, Chunk};
+use tessera_writes::{Masks, Removals};
 
 use crate::Uploads;
 use crate::comparison::{SentRows, has_all_rows};
 use crate::content_hash::ContentHash;
+use crate::masks::FoundMasks;
 use crate::packs::NewFiles;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -67,11 +69,14 @@ struct Rewriter<'a> {
     volumes: Vec<Arc<Volume>>,
     /// The chunks of the open records, where they have changed.
     open: BTreeMap<String, Vec<Stored>>,
+    masks: FoundMasks,
 }
 
 /// The removals of one pass, as many as fit in memory.
 struct Pass {
     removals: Arc<Removals>,
+    /// What the releases lose, if it is the first pass.
+    masks: Arc<Masks>,
     /// They are all in the chunks before this position.
     end: u32,
     /// The batch with which the next pass begins, if there is to be one.
@@ -106,18 +111,19 @@ async fn wait_for_followers(node: &Node, catalog: &Catalog) -> Result<(), Error>
     Ok(())
 }
 
-async fn rewrite(uploads: &Uploads, catalog: &Catalog, purge: &Purge) -> Result<(), Error> {
+async fn rewrite(uploads: &Uploads, catalog: &Arc<Catalog>, purge: &Purge) -> Result<(), Error> {
     wait_for_followers(&uploads.node, catalog).await?;
     if purge.found.is_some_and(|found| found < catalog.latest().version) {
         let mut catalogs = uploads.node.consensus.watch();
         _ = tokio::time::timeout(RECORDING_TIME_MAX, catalogs.wait_for(|it| it.next_step().is_none())).await;
     }
-    Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run)).await?;
+    let masks = Box::pin(crate::masks::find(uploads, catalog, purge)).await?;
+    Box::pin(crate::drafts::purge::rewrite(uploads, catalog, purge.run, &masks.in_drafts)).await?;
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);
     let (files, volumes) =
         (NewFiles::new(uploads, catalog, job.id()), catalog.inputs.ledger().volumes.to_vec());
     let (mut rewriter, mut next) =
-        (Rewriter { files, catalog, through, volumes, open: BTreeMap::new() }, Some(0));
+        (Rewriter { files, catalog, through, volumes, open: BTreeMap::new(), masks }, Some(0));
     while let Some(first) = next {
         let pass = rewriter.gather_removals(first).await?;
         rewriter.carry_out(&pass).await?;
@@ -202,26 +208,28 @@ impl Rewriter<'_> {
     /// From the batch with the sequence number `first` on.
     async fn gather_removals(&self, first: u64) -> Result<Pass, Error> {
         let (mut removals, mut end, mut positions) = (Removals::new(fastrand::u64(..)), 0, 0..);
+        let masks = if first == 0 { self.masks.live.clone() } else { Arc::default() };
         // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
         let bytes_max = self.files.uploads.node.reasoning_bytes() / 2;
         for number in 0..=self.volumes.len() {
             let (page, _) = self.page(number).await?;
             for ((place, stored), at) in live_chunks(&page).into_iter().zip(&mut positions) {
-                let batch = &page[place].1;
+                let (id, batch) = &page[place];
                 if batch.sequence < first || !batch.may_remove_in(&stored) {
                     continue;
                 }
+                let band = batch.band(id);
                 let note = move |chunk| {
-                    removals.note(at, &chunk);
+                    removals.note(at, band, &chunk);
                     removals
                 };
                 (removals, end) = (decoded(self.files.read_chunk(stored).await?, note).await?, at + 1);
                 if removals.bytes() as u64 >= bytes_max {
-                    return Ok(Pass { removals: Arc::new(removals), end, next: Some(batch.sequence) });
+                    return Ok(Pass { removals: Arc::new(removals), masks, end, next: Some(batch.sequence) });
                 }
             }
         }
-        Ok(Pass { removals: Arc::new(removals), end, next: None })
+        Ok(Pass { removals: Arc::new(removals), masks, end, next: None })
     }
 
     async fn carry_out(&mut self, pass: &Pass) -> Result<(), Error> {
@@ -230,7 +238,10 @@ impl Rewriter<'_> {
             let (page, sealed) = self.page(number).await?;
             let (mut chunks, mut batches) = (vec![Vec::new(); page.len()], Vec::new());
             let (this, placed) = (&*self, Vec::from_iter(live_chunks(&page).into_iter().zip(&mut positions)));
-            let apply = |((place, stored), at)| async move { (place, this.apply(pass, at, stored).await) };
+            let bands = &Vec::from_iter(page.iter().map(|(id, batch)| batch.band(id)));
+            let apply = |((place, stored), at): ((usize, _), _)| async move {
+                (place, this.apply(pass, (at, bands[place]), stored).await)
+            };
             let mut applied = stream::iter(placed).map(apply).buffered(self.chunks_at_once());
             while let Some((place, left)) = applied.next().await {
                 let chunks: &mut Vec<Stored> = &mut chunks[place];
@@ -256,14 +267,20 @@ impl Rewriter<'_> {
         Ok(())
     }
 
-    async fn apply(&self, pass: &Pass, at: u32, stored: Stored) -> Result<Left, Error> {
-        if at >= pass.end && stored.part.is_none() {
+    async fn apply(&self, pass: &Pass, (at, band): (u32, Band), stored: Stored) -> Result<Left, Error> {
+        let removals = (at < pass.end).then(|| pass.removals.clone());
+        let masks = (band == Band::Release && !pass.masks.is_empty()).then(|| pass.masks.clone());
+        let may_change = removals.is_some() || masks.is_some();
+        if !may_change && stored.part.is_none() {
             return Ok(Left::InFile(stored));
         }
-        let (bytes, removals) = (self.files.read_chunk(stored).await?, pass.removals.clone());
-        let apply =
-            move |chunk| removals.apply(at, &chunk).map(|left| (left.triples.len() as u64, left.encode()));
-        let changed = if at < pass.end { decoded(bytes.clone(), apply).await? } else { None };
+        let bytes = self.files.read_chunk(stored).await?;
+        let apply = move |chunk| {
+            let left = removals.and_then(|it| it.apply(at, band, &chunk));
+            let left = masks.and_then(|it| it.sift(left.as_ref().unwrap_or(&chunk))).or(left);
+            left.map(|left| (left.triples.len() as u64, (!left.is_empty()).then(|| left.encode())))
+        };
+        let changed = if may_change { decoded(bytes.clone(), apply).await? } else { None };
         let Some((triples, content)) = changed else {
             return Ok(if stored.part.is_some() {
                 Left::ToPack(stored, bytes)
@@ -272,9 +289,8 @@ impl Rewriter<'_> {
             });
         };
         let new = Stored { file: self.files.name(), triples, part: None };
-        if triples == 0 {
-            return Ok(Left::Nothing);
-        } else if stored.part.is_some() {
+        let Some(content) = content else { return Ok(Left::Nothing) };
+        if stored.part.is_some() {
             return Ok(Left::ToPack(new, content.into()));
         }
         self.files.write(new.file, content.into()).await?;
@@ -288,6 +304,11 @@ impl Rewriter<'_> {
         let purged = Purged { triples_sent: old.triples(), triples_left, version: old.purged_in() };
         let mut new = Batch { chunks, purged: Some(purged), ..old.clone() };
         new.erase_source(|_| true);
+        self.masks
+            .sealed
+            .get(&old.sequence)
+            .into_iter()
+            .for_each(|it| new.source.traces.masks.clone_from(it));
         if needs_keyed_hash(old, triples_left < old.triples()) {
             new.source.traces.keyed_hash = self.keyed_hash_of(old).await;
         }

@@ -1,12 +1,12 @@
 //! Finds the chunks that asserted triples came from. A [`ChunkSummary`] rules out nearly all, and the text decides.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tessera_rdf::{Action, Chunk, term_hash};
+use tessera_rdf::{Action, Band, Chunk, Standing, term_hash};
 use tessera_store::{Entry, Error, Id, Reader, SortedRun, guarded};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -93,11 +93,11 @@ impl WantedFacts {
         })
     }
 
-    /// What `chunk` comes to for the wanted facts, however often it repeats itself: its deletions, and then the additions that last.
+    /// What `chunk` comes to for the wanted facts, however often it repeats itself: what it removes without naming the quads, and then the last word on each that it names.
     pub fn within(&self, chunk: &Chunk) -> Vec<Mention> {
         let (mut deletions, mut seen) = (Vec::new(), HashSet::new());
         let note = |Mention { action, graph, facts }: &Mention| {
-            if *action == Action::Add {
+            if matches!(action, Action::Add | Action::Delete) {
                 return;
             }
             let mut is_new = |fact| seen.insert((*action as u8, graph.clone(), fact));
@@ -106,13 +106,17 @@ impl WantedFacts {
                 deletions.push(Mention { action: *action, graph: graph.clone(), facts });
             }
         };
-        let Replay(graphs) = Replay::of(self.mentions(chunk).inspect(note).map(|mention| ((), mention)));
-        let additions = graphs.into_iter().filter(|(_, held)| !held.is_empty()).map(|(graph, held)| {
-            let mut facts = Vec::from_iter(held.into_keys());
-            facts.sort_unstable();
-            Mention { action: Action::Add, graph, facts }
+        let Replay(graphs) =
+            Replay::of(self.mentions(chunk).inspect(note).map(|mention| (Band::Edit, mention)));
+        let named = graphs.iter().flat_map(|(graph, standings)| {
+            [Action::Delete, Action::Add].map(|action| {
+                let own = standings.iter().filter(|(_, it)| it.edit == Some(action == Action::Add));
+                let mut facts = Vec::from_iter(own.map(|(fact, _)| *fact));
+                facts.sort_unstable();
+                Mention { action, graph: graph.clone(), facts }
+            })
         });
-        deletions.into_iter().chain(additions).collect()
+        deletions.into_iter().chain(named.filter(|it| !it.facts.is_empty())).collect()
     }
 
     /// The first operation of `chunk` that adds any of the wanted facts, even if that does not last.
@@ -158,23 +162,25 @@ pub struct Mention {
 }
 
 /// What the graphs hold of the wanted facts after some batches.
-pub struct Replay<B>(HashMap<Option<Vec<u8>>, InForce<B>>);
+pub struct Replay(HashMap<Option<Vec<u8>>, HashMap<usize, Standing>>);
 
-/// For each fact that a graph holds, the time and the batch of the earliest addition that has not been undone.
-type InForce<B> = HashMap<usize, (usize, B)>;
-
-impl<B: Copy> Replay<B> {
+impl Replay {
     /// Replays the mentions of some batches, in order.
-    pub fn of(mentions: impl IntoIterator<Item = (B, Mention)>) -> Self {
-        let mut graphs = HashMap::<_, InForce<B>>::new();
-        for (time, (batch, Mention { action, graph, facts })) in mentions.into_iter().enumerate() {
-            let held = graphs.entry(graph).or_default();
-            let delete = |held: &mut HashMap<_, _>| facts.iter().for_each(|fact| _ = held.remove(fact));
+    pub fn of(mentions: impl IntoIterator<Item = (Band, Mention)>) -> Self {
+        let mut graphs = HashMap::<_, HashMap<usize, Standing>>::new();
+        for (band, Mention { action, graph, facts }) in mentions {
+            let (own, take) =
+                (graphs.entry(graph).or_default(), |it: &mut Standing| *it = it.after(band, action));
             match action {
-                Action::Add => facts.iter().for_each(|&fact| _ = held.entry(fact).or_insert((time, batch))),
-                Action::Delete => delete(held),
-                Action::DeleteEverywhere => graphs.values_mut().for_each(delete),
-                Action::Clear => held.clear(),
+                Action::Add | Action::Delete => {
+                    facts.iter().for_each(|&fact| take(own.entry(fact).or_default()))
+                }
+                Action::DeleteEverywhere => {
+                    for standings in graphs.values_mut() {
+                        facts.iter().for_each(|fact| standings.get_mut(fact).into_iter().for_each(take));
+                    }
+                }
+                Action::Clear => own.values_mut().for_each(take),
             }
         }
         Self(graphs)
@@ -182,14 +188,12 @@ impl<B: Copy> Replay<B> {
 
     /// Whether the graph with this name, or else the unnamed one, holds the wanted `fact`.
     pub fn holds(&self, graph: Option<&str>, fact: usize) -> bool {
-        self.0.get(&graph.map(|name| graph_key(name.as_bytes()))).is_some_and(|held| held.contains_key(&fact))
+        let standings = self.0.get(&graph.map(|name| graph_key(name.as_bytes())));
+        standings.and_then(|it| it.get(&fact)).is_some_and(|it| it.is_asserted())
     }
 
-    /// For each fact that some graph holds, the earliest batch whose addition of it has not been undone.
-    pub fn earliest(&self) -> BTreeMap<usize, B> {
-        let mut held = Vec::from_iter(self.0.values().flatten());
-        // Of several for one fact, the map keeps the last.
-        held.sort_by_key(|(_, (time, _))| std::cmp::Reverse(*time));
-        held.into_iter().map(|(&fact, &(_, batch))| (fact, batch)).collect()
+    /// The facts that some graph holds.
+    pub fn held(&self) -> BTreeSet<usize> {
+        self.0.values().flatten().filter(|(_, it)| it.is_asserted()).map(|(fact, _)| *fact).collect()
     }
 }

@@ -6,6 +6,7 @@
 //! A [`Source`] reads files and [`Pieces`] reads one stream. Both let many threads parse at once, accept
 //! only valid RDF 1.1, and give [`Chunk`]s, which can be saved as bytes.
 
+mod band;
 mod budget;
 mod chunk;
 mod chunk_builder;
@@ -32,7 +33,6 @@ mod prefetch;
 mod ranking;
 mod rdf_12;
 pub mod reader;
-mod removals;
 mod scope;
 mod source;
 mod structures;
@@ -44,6 +44,7 @@ mod unnamed;
 
 use reader::TERM_BYTES_MAX;
 
+pub use band::{Band, Standing};
 pub use budget::{Budget, Room};
 pub use chunk::{Chunk, Corrupt, PackedChunk, PackedTriples};
 pub use chunk_builder::ChunkBuilder;
@@ -63,7 +64,6 @@ pub use operation::{Action, Operation};
 pub use piece::{Piece, Pieces, parse_document};
 pub use pipe::{END_LINE, Piping};
 pub use prefetch::{prefetch, prefetch_bytes};
-pub use removals::{Deletions, Removals, Survivors};
 pub use scope::{OboIris, Scope, file_iri};
 pub use source::{BadLines, Source};
 pub use structures::{Relabelling, Structures};

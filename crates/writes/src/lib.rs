@@ -3,8 +3,17 @@
 //! A *source* owns a graph, and its *head* is its latest *release*. Any other write is an *edit*. A request is judged only by
 //! what it says and by the present state, which is the [`Sources`] and the asserted rows. See `journal/sources-and-edits.md`.
 
+#[cfg(test)]
+mod histories;
 mod in_force;
+mod masks;
+mod removals;
 mod sources;
+mod standings;
 
 pub use in_force::InForce;
+pub use masks::Masks;
+pub use removals::{Removals, Survivors};
 pub use sources::{Head, SourceChange, Sources};
+pub use standings::Standings;
+pub use tessera_rdf::{Band, Standing};

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use tessera_api::{BatchKind, Part, Source};
+use tessera_api::{BatchKind, HashedMasks, Part, Source};
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
+
+use crate::Masks;
 
 /// The latest release of a source.
 #[derive(Debug, PartialEq, Eq)]
@@ -16,6 +18,8 @@ pub struct Head {
     pub batch: String,
     /// The IRI of its graph.
     pub graph: String,
+    /// Whether it has left the edits of that graph in force.
+    keeps_edits: bool,
 }
 
 /// What one batch does to the sources.
@@ -25,27 +29,31 @@ pub struct SourceChange {
     graphs: Vec<(u64, Option<Arc<Head>>)>,
     /// Whether all named graphs are taken from their sources.
     ends_named: bool,
+    /// Those of its masks that a purge has left.
+    masks: Arc<[HashedMasks]>,
 }
 
 impl SourceChange {
     /// That of the batch `id`, which was sent with so many `triples`, unless it leaves the sources alone.
     pub fn of(id: &str, record: &Source, triples: u64) -> Option<Self> {
         let graph = record.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-        let only = |head| Some(Self { graphs: vec![(graph_hash(graph), head)], ends_named: false });
-        match record.kind {
-            BatchKind::Add => None,
+        let only = |head| vec![(graph_hash(graph), head)];
+        let (graphs, ends_named) = match record.kind {
             BatchKind::Replace if record.is_replacing_file(id) && record.part(id) != Part::Dropped => {
-                only(Some(Arc::new(Head { batch: id.to_owned(), graph: graph.to_owned() })))
+                let head =
+                    Head { batch: id.to_owned(), graph: graph.to_owned(), keeps_edits: record.keeps_edits() };
+                (only(Some(Arc::new(head))), false)
             }
-            BatchKind::Replace if triples == 0 => only(None),
-            // It is an edit that makes the graph equal its content.
-            BatchKind::Replace => None,
-            BatchKind::Patch => {
-                let whole = record.traces.transfer.as_ref()?;
-                let graphs = whole.emptied.iter().map(|&graph| (graph, None)).collect();
-                Some(Self { graphs, ends_named: whole.empties_named }).filter(|it| *it != Self::default())
+            BatchKind::Replace if triples == 0 => (only(None), false),
+            BatchKind::Patch if let Some(whole) = &record.traces.transfer => {
+                let (graphs, named) = whole.dropped();
+                (graphs.iter().map(|&graph| (graph, None)).collect(), named)
             }
-        }
+            // A replacement among these is an edit that makes the graph equal its content.
+            _ => (Vec::new(), false),
+        };
+        let is_any = !graphs.is_empty() || ends_named || !record.traces.masks.is_empty();
+        is_any.then(|| Self { graphs, ends_named, masks: record.traces.masks.as_slice().into() })
     }
 
     /// Whether it gives the graph with this IRI a head, or takes it from its source.
@@ -61,6 +69,8 @@ pub struct Sources {
     changes: OrdMap<(u64, u64), Option<Arc<Head>>>,
     /// The sequences of the batches that take all named graphs from their sources.
     ends_of_named: OrdSet<u64>,
+    /// By the sequence of their batch.
+    masks: OrdMap<u64, Arc<[HashedMasks]>>,
 }
 
 impl Sources {
@@ -68,12 +78,14 @@ impl Sources {
     pub fn add(&mut self, sequence: u64, change: &SourceChange) {
         self.changes.extend(change.graphs.iter().map(|(graph, head)| ((*graph, sequence), head.clone())));
         self.ends_of_named.extend(change.ends_named.then_some(sequence));
+        self.masks.extend((!change.masks.is_empty()).then(|| (sequence, change.masks.clone())));
     }
 
     /// Leaves that batch out again.
     pub fn remove(&mut self, sequence: u64, change: &SourceChange) {
         change.graphs.iter().for_each(|(graph, _)| drop(self.changes.remove(&(*graph, sequence))));
         self.ends_of_named.remove(&sequence);
+        self.masks.remove(&sequence);
     }
 
     /// The head of the source that owns the graph with this IRI.
@@ -96,6 +108,40 @@ impl Sources {
         let hash = graph_hash(graph);
         let earlier = self.changes.range((hash, 0)..(hash, sequence)).rev().map(|(&(_, it), _)| it);
         std::iter::once(sequence).chain(earlier).map_while(move |sequence| self.head_before(graph, sequence))
+    }
+
+    /// The sequence of the last batch that has ended the edits of the graph with this IRI, or 0. The later edits are its corrections.
+    pub fn last_reset(&self, graph: &str) -> u64 {
+        self.last_reset_of(graph_hash(graph))
+    }
+
+    fn last_reset_of(&self, graph: u64) -> u64 {
+        let mut changes = self.changes.range((graph, 0)..=(graph, u64::MAX));
+        let own = changes.rfind(|(_, head)| head.as_ref().is_none_or(|it| !it.keeps_edits));
+        let of_all = self.ends_of_named.get_max().filter(|_| graph != graph_hash(UNNAMED_GRAPH));
+        own.map(|((_, sequence), _)| sequence).max(of_all).copied().unwrap_or(0)
+    }
+
+    /// The hashes of the graphs that have ever had a release, with repeats.
+    pub fn released_graphs(&self) -> impl Iterator<Item = u64> {
+        self.changes.iter().filter(|(_, head)| head.is_some()).map(|((graph, _), _)| *graph)
+    }
+
+    /// Whether a mask of the batch with this `sequence`, in the `graph` with this hash, holds for the next release.
+    pub fn is_correction(&self, sequence: u64, graph: u64) -> bool {
+        let last = self.changes.range((graph, 0)..=(graph, u64::MAX)).next_back();
+        last.is_some_and(|(_, head)| head.as_ref().is_some_and(|it| self.head(&it.graph).is_some()))
+            && sequence > self.last_reset_of(graph)
+    }
+
+    /// What the next release must lose as it comes in, in the graphs whose hashes are `wanted`. Other masks are still rows.
+    pub fn masks(&self, wanted: impl Fn(u64) -> bool) -> Masks {
+        let mut masks = Masks::default();
+        for (&sequence, own) in &self.masks {
+            let holding = own.iter().filter(|it| wanted(it.graph) && self.is_correction(sequence, it.graph));
+            holding.for_each(|it| masks.add(it));
+        }
+        masks
     }
 
     /// The heads of all sources, in no useful order.

@@ -63,8 +63,8 @@ pub enum Share {
     Chunks {
         /// The chunks to load, which may be none, each with its position in the changeset.
         chunks: Vec<(u32, Chunk)>,
-        /// For each batch of the changeset, the position of its first chunk and its sequence number.
-        batches: Vec<(u32, u64)>,
+        /// For each batch of the changeset, the position of its first chunk, its sequence number and its band.
+        batches: Vec<(u32, u64, tessera_rdf::Band)>,
         /// How many chunks those batches have.
         chunk_count: u32,
         /// The sequence numbers of the batches whose changes are to be forgotten first.

@@ -4,6 +4,8 @@
 //! and keeps only its own. Who gets a chunk depends on nothing but the members and the chunks' numbers of triples, which cannot change
 //! while the attempt lasts. So each chunk goes to exactly one member, and all agree on its position.
 
+use tessera_rdf::Band;
+
 use super::Share;
 use crate::runs::changesets::Reloading;
 use crate::{Batch, Chunk, SealedChanges};
@@ -19,8 +21,8 @@ pub struct SealedShare<'a> {
     /// The triples that each member has been given, and which of the members this is.
     loads: Vec<u64>,
     member: usize,
-    /// The sealed batches, each with its sequence number and the position after its last chunk.
-    batches: Vec<(u64, u32)>,
+    /// The sealed batches, each with its sequence number, the position after its last chunk, and its band.
+    batches: Vec<(u64, u32, Band)>,
     /// This member's chunks of those, with their positions among the sealed ones.
     chunks: Vec<(u32, Chunk)>,
     forgotten: Vec<u64>,
@@ -35,18 +37,18 @@ impl<'a> SealedShare<'a> {
     }
 
     /// To be called in order, for every batch that may matter in the ranges of the volumes that the changes [need](SealedChanges::needs).
-    pub fn offer(&mut self, batch: &Batch) {
+    pub fn offer(&mut self, id: &str, batch: &Batch) {
         let (SealedChanges { missing, later, withdrawn }, sequence) = (self.changes, batch.sequence);
         if withdrawn.overlaps(&(std::mem::replace(&mut self.last_sequence, sequence) + 1..=sequence)) {
             self.reloading.pass_withdrawn();
         }
-        if later.contains(sequence) && self.reloading.takes(&batch.source) {
+        if later.contains(sequence) && self.reloading.takes(id, batch) {
             self.forgotten.push(sequence);
         } else if !missing.contains(sequence) {
             return;
         }
-        let first = self.batches.last().map_or(0, |(_, end)| *end);
-        self.batches.push((sequence, first + batch.chunks.len() as u32));
+        let first = self.batches.last().map_or(0, |(_, end, _)| *end);
+        self.batches.push((sequence, first + batch.chunks.len() as u32, batch.band(id)));
         for (position, chunk) in (first..).zip(&batch.chunks) {
             let lightest = (0..self.loads.len()).min_by_key(|it| self.loads[*it]).expect("there are members");
             self.loads[lightest] += TRIPLES_PER_CHUNK + chunk.triples;
@@ -58,23 +60,23 @@ impl<'a> SealedShare<'a> {
     pub fn add_to(mut self, share: &mut Share) {
         let Share::Chunks { chunks, batches, chunk_count, forgotten, .. } = share else { return };
         let sealed_before = |sequence: u64| {
-            let earlier = &self.batches[..self.batches.partition_point(|(it, _)| *it < sequence)];
-            earlier.last().map_or(0, |(_, end)| *end)
+            let earlier = &self.batches[..self.batches.partition_point(|(it, ..)| *it < sequence)];
+            earlier.last().map_or(0, |(_, end, _)| *end)
         };
         let open_before = |sequence: u64| {
-            let later = &batches[batches.partition_point(|(_, it)| *it < sequence)..];
-            later.first().map_or(*chunk_count, |(start, _)| *start)
+            let later = &batches[batches.partition_point(|(_, it, _)| *it < sequence)..];
+            later.first().map_or(*chunk_count, |(start, ..)| *start)
         };
         for (position, _) in chunks.iter_mut() {
             *position +=
-                sealed_before(batches[batches.partition_point(|(start, _)| start <= position) - 1].1);
+                sealed_before(batches[batches.partition_point(|(start, ..)| start <= position) - 1].1);
         }
         for (position, _) in &mut self.chunks {
             *position +=
-                open_before(self.batches[self.batches.partition_point(|(_, end)| end <= position)].0);
+                open_before(self.batches[self.batches.partition_point(|(_, end, _)| end <= position)].0);
         }
-        let sequences = batches.iter().map(|(_, it)| *it).chain(self.batches.iter().map(|(it, _)| *it));
-        *batches = sequences.map(|it| (open_before(it) + sealed_before(it), it)).collect();
+        let all = batches.iter().map(|it| (it.1, it.2)).chain(self.batches.iter().map(|it| (it.0, it.2)));
+        *batches = all.map(|(it, band)| (open_before(it) + sealed_before(it), it, band)).collect();
         batches.sort_unstable();
         self.chunks.append(chunks);
         *chunks = self.chunks;
@@ -97,7 +99,7 @@ fn the_members_together_get_what_they_would_if_no_record_were_sealed() {
         let numbered = |batches: Vec<&Batch>| {
             let (mut chunks, mut starts) = (Vec::new(), Vec::new());
             for batch in batches {
-                starts.push((chunks.len() as u32, batch.sequence));
+                starts.push((chunks.len() as u32, batch.sequence, Band::Edit));
                 chunks.extend((chunks.len() as u32..).zip(batch.chunks.iter().copied()));
             }
             (chunks, starts)
@@ -118,7 +120,7 @@ fn the_members_together_get_what_they_would_if_no_record_were_sealed() {
                 loaded: None,
             };
             let mut own = SealedShare::new(&sealed, member, 3);
-            all.iter().for_each(|batch| own.offer(batch));
+            all.iter().for_each(|batch| own.offer("", batch));
             own.add_to(&mut share);
             let Share::Chunks { chunks, batches, .. } = share else { unreachable!() };
             assert_eq!(batches, expected.1);

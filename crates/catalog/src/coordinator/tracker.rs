@@ -64,8 +64,8 @@ pub struct AttemptTracker {
 struct SharedOut {
     shares: ChunkShares,
     fingerprint: u64,
-    /// Where each batch starts, and its sequence number.
-    starts: Vec<(u32, u64)>,
+    /// Where each batch starts, its sequence number and its band.
+    starts: Vec<(u32, u64, tessera_rdf::Band)>,
     chunk_count: u32,
     /// How much of the changeset is loaded before it, and after it unless that is all.
     before: Loaded,
@@ -165,7 +165,7 @@ impl AttemptTracker {
         let (sequence, mut next) = (|id: &String| catalog.input(self.slot, id).0, 0);
         let start = |id: &String| {
             let end = next + catalog.input(self.slot, id).1.len() as u32;
-            (std::mem::replace(&mut next, end), sequence(id))
+            (std::mem::replace(&mut next, end), sequence(id), catalog.input_record(self.slot, id).1.band(id))
         };
         let key = (portion.changeset, portion.after.map(|loaded| loaded.chunks));
         if !self.portions.contains_key(&key) {

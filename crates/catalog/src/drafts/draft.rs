@@ -215,6 +215,10 @@ impl Catalog {
         }
         self.check_id_is_new(upload)?;
         self.check_not_in_other_draft(Some(&to.name), id)?;
+        if upload.source.keeps_edits() {
+            // It may have rows whose masks the purge is taking away.
+            self.check_no_purge()?;
+        }
         if upload.hold.is_some() {
             return self.hold(Some(&to.name), (job, id), upload);
         }

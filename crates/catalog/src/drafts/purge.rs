@@ -14,6 +14,16 @@ use crate::{Batch, Catalog, Chunk, Draft, JobId, Refusal, Remaining, RunState};
 /// The id of a draft, and the sequence number that a batch has there.
 pub type DraftBatchKey = (u64, u64);
 
+/// A batch of a draft that a purge is to rewrite.
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct ToRewrite<'a> {
+    pub key: DraftBatchKey,
+    pub draft: &'a str,
+    pub id: &'a str,
+    pub batch: &'a Batch,
+}
+
 /// The drafts' part of the purge that has yet to publish.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DraftPurge {
@@ -43,13 +53,18 @@ impl Draft {
 impl Catalog {
     /// While drafts wait to be rewritten: a stamp for [`RewriteDrafts`](crate::DraftCommand::RewriteDrafts), and each draft's batches from before
     /// the purge that are not withdrawn, in order.
-    pub fn drafts_to_rewrite(&self) -> Option<(u64, Vec<(DraftBatchKey, &Batch)>)> {
+    pub fn drafts_to_rewrite(&self) -> Option<(u64, Vec<ToRewrite<'_>>)> {
         let purge = self.drafts.purge.as_ref().filter(|it| it.rewritten.is_none())?;
         let mut batches = Vec::new();
-        for draft in self.drafts.open.values() {
+        for (name, draft) in &self.drafts.open {
             let contents = draft.contents_after(purge.counts.get(&draft.id).copied().unwrap_or(0));
             let kept = contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id));
-            batches.extend(kept.map(|&(_, batch)| ((draft.id, batch.sequence), &**batch)));
+            batches.extend(kept.map(|&(id, batch)| ToRewrite {
+                key: (draft.id, batch.sequence),
+                draft: name,
+                id,
+                batch,
+            }));
         }
         Some((purge.stamp, batches))
     }
@@ -64,6 +79,12 @@ impl Catalog {
                 self.forget_closure_of(name, "a purge has made batches final");
             }
         }
+    }
+
+    /// For a purge that adds to its record.
+    pub(crate) fn batch_in_draft_mut(&mut self, name: &str, id: &str) -> Option<&mut Batch> {
+        self.drafts.open.get(name)?.batch(id)?;
+        Some(self.draft_mut(name).batch_mut(id).0)
     }
 
     /// Whether a draft has had a change since the purge was accepted.
@@ -82,7 +103,7 @@ impl Catalog {
         let (_, old) =
             before.drafts_to_rewrite().filter(|it| is_due && it.0 == stamp).ok_or(Refusal::Superseded)?;
         self.finish(job)?;
-        let (old, mut rewritten) = (BTreeMap::from_iter(old), Vec::new());
+        let (old, mut rewritten) = (BTreeMap::from_iter(old.iter().map(|it| (it.key, it.batch))), Vec::new());
         // A draft may have been discarded meanwhile.
         for (key, remaining) in batches.iter().filter(|(key, _)| old.contains_key(key)) {
             let record = |chunk: &Remaining| match chunk {

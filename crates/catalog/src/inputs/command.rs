@@ -52,6 +52,8 @@ pub enum InputCommand {
     NoteGrace { version: u64, waited_ms: u64 },
     /// The purge of `run` is about to take rows from these batches, whose records lack a keyed hash.
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
+    /// The purge of `run` is about to take the rows that mask from these batches, which are live or in the drafts with these names.
+    NoteMasks { run: u64, masks: Vec<(Option<String>, String, Vec<tessera_api::HashedMasks>)> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.
     RewriteBatches {
         job: JobId,
@@ -140,6 +142,7 @@ impl Catalog {
             C::NoteFollowers { until_ms } => self.inputs.followers.note(*until_ms),
             C::NoteGrace { version, waited_ms } => self.note_grace(*version, *waited_ms),
             C::NoteKeyedHashes { run, hashes } => self.note_keyed_hashes(*run, hashes)?,
+            C::NoteMasks { run, masks } => self.note_masks(*run, masks)?,
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }

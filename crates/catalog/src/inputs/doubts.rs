@@ -111,6 +111,9 @@ impl Catalog {
                     (theirs.source.graph == ours.source.graph, is_replace(ours) && is_replace(theirs));
                 let is_replaced =
                     is_replace(ours) && is_same_graph && (are_replacements || ours.source.graph.is_some());
+                if ours.source.keeps_edits() && theirs.band(lost) == tessera_rdf::Band::Edit {
+                    continue;
+                }
                 // Only a replacement is known to keep to one graph.
                 if !is_replaced && (are_replacements || place == Place::ForkDespitePurges) {
                     continue;

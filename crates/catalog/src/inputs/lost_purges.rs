@@ -71,7 +71,11 @@ impl Catalog {
             // One that was purged only in its draft still has removals to carry out.
             let version = theirs.purged_in().or(ours.purged_in()).map_or(Some(0), |_| version);
             let purged = theirs.purged.map(|purged| Purged { version, ..purged });
-            let batch = Batch { chunks: Vec::new(), source: theirs.source.clone(), purged, ..ours };
+            let mut source = theirs.source.clone();
+            let own_masks =
+                ours.source.traces.masks.iter().filter(|it| !theirs.source.traces.masks.contains(it));
+            source.traces.masks.extend(own_masks.cloned());
+            let batch = Batch { chunks: Vec::new(), source, purged, ..ours };
             restore.awaited.insert(id.clone(), batch);
         }
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{KeyedHash, Purged};
+use tessera_api::{HashedMasks, KeyedHash, Purged};
 
 use crate::refusal::require;
 use crate::{
@@ -221,6 +221,22 @@ impl Catalog {
             let mut batch = Batch::clone(self.batch(id)?);
             batch.source.traces.keyed_hash.get_or_insert(*hash);
             self.inputs.batches.insert(id.clone(), Arc::new(batch));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_masks(
+        &mut self,
+        run: u64,
+        masks: &[(Option<String>, String, Vec<HashedMasks>)],
+    ) -> Result<(), Refusal> {
+        self.purge_to_rewrite().filter(|purge| purge.run == run).ok_or(Refusal::Superseded)?;
+        for (draft, id, masks) in masks {
+            let batch = match draft {
+                Some(name) => self.batch_in_draft_mut(name, id),
+                None => self.inputs.batches.get_mut(id).map(Arc::make_mut),
+            };
+            batch.ok_or(Refusal::Superseded)?.source.traces.masks.clone_from(masks);
         }
         Ok(())
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tessera_api::{BatchKind, Source};
+use tessera_api::BatchKind;
+use tessera_rdf::Band;
 
 use crate::{Batch, Catalog, ClosureFiles, Sequences, Slot, Volume};
 
@@ -63,12 +64,13 @@ impl SealedChanges {
 
 /// Goes through the batches of a closure from a withdrawn one on, and says which to load again.
 ///
-/// Of a batch that clears a graph, a closure keeps only how it differs from what came before. So after a withdrawn batch,
-/// the next one to replace each graph is loaded again. So are all patches, since any of them may clear, or delete
-/// from every graph. To load more again does no harm, so the open and the sealed batches are gone through apart.
+/// Of a batch that clears a graph, a closure keeps only how it differs from what came before. So after a withdrawn batch, the next one
+/// in each band to replace each graph is loaded again, and for edits the next one after each release. So are all patches, since any of them
+/// may clear, or delete from every graph. To load more again does no harm, so the open and the sealed batches are gone through apart.
 #[derive(Default)]
 pub(crate) struct Reloading {
-    replaced: BTreeSet<Option<String>>,
+    replaced: BTreeSet<(Band, Option<String>)>,
+    last_sequence: u64,
 }
 
 impl Reloading {
@@ -76,11 +78,18 @@ impl Reloading {
         self.replaced.clear();
     }
 
-    pub fn takes(&mut self, source: &Source) -> bool {
-        match source.kind {
+    pub fn takes(&mut self, id: &str, batch: &Batch) -> bool {
+        let band = batch.band(id);
+        // A batch that it has not been shown may be a release.
+        if std::mem::replace(&mut self.last_sequence, batch.sequence) + 1 != batch.sequence
+            || band == Band::Release
+        {
+            self.replaced.retain(|it| it.0 != Band::Edit);
+        }
+        match batch.source.kind {
             BatchKind::Add => false,
-            BatchKind::Replace if source.difference().is_some() => false,
-            BatchKind::Replace => self.replaced.insert(source.graph.clone()),
+            BatchKind::Replace if batch.is_difference() => false,
+            BatchKind::Replace => self.replaced.insert((band, batch.source.graph.clone())),
             BatchKind::Patch => true,
         }
     }
@@ -166,7 +175,7 @@ pub(crate) fn to_forget<'a>(
         if is_withdrawn {
             reloading.pass_withdrawn();
         }
-        let is_forgotten = is_withdrawn || reloading.takes(&batch.source);
+        let is_forgotten = is_withdrawn || reloading.takes(id, batch);
         forgotten.extend(is_forgotten.then(|| id.clone()));
         again.extend((is_forgotten && !is_withdrawn).then(|| id.clone()));
     }

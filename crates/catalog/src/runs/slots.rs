@@ -116,13 +116,18 @@ impl Catalog {
         }
     }
 
-    /// The sequence number and the chunks with which the run loads a batch.
-    pub(crate) fn input(&self, slot: Slot, id: &str) -> (u64, &[Chunk]) {
-        let (sequence, batch) = match (slot, self.waiting_draft()) {
+    /// A batch that the run loads, with the sequence number that it has there.
+    pub(crate) fn input_record(&self, slot: Slot, id: &str) -> (u64, &crate::Batch) {
+        match (slot, self.waiting_draft()) {
             (Slot::Live, Some(draft)) => self.input_of_draft(draft, id),
             (Slot::Live, None) => (self.inputs.batches()[id].sequence, &*self.inputs.batches()[id]),
             (Slot::Side, _) => self.input_of_draft(self.running_draft().0, id),
-        };
+        }
+    }
+
+    /// The sequence number and the chunks with which the run loads a batch.
+    pub(crate) fn input(&self, slot: Slot, id: &str) -> (u64, &[Chunk]) {
+        let (sequence, batch) = self.input_record(slot, id);
         let chunks =
             if slot == Slot::Side || batch.is_in_draft() { &batch.chunks } else { self.chunks_to_load(id) };
         let is_wanted = self.dataset_in(slot).is_none_or(|dataset| batch.may_reach(&dataset.graphs));

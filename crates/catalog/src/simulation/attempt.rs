@@ -192,7 +192,7 @@ impl Members {
                 for volume in catalog.volumes_to_load(self.slot).iter().filter(|volume| sealed.needs(volume))
                 {
                     let page = catalog.page(volume.sequences(), &self.world.state().records_in(volume));
-                    page.iter().for_each(|(_, batch)| own.offer(batch));
+                    page.iter().for_each(|(id, batch)| own.offer(id, batch));
                 }
                 own.add_to(&mut share);
             }

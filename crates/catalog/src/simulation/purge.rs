@@ -41,8 +41,8 @@ impl Process {
         let work = async |job| {
             if let Some((stamp, old)) = view.drafts_to_rewrite() {
                 let mut batches = Vec::new();
-                for (number, (key, _)) in
-                    (0..).zip(old.iter().filter(|it| it.1.source.kind == BatchKind::Patch))
+                for (number, crate::ToRewrite { key, .. }) in
+                    (0..).zip(old.iter().filter(|it| it.batch.source.kind == BatchKind::Patch))
                 {
                     batches.push((*key, vec![Remaining::New(self.new_chunk(FileId { job, number }).await)]));
                 }

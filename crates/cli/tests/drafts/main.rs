@@ -11,6 +11,7 @@ mod ids;
 mod isolation;
 mod keeping;
 mod live_writes;
+mod masks;
 mod mixed_histories;
 mod mixed_model;
 mod model;

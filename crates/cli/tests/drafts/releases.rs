@@ -230,7 +230,7 @@ fn a_withdrawal_leaves_the_imports_that_others_count_on_until_those_go_too() {
     site.ontology("a", "a2", "upper units", "");
     site.upper("bad");
     let bad = ["a3", "a4"].map(|name| site.ontology("a", name, "upper", ""));
-    site.ok(&format!("withdraw {}", bad.join(" ")), "");
+    site.ok(&format!("withdraw {} {}", bad[1], bad[0]), "");
     assert_eq!(site.here(), "a1 a2 deep units upper");
 
     site.upper("new");

@@ -23,7 +23,7 @@ impl Site {
     /// Saves or withdraws the batch that a step of a history has changed.
     fn take_step(&self, history: &mut History) {
         let number = history.step();
-        let Batch { replaces, rows, is_withdrawn } = &history.batches[number];
+        let Batch { replaces, rows, is_withdrawn, .. } = &history.batches[number];
         if *is_withdrawn {
             return drop(self.ask("DELETE", &format!("/batches/{}", id(number)), &[]));
         }

@@ -1,4 +1,4 @@
-//! Chunks are loaded beneath others that came earlier, as a source's releases are beneath its corrections.
+//! Chunks are loaded beneath others that came earlier, as live batches are beneath a draft's.
 
 use tessera_conformance::history::Batch;
 use tessera_engine::StampedChunks;
@@ -21,7 +21,12 @@ fn check_layers(case: &Case) -> Result<(), String> {
         let edited = rng.choose_multiple(&rows, count).into_iter().cloned();
         let edits =
             edited.map(|(graph, it)| (if rng.bool() { Action::Add } else { Action::Delete }, graph, it));
-        upper.batches.push(Batch { replaces: None, rows: edits.collect(), is_withdrawn: false });
+        upper.batches.push(Batch {
+            replaces: None,
+            rows: edits.collect(),
+            band: tessera_rdf::Band::Edit,
+            is_withdrawn: false,
+        });
         upper.batches[rng.usize(..=night)].is_withdrawn |= rng.u8(..4) == 0;
 
         let ((mut changeset, mut chunks), (edits, their_chunks)) = (lower.changeset(), upper.changeset());
@@ -29,6 +34,7 @@ fn check_layers(case: &Case) -> Result<(), String> {
         let lifted = |it: &StampedChunks| StampedChunks {
             first_chunk: first + it.first_chunk,
             stamp: ABOVE + it.stamp,
+            band: it.band,
         };
         changeset.stamps.extend(edits.stamps.iter().map(lifted));
         changeset.forgotten.extend(edits.forgotten.iter().map(|stamp| ABOVE + stamp));

@@ -1,20 +1,22 @@
 //! All that the engine knows of writes: a changeset is a list of chunks of additions and deletions, each with a stamp.
 //!
-//! Invariant: a graph holds a triple if, of all the changes to it there that are loaded and not forgotten, the last is an addition. Changes are in the
-//! order of their stamps, and under one stamp in that of their chunks and rows. It makes no difference which changeset brought them, so a chunk may
-//! be loaded beneath others that came earlier. What a stamp stands for is the caller's matter.
+//! Invariant: a graph holds a triple if that is its [`Standing`](tessera_rdf::Standing) after all the changes to it there that are loaded and not
+//! forgotten. Changes are in the order of their stamps, and under one stamp in that of their chunks and rows. It makes no difference which changeset
+//! brought them, so a chunk may be loaded beneath others that came earlier. What a stamp stands for is the caller's matter.
 
 use serde::{Deserialize, Serialize};
+use tessera_rdf::Band;
 
 /// A chunk has fewer operations than fit in so many bits.
 const OPERATION_BITS: u32 = 30;
-/// A stamp is stored with the two bits of its change.
-const STAMP_BITS: u32 = 62;
+/// A stamp is stored with its cause and its change.
+const STAMP_BITS: u32 = 59;
 
 /// What a closure takes in, or gives up, at one time.
 ///
 /// Two kinds of row are stored only as the difference that they made: the clearing of a graph, and a deletion from every graph. So if anything is
-/// forgotten or loaded beneath such a deletion, its stamp must be forgotten too, and its chunks loaded again. The same holds for the next clearing of each graph.
+/// forgotten or loaded beneath such a deletion, its stamp must be forgotten too, and its chunks loaded again. The same holds for the next clearing of each graph
+/// in each band, and for the first clearing by an edit after each release.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changeset {
     /// The stamps of the chunks to load, which rise. The closure must lack each of them, or forget it.
@@ -31,14 +33,16 @@ pub struct Changeset {
 pub struct StampedChunks {
     /// The position of the first.
     pub first_chunk: u32,
-    /// Their stamp, of at most 62 bits.
+    /// Their stamp, of at most 59 bits.
     pub stamp: u64,
+    /// What their rows are.
+    pub band: Band,
 }
 
 impl Changeset {
     /// All chunks have this stamp.
     pub fn with_one_stamp(stamp: u64) -> Self {
-        Self { stamps: vec![StampedChunks { first_chunk: 0, stamp }], ..Self::default() }
+        Self { stamps: vec![StampedChunks { first_chunk: 0, stamp, band: Band::Edit }], ..Self::default() }
     }
 
     /// Stamps out of order would give a wrong closure, and no other sign.
@@ -53,10 +57,10 @@ impl Changeset {
         u64::from(position) << OPERATION_BITS
     }
 
-    /// The stamp of the operation at `place`.
+    /// The chunks that have the operation at `place`.
     #[inline]
-    pub(crate) fn stamp_at(&self, place: u64) -> u64 {
-        self.stamps[self.stamps.partition_point(|it| Self::start_of_chunk(it.first_chunk) <= place) - 1].stamp
+    pub(crate) fn chunks_at(&self, place: u64) -> StampedChunks {
+        self.stamps[self.stamps.partition_point(|it| Self::start_of_chunk(it.first_chunk) <= place) - 1]
     }
 
     #[inline]

@@ -1,15 +1,16 @@
 //! Rewrites the batches of drafts for a purge.
 //!
-//! An addition stays unless a later row of its draft undoes it. A deletion stays only if the live graphs still have that triple, so no
+//! An addition stays unless a later row of its draft undoes it, or it is a release's and [masked](crate::masks). A deletion stays only if the live graphs still have that triple, so no
 //! row names a triple that nothing asserts. Either way the draft does to the live graphs what it did before.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, DraftBatchKey, DraftCommand, NewChunk, Purpose, Remaining};
+use tessera_catalog::{Catalog, DraftBatchKey, DraftCommand, NewChunk, Purpose, Remaining, ToRewrite};
 use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
-use tessera_rdf::{Chunk, Deletions, Removals};
+use tessera_rdf::{Action, Band, Chunk};
+use tessera_writes::{Masks, Removals, Standings};
 
 use crate::Uploads;
 use crate::packs::NewFiles;
@@ -21,6 +22,7 @@ struct Part {
     batch: DraftBatchKey,
     /// `None` once nothing is left of it.
     chunk: Option<Stored>,
+    band: Band,
     may_remove: bool,
 }
 
@@ -30,17 +32,29 @@ struct Rewriter<'a> {
     bytes_max: usize,
 }
 
-pub(crate) async fn rewrite(uploads: &Uploads, catalog: &Catalog, run: u64) -> Result<(), Error> {
+pub(crate) async fn rewrite(
+    uploads: &Uploads,
+    catalog: &Catalog,
+    run: u64,
+    masks: &BTreeMap<String, Arc<Masks>>,
+) -> Result<(), Error> {
     let Some((stamp, old)) = catalog.drafts_to_rewrite() else { return Ok(()) };
     let job = uploads.node.consensus.open(Purpose::Write).await?;
     // An attempt of a draft may have half of the memory for reasoning.
     let bytes_max = uploads.node.reasoning_bytes() as usize / 4;
     let (rewriter, mut parts) =
         (Rewriter { files: NewFiles::new(uploads, catalog, job.id()), bytes_max }, Vec::new());
-    for &(key, batch) in &old {
-        let part =
-            |chunk: &Stored| Part { batch: key, chunk: Some(*chunk), may_remove: batch.may_remove_in(chunk) };
-        parts.extend(batch.chunks.iter().map(part));
+    for ToRewrite { key, draft, id, batch } in old {
+        for chunk in &batch.chunks {
+            let (band, may_remove) = (batch.band(id), batch.may_remove_in(chunk));
+            let mut part = Part { batch: key, chunk: Some(*chunk), band, may_remove };
+            if let Some(masks) =
+                masks.get(draft).filter(|it| band == Band::Release && !it.is_empty()).cloned()
+            {
+                rewriter.replace(&mut part, move |chunk| masks.sift(chunk)).await?;
+            }
+            parts.push(part);
+        }
     }
     for of_one in Vec::from_iter(parts.chunk_by_mut(|one, other| one.batch.0 == other.batch.0)) {
         rewriter.drop_undone_additions(of_one).await?;
@@ -77,9 +91,9 @@ impl Rewriter<'_> {
         while end < parts.len() {
             let (mut removals, mut last) = (Removals::new(fastrand::u64(..)), 0);
             while end < parts.len() && removals.bytes() < self.bytes_max {
-                if let Part { chunk: Some(stored), may_remove: true, .. } = parts[end] {
+                if let Part { chunk: Some(stored), may_remove: true, band, .. } = parts[end] {
                     let note = move |chunk| {
-                        removals.note(end as u32, &chunk);
+                        removals.note(end as u32, band, &chunk);
                         removals
                     };
                     (removals, last) = (self.with_chunk(stored, note).await?, end + 1);
@@ -88,8 +102,8 @@ impl Rewriter<'_> {
             }
             let removals = Arc::new(removals);
             for (at, part) in (0..).zip(&mut parts[..last]) {
-                let removals = removals.clone();
-                self.replace(part, move |chunk| removals.apply_to_additions(at, chunk)).await?;
+                let (removals, band) = (removals.clone(), part.band);
+                self.replace(part, move |chunk| removals.apply_to_additions(at, band, chunk)).await?;
             }
         }
         Ok(())
@@ -99,12 +113,16 @@ impl Rewriter<'_> {
     async fn drop_idle_deletions(&self, parts: &mut [Part]) -> Result<(), Error> {
         let mut removing = Vec::from_iter(parts.iter_mut().filter(|part| part.may_remove));
         while !removing.is_empty() {
-            let (mut deletions, mut noted) = (Deletions::new(fastrand::u64(..)), Vec::new());
+            let (mut deletions, mut noted) = (Standings::new(fastrand::u64(..)), Vec::new());
             while deletions.bytes() < self.bytes_max
                 && let Some(part) = removing.pop()
             {
                 let Some(stored) = part.chunk else { continue };
-                deletions = self.feed(deletions, stored, Deletions::note).await?;
+                deletions = self
+                    .feed(deletions, stored, |it, chunk| {
+                        it.follow(chunk, |action| matches!(action, Action::Delete | Action::DeleteEverywhere))
+                    })
+                    .await?;
                 noted.push(part);
             }
             let mut pages = self.files.uploads.node.pages(Arc::new(self.files.catalog.clone()), 0);
@@ -112,14 +130,18 @@ impl Rewriter<'_> {
                 && let Some(page) = pages.next().await?
             {
                 let live = page.iter().filter(|(_, batch)| batch.withdrawn.is_none());
-                for stored in Vec::from_iter(live.flat_map(|(_, batch)| batch.chunks.clone())) {
-                    deletions = self.feed(deletions, stored, Deletions::replay).await?;
+                let chunks = live.flat_map(|(id, batch)| {
+                    batch.chunks.iter().copied().zip(std::iter::repeat(batch.band(id)))
+                });
+                for (stored, band) in Vec::from_iter(chunks) {
+                    deletions =
+                        self.feed(deletions, stored, move |it, chunk| it.replay(chunk, band, 0)).await?;
                 }
             }
             let deletions = Arc::new(deletions);
             for part in noted {
                 let deletions = deletions.clone();
-                self.replace(part, move |chunk| deletions.apply(chunk)).await?;
+                self.replace(part, move |chunk| deletions.without_idle_deletions(chunk)).await?;
             }
         }
         Ok(())
@@ -127,10 +149,10 @@ impl Rewriter<'_> {
 
     async fn feed(
         &self,
-        mut deletions: Deletions,
+        mut deletions: Standings,
         stored: Stored,
-        take: fn(&mut Deletions, &Chunk),
-    ) -> Result<Deletions, Error> {
+        take: impl FnOnce(&mut Standings, &Chunk) + Send + 'static,
+    ) -> Result<Standings, Error> {
         let take = move |chunk| {
             take(&mut deletions, &chunk);
             deletions

@@ -12,7 +12,8 @@ use tessera_catalog::{Batch, Event, Label, Part};
 use tessera_consensus::history::{Item, Record};
 use tessera_consensus::recovery::Rank;
 use tessera_node::files::{FOLDERS_WITH_COPIES, label_of};
-use tessera_rdf::{Chunk, Survivors};
+use tessera_rdf::Chunk;
+use tessera_writes::Survivors;
 
 use super::Disks;
 

@@ -11,7 +11,7 @@
 //! | `--unclear keep` | nothing |
 //! | none | the blank nodes below the term that nothing else links to |
 //!
-//! What is left depends only on the rows and on the filter, and not on their order or their chunks.
+//! A row also goes if a purge has left a [mask](crate::masks) of it. What is left depends only on the rows, the filter and those masks, and not on their order or their chunks.
 
 mod claims;
 mod paths;
@@ -24,6 +24,7 @@ use tessera_api::Filtered;
 use tessera_node::Error;
 use tessera_rdf::erasure::leads_to_class;
 use tessera_rdf::{Chunk, ChunkBuilder, Kind};
+use tessera_writes::Masks;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use self::claims::Claims;
@@ -43,6 +44,7 @@ type Nodes = HashSet<u128>;
 /// The filter at work on one release.
 pub(crate) struct Sieve {
     filter: Arc<Filter>,
+    masks: Arc<Masks>,
     steps: Steps,
     seed: u64,
     nodes_max: usize,
@@ -90,11 +92,12 @@ pub(crate) enum Pass {
 
 impl Sieve {
     /// It keeps track of no more nodes than fit `memory_bytes`.
-    pub fn new(filter: Arc<Filter>, memory_bytes: u64) -> Self {
+    pub fn new(filter: Arc<Filter>, masks: Arc<Masks>, memory_bytes: u64) -> Self {
         let nodes_max = (memory_bytes / NODE_BYTES) as usize;
         Self {
             steps: Steps::of(&filter.paths),
             filter,
+            masks,
             seed: fastrand::u64(..),
             nodes_max,
             found: Mutex::default(),
@@ -112,9 +115,22 @@ impl Sieve {
         Some(Filtered { unclear: unclear.count() as u64, ..found.filtered }).filter(|it| it.triples > 0)
     }
 
-    /// The rows of a chunk that the filter passes.
+    /// The rows of a chunk that the filter and the masks pass.
     pub fn sift(&self, chunk: Chunk) -> Result<Chunk, Error> {
-        Ok(self.without_marked(&chunk, self.filter.marks_in(&chunk))?.unwrap_or(chunk))
+        let chunk = self.without_marked(&chunk, self.filter.marks_in(&chunk))?.unwrap_or(chunk);
+        Ok(self.without_masked(&chunk).unwrap_or(chunk))
+    }
+
+    /// Gives what the masks leave of the `chunk`, if that is less.
+    fn without_masked(&self, chunk: &Chunk) -> Option<Chunk> {
+        let (hides, mut gone) = (self.masks.hides_in(chunk), Filtered::default());
+        let mut rows = chunk.changes().filter(|_| !self.masks.is_empty());
+        rows.any(|(_, graph, triples)| triples.iter().any(|&it| hides(graph, it))).then_some(())?;
+        let left = without(chunk, &mut gone, hides);
+        let all = &mut self.found.lock().filtered;
+        (all.triples, all.masked) = (all.triples + gone.triples, all.masked + gone.triples);
+        all.hash = all.hash.wrapping_add(gone.hash);
+        left
     }
 
     /// Gives what is left of the `chunk`, if that is less.

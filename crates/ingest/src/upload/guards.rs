@@ -23,10 +23,11 @@ impl UploadState {
 }
 
 impl Uploads {
-    /// Refuses the batch of `source` once other terms are blocked, or a graph that it may reach has become protected.
+    /// Refuses the batch of `source` once other terms are blocked, a graph that it may reach has become protected, or a purge may have hashed masks of its rows.
     pub(super) fn guard(self: &Arc<Self>, state: &UploadState, source: &Source) -> GuardCheck {
         let (uploads, blocked, protection) = (self.clone(), state.blocked.clone(), state.protection.clone());
         let batch = tessera_catalog::Batch { source: source.clone(), ..Default::default() };
+        let last_purge = state.meaning.last_purge();
         Arc::new(move |now| {
             let is_protected = protection.as_ref().is_some_and(|before| {
                 let mut new = now
@@ -38,7 +39,8 @@ impl Uploads {
                 new.any(|pattern| batch.may_reach(&GraphPatterns(vec![pattern.clone()])))
             });
             let is_blocked = blocked.as_ref().is_some_and(|before| *before != uploads.filter(now));
-            if is_protected || is_blocked { Err(Refusal::GuardsChanged) } else { Ok(()) }
+            let is_purged = last_purge.is_some_and(|it| it != now.inputs.last_purge().version);
+            if is_protected || is_blocked || is_purged { Err(Refusal::GuardsChanged) } else { Ok(()) }
         })
     }
 }

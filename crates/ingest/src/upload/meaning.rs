@@ -1,7 +1,7 @@
 //! Judges an upload by its [`Intent`] and by the present state.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use tessera_api::{BatchKind, Part, Source, Transfer};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{Chunk, Piece, graph_hash};
-use tessera_writes::{InForce, Sources};
+use tessera_writes::{InForce, Masks, Sources};
 
 use super::digest::cut;
 use super::{AS_IT_IS, UploadState};
@@ -27,6 +27,16 @@ pub(super) struct Meaning {
     /// For a release, the head that it may equal, with its id.
     pub head: Option<(String, Arc<Batch>)>,
     repeat: Option<Repeat>,
+    release: Option<Release>,
+}
+
+/// A release that leaves the edits in force, unless it turns out to be its source's first.
+struct Release {
+    graph: String,
+    /// The purged masks that it loses.
+    masks: Arc<Masks>,
+    /// The version of the last purge, when those were last found to be all.
+    purged_in: OnceLock<u64>,
 }
 
 struct Repeat {
@@ -46,6 +56,15 @@ pub fn plain_file_refusal(graph: &str) -> String {
 }
 
 impl Meaning {
+    pub fn masks(&self) -> Arc<Masks> {
+        self.release.as_ref().map(|it| it.masks.clone()).unwrap_or_default()
+    }
+
+    /// No other purge may publish before it is saved.
+    pub fn last_purge(&self) -> Option<u64> {
+        self.release.as_ref()?.purged_in.get().copied()
+    }
+
     /// For each chunk that was sent, in their order if it is a repeat.
     pub fn check_rows(&self, chunk: &Chunk) -> Result<(), Error> {
         let graphs =
@@ -95,6 +114,13 @@ impl Uploads {
                 meaning.head = self.head_before(catalog, draft, new.graph.as_deref(), sequence).await?;
             }
             _ => {}
+        }
+        let is_release =
+            new.kind == BatchKind::Replace && !new.delivery.is_edit && new.delivery.part != Part::Dropped;
+        if saved.map_or(is_release && !new.intent.resets, |it| it.source.keeps_edits()) {
+            let graph = new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH).to_owned();
+            let masks = self.sources(catalog, draft).await?.masks(|it| it == graph_hash(&graph)).into();
+            meaning.release = Some(Release { graph, masks, purged_in: OnceLock::new() });
         }
         if let Some(counts) = &new.intent.unless_head {
             meaning.head.take_if(|(id, head)| head.source.part(id) != Part::Own || !counts(&head.source));
@@ -152,6 +178,24 @@ impl Uploads {
         }
     }
 
+    /// For a batch that has come whole: whether it is a release that leaves the edits in force. One that has lost other rows than it
+    /// now would must be sent again.
+    pub(super) async fn keeps_edits(&self, state: &UploadState) -> Result<bool, Error> {
+        let Some(Release { graph, masks, purged_in }) = &state.meaning.release else { return Ok(false) };
+        let catalog = self.node.catalog().await?;
+        let now = self.sources(&catalog, state.draft.as_deref()).await?;
+        if now.masks(|it| it == graph_hash(graph)) != **masks {
+            return Err(Error::unavailable(
+                "the graph's purged corrections have changed meanwhile, so the release must be sent again",
+            ));
+        }
+        let has_head = now.head(graph).is_some();
+        if has_head {
+            _ = purged_in.set(catalog.inputs.last_purge().version);
+        }
+        Ok(has_head)
+    }
+
     /// Has a plain file sent again, if a source may have taken one of the graphs of its rows while it came.
     /// Otherwise gives the number of replacements for which that holds. A draft is checked again when it is published.
     pub(super) async fn check_still_plain(
@@ -172,13 +216,13 @@ impl Uploads {
         Ok(state.draft.is_none().then(|| catalog.inputs.replacements()))
     }
 
-    /// For the record of an update that sees only some graphs. If it empties all those, it ends only the sources that it has deleted from.
-    pub(super) async fn name_emptied_graphs(
+    /// For the record of an update that sees only some graphs. If it drops all those, it ends only the sources that it has deleted from.
+    pub(super) async fn name_dropped_graphs(
         &self,
         source: &mut Source,
         draft: Option<&str>,
     ) -> Result<(), Error> {
-        let (Some(Transfer { empties_named: all @ true, emptied, refilled, .. }), Some(reach)) =
+        let (Some(Transfer { dropped: Some((graphs, all @ true)), .. }), Some(reach)) =
             (source.traces.transfer.as_deref_mut(), &source.traces.reach)
         else {
             return Ok(());
@@ -186,12 +230,7 @@ impl Uploads {
         let sources = self.sources(&self.node.consensus.local(), draft).await?;
         let reached =
             sources.heads().filter(|it| reach.removes_from.iter().any(|graphs| graphs.covers(&it.graph)));
-        let hashes = reached.map(|it| graph_hash(&it.graph)).filter(|it| !refilled.contains(it));
-        let hashes = Vec::from_iter(hashes);
-        // To end too many sources costs only a release that is saved again.
-        if hashes.len() <= Transfer::GRAPHS_MAX {
-            (*emptied, *all) = (hashes, false);
-        }
+        (*graphs, *all) = (reached.map(|it| graph_hash(&it.graph)).collect(), false);
         Ok(())
     }
 
@@ -245,10 +284,11 @@ impl Uploads {
         let mut may_be_undone = !repeat.was_applied || saved.source.kind != BatchKind::Add;
         let mut pages = self.node.pages(view.clone(), after);
         while let Some(page) = pages.next().await? {
-            for (_, batch) in page.iter().filter(|(_, it)| it.withdrawn.is_none() && it.may_reach(&graphs)) {
+            for (id, batch) in page.iter().filter(|(_, it)| it.withdrawn.is_none() && it.may_reach(&graphs)) {
+                let band = batch.band(id);
                 may_be_undone |= batch.source.kind != BatchKind::Add;
                 for chunk in batch.chunks.iter().filter(|_| may_be_undone) {
-                    rows = self.with_chunk(chunk, move |chunk| (rows.replay(&chunk), rows).1).await?;
+                    rows = self.with_chunk(chunk, move |chunk| (rows.replay(&chunk, band), rows).1).await?;
                 }
             }
         }

@@ -19,7 +19,8 @@ use tessera_api::{Batch, BatchKind, Source, Traces};
 use tessera_catalog::{FileCommand, JobId, NewFile, Purpose, Refusal, ToDraft, Upload};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, now_ms};
-use tessera_rdf::{Chunk, Opening, Piece, Survivors};
+use tessera_rdf::{Chunk, Opening, Piece};
+use tessera_writes::Survivors;
 use tokio::sync::OnceCell;
 
 use self::meaning::Meaning;
@@ -120,7 +121,9 @@ impl Uploads {
                 outcome => outcome,
             },
         };
-        if state.has_blocked_term.load(Relaxed) || state.content.filtered().is_some() {
+        if state.has_blocked_term.load(Relaxed)
+            || state.content.filtered().is_some_and(|it| it.triples > it.masked)
+        {
             tracing::warn!(target: "tessera::audit", who = sender, "sent a blocked term");
         }
         // A purge spares the chunks of open jobs, and may be the next thing that the client asks for.
@@ -181,6 +184,9 @@ impl Uploads {
         if let Some(head) = self.unchanged_head(&state, sent, if_match).boxed().await? {
             return Ok((false, head));
         }
+        if self.keeps_edits(&state).boxed().await? {
+            delivery.get_or_insert_default().keeps_edits = true;
+        }
         let repeats = state.sent.distinct.lock().repeats();
         delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
         if let Some(test) = size_test {
@@ -222,11 +228,12 @@ impl Uploads {
                 blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
                 filtered: state.content.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add && draft.is_some(),
+                masks: Vec::new(),
             },
             ..source
         };
         if intent.sees_only_some_graphs {
-            self.name_emptied_graphs(&mut source, state.draft.as_deref()).boxed().await?;
+            self.name_dropped_graphs(&mut source, state.draft.as_deref()).boxed().await?;
         }
         let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
@@ -344,10 +351,15 @@ impl Uploads {
         let (filter, filtered_before) =
             (self.filter(&catalog), saved.and_then(|it| it.source.traces.filtered.as_deref().copied()));
         // A refill has to give the rows that were saved, whatever has been erased since.
-        let is_sifted =
-            if saved.is_some() { !is_repeat && filtered_before.is_some() } else { !filter.is_empty() };
+        let masks = meaning.masks();
+        let is_sifted = if saved.is_some() {
+            !is_repeat && filtered_before.is_some()
+        } else {
+            !filter.is_empty() || !masks.is_empty()
+        };
         if is_sifted && new.is_some_and(|new| new.kind == BatchKind::Replace && !new.delivery.is_edit) {
-            content.sieve = Some(Arc::new(Sieve::new(filter.clone(), self.node.config.memory().uploads / 4)));
+            content.sieve =
+                Some(Arc::new(Sieve::new(filter.clone(), masks, self.node.config.memory().uploads / 4)));
         }
         let state = UploadState {
             content,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
 use tessera_query::{Error, View};
-use tessera_rdf::{Action, Chunk, term_hash};
+use tessera_rdf::{Action, Band, Chunk, term_hash};
 use tessera_store::{Entry, Id};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -108,11 +108,13 @@ impl Audit<'_> {
     }
 
     /// Checks that each triple that `chunk` adds is in its graph, unless a later part of the chunk or one of the `later`
-    /// chunks takes it from there. Those are read only as far as is needed.
+    /// chunks takes it from there. For a release, so may one of the `earlier` edits since the last reset, which come latest first.
+    /// All those are read only as far as is needed.
     pub fn check_chunk(
         &self,
         chunk: &Chunk,
         mut later: impl Iterator<Item = Result<Chunk, Error>>,
+        mut earlier: impl Iterator<Item = Result<(Band, Chunk), Error>>,
     ) -> Result<Findings, Error> {
         let added = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
         let mut added = added
@@ -156,7 +158,21 @@ impl Audit<'_> {
         {
             excuse(&mut unseen, &other?, false);
         }
-        for Addition { graph, triple, .. } in unseen.into_iter().take(PROBLEMS_MAX) {
+        let mut missing = Vec::new();
+        while !unseen.is_empty()
+            && let Some(other) = earlier.next()
+        {
+            match other? {
+                (Band::Edit, other) => excuse(&mut unseen, &other, false),
+                (_, reset) => {
+                    let removals = removals(&reset);
+                    missing.extend(
+                        unseen.extract_if(.., |it| removals.contains_key(&Removal::Graph(hashed(it).0))),
+                    );
+                }
+            }
+        }
+        for Addition { graph, triple, .. } in missing.into_iter().chain(unseen).take(PROBLEMS_MAX) {
             let terms = triple.map(|term| chunk.terms.get(term as usize));
             let has = |view| -> Result<bool, Error> {
                 Ok(match self.closure.keys(view, &terms)?[..] {

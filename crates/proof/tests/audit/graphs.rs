@@ -6,26 +6,32 @@ use tessera_conformance::{check_random_cases, chunk};
 use tessera_proof::audit::{Audit, AuditTables, Findings};
 use tessera_proof::sources::{ChunkSummary, Replay, WantedFacts};
 use tessera_query::Closure;
-use tessera_rdf::{Chunk, ChunkBuilder, Format, parse_document};
+use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, Format, parse_document};
 use tessera_rules::RuleSet;
 
 use crate::is_large;
 
 /// Audits `closure` as that of `chunks`, with everything in the sample.
-fn audit_chunks(rules: &RuleSet, closure: &Closure, chunks: &[Chunk]) -> Findings {
+fn audit_chunks(rules: &RuleSet, closure: &Closure, chunks: &[(Band, Chunk)]) -> Findings {
     let tables = &AuditTables::new(closure.layout().partitions, u64::MAX, std::env::temp_dir());
     let audit = Audit { closure, rules, sample: Some(usize::MAX), tables, peers: tables };
     let partitions = closure.all_partitions();
     partitions.iter().for_each(|&partition| drop(audit.hash_terms(partition).unwrap()));
     let mut findings = audit.check_partitions(&partitions).unwrap();
-    for (position, chunk) in chunks.iter().enumerate() {
-        findings.merge(audit.check_chunk(chunk, chunks[position + 1..].iter().cloned().map(Ok)).unwrap());
+    for (position, (band, chunk)) in chunks.iter().enumerate() {
+        let later = chunks[position + 1..].iter().filter(|it| it.0 != Band::Release || *band != Band::Edit);
+        let earlier =
+            chunks[..position].iter().rev().filter(|it| *band == Band::Release && it.0 != Band::Release);
+        findings.merge(
+            audit.check_chunk(chunk, later.map(|it| Ok(it.1.clone())), earlier.cloned().map(Ok)).unwrap(),
+        );
     }
     findings.check_sums();
     for (fact, graph) in findings.quads.clone() {
         let wanted = WantedFacts::new(std::slice::from_ref(&fact)).only_in(std::slice::from_ref(&graph));
-        let mentions = chunks.iter().flat_map(|chunk| wanted.within(chunk));
-        if !Replay::of(mentions.map(|mention| ((), mention))).holds(graph.as_deref(), 0) {
+        let mentions =
+            chunks.iter().flat_map(|(band, chunk)| std::iter::repeat(*band).zip(wanted.within(chunk)));
+        if !Replay::of(mentions).holds(graph.as_deref(), 0) {
             findings.report(format!("{graph:?} holds {fact:?}"));
         }
     }
@@ -64,12 +70,24 @@ fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
         (patch("D <e:s> <e:p> <e:x> <e:g> ."), 1),
         (clearing(b"<e:h>"), 1),
     ] {
-        let findings = audit.check_chunk(&patch("A <e:s> <e:p> <e:o> <e:g> ."), [Ok(later)].into_iter());
+        let findings = audit.check_chunk(
+            &patch("A <e:s> <e:p> <e:o> <e:g> ."),
+            [Ok(later)].into_iter(),
+            std::iter::empty(),
+        );
+        assert_eq!(findings.unwrap().problems.len(), problems);
+    }
+    // What comes before a release, latest first.
+    let (mask, reset) =
+        ((Band::Edit, patch("D <e:s> <e:p> <e:o> <e:g> .")), (Band::Reset, clearing(b"<e:g>")));
+    for (earlier, problems) in [([mask.clone(), reset.clone()], 0), ([reset, mask], 1)] {
+        let added = patch("A <e:s> <e:p> <e:o> <e:g> .");
+        let findings = audit.check_chunk(&added, std::iter::empty(), earlier.into_iter().map(Ok));
         assert_eq!(findings.unwrap().problems.len(), problems);
     }
     let (add, delete) = ("A <e:s> <e:p> <e:o> <e:g> .\n", "D <e:s> <e:p> <e:o> <e:g> .\n");
     for (rows, problems) in [([add, delete, ""], 0), ([delete, add, ""], 1), ([add, delete, add], 1)] {
-        let findings = audit.check_chunk(&patch(&rows.concat()), std::iter::empty());
+        let findings = audit.check_chunk(&patch(&rows.concat()), std::iter::empty(), std::iter::empty());
         assert_eq!(findings.unwrap().problems.len(), problems, "{rows:?}");
     }
 }
@@ -84,8 +102,11 @@ fn a_triple_must_be_in_the_graph_that_its_chunk_names() {
     (0..2).for_each(|partition| drop(audit.hash_terms(partition).unwrap()));
     audit.check_partitions(&[0, 1]).unwrap();
     for (graph, problems) in [("<e:g>", 0), ("<e:h>", 1), ("", 1)] {
-        let findings =
-            audit.check_chunk(&patch(&format!("A <e:s> <e:p> <e:o> {graph} .")), std::iter::empty());
+        let findings = audit.check_chunk(
+            &patch(&format!("A <e:s> <e:p> <e:o> {graph} .")),
+            std::iter::empty(),
+            std::iter::empty(),
+        );
         assert_eq!(findings.unwrap().problems.len(), problems, "{graph}");
     }
 }
@@ -99,7 +120,7 @@ fn the_sample_has_what_the_graphs_hold_as_it_was_written() {
     for extra in ["", "A <e:b> <e:p> <e:o> .", "A <e:a> <e:p> <e:o> <e:g> ."] {
         let input = [vec![patch(&format!("{right}{extra}"))]];
         let closure = Setting::usual(1).finish(rules, &Checkpoint::empty(2), &input).unwrap().closure();
-        let findings = audit_chunks(rules, &closure, &[patch(&right)]);
+        let findings = audit_chunks(rules, &closure, &[(Band::Edit, patch(&right))]);
         assert_eq!(findings.problems.len(), usize::from(!extra.is_empty()), "{extra}");
     }
 }
@@ -118,7 +139,7 @@ fn a_triple_of_many_graphs_is_replayed_only_for_those_of_the_sample() {
     let graphs = Vec::from_iter(quads.into_iter().map(|(_, graph)| graph));
     let mentions = WantedFacts::new(&Vec::from_iter(leaves)).only_in(&graphs).within(&chunk);
     assert!(mentions.len() <= 9, "{}", mentions.len());
-    assert_eq!(Replay::of(mentions.into_iter().map(|mention| ((), mention))).earliest().len(), 3);
+    assert_eq!(Replay::of(mentions.into_iter().map(|mention| (Band::Edit, mention))).held().len(), 3);
 }
 
 #[test]
@@ -126,8 +147,8 @@ fn a_chunk_that_repeats_itself_is_replayed_as_what_it_comes_to() {
     let turn = "A <e:s> <e:p> <e:o> <e:g> .\nD <e:s> <e:p> <e:o> <e:h> .\nD <e:s> <e:p> <e:o> <e:g> .\nA <e:s> <e:p> <e:o> <e:h> .\n";
     let chunk = parse_document(turn.repeat(1000), Format::Patch).unwrap();
     let mentions = WantedFacts::new(&[["<e:s>", "<e:p>", "<e:o>"].map(String::from)]).within(&chunk);
-    assert_eq!(mentions.len(), 3);
-    let replay = Replay::of(mentions.into_iter().map(|mention| ((), mention)));
+    assert_eq!(mentions.len(), 2);
+    let replay = Replay::of(mentions.into_iter().map(|mention| (Band::Edit, mention)));
     assert!(replay.holds(Some("<e:h>"), 0) && !replay.holds(Some("<e:g>"), 0));
 }
 
@@ -145,13 +166,23 @@ fn the_closure_of_a_history_passes_and_that_of_the_night_before_fails() {
             let setting = Setting::cramped(1, &mut rng);
             closure = setting.run_changesets(rules, &closure, &[history.changeset()])?.pop().unwrap();
             history.start_over();
-            let (_, mut chunks) = history.changeset();
+            let (changeset, mut chunks) = history.changeset();
             chunks.sort_by_key(|chunk| chunk.position);
+            let band = |chunk: &Chunk| {
+                changeset.stamps.iter().rfind(|it| it.first_chunk <= chunk.position).unwrap().band
+            };
+            let chunks = Vec::from_iter(chunks.into_iter().map(|chunk| (band(&chunk), chunk)));
             if let Some(problem) = audit_chunks(rules, &closure.closure(), &chunks).problems.pop() {
                 return Err(problem);
             }
             let passes = audit_chunks(rules, &before, &chunks).problems.is_empty();
-            assert_eq!(passes, held_before == history.replay());
+            // Whether an edit that names no quad has masked a later release's row would take the releases before it to tell.
+            let is_unsure = |(band, chunk): &(Band, Chunk)| {
+                *band == Band::Edit
+                    && chunk.changes().any(|it| matches!(it.0, Action::Clear | Action::DeleteEverywhere))
+            };
+            let may_miss = chunks.iter().skip_while(|it| !is_unsure(it)).any(|it| it.0 == Band::Release);
+            assert!(passes == (held_before == history.replay()) || (passes && may_miss));
         }
         Ok(())
     });

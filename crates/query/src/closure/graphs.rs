@@ -40,7 +40,7 @@ pub struct GraphPage {
 pub struct Holding {
     /// Its IRI, or `None` for the unnamed graph.
     pub graph: Option<String>,
-    /// The sequence number of the batch since which it has held the triple without a break.
+    /// The sequence number of the batch since which edits have added the triple without a break, or else its source has supplied it.
     pub since: u64,
 }
 

@@ -1,7 +1,7 @@
 //! Answers the requests that go through the quads of a partition.
 
 use tessera_rdf::Kind;
-use tessera_store::{Change, Entry, Id, Order, Partition, Quad, QuadReader, Span};
+use tessera_store::{Cause, Change, Entry, Id, Order, Partition, Quad, QuadReader, Span, Stamp};
 
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
@@ -118,12 +118,19 @@ pub(super) fn held_since(partition: &Partition, held: &[(Entry, Id)]) -> Vec<u64
     for same in held.chunk_by(|one, other| one.0 == other.0) {
         let mut history = reader.history(Span::triple(same[0].0)).peekable();
         for &(_, graph) in same {
-            let mut since = None;
-            while let Some(quad) = history.next_if(|quad| quad.graph <= graph) {
-                let adds = quad.graph == graph && quad.stamp.change() == Change::Added;
-                since = adds.then(|| since.unwrap_or(quad.stamp.time()));
+            let (mut edited, mut supplied) = (None, None);
+            while let Some(Quad { graph: its, stamp, .. }) = history.next_if(|quad| quad.graph <= graph) {
+                let since = |first: Option<u64>, adds: bool| adds.then(|| first.unwrap_or(stamp.sequence()));
+                match stamp.cause() {
+                    _ if its != graph => {}
+                    Cause::Edit => edited = since(edited, stamp.change() == Change::Added),
+                    Cause::Reset => {
+                        (edited, supplied) = (None, since(supplied, stamp.change() == Change::Added))
+                    }
+                    cause => supplied = since(supplied, cause == Cause::Supply),
+                }
             }
-            times.push(since.unwrap_or(0));
+            times.push(edited.or(supplied).unwrap_or(0));
         }
     }
     times
@@ -146,7 +153,7 @@ impl GraphSizes {
 
 impl EffectRequest {
     pub(crate) fn answer(&self, partition: &Partition) -> EffectPage {
-        let (mut page, times) = (EffectPage::default(), [self.sequence]);
+        let (mut page, times) = (EffectPage::default(), Stamp::times_of(&[self.sequence]));
         let (mut own, mut all) = (partition.quads().only_at(&times), partition.quads());
         let mut again = partition.quads();
         let mut changes = own.history(Span { start: self.from, ..Span::ALL }).peekable();
@@ -155,7 +162,7 @@ impl EffectRequest {
                 return EffectPage { next: Some(triple), ..page };
             }
             let mut earlier =
-                all.history(Span::triple(triple)).filter(|it| it.stamp.time() < self.sequence).peekable();
+                all.history(Span::triple(triple)).filter(|it| it.stamp.sequence() < self.sequence).peekable();
             let mut is_added_anywhere = false;
             while let Some(change) = changes.next_if(|it| it.triple == triple) {
                 let is_added =
@@ -168,7 +175,7 @@ impl EffectRequest {
             }
             if !is_added_anywhere && !matches!(&self.refilled, GraphFilter::Among(none) if none.is_empty()) {
                 let so_far =
-                    again.history(Span::triple(triple)).filter(|it| it.stamp.time() <= self.sequence);
+                    again.history(Span::triple(triple)).filter(|it| it.stamp.sequence() <= self.sequence);
                 let mut so_far = so_far.filter(|it| self.refilled.contains(it.graph)).peekable();
                 while let Some(quad) = so_far.next() {
                     let is_last = so_far.peek().is_none_or(|next| next.graph != quad.graph);

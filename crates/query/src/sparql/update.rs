@@ -132,7 +132,7 @@ impl Update<'_> {
         let has_blank_data = operations
             .iter()
             .any(|it| matches!(it, Operation::InsertData { data } if data.iter().any(has_blank)));
-        let transfer = super::whole_graphs::transfer_of(self, &operations);
+        let transfer = super::whole_graphs::transfer_of(self, &statements);
         Ok(Outline {
             transfer,
             kind,

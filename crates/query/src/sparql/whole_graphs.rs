@@ -8,14 +8,15 @@ use tessera_api::Transfer;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
 use super::algebra::{Subtree, in_scope};
+use super::parse::UpdateStatement;
 use super::update::Update;
 
 /// `None` if it does neither.
-pub(super) fn transfer_of(update: Update, operations: &[&Operation]) -> Option<Box<Transfer>> {
+pub(super) fn transfer_of(update: Update, statements: &[UpdateStatement]) -> Option<Box<Transfer>> {
     let (mut copied, mut emptied, mut empties_named) = (IndexSet::new(), IndexSet::new(), false);
     let (mut refilled, unnamed) = (IndexSet::new(), graph_hash(UNNAMED_GRAPH));
     let mut may_empty_more = false;
-    for operation in operations {
+    for operation in statements.iter().flat_map(|statement| &statement.operations) {
         let mut filled = IndexSet::new();
         match emptied_by(update, operation) {
             Some(GraphTarget::NamedNode(iri)) => _ = emptied.insert(graph_hash(iri.as_str())),
@@ -47,10 +48,35 @@ pub(super) fn transfer_of(update: Update, operations: &[&Operation]) -> Option<B
         may_empty_more |= emptied.len().max(refilled.len()) > Transfer::GRAPHS_MAX;
         refilled.truncate(Transfer::GRAPHS_MAX);
     }
+    let (mut dropped, drops_named) = dropped_by(statements);
+    dropped.retain(|graph| !refilled.contains(graph));
     let [copied, emptied, refilled] =
         [copied, emptied, refilled].map(|it| it.into_iter().take(Transfer::GRAPHS_MAX).collect());
-    Some(Box::new(Transfer { copied, emptied, refilled, empties_named, may_empty_more }))
-        .filter(|it| **it != Transfer::default())
+    let transfer = Transfer { copied, emptied, refilled, empties_named, may_empty_more, dropped: None };
+    (transfer != Transfer::default())
+        .then(|| Box::new(Transfer { dropped: Some((dropped, drops_named)), ..transfer }))
+}
+
+/// See [`Transfer::dropped`]. The target of a `COPY` or `MOVE` is only edited, and so is a graph that a `DELETE` empties.
+fn dropped_by(statements: &[UpdateStatement]) -> (Vec<u64>, bool) {
+    let (mut graphs, mut named, unnamed) = (IndexSet::new(), false, graph_hash(UNNAMED_GRAPH));
+    for statement in statements {
+        match (statement.copies, statement.operations.last()) {
+            (true, Some(Operation::DeleteInsert { delete, .. })) => {
+                graphs.extend(delete.iter().filter_map(|quad| hash_of(&quad.graph_name)));
+            }
+            (false, Some(Operation::Clear { graph, .. } | Operation::Drop { graph, .. })) => {
+                named |= matches!(graph, GraphTarget::AllGraphs | GraphTarget::NamedGraphs);
+                graphs.extend(match graph {
+                    GraphTarget::NamedNode(iri) => Some(graph_hash(iri.as_str())),
+                    GraphTarget::DefaultGraph | GraphTarget::AllGraphs => Some(unnamed),
+                    GraphTarget::NamedGraphs => None,
+                });
+            }
+            _ => {}
+        }
+    }
+    (graphs.into_iter().collect(), named)
 }
 
 /// Whether it deletes triples of whichever subjects match, and puts nothing in their place.

@@ -15,7 +15,7 @@ use tessera_node::{MemoryShares, Node};
 use tessera_peer::{Addressee, Call, Channel, PeerError};
 use tessera_proof::audit::{AllTables, Audit, AuditTables, Findings, TableQuestion};
 use tessera_query::Error;
-use tessera_rdf::Chunk;
+use tessera_rdf::{Band, Chunk};
 use tessera_rules::RuleSet;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -93,8 +93,8 @@ struct Auditor {
     /// Every chunk is read for it, so the audit does not rely on what the records say of the batches' graphs.
     dataset: Option<Arc<DatasetDefinition>>,
     tables: AuditTables,
-    /// The chunks that may delete or clear.
-    removing: Vec<ChunkNumber>,
+    /// The chunks that may delete or clear, and the first of each release.
+    removing: Vec<(ChunkNumber, Band)>,
     runtime: Handle,
     _permit: OwnedSemaphorePermit,
 }
@@ -173,8 +173,9 @@ impl Auditor {
         let rules = RuleSet::parse(catalog.rules_of(record)).map_err(tessera_node::Error::internal)?;
         let table_bytes = if is_reasoning(node) { 0 } else { node.memory().audit_tables() };
         let tables = AuditTables::new(spec.owners.len(), table_bytes, node.config.data.clone());
-        let removing = chunks(node, (catalog, spec.version), |number, batch, chunk| {
-            batch.may_remove_in(chunk).then_some(number)
+        let removing = chunks(node, (catalog, spec.version), |number, (batch, band), chunk| {
+            (batch.may_remove_in(chunk) || batch.chunks.first() == Some(chunk) && band != Band::Edit)
+                .then_some((number, band))
         });
         let auditor = Arc::new(Self {
             removing: if spec.sample.is_some() { removing.await? } else { Vec::new() },
@@ -223,8 +224,17 @@ impl Auditor {
                 Check::Triples(partitions) => audit.check_partitions(&partitions)?,
                 Check::Chunk(number) => {
                     let read = |number: &ChunkNumber| self.read_chunk(*number).map_err(Error::Unavailable);
-                    let later = &self.removing[self.removing.partition_point(|other| *other <= number)..];
-                    audit.check_chunk(&read(&number)?, later.iter().map(read))?
+                    let (earlier, later) =
+                        self.removing.split_at(self.removing.partition_point(|it| it.0 <= number));
+                    let own = earlier
+                        .last()
+                        .filter(|it| it.0.is_of_same_batch(number))
+                        .map_or(Band::Edit, |it| it.1);
+                    let later = later.iter().filter(|it| it.1 != Band::Release || own != Band::Edit);
+                    let earlier =
+                        earlier.iter().rev().filter(|it| own == Band::Release && it.1 != Band::Release);
+                    let earlier = earlier.map(|(number, band)| Ok((*band, read(number)?)));
+                    audit.check_chunk(&read(&number)?, later.map(|it| read(&it.0)), earlier)?
                 }
             })
         };

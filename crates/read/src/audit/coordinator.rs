@@ -198,8 +198,8 @@ impl AuditCoordinator {
         let graphs = BTreeSet::from_iter(quads.iter().map(|(_, graph)| graph));
         let replayed =
             replay(&self.node, self.version, &facts, graphs.into_iter().cloned().collect()).await?;
-        let (batches, position) = (replayed.earliest(), |fact| facts.partition_point(|it| it < fact));
-        for leaf in leaves.iter().filter(|leaf| !batches.contains_key(&position(leaf))) {
+        let (held, position) = (replayed.held(), |fact| facts.partition_point(|it| it < fact));
+        for leaf in leaves.iter().filter(|leaf| !held.contains(&position(leaf))) {
             self.report(format!("a triple is marked as asserted, but no batch has it: {}", leaf.join(" ")));
         }
         let dataset = self.dataset.as_ref().map(|name| self.catalog.dataset(name)).transpose()?;

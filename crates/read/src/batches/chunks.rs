@@ -8,7 +8,7 @@ use tessera_node::Node;
 use tessera_node::files::FileError;
 use tessera_node::priority::spawn_in_background;
 use tessera_query::Error;
-use tessera_rdf::Chunk;
+use tessera_rdf::{Band, Chunk};
 
 /// After a purge the batches no longer have what an earlier version asserted.
 pub(crate) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
@@ -44,16 +44,25 @@ pub(crate) struct ChunkNumber {
     within: usize,
 }
 
+impl ChunkNumber {
+    pub fn is_of_same_batch(self, other: Self) -> bool {
+        self.sequence == other.sequence
+    }
+}
+
 /// What `keep` makes of the chunks of the batches in `version`, in order.
 pub(crate) async fn chunks<T>(
     node: &Node,
     (catalog, version): (Arc<Catalog>, u64),
-    keep: impl Fn(ChunkNumber, &Batch, &Stored) -> Option<T>,
+    keep: impl Fn(ChunkNumber, (&Batch, Band), &Stored) -> Option<T>,
 ) -> Result<Vec<T>, tessera_node::Error> {
     let (mut pages, mut kept) = (node.pages(catalog, 0).held_by(version), Vec::new());
     while let Some(page) = pages.next().await? {
-        for (_, batch) in &page {
-            let keep = |(within, chunk)| keep(ChunkNumber { sequence: batch.sequence, within }, batch, chunk);
+        for (id, batch) in &page {
+            let band = batch.band(id);
+            let keep = |(within, chunk)| {
+                keep(ChunkNumber { sequence: batch.sequence, within }, (batch, band), chunk)
+            };
             kept.extend(batch.chunks.iter().enumerate().filter_map(keep));
         }
     }

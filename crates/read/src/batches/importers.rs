@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tessera_api::{BatchKind, Part};
 use tessera_catalog::{Batch, Catalog, is_scratch_draft};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH, graph_iri};
+use tessera_rdf::{Action, Band, Chunk, Standing, UNNAMED_GRAPH, graph_iri};
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
@@ -20,14 +20,21 @@ const VERSION_IRI: &[u8] = b"<http://www.w3.org/2002/07/owl#versionIRI>";
 #[derive(Default)]
 struct Header {
     /// The predicate, the object's IRI and the subject of each such triple.
-    triples: BTreeSet<(&'static [u8], String, Vec<u8>)>,
+    triples: BTreeMap<(&'static [u8], String, Vec<u8>), Standing>,
     /// That of its last replacement, unless an import has been added to since.
     part: Part,
 }
 
 impl Header {
     fn objects(&self, predicate: &[u8]) -> impl Iterator<Item = &String> {
-        self.triples.iter().filter(move |it| it.0 == predicate).map(|it| &it.1)
+        self.triples
+            .iter()
+            .filter(move |(it, standing)| it.0 == predicate && standing.is_asserted())
+            .map(|(it, _)| &it.1)
+    }
+
+    fn clear(&mut self, band: Band) {
+        self.triples.values_mut().for_each(|it| *it = it.after(band, Action::Clear));
     }
 }
 
@@ -36,7 +43,7 @@ impl Header {
 struct Headers(BTreeMap<String, Header>);
 
 impl Headers {
-    fn after(mut self, chunk: &Chunk, is_replacement: bool) -> Self {
+    fn after(mut self, chunk: &Chunk, band: Band, is_replacement: bool) -> Self {
         let term = |at: u32| chunk.terms.get(at as usize);
         let predicates = Vec::from_iter(
             [IMPORTS, VERSION_IRI].into_iter().filter(|it| chunk.terms.iter().any(|term| term == *it)),
@@ -45,7 +52,7 @@ impl Headers {
             let graph = graph_iri(chunk.graph(graph)).to_string();
             if let Some(header) = self.0.get_mut(&graph).filter(|_| !is_replacement) {
                 match action {
-                    Action::Clear => header.triples.clear(),
+                    Action::Clear => header.clear(band),
                     Action::Add if header.part == Part::Import => header.part = Part::Own,
                     _ => {}
                 }
@@ -54,15 +61,14 @@ impl Headers {
                 for &[subject, _, object] in triples.iter().filter(|it| term(it[1]) == predicate) {
                     let iri = String::from_utf8_lossy(term(object)).trim_matches(['<', '>']).to_owned();
                     let triple = (predicate, iri, term(subject).to_vec());
-                    if action == Action::Add {
-                        self.0.entry(graph.clone()).or_default().triples.insert(triple);
-                        continue;
+                    if action != Action::DeleteEverywhere {
+                        self.0.entry(graph.clone()).or_default().triples.entry(triple.clone()).or_default();
                     }
-                    for (_, header) in
-                        self.0.iter_mut().filter(|it| action != Action::Delete || *it.0 == graph)
-                    {
-                        header.triples.remove(&triple);
-                    }
+                    let reached =
+                        self.0.iter_mut().filter(|it| action == Action::DeleteEverywhere || *it.0 == graph);
+                    reached
+                        .filter_map(|(_, it)| it.triples.get_mut(&triple))
+                        .for_each(|it| *it = it.after(band, action));
                 }
             }
         }
@@ -155,18 +161,19 @@ impl Batches {
         }
         let (mut pages, mut headers) = (self.versions.node.pages(view, after), Headers::default());
         while let Some(mut page) = pages.next().await? {
-            page.retain(|(id, it)| {
-                counts(id, it) && (!fills(id, it) || last.get(&it.source.graph) == Some(&it.sequence))
-            });
+            page.retain(|(id, it)| counts(id, it));
             for (id, batch) in &page {
-                headers = self.read_header(headers, id, batch).await?;
+                let is_superseded =
+                    fills(id, batch) && last.get(&batch.source.graph) != Some(&batch.sequence);
+                let without_rows = is_superseded.then(|| Batch { chunks: Vec::new(), ..Batch::clone(batch) });
+                headers = self.read_header(headers, id, without_rows.as_ref().unwrap_or(batch)).await?;
             }
         }
         Ok(headers)
     }
 
     async fn read_header(&self, mut headers: Headers, id: &str, batch: &Batch) -> Result<Headers, Error> {
-        let (source, part) = (&batch.source, batch.source.part(id));
+        let (source, part, band) = (&batch.source, batch.source.part(id), batch.band(id));
         let is_replacement = source.kind == BatchKind::Replace;
         if is_replacement {
             let header =
@@ -180,14 +187,14 @@ impl Batches {
             // A record that has any also has what those imported at the time.
             let has_none = part == Part::Own && are_recorded && source.imports.is_empty();
             if has_none || !batch.is_difference() {
-                header.triples.clear();
+                header.clear(band);
             }
             if has_none {
                 return Ok(headers);
             }
         }
         for chunk in &batch.chunks {
-            let read = move |chunk: Chunk| headers.after(&chunk, is_replacement);
+            let read = move |chunk: Chunk| headers.after(&chunk, band, is_replacement);
             headers = with_chunk(&self.versions.node, *chunk, read).await?;
         }
         Ok(headers)

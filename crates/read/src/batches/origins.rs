@@ -19,6 +19,7 @@ use tessera_peer::Call;
 use tessera_proof::Fact;
 use tessera_proof::sources::{ChunkSummary, Mention, Replay, WantedFacts};
 use tessera_query::Error;
+use tessera_rdf::Band;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::chunks::{check_kept, holders_up, with_chunk};
@@ -77,16 +78,16 @@ pub(crate) async fn replay(
     version: u64,
     facts: &Arc<[Fact]>,
     graphs: Graphs,
-) -> Result<Replay<()>, Error> {
+) -> Result<Replay, Error> {
     let found = mentions(node, version, facts, Some(&graphs)).await?;
-    Ok(Replay::of(found.into_iter().map(|(_, mention)| ((), mention))))
+    Ok(Replay::of(found.into_iter().map(|(_, band, mention)| (band, mention))))
 }
 
 /// Every batch of `version` that added any of `facts`, in order.
 pub(super) async fn all_batches(node: &Node, version: u64, facts: Arc<[Fact]>) -> Result<Vec<String>, Error> {
     let mut found = mentions(node, version, &facts, None).await?;
-    found.dedup_by(|(one, _), (other, _)| one == other);
-    Ok(found.into_iter().map(|(batch, _)| batch).collect())
+    found.dedup_by(|(one, ..), (other, ..)| one == other);
+    Ok(found.into_iter().map(|(batch, ..)| batch).collect())
 }
 
 /// What the batches of `version` do to `facts` in `graphs`, in order, or without those the first addition of each chunk.
@@ -95,7 +96,7 @@ async fn mentions(
     version: u64,
     facts: &Arc<[Fact]>,
     graphs: Option<&Graphs>,
-) -> Result<Vec<(String, Mention)>, Error> {
+) -> Result<Vec<(String, Band, Mention)>, Error> {
     if facts.is_empty() {
         return Ok(Vec::new());
     }
@@ -116,9 +117,11 @@ async fn mentions_in(
     batches: &[(String, Arc<Batch>)],
     facts: &Arc<[Fact]>,
     graphs: Option<&Graphs>,
-) -> Result<Vec<(String, Mention)>, Error> {
-    let chunks = Vec::from_iter(batches.iter().flat_map(|(id, batch)| repeat(id).zip(&batch.chunks)));
-    let with_finder = |&(batch, chunk): &(&String, &Chunk)| {
+) -> Result<Vec<(String, Band, Mention)>, Error> {
+    let chunks = Vec::from_iter(
+        batches.iter().flat_map(|(id, batch)| repeat((id, batch.band(id))).zip(&batch.chunks)),
+    );
+    let with_finder = |&((batch, _), chunk): &((&String, _), &Chunk)| {
         let lost = || Error::Unavailable(format!("no node that is up has all of batch {batch}"));
         Ok((finder(catalog, chunk.file).ok_or_else(lost)?, *chunk))
     };
@@ -134,7 +137,7 @@ async fn mentions_in(
         .iter()
         .zip(found)
         .flat_map(|(&(batch, _), mentions)| repeat(batch).zip(mentions))
-        .map(|(batch, mention)| (batch.clone(), mention))
+        .map(|((batch, band), mention)| (batch.clone(), band, mention))
         .collect())
 }
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use tessera_api::{BatchKind, ListedBatch};
 use tessera_catalog::{Batch, Catalog, Chunk};
 use tessera_node::{Error, Node};
-use tessera_rdf::{ChunkBuilder, Removals};
+use tessera_rdf::{Band, ChunkBuilder};
+use tessera_writes::Removals;
 
 use super::chunks::with_chunk;
 use super::origins::Batches;
@@ -96,6 +97,8 @@ impl Batches {
 fn may_undo(other: &Batch, batch: &Batch) -> bool {
     let can_clash = match (batch.source.kind, other.source.kind) {
         (BatchKind::Add, BatchKind::Add) => false,
+        _ if other.source.keeps_edits() && batch.band("") == Band::Edit => false,
+        _ if batch.source.keeps_edits() && other.band("") == Band::Edit => false,
         (BatchKind::Replace, BatchKind::Replace) => batch.source.graph == other.source.graph,
         _ => true,
     };
@@ -139,7 +142,7 @@ async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<
         let mut clearing = ChunkBuilder::default();
         clearing
             .clear(batch.source.graph.as_ref().map(|iri| format!("<{iri}>")).as_ref().map(String::as_bytes));
-        removals.note(0, &clearing.finish());
+        removals.note(0, Band::Edit, &clearing.finish());
     }
     while let Some(noted) = gather(node, removals, &mut own).await? {
         if !is_little(&theirs) {
@@ -154,7 +157,7 @@ async fn undoing(node: &Node, batch: &Batch, later: &[&Batch]) -> Result<Option<
     let mut removing = removing.into_iter();
     while let Some(noted) = gather(node, Removals::new(fastrand::u64(..)), &mut removing).await? {
         for chunk in &batch.chunks {
-            found.extend(removers(node, &noted, chunk).await?.into_iter().map(|(at, _)| at as usize));
+            found.extend(removers(node, &noted, chunk).await?.into_iter().map(|at| at as usize));
         }
     }
     Ok(Some(found))
@@ -170,7 +173,7 @@ async fn gather(
         && let Some((position, chunk)) = chunks.next()
     {
         let note = move |chunk| {
-            removals.note(position, &chunk);
+            removals.note(position, Band::Edit, &chunk);
             removals
         };
         removals = with_chunk(node, *chunk, note).await?;
@@ -178,11 +181,7 @@ async fn gather(
     Ok((removals.bytes() > 0).then(|| Arc::new(removals)))
 }
 
-async fn removers(
-    node: &Node,
-    removals: &Arc<Removals>,
-    chunk: &Chunk,
-) -> Result<BTreeSet<(u32, u64)>, Error> {
+async fn removers(node: &Node, removals: &Arc<Removals>, chunk: &Chunk) -> Result<BTreeSet<u32>, Error> {
     let removals = removals.clone();
-    Ok(with_chunk(node, *chunk, move |chunk| removals.removers(&chunk)).await?)
+    Ok(with_chunk(node, *chunk, move |chunk| removals.removers(Band::Edit, &chunk)).await?)
 }

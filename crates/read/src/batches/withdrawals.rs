@@ -57,11 +57,15 @@ impl Batches {
         let own = releases
             .values()
             .flatten()
-            .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it))
-            .filter(|(other, _)| view.release_resting_on(other).is_none());
+            .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it));
         let own = Vec::from_iter(own.map(|(id, it)| (id.as_str(), &**it)));
-        let kept = self.counted_on(view, &own, stays).await?;
-        let going = Vec::from_iter(own.iter().filter(|it| !kept.contains(&it.0)).map(|it| it.0.to_owned()));
+        let (kept, mut going) = (self.counted_on(view, &own, stays).await?, Vec::new());
+        // The latest first, since an import can go only after those that rest on it.
+        for &(import, _) in own.iter().rev().filter(|it| !kept.contains(&it.0)) {
+            if view.release_resting_on(import).is_none_or(|later| going.contains(later)) {
+                going.push(import.to_owned());
+            }
+        }
 
         let earlier = releases.get(&batch.source.graph).into_iter().flatten().map(|it| it.1.sequence);
         let since = match batch.source.kind {

@@ -21,7 +21,7 @@ impl Member {
         for volume in catalog.volumes_to_load(self.slot).iter().filter(|volume| changes.needs(volume)) {
             let sealed = self.node.read_volume(&catalog, volume).await?;
             let page = catalog.page(volume.sequences(), &sealed);
-            page.iter().filter(|(_, batch)| is_wanted(batch)).for_each(|(_, batch)| own.offer(batch));
+            page.iter().filter(|(_, batch)| is_wanted(batch)).for_each(|(id, batch)| own.offer(id, batch));
         }
         own.add_to(share);
         Ok(())

@@ -79,9 +79,12 @@ impl Member {
             portion = portion.next(loaded);
             self.sharings.lock().push((sharing, portion));
             // A batch's stamp is its sequence number.
-            let stamps = Vec::from_iter(
-                batches.into_iter().map(|(first_chunk, stamp)| StampedChunks { first_chunk, stamp }),
-            );
+            let stamps =
+                Vec::from_iter(batches.into_iter().map(|(first_chunk, stamp, band)| StampedChunks {
+                    first_chunk,
+                    stamp,
+                    band,
+                }));
             self.order(Order::Changeset(Some((
                 Changeset { stamps, forgotten, is_partial: loaded.is_some() },
                 ids.len(),

@@ -44,7 +44,23 @@ pub enum Change {
     DeletedEverywhere,
 }
 
-/// A change and its time, which in a segment is the sequence number of its batch. Later ones sort after earlier ones.
+/// What a batch has said of a triple in a graph. The [`Change`] beside it is what came of that: beneath an edit, a release changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// An edit has added or masked it.
+    Edit,
+    /// Its edits have ended, and the change says whether a source supplies it.
+    Reset,
+    /// A source supplies it.
+    Supply,
+    /// A source no longer does.
+    Retraction,
+}
+
+/// Marks a time that has a [`Cause`]. Up to data format 15, a time was a bare sequence number.
+const HAS_CAUSE: u64 = 1 << 61;
+
+/// A change and its time, which in a segment stands for its batch and its [`Cause`]. Later ones sort after earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp(u64);
 
@@ -53,6 +69,39 @@ impl Stamp {
     #[inline]
     pub const fn new(time: u64, change: Change) -> Self {
         Self(time << 2 | change as u64)
+    }
+
+    /// That of the batch with this `sequence` number, of at most 59 bits, after which the graph holds the triple or not.
+    #[inline]
+    pub fn of_batch(sequence: u64, cause: Cause, is_held: bool) -> Self {
+        Self::new(
+            HAS_CAUSE | sequence << 2 | cause as u64,
+            if is_held { Change::Added } else { Change::Deleted },
+        )
+    }
+
+    /// The times that the stamps of the batches with these `sequences` may have, in order if those are.
+    pub fn times_of(sequences: &[u64]) -> Vec<u64> {
+        let with_causes =
+            sequences.iter().flat_map(|it| (0..4).map(move |cause| HAS_CAUSE | it << 2 | cause));
+        sequences.iter().copied().chain(with_causes).collect()
+    }
+
+    /// The sequence number of its batch.
+    #[inline]
+    pub fn sequence(self) -> u64 {
+        self.time().checked_sub(HAS_CAUSE).map_or(self.time(), |time| time >> 2)
+    }
+
+    /// What its batch has said.
+    #[inline]
+    pub fn cause(self) -> Cause {
+        match self.time() & (HAS_CAUSE | 3) {
+            HAS_CAUSE => Cause::Edit,
+            time if time == HAS_CAUSE | Cause::Supply as u64 => Cause::Supply,
+            time if time == HAS_CAUSE | Cause::Retraction as u64 => Cause::Retraction,
+            _ => Cause::Reset,
+        }
     }
 
     /// When the change was made.

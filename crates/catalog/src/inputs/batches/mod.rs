@@ -261,19 +261,29 @@ impl Catalog {
         Ok(())
     }
 
-    /// A release in force that is a difference from the batch `id`.
+    /// A later release in force that counts on the replacement `id`: for the rows that have not changed, or for having ended the earlier edits.
     pub fn release_resting_on(&self, id: &str) -> Option<&String> {
-        let rests = |it: &Batch| {
-            it.withdrawn.is_none()
-                && it.is_difference()
-                && it.source.difference().is_some_and(|it| it.base == id)
+        let base = self.inputs.batches.get(id).filter(|it| it.source.is_replacing_file(id))?;
+        let rests = |it: &Batch| match it.source.difference() {
+            Some(difference) if difference.base == id => true,
+            _ => {
+                base.withdrawn.is_none()
+                    && it.source.keeps_edits()
+                    && it.source.graph == base.source.graph
+                    && it.sequence > base.sequence
+            }
         };
-        self.inputs.batches.iter().find(|(_, it)| rests(it)).map(|(later, _)| later)
+        self.inputs
+            .batches
+            .iter()
+            .filter(|(_, it)| it.withdrawn.is_none() && rests(it))
+            .max_by_key(|(_, it)| it.sequence)
+            .map(|(later, _)| later)
     }
 
     /// Without its base, a difference would leave a mixture of two releases. But nothing else gets rid of a base that is lost.
     pub fn check_none_rests_on(&self, id: &str) -> Result<(), Refusal> {
-        let is_base = |it: &Batch| it.source.kind == BatchKind::Replace && !self.is_batch_lost(it);
+        let is_base = |it: &Batch| !self.is_batch_lost(it);
         let later = self.batch(id).is_ok_and(is_base).then(|| self.release_resting_on(id)).flatten();
         later.map_or(Ok(()), |later| Err(Refusal::RestedOn { batch: id.to_owned(), later: later.clone() }))
     }

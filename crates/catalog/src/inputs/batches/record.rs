@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_api::{BatchKind, Purged, Source};
+use tessera_rdf::Band;
 
 use crate::{FileId, NewFile, Outcome, RulesId};
 
@@ -167,6 +168,16 @@ impl Batch {
         self.source.kind == BatchKind::Replace && !self.is_difference()
     }
 
+    /// What the rows of the batch `id` are. An edit that only clears graphs is a reset.
+    pub fn band(&self, id: &str) -> Band {
+        let is_empty = || self.source.kind != BatchKind::Add && self.triples() == 0;
+        match self.source.keeps_edits() {
+            true => Band::Release,
+            false if self.source.is_replacing_file(id) || is_empty() => Band::Reset,
+            false => Band::Edit,
+        }
+    }
+
     /// The [delivered triples](Self::delivered_triples), less the repeats that are on record.
     pub fn distinct_triples(&self) -> u64 {
         self.delivered_triples().saturating_sub(self.source.delivery.as_ref().map_or(0, |it| it.repeats))
@@ -193,12 +204,14 @@ impl Batch {
             .chain(self.source.delivery.iter().flat_map(|it| &it.release))
             .chain(self.source.difference().map(|it| &it.base))
             .chain(&traces.request)
+            .chain(traces.masks.iter().map(|it| &it.triples))
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
         let transfer = traces.transfer.as_deref();
         let transfer = transfer.map_or(0, |it| {
-            size_of_val(it) + size_of::<u64>() * (it.copied.len() + it.emptied.len() + it.refilled.len())
+            let lists = [&it.copied[..], &it.emptied, &it.refilled, it.dropped().0];
+            size_of_val(it) + lists.map(size_of_val).iter().sum::<usize>()
         });
         size_of::<Self>()
             + texts_bytes(texts)

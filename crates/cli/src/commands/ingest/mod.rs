@@ -56,7 +56,7 @@ pub struct Args {
     /// The files are edits, and so may add to the graph of a source
     #[arg(long, conflicts_with = "replace")]
     edit: bool,
-    /// Apply a file that has been saved before anew, over the edits since
+    /// Apply a file that has been saved before anew. With --replace, end the edits of the graph
     #[arg(long)]
     again: bool,
     /// As --again for this file alone. The Python package sends the graphs of a program so

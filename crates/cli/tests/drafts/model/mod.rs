@@ -209,6 +209,13 @@ impl History {
         self.random.choice(self.model.drafts()).into_iter().for_each(|name| self.discard_draft(name));
     }
 
+    fn discard_torn_drafts(&mut self) {
+        for name in Vec::from_iter(self.model.drafts().into_iter().filter(|it| self.model.is_torn(it))) {
+            self.attempt(Verdict::Refused, "draft publish", name);
+            self.discard_draft(name);
+        }
+    }
+
     fn discard_draft(&mut self, name: &str) {
         self.attempt(Verdict::Done, "draft discard", name);
         self.model.end_draft(name, false);
@@ -282,6 +289,7 @@ fn nodes_take_refuse_and_assert_what_the_model_does() {
         history.site.update("", "INSERT DATA {}");
         for _ in 0..STEPS {
             history.random.choice(&events).unwrap()(&mut history);
+            history.discard_torn_drafts();
             history.check();
         }
         history.site.ok("verify", "");

@@ -4,9 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Whether edits outlive a release that has changed. Otherwise each such release is as with `--again`.
-const HAS_CORRECTIONS: bool = false;
-
 pub type Graph = u8;
 /// Each stands for one triple, of which it is the subject.
 pub type Terms = BTreeSet<u8>;
@@ -45,6 +42,8 @@ pub struct Batch {
     /// Those that a purge has left.
     terms: Terms,
     is_final: bool,
+    /// Whether it ends the edits of its graph. A release does if it was its source's first when it was saved.
+    resets: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -116,11 +115,7 @@ impl Write {
 impl<'a> State<'a> {
     fn apply(&mut self, batch: &'a Batch) {
         let Write { kind, graph, .. } = batch.sent;
-        let ends_edits = match kind {
-            Kind::Release => !HAS_CORRECTIONS || !self.heads.contains_key(&graph),
-            _ => matches!(kind, Kind::ReleaseAgain | Kind::Drop),
-        };
-        self.edits.retain(|row, _| !ends_edits || row.0 != graph);
+        self.edits.retain(|row, _| !batch.resets || row.0 != graph);
         match kind {
             Kind::Release | Kind::ReleaseAgain => _ = self.heads.insert(graph, batch),
             Kind::Drop => _ = self.heads.remove(&graph),
@@ -200,7 +195,12 @@ impl Model {
     }
 
     pub fn save(&mut self, place: Place, id: String, sent: Write) {
-        self.push(place, Change::Batch(Batch { id, terms: sent.terms.clone(), sent, is_final: false }));
+        let is_first = sent.is_release() && !self.state(place).heads.contains_key(&sent.graph);
+        let resets = is_first || matches!(sent.kind, Kind::ReleaseAgain | Kind::Drop);
+        self.push(
+            place,
+            Change::Batch(Batch { id, terms: sent.terms.clone(), sent, is_final: false, resets }),
+        );
     }
 
     pub fn judge_withdrawal(&self, place: Place, batch: &Batch) -> Verdict {
@@ -225,6 +225,22 @@ impl Model {
     fn push(&mut self, place: Place, change: Change) {
         place.into_iter().for_each(|name| self.open(name));
         place.map_or(&mut self.live, |name| &mut self.drafts.get_mut(name).unwrap().changes).push(change);
+    }
+
+    /// Whether a draft withdraws a release on which a later one rests. What it shows then means nothing.
+    pub fn is_torn(&self, name: &'static str) -> bool {
+        let (place, live) = (Some(name), Vec::from_iter(self.in_force(None)));
+        let rests_on = |base: &Batch, it: &Batch| {
+            it.sent.is_release()
+                && !it.resets
+                && it.sent.graph == base.sent.graph
+                && !self.is_withdrawn(place, &it.id)
+        };
+        let mut withdrawn = live
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.sent.is_release() && self.is_withdrawn(place, &it.id));
+        withdrawn.any(|(at, base)| live[at + 1..].iter().any(|it| rests_on(base, it)))
     }
 
     pub fn judge_publication(&self, name: &'static str) -> Verdict {

@@ -5,14 +5,15 @@
 //! takes one exchange, whatever the changeset does. The gained triples are then already sorted, and in the partitions
 //! that decide whether they are new.
 //!
-//! For each triple and graph, the last change by each batch is stored. That includes a change with no effect, since it
+//! For each triple and graph, the last change by each batch is stored, with its cause and with whether the graph then holds the triple. That includes a change with no effect, since it
 //! may have one once another batch is withdrawn. There are two special cases:
 //!
 //! - For a batch that clears a graph, only its difference from the graph's earlier content is stored. See
 //!   [`Changeset`](crate::Changeset).
-//! - A deletion from every graph is stored only for the graphs that are known to have had the triple.
+//! - A deletion from every graph is stored only for the graphs that then held the triple.
 
 mod alike;
+mod history;
 mod messages;
 mod net;
 mod outbox;

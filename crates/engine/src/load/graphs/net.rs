@@ -2,11 +2,15 @@
 
 use std::{collections::BTreeMap, path::Path};
 
+use tessera_rdf::{Action, Standing};
 use tessera_store::{
     Change, Entry, Id, Quad, QuadReader, QuadRun, QuadWriter, SortedRun, SortedRunWriter, Span, Stamp,
 };
 
-use super::sorted::SortedChanges;
+use super::{
+    history::{BandedClearings, History, stamp_of},
+    sorted::SortedChanges,
+};
 use crate::execution::Changeset;
 
 /// The places in the changeset at which each graph is cleared, in order.
@@ -31,7 +35,7 @@ pub(super) fn net(
     gain: &mut dyn FnMut(&[Quad]),
 ) -> Netted {
     let (mut quads, mut lost) = (QuadWriter::new(scratch), SortedRunWriter::new(scratch));
-    let mut history = History::default();
+    let (mut history, banded) = (History::default(), BandedClearings::of(changeset, clearings));
     // No triple from the present one up to this has stored quads.
     let mut next_stored = Entry::default();
     // The last label that added a new triple, and its stamp in a segment.
@@ -48,7 +52,17 @@ pub(super) fn net(
             let label = (change.graph, change.stamp);
             if adding.is_none_or(|(known, _)| known != label) {
                 let adds = change.stamp.change() == Change::Added && is_after_clearings(*change, clearings);
-                adding = adds.then(|| (label, Stamp::new(changeset.stamp_at(label.1.time()), Change::Added)));
+                adding = adds.then(|| {
+                    let chunks = changeset.chunks_at(label.1.time());
+                    (
+                        label,
+                        stamp_of(
+                            chunks.stamp,
+                            chunks.band,
+                            Standing::default().after(chunks.band, Action::Add),
+                        ),
+                    )
+                });
             }
             let Some((_, stamp)) = adding else { break };
             change.stamp = stamp;
@@ -74,9 +88,7 @@ pub(super) fn net(
             while let Some(quad) = changes.next_if(|change| (change.triple, change.graph) == (triple, graph))
             {
                 match quad.stamp.change() {
-                    Change::DeletedEverywhere => {
-                        deleted_everywhere.push(Stamp::new(quad.stamp.time(), Change::Deleted))
-                    }
+                    Change::DeletedEverywhere => deleted_everywhere.push(quad.stamp),
                     _ => history.changes.push(quad.stamp),
                 }
             }
@@ -85,7 +97,7 @@ pub(super) fn net(
                 history.changes.sort_unstable();
             }
             was_asserted |= is_held(&history.old);
-            history.replay(changeset, clearings.get(&graph).map_or(&[], Vec::as_slice));
+            history.replay(changeset, banded.of_graph(graph), graph == Id::MIN);
             is_asserted |= is_held(&history.new);
             history.write_difference(triple, graph, &mut quads);
         }
@@ -105,69 +117,4 @@ fn is_after_clearings(change: Quad, clearings: &Clearings) -> bool {
 
 fn is_held(stamps: &[Stamp]) -> bool {
     stamps.last().is_some_and(|last| last.change() == Change::Added)
-}
-
-/// What batches have done to one triple in one graph. Each list is in order of time.
-#[derive(Default)]
-struct History {
-    /// What is stored before the changeset, and after it. The times are sequence numbers.
-    old: Vec<Stamp>,
-    new: Vec<Stamp>,
-    /// The changeset's changes. The times are places in the changeset.
-    changes: Vec<Stamp>,
-}
-
-impl History {
-    fn clear(&mut self) {
-        [&mut self.old, &mut self.new, &mut self.changes].into_iter().for_each(Vec::clear);
-    }
-
-    /// Works out `new`, given the places in the changeset at which the graph is cleared.
-    #[inline]
-    fn replay(&mut self, changeset: &Changeset, mut clearings: &[u64]) {
-        let Self { old, new, changes } = self;
-        let mut kept = old.iter().copied().filter(|stamp| !changeset.forgets(stamp.time())).peekable();
-        let changes = changes.iter().filter(|stamp| stamp.change() != Change::Forgotten);
-        let mut changes = changes.map(|stamp| (changeset.stamp_at(stamp.time()), stamp)).peekable();
-        let sequence_of = |clearing: &u64| changeset.stamp_at(*clearing);
-        loop {
-            // A clearing matters only to a triple that is there.
-            let next_clearing = clearings.first().filter(|_| is_held(new)).map(sequence_of);
-            let next = [kept.peek().map(|it| it.time()), changes.peek().map(|it| it.0), next_clearing];
-            let Some(sequence) = next.into_iter().flatten().min() else { return };
-            let passed = clearings.split_off(..clearings.partition_point(|it| sequence_of(it) <= sequence));
-            let cleared_at = passed.and_then(<[u64]>::last).filter(|it| sequence_of(it) == sequence);
-            if let Some(stamp) = kept.next_if(|stamp| stamp.time() == sequence) {
-                new.push(stamp);
-                continue;
-            }
-            let mut change = Change::Deleted;
-            while let Some((_, stamp)) = changes.next_if(|it| it.0 == sequence) {
-                if cleared_at.is_none_or(|&at| at <= stamp.time()) {
-                    change = stamp.change();
-                }
-            }
-            if cleared_at.is_none() || (change == Change::Added) != is_held(new) {
-                new.push(Stamp::new(sequence, change));
-            }
-        }
-    }
-
-    /// Writes what turns `old` into `new`. That includes the last of `new`, unless nothing has changed.
-    #[inline]
-    fn write_difference(&mut self, triple: Entry, graph: Id, quads: &mut QuadWriter) {
-        let Self { old, new, changes: difference } = self;
-        if old.is_empty() {
-            return new.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
-        }
-        if old == new {
-            return;
-        }
-        difference.clear();
-        difference.extend(new.iter().filter(|it| Some(*it) == new.last() || old.binary_search(it).is_err()));
-        let gone = old.iter().filter(|it| new.binary_search_by_key(&it.time(), |new| new.time()).is_err());
-        difference.extend(gone.map(|it| Stamp::new(it.time(), Change::Forgotten)));
-        difference.sort_unstable();
-        difference.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
-    }
 }

@@ -84,9 +84,10 @@ impl<'a> Received<'a> {
     ) -> Netted {
         let messages = self.changes.take(Address::Partition(stored.index));
         let cleared = Vec::from_iter(self.clearings.keys().copied());
+        let forgotten = Stamp::times_of(&changeset.forgotten);
         let touched = [
             (!cleared.is_empty()).then(|| stored.quads_of(&cleared)),
-            (!changeset.forgotten.is_empty()).then(|| stored.quads().only_at(&changeset.forgotten)),
+            (!forgotten.is_empty()).then(|| stored.quads().only_at(&forgotten)),
         ];
         let marks = touched.into_iter().flatten().map(|it| self.mark(it, stored));
         let changes = Vec::from_iter(marks.chain(earlier.changes));

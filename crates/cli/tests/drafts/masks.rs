@@ -1,0 +1,69 @@
+//! Edits outlive releases, and purges.
+
+use crate::Site;
+use crate::repeats::REPLACE;
+
+impl Site {
+    /// Sends a release that has these people, and says who is then in the lab.
+    fn deliver_people(&self, options: &str, people: &str) -> String {
+        let rows = String::from_iter(people.split(' ').map(|it| format!(":{it} :is :here . ")));
+        self.ok(&format!("{REPLACE} {options}"), &self.file("lab.ttl", &rows));
+        self.in_the_lab()
+    }
+}
+
+#[test]
+fn each_kind_of_deletion_outlives_releases_before_and_after_a_purge() {
+    let site = Site::start(1);
+    let deletions = [
+        ("DELETE DATA { GRAPH :lab { :secret :is :here } }", "ann "),
+        ("DELETE DATA { :secret :is :here }", "ann "),
+        ("DELETE WHERE { GRAPH :lab { ?s ?p ?o } }", ""),
+        ("INSERT DATA { GRAPH :copy { :ann :is :here } } ; COPY :copy TO :lab ; DROP GRAPH :copy", "ann "),
+    ];
+    for (deletion, left) in deletions {
+        assert_eq!(site.deliver_people("--again", "ann secret"), "ann secret");
+        site.update("", &format!("{deletion} ; INSERT DATA {{ GRAPH :lab {{ :zoe :is :here }} }}"));
+        assert_eq!(site.deliver_people("", "ann ben"), format!("{left}ben zoe"), "{deletion}");
+        assert_eq!(site.deliver_people("", "ann cy secret"), format!("{left}cy zoe"), "{deletion}");
+        site.ok("verify", "");
+        site.ok("admin purge", "");
+        assert_eq!(site.deliver_people("", "ann dee secret"), format!("{left}dee zoe"), "{deletion}");
+        assert_eq!(site.on_disk("x:secret"), Vec::<std::path::PathBuf>::new(), "{deletion}");
+    }
+    assert_eq!(site.deliver_people("--again", "ann secret"), "ann secret");
+}
+
+#[test]
+fn a_purged_mask_holds_for_a_draft_and_is_in_a_backup_and_a_salvage() {
+    let mut site = Site::sealing(3);
+    site.deliver_people("", "ann secret");
+    site.update("", "DELETE DATA { GRAPH :lab { :secret :is :here } }");
+    site.deliver_people("--draft night", "ann ben cy secret");
+    site.update("--draft night", "DELETE DATA { GRAPH :lab { :cy :is :here } }");
+    site.ok("admin purge", "");
+    assert_eq!(site.select("--draft night", "GRAPH :lab { ?x :is :here }"), "ann ben");
+    site.ok("draft publish night", "");
+    let (places, last) = (["backup", "salvage"].map(|it| site.path(it)), site.latest());
+    site.ok("backup", &places[0]);
+    (0..3).for_each(|node| site.kill(node));
+    site.salvage(&places[1]);
+    for place in places {
+        let new = Site::start(1);
+        new.ok(&format!("restore --last-seen {last}"), &place);
+        assert_eq!(new.deliver_people("", "ann cy dee secret"), "ann dee", "{place}");
+    }
+}
+
+#[test]
+fn a_proof_names_the_correction_and_not_a_later_release() {
+    let site = Site::start(1);
+    site.deliver_people("", "ann");
+    site.update("--id correction", "INSERT DATA { GRAPH :lab { :zoe :is :here } }");
+    site.deliver_people("--id tuesday", "ann ben");
+    for (triple, batch) in [("<x:zoe> <x:is> <x:here>", "correction"), ("<x:ben> <x:is> <x:here>", "tuesday")]
+    {
+        let proof = site.ok(&format!("explain {triple}"), "");
+        assert!(proof.contains(batch), "{proof}");
+    }
+}

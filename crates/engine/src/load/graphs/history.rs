@@ -1,0 +1,149 @@
+//! Folds what is stored of one triple in one graph with a changeset's changes to it.
+//!
+//! Invariant: each stamp says whether the graph holds the triple after its batch, so a reader needs only the last. And each has its
+//! [`Cause`], so all of them can be worked out anew when an earlier one comes or goes.
+
+use tessera_rdf::{Action, Band, Standing};
+use tessera_store::{Cause, Change, Entry, Id, Quad, QuadWriter, Stamp};
+
+use super::net::Clearings;
+use crate::execution::Changeset;
+
+const BANDS: [Band; 3] = [Band::Edit, Band::Release, Band::Reset];
+
+/// A graph that is cleared, the stamp of that, and its place in the changeset.
+type Clearing = (Id, u64, u64);
+
+/// The clearings of each of the [`BANDS`], in order. Most leave a masked triple as it is, and are then not looked at.
+pub(super) struct BandedClearings([Vec<Clearing>; 3]);
+
+impl BandedClearings {
+    pub fn of(changeset: &Changeset, clearings: &Clearings) -> Self {
+        let mut lists = <[Vec<_>; 3]>::default();
+        for (&graph, places) in clearings {
+            for (chunks, &place) in places.iter().map(|place| (changeset.chunks_at(*place), place)) {
+                lists[chunks.band as usize].push((graph, chunks.stamp, place));
+            }
+        }
+        Self(lists)
+    }
+
+    #[inline]
+    pub fn of_graph(&self, graph: Id) -> [&[Clearing]; 3] {
+        self.0
+            .each_ref()
+            .map(|all| &all[all.partition_point(|it| it.0 < graph)..all.partition_point(|it| it.0 <= graph)])
+    }
+}
+
+/// What is stored for a batch that has left a triple with this `standing`.
+#[inline]
+pub(super) fn stamp_of(sequence: u64, band: Band, standing: Standing) -> Stamp {
+    let cause = match band {
+        Band::Edit => Cause::Edit,
+        Band::Reset => Cause::Reset,
+        Band::Release if standing.is_supplied => Cause::Supply,
+        Band::Release => Cause::Retraction,
+    };
+    Stamp::of_batch(sequence, cause, standing.is_asserted())
+}
+
+/// A row that does what the batch of a stored `stamp` did.
+#[inline]
+fn row_of(stamp: Stamp) -> (Band, Action) {
+    match stamp.cause() {
+        Cause::Edit => (Band::Edit, action_of(stamp)),
+        Cause::Reset => (Band::Reset, action_of(stamp)),
+        Cause::Supply => (Band::Release, Action::Add),
+        Cause::Retraction => (Band::Release, Action::Delete),
+    }
+}
+
+#[inline]
+fn action_of(stamp: Stamp) -> Action {
+    match stamp.change() {
+        Change::Added => Action::Add,
+        Change::DeletedEverywhere => Action::DeleteEverywhere,
+        Change::Deleted | Change::Forgotten => Action::Delete,
+    }
+}
+
+/// What batches have done to one triple in one graph. Each list is in order of time.
+#[derive(Default)]
+pub(super) struct History {
+    /// What is stored before the changeset, and after it.
+    pub old: Vec<Stamp>,
+    pub new: Vec<Stamp>,
+    /// The changeset's changes. The times are places in the changeset.
+    pub changes: Vec<Stamp>,
+}
+
+impl History {
+    pub fn clear(&mut self) {
+        [&mut self.old, &mut self.new, &mut self.changes].into_iter().for_each(Vec::clear);
+    }
+
+    /// Works out `new`, given the `clearings` of the graph. If it `is_first`, a deletion from every graph leaves a stamp even if it
+    /// does nothing, so that its sender can be told what still follows.
+    #[inline]
+    pub fn replay(&mut self, changeset: &Changeset, mut clearings: [&[Clearing]; 3], is_first: bool) {
+        let Self { old, new, changes } = self;
+        let mut kept = old.iter().copied().filter(|stamp| !changeset.forgets(stamp.sequence())).peekable();
+        let changes = changes.iter().filter(|stamp| stamp.change() != Change::Forgotten);
+        let mut changes = changes.map(|&stamp| (changeset.chunks_at(stamp.time()), stamp)).peekable();
+        let mut standing = Standing::default();
+        loop {
+            let mattering = BANDS.into_iter().filter(|&band| standing.after(band, Action::Clear) != standing);
+            let next = mattering.filter_map(|band| Some((clearings[band as usize].first()?.1, band)));
+            let next = next.chain(changes.peek().map(|(chunks, _)| (chunks.stamp, chunks.band)));
+            let next = next.chain(kept.peek().map(|&stamp| (stamp.sequence(), row_of(stamp).0)));
+            let Some((sequence, band)) = next.min() else { return };
+            let passed = clearings
+                .each_mut()
+                .map(|all| all.split_off(..all.partition_point(|it| it.1 <= sequence)).unwrap_or_default())
+                [band as usize];
+            let mut own = &passed[passed.partition_point(|it| it.1 < sequence)..];
+            let (before, is_cleared, mut is_named, mut is_tried) = (standing, !own.is_empty(), false, false);
+            if let Some(stamp) = kept.next_if(|stamp| stamp.sequence() == sequence) {
+                (standing, is_named) = (standing.after(band, row_of(stamp).1), true);
+            }
+            while let Some((_, change)) = changes.next_if(|it| it.0.stamp == sequence) {
+                if let Some([_, ..]) = own.split_off(..own.partition_point(|it| it.2 < change.time())) {
+                    standing = standing.after(band, Action::Clear);
+                }
+                standing = standing.after(band, action_of(change));
+                is_named |= change.change() != Change::DeletedEverywhere;
+                is_tried |= change.change() == Change::DeletedEverywhere;
+            }
+            if !own.is_empty() {
+                standing = standing.after(band, Action::Clear);
+            }
+            // A clearing by an edit leaves alone what is not asserted, so a later one may rely on no earlier one for a mask.
+            let masks = band == Band::Edit && !standing.is_asserted();
+            if (is_named && (!is_cleared || masks)) || standing != before {
+                new.push(stamp_of(sequence, band, standing));
+            } else if is_first && is_tried {
+                // To repeat what the source has said changes nothing.
+                new.push(stamp_of(sequence, Band::Release, standing));
+            }
+        }
+    }
+
+    /// Writes what turns `old` into `new`. That includes the last of `new`, unless nothing has changed.
+    #[inline]
+    pub fn write_difference(&mut self, triple: Entry, graph: Id, quads: &mut QuadWriter) {
+        let Self { old, new, changes: difference } = self;
+        if old.is_empty() {
+            return new.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
+        }
+        if old == new {
+            return;
+        }
+        difference.clear();
+        difference.extend(new.iter().filter(|it| Some(*it) == new.last() || old.binary_search(it).is_err()));
+        let gone = old.iter().filter(|it| new.binary_search_by_key(&it.time(), |new| new.time()).is_err());
+        difference.extend(gone.map(|it| Stamp::new(it.time(), Change::Forgotten)));
+        difference.sort_unstable();
+        difference.iter().for_each(|&stamp| quads.push(Quad { triple, graph, stamp }));
+    }
+}

@@ -1,0 +1,108 @@
+//! The masks that a purge has left. It erases both the row that masks and the row beneath, and keeps a keyed hash in the edit's record.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hashbrown::HashSet;
+use tessera_api::HashedMasks;
+use tessera_rdf::{Action, Chunk, IdentityHash, graph_hash};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Hashes the triples of one chunk under a key. Records have these hashes, so they must never change.
+pub(crate) struct TripleHasher<'a> {
+    chunk: &'a Chunk,
+    key: u64,
+    terms: Vec<u64>,
+}
+
+impl<'a> TripleHasher<'a> {
+    pub fn new(key: u64, chunk: &'a Chunk) -> Self {
+        Self { chunk, key, terms: chunk.terms.iter().map(|term| xxh3_64_with_seed(term, key)).collect() }
+    }
+
+    /// The lowest bits of the whole hash. They are cheap, and rule out nearly all other triples.
+    pub fn short(&self, triple: [u32; 3]) -> u32 {
+        xxh3_64_with_seed(triple.map(|at| self.terms[at as usize].to_le_bytes()).as_flattened(), self.key)
+            as u32
+    }
+
+    /// Its other 96 bits cannot be inverted.
+    pub fn whole(&self, triple: [u32; 3]) -> u128 {
+        let [subject, predicate, object] = triple.map(|at| self.chunk.terms.get(at as usize));
+        let long = IdentityHash::of(&[&self.key.to_le_bytes(), subject, b" ", predicate, b" ", object]);
+        long << u32::BITS | u128::from(self.short(triple))
+    }
+}
+
+/// Some masked quads, by their keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Masks(BTreeMap<u64, UnderOneKey>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct UnderOneKey {
+    shorts: HashSet<u32>,
+    /// The hashes of the graph and of the triple.
+    quads: HashSet<(u64, u128)>,
+}
+
+impl Masks {
+    /// Whether it hides nothing.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A key that is in use. New masks take it too, so that a release is hashed once.
+    pub fn key(&self) -> Option<u64> {
+        self.0.keys().next().copied()
+    }
+
+    /// Adds the `triple` with this hash under `key`, in the `graph` with this one.
+    pub fn insert(&mut self, key: u64, graph: u64, triple: u128) {
+        let own = self.0.entry(key).or_default();
+        own.shorts.insert(triple as u32);
+        own.quads.insert((graph, triple));
+    }
+
+    /// Adds those of a record.
+    pub fn add(&mut self, HashedMasks { key, graph, triples }: &HashedMasks) {
+        for triple in BASE64_STANDARD.decode(triples).unwrap_or_default().as_chunks().0 {
+            self.insert(*key, *graph, u128::from_le_bytes(*triple));
+        }
+    }
+
+    /// As a record has them.
+    pub fn to_record(&self) -> Vec<HashedMasks> {
+        let mut record = Vec::new();
+        for (&key, own) in &self.0 {
+            let mut quads = Vec::from_iter(&own.quads);
+            quads.sort_unstable();
+            record.extend(quads.chunk_by(|one, other| one.0 == other.0).map(|same| {
+                let bytes = Vec::from_iter(same.iter().flat_map(|it| it.1.to_le_bytes()));
+                HashedMasks { key, graph: same[0].0, triples: BASE64_STANDARD.encode(bytes) }
+            }));
+        }
+        record
+    }
+
+    /// Tells whether it hides a triple of `chunk` in a graph. Both are given by positions among the chunk's terms.
+    pub fn hides_in<'a>(&'a self, chunk: &'a Chunk) -> impl Fn(Option<u32>, [u32; 3]) -> bool + 'a {
+        let hashers = Vec::from_iter(self.0.iter().map(|(&key, own)| (TripleHasher::new(key, chunk), own)));
+        move |graph, triple| {
+            hashers.iter().any(|(hasher, own)| {
+                own.shorts.contains(&hasher.short(triple))
+                    && own.quads.contains(&(graph_hash(&chunk.graph_iri(graph)), hasher.whole(triple)))
+            })
+        }
+    }
+
+    /// The chunk of a release without the additions that it hides, and without their terms. `None` if that is the whole chunk.
+    pub fn sift(&self, chunk: &Chunk) -> Option<Chunk> {
+        let hides = self.hides_in(chunk);
+        let mut added = chunk.changes().filter(|it| it.0 == Action::Add && !self.is_empty());
+        added.any(|(_, graph, triples)| triples.iter().any(|&it| hides(graph, it))).then_some(())?;
+        crate::removals::filtered(chunk, |(_, action, graph), triple| {
+            action != Action::Add || !hides(graph, triple)
+        })
+    }
+}

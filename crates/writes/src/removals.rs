@@ -1,0 +1,215 @@
+//! Takes out of a list of chunks the rows that later ones undo, and the rows that undo them.
+//!
+//! A release undoes no edit. What an earlier edit masks of a later release is left to [`Masks`](crate::Masks).
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, IdentityHash};
+
+/// A chunk's number in the list, and an operation's number in the chunk.
+type Place = (u32, u32);
+
+/// In place of the hash of a graph.
+const EVERY_GRAPH: u128 = 1;
+
+/// Where each graph was last cleared, and each quad last deleted. They are known by 128 bits of a hash.
+#[derive(Debug)]
+pub struct Removals {
+    seed: u64,
+    /// Those that undo any earlier addition.
+    of_all: HashMap<u128, Place>,
+    /// Those of releases, which undo only the additions of releases.
+    of_supplied: HashMap<u128, Place>,
+}
+
+impl Removals {
+    /// With a random `seed`, nobody can prepare two quads that have the same hash.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, of_all: HashMap::new(), of_supplied: HashMap::new() }
+    }
+
+    /// Takes note of what the chunk with this `number` removes. Chunks must come in order.
+    pub fn note(&mut self, number: u32, band: Band, chunk: &Chunk) {
+        let terms = term_hashes(self.seed, chunk);
+        let places = if band == Band::Release { &mut self.of_supplied } else { &mut self.of_all };
+        for (operation, (action, graph, triples)) in (0..).zip(chunk.changes()) {
+            let (graph, place) = (graph_hash(&terms, graph), (number, operation));
+            let graph = if action == Action::DeleteEverywhere { EVERY_GRAPH } else { graph };
+            match action {
+                Action::Add => {}
+                Action::Clear => drop(places.insert(graph, place)),
+                Action::Delete | Action::DeleteEverywhere => {
+                    places.extend(triples.iter().map(|it| (quad_hash(&terms, graph, it), place)))
+                }
+            }
+        }
+    }
+
+    /// The additions of a chunk that nothing noted undoes, with only the terms that they use. `None` if that is the whole
+    /// chunk. Its own removals must have been noted.
+    pub fn apply(&self, number: u32, band: Band, chunk: &Chunk) -> Option<Chunk> {
+        let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
+        let additions = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
+        for (operation, (_, graph, triples)) in additions {
+            let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
+            for triple in triples {
+                if self.last_removal(&terms, band, graph, triple) < Some((number, operation)) {
+                    left.push(Action::Add, name, triple.map(|position| chunk.terms.get(position as usize)));
+                }
+            }
+        }
+        let left = left.finish();
+        let is_whole = chunk.changes().all(|(action, ..)| action == Action::Add)
+            && (left.triples.len(), left.terms.len()) == (chunk.triples.len(), chunk.terms.len());
+        (!is_whole).then_some(left)
+    }
+
+    /// The same, but the chunk keeps its own removals.
+    pub fn apply_to_additions(&self, number: u32, band: Band, chunk: &Chunk) -> Option<Chunk> {
+        let terms = term_hashes(self.seed, chunk);
+        filtered(chunk, |(operation, action, graph), triple| {
+            action != Action::Add
+                || self.last_removal(&terms, band, graph_hash(&terms, graph), &triple)
+                    < Some((number, operation))
+        })
+    }
+
+    /// The numbers of the noted chunks that were the last to remove something that `chunk` adds, whichever came first.
+    pub fn removers(&self, band: Band, chunk: &Chunk) -> BTreeSet<u32> {
+        let (terms, mut numbers) = (term_hashes(self.seed, chunk), BTreeSet::new());
+        for (_, graph, triples) in chunk.changes().filter(|(action, ..)| *action == Action::Add) {
+            let graph = graph_hash(&terms, graph);
+            let last = triples.iter().filter_map(|triple| self.last_removal(&terms, band, graph, triple));
+            numbers.extend(last.map(|(number, _)| number));
+        }
+        numbers
+    }
+
+    fn last_removal(&self, terms: &[u128], band: Band, graph: u128, triple: &[u32; 3]) -> Option<Place> {
+        let keys = [graph, quad_hash(terms, graph, triple), quad_hash(terms, EVERY_GRAPH, triple)];
+        let places = [&self.of_all].into_iter().chain((band != Band::Edit).then_some(&self.of_supplied));
+        places.flat_map(|places| keys.iter().filter_map(|key| places.get(key))).max().copied()
+    }
+
+    /// Roughly the memory that it takes, with the room to grow once more.
+    pub fn bytes(&self) -> usize {
+        3 * (self.of_all.capacity() + self.of_supplied.capacity()) * size_of::<(u128, Place)>()
+    }
+}
+
+/// The rows of a chunk that clear a graph, and those that `stay`, with only the terms that they use. `None` if that is the whole chunk.
+/// A row is given by the number, action and graph of its operation, and by its triple.
+pub(crate) fn filtered(
+    chunk: &Chunk,
+    stays: impl Fn((u32, Action, Option<u32>), [u32; 3]) -> bool,
+) -> Option<Chunk> {
+    let mut left = ChunkBuilder::default();
+    for (number, (action, graph, triples)) in (0..).zip(chunk.changes()) {
+        if action == Action::Clear {
+            left.clear(chunk.graph(graph));
+        }
+        for triple in triples.iter().filter(|triple| stays((number, action, graph), **triple)) {
+            left.push(action, chunk.graph(graph), triple.map(|position| chunk.terms.get(position as usize)));
+        }
+    }
+    Some(left.finish())
+        .filter(|left| (left.triples.len(), left.terms.len()) != (chunk.triples.len(), chunk.terms.len()))
+}
+
+/// The quads that one purge has left of a batch. What another purge has left of it is cut down to these.
+#[derive(Debug)]
+pub struct Survivors {
+    seed: u64,
+    quads: HashSet<u128>,
+}
+
+impl Survivors {
+    /// None yet. The `seed` is as for [`Removals::new`].
+    pub fn new(seed: u64) -> Self {
+        Self { seed, quads: HashSet::new() }
+    }
+
+    /// Takes note of the rows of a chunk. Only a batch that was purged in its draft has any that remove.
+    pub fn note(&mut self, chunk: &Chunk) {
+        let terms = term_hashes(self.seed, chunk);
+        for (action, graph, triples) in chunk.changes() {
+            let graph = graph_hash(&terms, graph);
+            self.quads.extend((action == Action::Clear).then_some(graph));
+            self.quads.extend(triples.iter().map(|triple| quad_hash(&terms, graph, triple)));
+        }
+    }
+
+    /// The rows of a chunk that have been noted, with only the terms that they use.
+    pub fn among(&self, chunk: &Chunk) -> Chunk {
+        let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
+        for (action, graph, triples) in chunk.changes() {
+            let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
+            if action == Action::Clear && self.quads.contains(&graph) {
+                left.clear(name);
+            }
+            for triple in triples {
+                if self.quads.contains(&quad_hash(&terms, graph, triple)) {
+                    left.push(action, name, triple.map(|position| chunk.terms.get(position as usize)));
+                }
+            }
+        }
+        left.finish()
+    }
+}
+
+fn term_hashes(seed: u64, chunk: &Chunk) -> Vec<u128> {
+    chunk.terms.iter().map(|term| IdentityHash::of(&[&seed.to_le_bytes(), term])).collect()
+}
+
+fn graph_hash(terms: &[u128], graph: Option<u32>) -> u128 {
+    graph.map_or(0, |position| terms[position as usize])
+}
+
+fn quad_hash(terms: &[u128], graph: u128, triple: &[u32; 3]) -> u128 {
+    let [subject, predicate, object] = triple.map(|position| terms[position as usize]);
+    IdentityHash::of(&[[graph, subject, predicate, object].map(u128::to_le_bytes).as_flattened()])
+}
+
+#[test]
+fn a_purge_changes_no_later_outcome_and_leaves_only_what_is_asserted_in_any_number_of_passes() {
+    use crate::histories::{asserted, random_batch};
+    for seed in 0..3_000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let whole = Vec::from_iter((0..7).map(|_| random_batch(&mut random)));
+        let (mut masks, mut batches, mut end) = (crate::Masks::default(), whole.clone(), 0);
+        for share in 0..2 {
+            let mut standings = crate::Standings::new(seed);
+            standings.only_share(share, 2);
+            let edits = whole.iter().filter(|it| it.0 == Band::Edit);
+            edits.for_each(|(_, chunk)| standings.follow(chunk, |action| action != Action::Add));
+            whole.iter().for_each(|(band, chunk)| standings.replay(chunk, *band, 0));
+            standings.masks().for_each(|(_, graph, triple)| masks.insert(seed, graph, triple));
+        }
+        let sifted = |(band, chunk): (Band, Chunk)| {
+            (band, masks.sift(&chunk).filter(|_| band == Band::Release).unwrap_or(chunk))
+        };
+        batches = batches.into_iter().map(sifted).collect();
+        while end < batches.len() {
+            end = random.usize(end + 1..=batches.len());
+            let mut removals = Removals::new(seed);
+            (0..)
+                .zip(&batches[..end])
+                .for_each(|(number, (band, chunk))| removals.note(number, *band, chunk));
+            for (number, (band, chunk)) in (0..).zip(&mut batches[..end]) {
+                *chunk = removals.apply(number, *band, chunk).unwrap_or(chunk.clone());
+            }
+            assert_eq!(asserted(&batches), asserted(&whole), "seed {seed}");
+        }
+        for (band, chunk) in &batches {
+            assert!(chunk.changes().all(|(action, ..)| action == Action::Add), "seed {seed}");
+            let own = asserted(&[(*band, chunk.clone())]);
+            let used = own.iter().flat_map(|(graph, triple)| graph.iter().chain(triple)).map(Vec::as_slice);
+            assert!(own.is_subset(&asserted(&whole)), "seed {seed}");
+            assert_eq!(BTreeSet::from_iter(chunk.terms.iter()), used.collect(), "seed {seed}");
+        }
+        let later = std::iter::repeat_with(|| random_batch(&mut random)).filter(|it| it.0 != Band::Reset);
+        let later = Vec::from_iter(later.take(3));
+        batches.extend(later.iter().cloned().map(sifted));
+        assert_eq!(asserted(&batches), asserted(&[whole, later].concat()), "seed {seed}");
+    }
+}
