@@ -72,13 +72,29 @@ pub struct Thresholds {
     pub reply_bytes: usize,
     /// A part of a shuffle that would take so much memory is worth a task of its own.
     pub share_bytes: usize,
+    /// A task costs about a millisecond, however little it finds. So it takes several partitions, if they have so few rows together.
+    pub task_rows: usize,
+    /// That leaves a stage at least so many tasks.
+    pub tasks_min: usize,
 }
 
 impl Thresholds {
     /// For real data.
-    pub const USUAL: Self =
-        Self { trial_work: 1 << 16, state_bytes: 4 << 20, reply_bytes: 8 << 10, share_bytes: 2 << 20 };
+    pub const USUAL: Self = Self {
+        trial_work: 1 << 16,
+        state_bytes: 4 << 20,
+        reply_bytes: 8 << 10,
+        share_bytes: 2 << 20,
+        task_rows: 2 << 10,
+        tasks_min: 64,
+    };
     /// Every query is spread, and nearly everything is spilled.
-    pub const LOWEST: Self =
-        Self { trial_work: 0, state_bytes: 256 << 10, reply_bytes: 16, share_bytes: 256 };
+    pub const LOWEST: Self = Self {
+        trial_work: 0,
+        state_bytes: 256 << 10,
+        reply_bytes: 16,
+        share_bytes: 256,
+        task_rows: 64,
+        tasks_min: 2,
+    };
 }

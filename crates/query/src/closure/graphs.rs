@@ -14,6 +14,7 @@ use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::route;
 use crate::request::quads::{FIRST_QUAD, GraphFilter, GraphSizes, QuadMatch, QuadRequest};
+use crate::request::stride::Stride;
 use crate::{Closure, Error, Pattern, Reply, Request, View};
 
 const FETCH_QUADS_MAX: usize = 1 << 17;
@@ -108,7 +109,7 @@ impl Closure {
         self.ask_for_quads(
             [(0, [None; 3])],
             &GraphFilter::All,
-            Some(partition),
+            Some(Stride::only(partition)),
             FETCH_QUADS_MAX,
             &mut |found| take(found.into_iter().map(|(_, triple, graph)| (triple, graph)).collect()),
         )
@@ -207,12 +208,12 @@ impl Closure {
     }
 
     /// Hands `take` the matches of `patterns` in `graphs`, those of one pattern and triple together if the graphs are listed.
-    /// The first fetch is for about `fetch_rows`. With `only`, it is just the matches that are first found in that partition.
+    /// The first fetch is for about `fetch_rows`. With `only`, it is just the matches that are first found in those partitions.
     pub(crate) fn quads(
         &self,
         patterns: &[Pattern],
         graphs: &GraphFilter,
-        only: Option<usize>,
+        only: Option<Stride>,
         fetch_rows: usize,
         take: &mut dyn FnMut(Vec<QuadMatch>) -> Result<()>,
     ) -> Result<()> {
@@ -237,7 +238,7 @@ impl Closure {
         &self,
         patterns: impl IntoIterator<Item = (usize, Pattern)>,
         graphs: &GraphFilter,
-        only: Option<usize>,
+        only: Option<Stride>,
         fetch_rows: usize,
         take: &mut dyn FnMut(Vec<QuadMatch>) -> Result<()>,
     ) -> Result<()> {
@@ -250,7 +251,7 @@ impl Closure {
                 0..self.layout().partitions
             };
             owners
-                .filter(|&owner| only.is_none_or(|only| only == owner))
+                .filter(|&owner| only.is_none_or(|only| only.has(owner)))
                 .for_each(|owner| by_owner.entry(owner).or_default().push(wanted));
         }
         let requests = by_owner.into_iter().map(|(owner, mut patterns)| {

@@ -12,6 +12,7 @@ use super::pages::Pages;
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::literals::{Distance, FoundLabel, IndexCursor, LabelsRequest, LiteralsRequest};
+use crate::request::stride::Stride;
 use crate::request::words::{WordMatcher, as_id, fold_term};
 use crate::{Closure, Reply, Request, View};
 
@@ -44,7 +45,7 @@ impl Closure {
     pub(crate) fn literals(
         &self,
         ranges: &[ValueRange],
-        only: Option<usize>,
+        only: Option<Stride>,
         fetch_rows: usize,
         take: &mut dyn FnMut(Vec<(usize, Id)>) -> Result<()>,
     ) -> Result<()> {

@@ -27,6 +27,7 @@ use self::cache::{TERMS_CACHED, VersionCache};
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::search::Prefetch;
+use crate::request::stride::Stride;
 use crate::shards::LowerShards;
 use crate::{Caches, Error, LocalShards, Reply, Request, Shards, View};
 
@@ -146,9 +147,9 @@ impl Closure {
         (0..self.layout().partitions).collect()
     }
 
-    /// All, or `only` one.
-    pub(crate) fn partitions(&self, only: Option<usize>) -> Vec<usize> {
-        only.map_or_else(|| self.all_partitions(), |only| vec![only])
+    /// All, or `only` some.
+    pub(crate) fn partitions(&self, only: Option<Stride>) -> Vec<usize> {
+        only.map_or_else(|| self.all_partitions(), |only| only.among(self.layout().partitions).collect())
     }
 
     /// The key of one term in [`View::Stored`].

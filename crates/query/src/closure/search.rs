@@ -21,6 +21,7 @@ use crate::request::quads::{FIRST_QUAD, GraphFilter};
 use crate::request::search::{
     ALL_KEYS, Atom, ClauseKind, PageRequest, Position, Scope, Search, Slot, UNASKED_MAX,
 };
+use crate::request::stride::Stride;
 use crate::request::totals::Total;
 use crate::{Closure, Pattern, Reply, Request, View};
 
@@ -89,8 +90,8 @@ impl Search {
 /// How much of a search is wanted.
 #[derive(Clone, Copy)]
 pub(crate) struct SearchBounds {
-    /// The matches in one partition.
-    pub only: Option<usize>,
+    /// The matches in some partitions.
+    pub only: Option<Stride>,
     /// So many for each pattern, in each partition.
     pub matches_max: Option<usize>,
     /// The size of the first fetch.
@@ -226,7 +227,7 @@ impl Closure {
         }
 
         let mut cursors = self.distribute(pattern, bindings);
-        cursors.retain(|&(partition, _)| only.is_none_or(|only| only == partition));
+        cursors.retain(|&(partition, _)| only.is_none_or(|only| only.has(partition)));
         let is_scan =
             depth == 0 && cursors.len() > 1 && Arc::ptr_eq(&cursors[0].1.bindings, &cursors[1].1.bindings);
         let mut pages = Pages::growing(cursors, fetch_rows, rows_max);
@@ -322,8 +323,11 @@ impl Closure {
                 let mut batch = Bindings::default();
                 places.iter().for_each(|place| batch.push(binding(place)));
                 let cursor = Cursor { bindings: batch.into(), from: FIRST_QUAD };
-                cursors
-                    .extend(self.partitions(owner.checked_sub(1)).into_iter().map(|it| (it, cursor.clone())));
+                cursors.extend(
+                    self.partitions(owner.checked_sub(1).map(Stride::only))
+                        .into_iter()
+                        .map(|it| (it, cursor.clone())),
+                );
             }
         }
         cursors

@@ -21,6 +21,7 @@ use super::pages::Pages;
 use crate::error::Result;
 use crate::request::counts::{Aliases, CliqueRanges};
 use crate::request::expect_reply;
+use crate::request::stride::Stride;
 use crate::request::totals::{Summand, Total, TotalsFilter, TotalsPage, TotalsRequest};
 use crate::{Closure, Reply, Request, View};
 
@@ -44,8 +45,8 @@ pub(crate) struct CountSpec {
     pub is_exact: bool,
     /// Keys may be left out if so many others have a larger count. Only for one predicate.
     pub largest: Option<usize>,
-    /// If only one partition's parts of the counts are wanted.
-    pub partition: Option<usize>,
+    /// If only some partitions' parts of the counts are wanted.
+    pub partition: Option<Stride>,
 }
 
 impl Closure {

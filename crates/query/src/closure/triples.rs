@@ -7,6 +7,7 @@ use super::search::SearchBounds;
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::{is_match, route, span};
+use crate::request::stride::Stride;
 use crate::{Closure, Pattern, Reply, Request, View};
 
 /// Up to this limit a look-up needs no pages.
@@ -77,7 +78,7 @@ impl Closure {
         mut take: impl FnMut(Vec<[Id; 3]>) -> Result<bool>,
     ) -> Result<()> {
         let (owner, order) = route(self.layout(), pattern);
-        for partition in self.partitions(owner) {
+        for partition in self.partitions(owner.map(Stride::only)) {
             let mut rest = span(order, pattern);
             while let Some(entries) = self.next_page(partition, order, &mut rest)? {
                 let triples = live_triples(order, entries);

@@ -13,6 +13,7 @@ use super::{BUILT_IN_SETS, iri};
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::route;
+use crate::request::stride::Stride;
 use crate::{Closure, Reply, Request, VersionPair, View};
 
 /// No more imports are examined.
@@ -127,7 +128,7 @@ impl Closure {
 
     fn count_of(&self, predicate: Id, object: Option<Id>) -> Result<u64> {
         let pattern = [None, Some(predicate), object];
-        let owners = self.partitions(route(self.layout(), pattern).0);
+        let owners = self.partitions(route(self.layout(), pattern).0.map(Stride::only));
         let replies = self.ask_each(owners, &Request::Estimate(pattern))?.into_iter();
         // For one partition, the number of triples is exact.
         Ok(replies.map(|reply| expect_reply!(reply, Reply::Estimate(part) => part.triples as u64)).sum())

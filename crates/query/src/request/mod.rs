@@ -6,6 +6,7 @@ pub(crate) mod literals;
 pub(crate) mod pattern;
 pub(crate) mod quads;
 pub(crate) mod search;
+pub(crate) mod stride;
 pub(crate) mod totals;
 pub(crate) mod words;
 

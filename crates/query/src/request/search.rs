@@ -11,6 +11,7 @@ use super::binding::Bindings;
 use super::counts::CliqueRanges;
 use super::pattern::route;
 use super::quads::GraphFilter;
+use crate::request::stride::Stride;
 use crate::{Pattern, View};
 
 /// For [`Search::keys`].
@@ -119,8 +120,8 @@ pub(crate) struct Search {
     pub matches_max: Option<usize>,
     /// Variables whose terms the reader will ask about, which their owners may [send unasked](crate::closure::cache).
     pub named: Vec<usize>,
-    /// If only those matches of the first pattern are wanted that lie in one partition.
-    pub partition: Option<usize>,
+    /// If only those matches of the first pattern are wanted that lie in some partitions.
+    pub partition: Option<Stride>,
     /// How the first pattern is read if neither of its ends is bound.
     pub scan_order: Order,
 }

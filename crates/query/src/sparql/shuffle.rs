@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::row::Value;
 use crate::error::Result;
+use crate::request::stride::Stride;
 use crate::{Cluster, Error, SpillExtent};
 
 /// A task must be able to hold the state of one bucket.
@@ -296,8 +297,8 @@ fn ends_by<'r>(
 /// The rows that one task is for.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct TaskShare {
-    /// The one that its [`Step::Scan`](super::plan::Step::Scan) reads.
-    pub partition: Option<usize>,
+    /// Those that its [`Step::Scan`](super::plan::Step::Scan) reads.
+    pub partition: Option<Stride>,
     /// Its part of each [`Shuffled`](super::plan::Shuffled) in the plan.
     pub inputs: Vec<Vec<ShuffleRun>>,
 }

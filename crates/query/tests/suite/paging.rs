@@ -146,8 +146,13 @@ fn pages_of_large_answers_fit_together() {
         "CONSTRUCT { ?n :is ?name } { GRAPH :g { ?n :name ?name ; :rank ?rank } }",
     ];
     let shards = things();
-    let low =
-        |trial_work| Thresholds { trial_work, state_bytes: 64 << 10, reply_bytes: 64, share_bytes: 4096 };
+    let low = |trial_work| Thresholds {
+        trial_work,
+        state_bytes: 64 << 10,
+        reply_bytes: 64,
+        share_bytes: 4096,
+        ..Thresholds::LOWEST
+    };
     let mut plain = Readers::new(shards.clone(), None);
     let mut spread = [low(2000), Thresholds::USUAL].map(|it| Readers::new(shards.clone(), Some(it)));
     for query in queries {

@@ -41,6 +41,8 @@ pub fn low_thresholds(seed: u64) -> Thresholds {
         state_bytes: 1 << draw.usize(6..14),
         reply_bytes: draw.usize(..100),
         share_bytes: 1 << draw.usize(6..12),
+        task_rows: draw.usize(..3) * 50,
+        tasks_min: draw.usize(1..3),
     }
 }
 

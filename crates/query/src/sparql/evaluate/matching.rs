@@ -14,6 +14,7 @@ use crate::request::binding::{Bindings, PartialMatch};
 use crate::request::counts::CliqueRanges;
 use crate::request::quads::GraphFilter;
 use crate::request::search::{Atom, Clause, ClauseKind, Scope, Search, Slot};
+use crate::request::stride::Stride;
 use crate::sparql::dataset::DatasetIds;
 use crate::sparql::plan::{Match, Place, Step};
 use crate::sparql::row::{Row, Value, Var};
@@ -24,7 +25,7 @@ impl Evaluator<'_> {
         &self,
         step: &Match,
         rest: &[Step],
-        partition: Option<usize>,
+        partition: Option<Stride>,
         matches_max: Option<usize>,
         mut rows: Vec<Row>,
         sink: Sink,

@@ -6,6 +6,7 @@ use tessera_expression::ValueRange;
 
 use super::{Evaluator, Sink};
 use crate::error::Result;
+use crate::request::stride::Stride;
 use crate::sparql::plan::Seek;
 use crate::sparql::row::{Row, Value, Var};
 
@@ -14,7 +15,7 @@ impl Evaluator<'_> {
         &self,
         target: Var,
         seek: &Seek,
-        only: Option<usize>,
+        only: Option<Stride>,
         rows: Vec<Row>,
         sink: Sink,
     ) -> Result<()> {
@@ -45,7 +46,7 @@ impl Evaluator<'_> {
                 }
             }
         }
-        if only.is_none_or(|partition| partition == 0) {
+        if only.is_none_or(|partitions| partitions.has(0)) {
             sink(settled)?;
         }
         let (ranges, rows_for): (Vec<_>, Vec<_>) = rows_for.into_iter().unzip();

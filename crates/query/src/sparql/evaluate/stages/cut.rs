@@ -10,6 +10,7 @@ use super::split;
 use super::task::Work;
 use crate::Thresholds;
 use crate::error::Result;
+use crate::request::stride::Stride;
 use crate::sparql::budget::Reservation;
 use crate::sparql::evaluate::Evaluator;
 use crate::sparql::plan::{Aggregate, Direction, Plan, Shuffled, Source, Step, is_sorted};
@@ -175,14 +176,16 @@ impl StagePlanner<'_, '_> {
         Ok(Pipeline::reading(Shuffled::Rows(0), self.assign_buckets(vec![runs], self.thresholds.share_bytes)))
     }
 
-    /// Has many tasks do `step` for the rows of a single one: each for some of the rows, or else in one partition.
+    /// Has many tasks do `step` for the rows of a single one: each for some of the rows, or else in some partitions.
     fn share_out(&self, mut pipeline: Pipeline, step: Step) -> Result<(Pipeline, Step)> {
         if !pipeline.plan.is_empty() {
             let runs = self.scattered(pipeline)?;
             let rows: usize =
                 runs.iter().flat_map(ShuffleRun::blocks).map(|block| block.records as usize).sum();
             if rows >= self.partitions {
-                return Ok((Pipeline::reading(Shuffled::Rows(0), self.assign_buckets(vec![runs], 0)), step));
+                let tasks = self.tasks_for(split::expected_rows(&step).max(rows));
+                let shares = self.deal_buckets(vec![runs], tasks, 0);
+                return Ok((Pipeline::reading(Shuffled::Rows(0), shares), step));
             }
             pipeline = Pipeline::of_rows(runs);
         }
@@ -191,8 +194,19 @@ impl StagePlanner<'_, '_> {
         let Some(scan) = split::by_partition(&step).filter(|_| !is_narrow) else {
             return Ok((pipeline, step));
         };
-        let share = |partition| TaskShare { partition: Some(partition), ..pipeline.shares[0].clone() };
-        Ok((Pipeline { shares: (0..self.partitions).map(share).collect(), ..pipeline }, scan))
+        let tasks = self.tasks_for(split::expected_rows(&step));
+        let share = |first| TaskShare {
+            partition: Some(Stride { first, step: tasks }),
+            ..pipeline.shares[0].clone()
+        };
+        Ok((Pipeline { shares: (0..tasks).map(share).collect(), ..pipeline }, scan))
+    }
+
+    /// With fewer tasks than partitions, a task reads most of its rows from other nodes. That pays while they are few.
+    fn tasks_for(&self, rows: usize) -> usize {
+        let Thresholds { task_rows, tasks_min, .. } = self.thresholds;
+        let partitions_each = (task_rows * self.partitions / rows.max(1)).min(self.partitions / tasks_min);
+        self.partitions.div_ceil(partitions_each.max(1))
     }
 
     /// Gives each task the rows of `other` that its own can join: all if they are few, and otherwise both sides are shuffled.
@@ -349,7 +363,11 @@ impl StagePlanner<'_, '_> {
     /// Shares that each have the same buckets of all `inputs`: one for each partition, unless they would be too large, or smaller
     /// than `bytes_min`.
     fn assign_buckets(&self, inputs: Vec<Vec<ShuffleRun>>, bytes_min: usize) -> Vec<TaskShare> {
-        let even = inputs.iter().flatten().map(ShuffleRun::table_bytes).sum::<usize>() / self.partitions;
+        self.deal_buckets(inputs, self.partitions, bytes_min)
+    }
+
+    fn deal_buckets(&self, inputs: Vec<Vec<ShuffleRun>>, tasks: usize, bytes_min: usize) -> Vec<TaskShare> {
+        let even = inputs.iter().flatten().map(ShuffleRun::table_bytes).sum::<usize>() / tasks;
         by_buckets(inputs, even.max(bytes_min).min(self.evaluator.state_bytes()))
     }
 }

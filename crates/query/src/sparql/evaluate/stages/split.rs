@@ -55,6 +55,18 @@ pub(super) fn by_partition(step: &Step) -> Option<Step> {
     }
 }
 
+/// The most solutions that any pattern of `step` is expected to have. Without an estimate, there may be any number.
+pub(super) fn expected_rows(step: &Step) -> usize {
+    match step {
+        Step::Match(matching) => matching.patterns.iter().map(|(_, rows)| *rows as usize).max(),
+        Step::Graph(_) | Step::Union(_) => {
+            step.plans().into_iter().filter_map(|plan| plan.first()).map(expected_rows).max()
+        }
+        _ => None,
+    }
+    .unwrap_or(usize::MAX)
+}
+
 /// The hash join that `step` is, or that its one inner plan begins with.
 pub(super) fn leading_join(step: &mut Step) -> Option<&mut Join> {
     let inner = match step {

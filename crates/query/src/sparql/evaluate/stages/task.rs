@@ -81,8 +81,10 @@ impl<'a> Evaluator<'a> {
         shares: &[TaskShare],
         mut take: impl FnMut(Vec<ShuffleRun>) -> Result<()>,
     ) -> Result<()> {
-        let tasks =
-            shares.iter().enumerate().map(|it| Task { partition: it.1.partition, share: encode(&it) });
+        let tasks = shares
+            .iter()
+            .enumerate()
+            .map(|it| Task { partition: it.1.partition.map(|it| it.first), share: encode(&it) });
         self.cluster().start(Stage { plan: encode(&(&self.context, work)), tasks: tasks.collect() })?;
         let mut early = BTreeMap::new();
         for wanted in 0..shares.len() {
