@@ -24,7 +24,7 @@ from .crowd import THINGS, draw_thing
 TRIPLES = "<x:Sub> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <x:Super> .\n" + "".join(
     f'<x:{thing}> <x:label> "thing {thing}" .\n' for thing in range(THINGS)
 )
-PROCESSES, OPEN_REQUESTS_MAX, WAITING_CLIENTS = 4, 2500, 30
+PROCESSES, OPEN_REQUESTS_MAX, WAITING_CLIENTS = 8, 1250, 15
 LAST_ANSWERS_SECONDS = 20
 NO_ANSWER, NOT_SENT = 0, -1
 
