@@ -139,7 +139,7 @@ def show(step: str, machines: list[Machine]) -> None:
     phases += phases_of_run(machines, sent, visible)
     rest = visible - start - sum(phase.seconds for phase in phases)
     print(f"\nNight {step}: visible after {visible - start:.0f} s, of which {rest:.0f} s are in no phase below.\n")
-    phases.append(each_by_itself("afterwards", machines, visible, [it["idle"] for it in steps]))
+    phases.append(each_by_itself("afterwards", machines, visible, [it["rested"] for it in steps]))
     head = ["phase", "s", "half; 90%; last", *(f"{name} %" for name in (*PROCESSES, "other", "stolen", "disk", "idle"))]
     print(row(*head, "MiB sent; read; written", "the last"), row("---", *["--:"] * len(head), "---"), sep="\n")
     for phase in phases:
@@ -151,7 +151,7 @@ def main() -> None:
     parser.add_argument("logs", nargs="+", type=Path)
     machines = [Machine(logs) for logs in parser.parse_args().logs]
     for step in list(machines[0].steps):
-        if all("idle" in machine.steps[step] for machine in machines):
+        if all("rested" in machine.steps[step] for machine in machines):
             show(step, machines)
 
 

@@ -205,7 +205,7 @@ class Machine:
             self.node.kill()
         self.barrier.wait()
         self.rest()
-        self.say(step=str(night), generate_seconds=generate_seconds, first_byte=began, sent=sent, idle=time.time())
+        self.say(step=str(night), generate_seconds=generate_seconds, first_byte=began, sent=sent, rested=time.time())
         self.barrier.wait()
         self.say(step=str(night), until_idle_seconds=round(time.time() - began), **usage(self.options.folder) - before)
         if self.barrier.is_first and (night % self.options.check_every == 0 or night == self.options.nights):
