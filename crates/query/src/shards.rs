@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_store::{Id, Layout, Partition};
 
 use crate::error::Result;
+use crate::request::counts::{Aliases, CliqueRanges};
 use crate::{AliasCounts, Cluster, Estimate, Pattern, Reply, Request, View, answer};
 
 /// The partitions of one version, wherever they are.
@@ -30,6 +31,7 @@ pub trait Shards: Send + Sync {
 #[expect(missing_docs, reason = "those methods say it")]
 pub trait Upstream {
     fn hub_sizes(&self) -> BTreeMap<Id, u64>;
+    fn aliases(&self) -> (Aliases, CliqueRanges);
     fn named_graphs(&self) -> Vec<Id>;
     fn fetch_estimates(&self, view: View, patterns: Vec<Pattern>) -> Vec<Estimate>;
     /// Reaches another endpoint.

@@ -153,9 +153,12 @@ impl Closure {
     }
 
     /// The same, and where their representatives are. It is cached.
-    pub(crate) fn aliases_and_ranges(&self) -> Result<&(Aliases, CliqueRanges)> {
+    pub fn aliases_and_ranges(&self) -> Result<&(Aliases, CliqueRanges)> {
         if let Some(known) = self.cache.aliases.get() {
             return Ok(known);
+        }
+        if let Some(upstream) = self.shards.upstream() {
+            return Ok(self.cache.aliases.get_or_init(|| upstream.aliases()));
         }
         let of_all =
             |request: Request| self.all_partitions().into_iter().map(move |it| (it, request.clone()));

@@ -22,15 +22,15 @@ pub struct Aliases {
 /// The sequence numbers that the representatives of cliques have, in whichever partition, and some more. Like terms are numbered
 /// together, so this shows of most terms without aliases that they have none, and spares asking their owners.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct CliqueRanges(Arc<[u32]>);
+pub struct CliqueRanges(Arc<[u32]>);
 
 impl CliqueRanges {
     /// For when nothing is known.
-    pub fn all() -> Self {
+    pub(crate) fn all() -> Self {
         Self([0].into())
     }
 
-    pub fn new(mut ranges: Vec<Range<u32>>) -> Self {
+    pub(crate) fn new(mut ranges: Vec<Range<u32>>) -> Self {
         ranges.sort_unstable_by_key(|range| range.start);
         let joined = |gap_max: u32| {
             let mut ends = Vec::<u32>::new();
@@ -45,13 +45,13 @@ impl CliqueRanges {
         (0..31).find_map(|bits| joined((1 << bits) - 1)).expect("one range has all")
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// If not, `key` stands for one term.
     #[inline]
-    pub fn may_have(&self, key: Id) -> bool {
+    pub(crate) fn may_have(&self, key: Id) -> bool {
         key.is_resource() && self.0.partition_point(|&end| end <= key.sequence()) % 2 == 1
     }
 }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use tessera_query::sparql::Limits;
 use tessera_query::{
-    Caches, Closure, Cluster, Error, Estimate, Pattern, Reply, Request, ServiceCall, Shards, SpillExtent,
-    Stage, Thresholds, Upstream, View,
+    Aliases, Caches, CliqueRanges, Closure, Cluster, Error, Estimate, Pattern, Reply, Request, ServiceCall,
+    Shards, SpillExtent, Stage, Thresholds, Upstream, View,
 };
 use tessera_sandbox::Parent;
 use tessera_store::{Id, Layout};
@@ -24,6 +24,7 @@ const VERSIONS_KEPT: usize = 3;
 pub(crate) enum SandboxCall<P = ()> {
     Layout,
     HubSizes,
+    Aliases,
     NamedGraphs,
     Estimates(View, Vec<Pattern>),
     Ask(Vec<(usize, Request)>),
@@ -43,6 +44,7 @@ pub(crate) enum SandboxReply<'a> {
     /// With whether the version [reads named nodes](Closure::reads_named_nodes), and [orders blank nodes](Closure::orders_blank_nodes).
     Layout((&'a Layout, bool, bool)),
     HubSizes(&'a BTreeMap<Id, u64>),
+    Aliases(&'a (Aliases, CliqueRanges)),
     NamedGraphs(&'a [Id]),
     Estimates(Vec<Estimate>),
     Ask(Vec<Reply>),
@@ -70,6 +72,7 @@ impl<P> SandboxCall<P> {
                 closure.orders_blank_nodes(),
             )),
             Self::HubSizes => SandboxReply::HubSizes(closure.hub_sizes()?),
+            Self::Aliases => SandboxReply::Aliases(closure.aliases_and_ranges()?),
             Self::NamedGraphs => SandboxReply::NamedGraphs(closure.named_graphs()?),
             Self::Estimates(view, patterns) => {
                 SandboxReply::Estimates(closure.fetch_estimates(view, &patterns)?)
@@ -180,6 +183,10 @@ impl Cluster for ParentNode {
 impl Upstream for ParentNode {
     fn hub_sizes(&self) -> BTreeMap<Id, u64> {
         self.0.call(&<SandboxCall>::HubSizes)
+    }
+
+    fn aliases(&self) -> (Aliases, CliqueRanges) {
+        self.0.call(&<SandboxCall>::Aliases)
     }
 
     fn named_graphs(&self) -> Vec<Id> {
