@@ -33,8 +33,6 @@ const OWN_READS_MAX: usize = 64;
 const OWN_READ_QUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const EXPORTS_MAX: usize = 8;
 pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
-/// For look-ups, while more come than the node can answer.
-const OVERLOADED_QUEUE_TIME_MAX: Duration = Duration::from_millis(100);
 /// After this, a task goes back to its query, which may have another place for it.
 const TASK_QUEUE_TIME_MAX: Duration = Duration::from_millis(250);
 /// What a task usually takes at most.
@@ -89,7 +87,7 @@ impl Admission {
         let light_gate =
             |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
         Self {
-            look_ups: light_gate(look_ups).with_standing_wait_max(OVERLOADED_QUEUE_TIME_MAX),
+            look_ups: light_gate(look_ups),
             updates: light_gate(look_ups.div_ceil(LOOK_UPS_PER_UPDATE)),
             long_queries: LONG_TEXTS.map(|(_, bytes)| Gate::new((share_bytes / bytes).max(2), usize::MAX)),
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),

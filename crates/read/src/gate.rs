@@ -4,9 +4,6 @@
 //! finds room at once. A place that comes free goes to the waiting sender who holds the fewest.
 //!
 //! A gate may also have a budget of CPU time. A sender then holds no more places than its recent work would fit into that.
-//!
-//! A queue that moves and never empties shows that more comes than can be done. Waiting longer then helps nobody, so a gate may keep
-//! such a queue short. One that a stall or a burst has made keeps its full patience.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -39,17 +36,12 @@ const ALONE: (u32, Duration) = (8, Duration::from_secs(3));
 /// About so many of a sender's latest pieces of work make up its average.
 const AVERAGED: u32 = 8;
 
-/// A queue *stands* once so many have left it in a row with others behind them. By then its pace has forgotten any stall.
-const STANDS_AFTER: u32 = 64;
-
 pub(crate) struct Gate(Arc<Mutex<State>>);
 
 struct State {
     places: usize,
     queue_length_max: usize,
     budget: Option<Duration>,
-    /// The longest wait in a queue that stands.
-    standing_wait_max: Duration,
     /// Only those who hold a place or wait for one.
     senders: HashMap<SenderId, Tally>,
     held: usize,
@@ -67,9 +59,6 @@ struct Tally {
     /// Since when the first of those has been the first.
     first_since: Option<Instant>,
     average_cost: Option<Duration>,
-    /// How many have left the queue since it was last empty, and how long the latest were its first, on average.
-    passed: u32,
-    pace: Duration,
 }
 
 /// A place, or at first a turn in the queue. Dropping it gives up either.
@@ -87,7 +76,6 @@ impl Gate {
             places,
             queue_length_max,
             budget: None,
-            standing_wait_max: Duration::MAX,
             senders: HashMap::new(),
             held: 0,
             waiting: 0,
@@ -99,18 +87,13 @@ impl Gate {
 
     /// `None` if there is no place within `patience`. That is said at once if the sender's queue is full, or moves too slowly.
     pub async fn enter(&self, sender: SenderId, patience: Duration) -> Option<Place> {
-        let (arrival, admitted) = self.0.lock().arrive(sender, patience, Instant::now())?;
+        let (arrival, admitted) = self.0.lock().arrive(sender, patience)?;
         let place = Place { state: self.0.clone(), sender, arrival };
         timeout(patience, admitted).await.is_ok().then_some(place)
     }
 
     pub fn with_budget(self, budget: Duration) -> Self {
         self.0.lock().budget = Some(budget);
-        self
-    }
-
-    pub fn with_standing_wait_max(self, wait: Duration) -> Self {
-        self.0.lock().standing_wait_max = wait;
         self
     }
 }
@@ -121,13 +104,8 @@ fn is_within_share(own: usize, taken: usize, all: usize) -> bool {
 }
 
 impl State {
-    fn arrive(
-        &mut self,
-        sender: SenderId,
-        patience: Duration,
-        now: Instant,
-    ) -> Option<(u64, oneshot::Receiver<()>)> {
-        let (admit, admitted) = oneshot::channel();
+    fn arrive(&mut self, sender: SenderId, patience: Duration) -> Option<(u64, oneshot::Receiver<()>)> {
+        let (now, (admit, admitted)) = (Instant::now(), oneshot::channel());
         if let Some(other) = self.latest[0].replace((sender, now)).filter(|(who, _)| *who != sender) {
             self.latest[1] = Some(other);
         }
@@ -138,9 +116,6 @@ impl State {
             return None;
         }
         let tally = self.senders.entry(sender).or_default();
-        if tally.passed >= STANDS_AFTER && tally.pace * ahead as u32 > self.standing_wait_max {
-            return None;
-        }
         self.arrivals += 1;
         self.waiting += 1;
         tally.waiting.push_back((self.arrivals, admit));
@@ -166,10 +141,7 @@ impl State {
             let Some(tally) = next else { return };
             // If it has just given up, its `Place` is about to be dropped.
             _ = tally.waiting.pop_front().expect("it waits").1.send(());
-            let as_first = tally.first_since.map_or(Duration::ZERO, |since| now - since);
-            tally.pace = (tally.pace * (AVERAGED - 1) + as_first) / AVERAGED;
             tally.first_since = (!tally.waiting.is_empty()).then_some(now);
-            tally.passed = if tally.waiting.is_empty() { 0 } else { tally.passed.saturating_add(1) };
             tally.held += 1;
             (self.held, self.waiting) = (self.held + 1, self.waiting - 1);
         }
@@ -254,32 +226,6 @@ mod tests {
         assert!(matches!([0, 1, 2, 3].map(&mut look), [None, None, Some(None), None]));
         first.pop();
         assert!(matches!([0, 1, 3].map(&mut look), [None, None, Some(Some(_))]));
-    }
-
-    #[test]
-    fn only_a_queue_that_never_empties_is_kept_short() {
-        // (case, how many come at first, and then for each that leaves, whether some are refused)
-        for (case, burst, each, is_refusing) in
-            [("a burst", 60, 0, false), ("a backlog", 150, 0, false), ("overload", 2, 2, true)]
-        {
-            let gate = Gate::new(1, usize::MAX).with_standing_wait_max(Duration::from_millis(100));
-            let (mut state, mut now, mut refused) = (gate.0.lock(), Instant::now(), 0);
-            for turn in 0..1000 {
-                for _ in 0..if turn == 0 { burst } else { each + usize::from(each == 0 && turn % 2 == 0) } {
-                    refused += usize::from(state.arrive(SenderId(1), PATIENCE, now).is_none());
-                }
-                now += Duration::from_micros(800);
-                if let Some(tally) = state.senders.get_mut(&SenderId(1)) {
-                    (tally.held, state.held) = (0, 0);
-                }
-                state.admit(now);
-            }
-            assert!(
-                (refused > 0) == is_refusing && state.waiting <= 130,
-                "{case}: {refused}, {}",
-                state.waiting
-            );
-        }
     }
 
     #[tokio::test]
