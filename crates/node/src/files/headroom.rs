@@ -62,14 +62,14 @@ impl FileStore {
     /// Refuses such a file if it would leave too little room.
     pub(super) fn admit_upload(&self, bytes: u64) -> Result<(), FileError> {
         let Some(catalog) = self.catalog() else { return Ok(()) };
-        let (room_bytes, disk_bytes) = (self.room_bytes()?, fs4::total_space(&self.root)?);
+        let (room_bytes, disk) = (self.room_bytes()?, fs4::statvfs(&self.root)?);
         let (version, mut headroom) = (catalog.latest().version, self.headroom.lock());
         headroom.take_if(|it| it.version < version);
         let headroom = headroom.get_or_insert_with(|| Headroom {
             version,
             closure_bytes: closure_bytes_per_node(&catalog),
             superseded_bytes: None,
-            disk_bytes,
+            disk_bytes: own_disk_bytes(&catalog, disk.total_space(), disk.available_space()),
             first_room_bytes: room_bytes,
             taken_bytes: 0,
         });
@@ -91,6 +91,13 @@ impl FileStore {
         (!catalog.is_purge_unfinished() || (has_room && is_much(bytes_since_purge(catalog))))
             && is_much(*headroom.superseded_bytes.get_or_insert_with(|| self.superseded_bytes(catalog)))
     }
+}
+
+/// The part of a disk that a node has or can have. What other programs have filled does not count, or a tenth of a shared disk could
+/// be more than all the room.
+fn own_disk_bytes(catalog: &Catalog, total_bytes: u64, available_bytes: u64) -> u64 {
+    let stored = catalog.files.recorded().values().map(|file| file.bytes * file.holders.len() as u64);
+    total_bytes.min(available_bytes + stored.sum::<u64>() / catalog.members.nodes().len().max(1) as u64)
 }
 
 /// A rebuild deals out the partitions anew, so what this node has now does not matter.
