@@ -2,7 +2,8 @@
 
 Start it on every machine with the same options, apart from --index. It starts that machine's node, and sends that
 machine's part of each night from files that it has generated beforehand. Every fifth night also changes the ontology or
-merges two giant cliques. The first machine times each step from its first byte, and checks the answers.
+merges two giant cliques. With --dump every night is the whole of another graph instead, and no small queries are asked.
+The first machine times each step from its first byte, and checks the answers.
 
 Each machine prints a line of JSON for each step, and writes what it uses, twice a second, to `usage.jsonl` in --logs.
 `benchmarks.timeline` makes tables of all the machines' logs.
@@ -14,6 +15,7 @@ import os
 import shlex
 import shutil
 import socket
+import struct
 import subprocess
 import threading
 import time
@@ -24,6 +26,7 @@ from itertools import count, cycle
 from pathlib import Path
 
 FILE_TRIPLES = 50_000_000
+SOURCE = "https://purl.proteins.example/dump"
 LOG_FILTER = "info,openraft=off,tessera::audit=off,tessera::rounds=debug"
 SAMPLE_SECONDS, POLL_SECONDS, LOAD_SECONDS = 0.5, 0.1, 60
 # A machine is idle once it has been busy, or waiting for its disk, for less than this share of that long.
@@ -48,6 +51,17 @@ class Barrier:
             for link in self.links:
                 if not (link.send(b".") if sends else link.recv(1)):
                     raise ConnectionError("another machine has left the trial")
+
+    def add_up(self, numbers: list[int]) -> list[int]:
+        """The first machine gets the sums of all machines' numbers. The others must then wait."""
+        form = struct.Struct(f"{len(numbers)}Q")
+        for link in self.links:
+            if self.is_first:
+                more = form.unpack(link.recv(form.size, socket.MSG_WAITALL))
+                numbers = [one + other for one, other in zip(numbers, more, strict=True)]
+            else:
+                link.sendall(form.pack(*numbers))
+        return numbers
 
 
 def usage(folder: Path) -> Counter[str]:
@@ -91,11 +105,14 @@ class Machine:
         self.addresses = [f"{host}:{options.port}" for host in options.hosts]
         # Its own node comes first. The others stand in once that is lost, or busier than they are.
         self.urls = ",".join((self.addresses * 2)[options.index : options.index + min(8, len(self.addresses))])
+        self.part = f"{options.index}/{len(self.addresses)}"
         self.size = ["--triples", str(options.triples), "--seed", str(options.seed)]
         self.graph = [*self.size, "--real-nights"]
         hard_nights = range(options.hard_every, options.nights + 1, options.hard_every)
         for night, kind in zip(hard_nights, cycle(["ontology", "merge"])):
             self.graph += ["--hard", f"{night}:{kind}"]
+        if options.dump:
+            self.graph = [*self.size, "--dump", options.dump]
         options.folder.mkdir(parents=True, exist_ok=True)
         stack.callback(self.ended.set)
         command = [options.binary, "node", "--data", options.folder / "node", "--listen", f"0.0.0.0:{options.port}"]
@@ -122,9 +139,16 @@ class Machine:
     def client(self, *arguments: str) -> str:
         return subprocess.check_output([self.options.binary, *arguments, "--url", self.urls], text=True)
 
+    def own_part(self, night: int, *arguments: str) -> str:
+        command = [self.options.binary, "generate", *self.graph, "--night", str(night), "--part", self.part]
+        return subprocess.check_output([*command, *arguments], text=True)
+
     def generate(self, night: int) -> list[Path]:
         machines, files = len(self.addresses), []
-        pieces = 1 if night else -(-self.options.triples // machines // FILE_TRIPLES)
+        pieces = 1 if night and not self.options.dump else -(-self.options.triples // machines // FILE_TRIPLES)
+        if self.options.dump:
+            self.own_part(night, "--into", str(self.options.folder), "--files", str(machines * pieces))
+            return sorted(self.options.folder.glob(f"night-{night}-*"))
         for part in range(self.options.index * pieces, (self.options.index + 1) * pieces):
             command = [self.options.binary, "generate", *self.graph, "--night", str(night)]
             command += ["--part", f"{part}/{machines * pieces}"]
@@ -134,6 +158,17 @@ class Machine:
                     pipeline = f"{shlex.join(command + more)} | zstd -1"
                     subprocess.run(["bash", "-o", "pipefail", "-c", pipeline], stdout=file, check=True)
         return files
+
+    def send(self, night: int, files: list[Path]) -> None:
+        if self.options.dump:
+            release = ["--replace", "--graph", SOURCE, "--release", f"night-{night}", "--part", self.part]
+            # A release's files are spread over the nodes that are named, and this machine's are to stay here.
+            own = self.addresses[self.options.index]
+            subprocess.run([self.options.binary, "ingest", *release, *files, "--url", own], check=True)
+        for file in files:
+            if not self.options.dump:
+                self.client("ingest", str(file))
+            file.unlink()
 
     def version(self) -> int:
         token = os.environ.get("TESSERA_TOKEN")
@@ -164,6 +199,18 @@ class Machine:
             step=str(night), **{name: step[name] for name in ("answers_checked", "check_seconds", "closure_triples")}
         )
 
+    def check_dump(self, night: int) -> None:
+        expected = [json.loads(line) for line in self.own_part(night, "--expect").splitlines()]
+        answers, began = self.barrier.add_up([it["answer"] for it in expected]), time.time()
+        if self.barrier.is_first:
+            ask = ["query", "--format", "csv", "--timeout", "600"]
+            found = [int(self.client(*ask, it["query"]).split()[1]) for it in expected]
+            wrong = [it["name"] for it, one, other in zip(expected, found, answers, strict=True) if one != other]
+            self.say(step=str(night), answers_checked=len(found), wrong=wrong, check_seconds=round(time.time() - began))
+            if wrong:
+                raise ValueError("some answers are wrong")
+        self.barrier.wait()
+
     def ask_small_queries(self) -> None:
         command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate), "--heavy", "0"]
         command += ["--exports", "0", "--seconds", str(LOAD_SECONDS)]
@@ -193,9 +240,7 @@ class Machine:
             Path("/proc/sys/vm/drop_caches").write_text("3")
         self.barrier.wait()
         began, before = time.time(), usage(self.options.folder)
-        for file in files:
-            self.client("ingest", str(file))
-            file.unlink()
+        self.send(night, files)
         sent = time.time()
         self.barrier.wait()
         if self.barrier.is_first:
@@ -208,8 +253,11 @@ class Machine:
         self.say(step=str(night), generate_seconds=generate_seconds, first_byte=began, sent=sent, rested=time.time())
         self.barrier.wait()
         self.say(step=str(night), until_idle_seconds=round(time.time() - began), **usage(self.options.folder) - before)
-        if self.barrier.is_first and (night % self.options.check_every == 0 or night == self.options.nights):
-            self.check(night)
+        if night % self.options.check_every == 0 or night == self.options.nights:
+            if self.options.dump:
+                self.check_dump(night)
+            elif self.barrier.is_first:
+                self.check(night)
 
     def compare_with_rebuild(self) -> None:
         before = self.client("verify", "--fingerprint-only")
@@ -224,7 +272,9 @@ class Machine:
             if self.barrier.is_first:
                 self.client("init", "--nodes", str(len(self.addresses)))
             self.night(0)
-        queries = threading.Thread(target=self.ask_small_queries if self.barrier.is_first else None)
+        queries = threading.Thread(
+            target=self.ask_small_queries if self.barrier.is_first and not self.options.dump else None
+        )
         queries.start()
         for night in range(max(1, self.options.from_night), self.options.nights + 1):
             self.night(night)
@@ -243,6 +293,7 @@ def main() -> None:
     parser.add_argument("--triples", type=int, required=True, help="of the whole base")
     parser.add_argument("--folder", type=Path, required=True, help="for the node's data and the generated files")
     parser.add_argument("--logs", type=Path, required=True)
+    parser.add_argument("--dump", choices=["named", "blank"], help="send whole dumps of this shape")
     parser.add_argument("--cold", type=int, metavar="NIGHT", help="drop the page cache before it, which needs root")
     parser.add_argument("--lose", type=int, metavar="NIGHT", help="kill the last machine's node in its run, for good")
     parser.add_argument("--rebuild", action="store_true", help="compare the last fingerprint with a rebuild's")

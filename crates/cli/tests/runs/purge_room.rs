@@ -1,5 +1,7 @@
 //! Nights are refused for the sake of a purge only if that would free much, and may still fit.
 
+use std::process::Command;
+
 use tessera_testkit::cluster::{Answer, SmallDisk, retried};
 
 use super::shortages::rows;
@@ -46,6 +48,19 @@ fn small_deletions_and_replacements_stop_no_night() {
         });
         assert_eq!(night(site, "last").status, 201);
     });
+}
+
+#[test]
+fn a_disk_that_other_programs_have_mostly_filled_takes_nights() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    let Some(_disk) = SmallDisk::mount(&cluster.data(0), "640m") else { return };
+    let others = cluster.data(0).join("others");
+    cluster.start_node(0, &[("TESSERA_DISK_RESERVE", "4MiB")]);
+    cluster.init();
+    assert!(Command::new("fallocate").args(["-l", "544MiB"]).arg(others).status().unwrap().success());
+    let site = Site::of(cluster);
+    fill(&site, |target, text| site.send(0, "PUT", target, "application/n-triples", text));
+    assert_eq!(night(&site, "night").status, 201);
 }
 
 #[test]
