@@ -33,7 +33,7 @@ groups:
         annotations:
           runbook: docs/operating/runbooks.md#too-many-batches-wait-for-a-run
       - alert: TesseraDiskFillingUp
-        expr: tessera_disk_room_bytes < 10e9
+        expr: tessera_disk_room_bytes < 10e9 or min_over_time(tessera_disk_short[6h]) == 1
         for: 5m
         annotations:
           runbook: docs/operating/runbooks.md#tesseradiskfillingup

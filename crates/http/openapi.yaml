@@ -1444,6 +1444,7 @@ components:
         version: { type: integer }
         withdrawn: { type: [integer, "null"], description: The first version that leaves it out. }
         purged: { $ref: "#/components/schemas/Purged" }
+        folded: { $ref: "#/components/schemas/Folded" }
         lost: { type: boolean, description: Present if no node has some chunk of it. }
     Version:
       type: object
@@ -1581,6 +1582,16 @@ components:
               version: { type: integer }
               withdrawn: { type: [integer, "null"] }
               purged: { $ref: "#/components/schemas/Purged" }
+              folded: { $ref: "#/components/schemas/Folded" }
+    Folded:
+      description: What is left of a release that later ones have followed. It can no longer be withdrawn.
+      type: object
+      required: [triples_sent, triples_left, is_rewritten]
+      properties:
+        triples_sent: { type: integer }
+        triples_left: { type: integer }
+        is_rewritten: { type: boolean, description: "It was stored as a difference, and now has all its rows." }
+        covered_in: { type: [integer, "null"], description: "The first version in which a later release takes its place." }
     Purged:
       description: What is left of a batch from before a purge. Null for any other.
       type: [object, "null"]
@@ -1814,6 +1825,10 @@ components:
         zone: { type: string, description: Empty if the node has no `--zone`. }
         workers: { type: integer }
         speed_percent: { type: integer, description: "How quickly its workers have reasoned lately. The typical node has 100, and a much slower one is given less work." }
+        short_of_room:
+          description: "Null unless its disk has under one and a half times the room that a night needs."
+          type: [object, "null"]
+          properties: { room_bytes: { type: integer }, needed_bytes: { type: integer } }
         live: { type: boolean, description: Whether it has been heard from lately. }
         gone: { type: boolean, description: Whether its copies are being made anew. }
         voter: { type: boolean }

@@ -142,6 +142,9 @@ pub struct PastBatch {
     pub withdrawn: Option<u64>,
     /// What is left of it, if it is from before a purge.
     pub purged: Option<Purged>,
+    /// The same, if it is a release that has been folded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folded: Option<crate::Folded>,
 }
 
 impl History {

@@ -67,6 +67,26 @@ pub struct Purged {
     pub version: Option<u64>,
 }
 
+/// What folds have made of a release that later ones have followed. It can no longer be withdrawn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folded {
+    /// The number of triples that its acknowledgement gives.
+    pub triples_sent: u64,
+    /// The number of triples that they have left in its files. A later purge may leave fewer.
+    pub triples_left: u64,
+    /// Whether it was stored as a difference, and has been given all its rows.
+    pub is_rewritten: bool,
+    /// The first version in which a later release takes its place, once that can no longer be withdrawn either.
+    pub covered_in: Option<u64>,
+}
+
+impl Folded {
+    /// Rises with each change.
+    pub fn stage(self) -> impl Ord {
+        (self.is_rewritten, self.covered_in.is_some(), std::cmp::Reverse(self.triples_left))
+    }
+}
+
 /// One of the batches that `GET /batches` lists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedBatch {
@@ -82,6 +102,9 @@ pub struct ListedBatch {
     pub withdrawn: Option<u64>,
     /// What is left of it, if it is from before a purge.
     pub purged: Option<Purged>,
+    /// The same, if it is a release that has been folded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folded: Option<Folded>,
     /// Whether it is among the [`LostBatches`](crate::LostBatches).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,

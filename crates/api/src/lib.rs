@@ -21,8 +21,8 @@ mod status;
 
 pub use backup::{History, PastBatch, PastPurge, PastShapes, PastVersion, Restore, RestorePart, RuleChange};
 pub use batches::{
-    Batch, BatchKind, Effect, Graphs, ListedBatch, ListedGraph, Mentions, Purged, UploadLoad, Withdrawal,
-    Written,
+    Batch, BatchKind, Effect, Folded, Graphs, ListedBatch, ListedGraph, Mentions, Purged, UploadLoad,
+    Withdrawal, Written,
 };
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PatchForm, PredicateChange, Unconcluded,
@@ -40,7 +40,7 @@ pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, 
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
 pub use source::{Filtered, Found, HashedMasks, KeyedHash, Reach, Source, Traces, Transfer};
-pub use status::{ArchiveStatus, LostBatches, NodeStatus, Status};
+pub use status::{ArchiveStatus, LostBatches, NodeStatus, ShortOfRoom, Status};
 
 /// The header that names the one version an answer came from.
 pub const VERSION_HEADER: &str = "tessera-version";

@@ -145,4 +145,16 @@ pub struct NodeStatus {
     pub draining: bool,
     /// The size of the files that it holds.
     pub stored_bytes: u64,
+    /// If its disk has little more room than a night needs, or less.
+    #[serde(default)]
+    pub short_of_room: Option<ShortOfRoom>,
+}
+
+/// What a node has last said of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortOfRoom {
+    /// How much more it may store.
+    pub room_bytes: u64,
+    /// With less than about this, a night like the last would be refused.
+    pub needed_bytes: u64,
 }

@@ -85,6 +85,9 @@ pub(crate) struct Part {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Index {
     pub purge: LastPurge,
+    /// Differs between two backups if a fold has taken chunks from the later.
+    #[serde(default)]
+    pub collections: u64,
     /// Each is a [`Manifest`]. Of all but the first, only the versions, the batches and the chunks count.
     pub pages: Vec<Page>,
 }

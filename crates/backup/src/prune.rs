@@ -17,7 +17,7 @@ const READS_AT_ONCE: usize = 8;
 const SMALL_PAGE_RECORDS: u64 = 512;
 
 /// The names of what is to be deleted.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Garbage {
     /// The last backup, which stays.
     last: Option<Place>,
@@ -26,6 +26,8 @@ pub(crate) struct Garbage {
     chunks: HashSet<String>,
     /// The pages whose chunks have been spared.
     pages_read: HashSet<String>,
+    /// The size of those chunks.
+    spared_bytes: u64,
 }
 
 impl Garbage {
@@ -82,6 +84,7 @@ impl Archive {
     }
 
     /// All of a cluster's archive but what those of the last `keep` backups have that are from after the `purge`. The `passing` ones do not count.
+    /// Those from before a fold stay only as far as all take at most two and a half times what those since the last fold do.
     ///
     /// If one of those cannot be read, any file may be its, so only manifests go. But if the purge `must_erase`, such a backup goes too.
     pub(crate) fn garbage_of_archive(
@@ -98,26 +101,41 @@ impl Archive {
         backups.extend(recent.drain(..recent.len().saturating_sub(keep)));
         let last = recent.last().and_then(|name| Place::of(name));
         let mut garbage = Garbage { last, backups, pages, chunks, ..Garbage::default() };
+        // What would go if the backups from before the last fold that has been passed did, and how much all may take.
+        let (mut collections, mut before_fold, mut bytes_max) = (None, None::<(Garbage, &String)>, u64::MAX);
         for names in recent.rchunks(READS_AT_ONCE) {
-            let mut kept = Vec::new();
-            for (name, read) in side_by_side(names, |name| self.last_sound_index(std::slice::from_ref(name)))?
-            {
-                match read.map(|(_, index)| index) {
-                    Some(index) if index.purge != purge && index.purge.version <= purge.version => {
-                        garbage.backups.push(name.clone())
+            let read = side_by_side(names, |name| self.last_sound_index(std::slice::from_ref(name)))?;
+            let read = Vec::from_iter(read.into_iter().rev().map(|(name, it)| (name, it.map(|it| it.1))));
+            let collections_in = |(_, index): &(_, Option<Index>)| index.as_ref().map(|it| it.collections);
+            for alike in read.chunk_by(|one, next| collections_in(one) == collections_in(next)) {
+                if let Some(now) = collections_in(&alike[0])
+                    && collections.replace(now).is_some_and(|later| later != now)
+                {
+                    bytes_max = bytes_max.min(garbage.spared_bytes / 2 * 5);
+                    before_fold = Some((garbage.clone(), alike[0].0));
+                }
+                let is_purged = |it: &Index| it.purge != purge && it.purge.version <= purge.version;
+                let (purged, kept): (Vec<_>, Vec<_>) =
+                    alike.iter().partition(|(_, index)| index.as_ref().is_some_and(is_purged));
+                garbage.backups.extend(purged.into_iter().map(|(name, _)| (*name).clone()));
+                self.spare(&mut garbage, kept.iter().flat_map(|(_, index)| index))?;
+                if let Some((mut garbage, name)) = before_fold.take_if(|_| garbage.spared_bytes > bytes_max) {
+                    let end = recent.iter().position(|it| it == name).expect("it was read");
+                    garbage.backups.extend_from_slice(&recent[..=end]);
+                    return Ok(garbage);
+                }
+                for (name, index) in kept {
+                    if index.as_ref().is_some_and(|it| garbage.has_spared(it)) {
+                        continue;
                     }
-                    index => kept.push((name, index)),
-                }
-            }
-            self.spare(&mut garbage, kept.iter().flat_map(|(_, index)| index))?;
-            for (name, index) in kept {
-                if index.is_some_and(|it| garbage.has_spared(&it)) {
-                    continue;
-                }
-                ensure!(Some(name) != recent.last(), "nothing was deleted, as backup {name} cannot be read");
-                match must_erase {
-                    true => garbage.backups.push(name.clone()),
-                    false => (garbage.pages, garbage.chunks) = Default::default(),
+                    ensure!(
+                        Some(*name) != recent.last(),
+                        "nothing was deleted, as backup {name} cannot be read"
+                    );
+                    match must_erase {
+                        true => garbage.backups.push((*name).clone()),
+                        false => (garbage.pages, garbage.chunks) = Default::default(),
+                    }
                 }
             }
         }
@@ -158,7 +176,8 @@ impl Archive {
         self.read_pages(&Vec::from_iter(new.into_values()), |page, files| {
             garbage.pages.remove(&page.checksum);
             garbage.pages_read.extend(files.is_some().then(|| page.checksum.clone()));
-            files.iter().flatten().for_each(|(name, _)| _ = garbage.chunks.remove(name));
+            let spared = files.iter().flatten().filter(|(name, _)| garbage.chunks.remove(*name));
+            garbage.spared_bytes += spared.map(|(_, bytes)| bytes).sum::<u64>();
         })
     }
 

@@ -46,6 +46,7 @@ pub use files::jobs::{EndedJobs, Job, Purpose};
 pub use files::{Files, command::FileCommand};
 pub use ids::{FileId, Holder, JobId, LayoutId, NodeId};
 pub use inputs::batches::{Batch, Chunk, HeldBatch, NewChunk, Part, Position, Upload, texts_bytes};
+pub use inputs::fold::{Fold, Rewritten};
 pub use inputs::followers::Followers;
 pub use inputs::ledger::{Bounds, Ledger, Records, Seal, Volume};
 pub use inputs::lost::{Event, LostHistory};

@@ -39,6 +39,10 @@ pub enum Refusal {
     )]
     Purged(String),
     #[error(
+        "release {0} can no longer be withdrawn, since later ones have followed it; send the release that you want as a new one"
+    )]
+    Folded(String),
+    #[error(
         "a purge waits for the lost batch {0}; to withdraw that, first stop the purge with `tessera run --cancel`"
     )]
     PurgeNeeds(String),
@@ -232,6 +236,7 @@ impl Refusal {
                 | Self::Conflict(_)
                 | Self::InDraft { .. }
                 | Self::Purged(_)
+                | Self::Folded(_)
                 | Self::PurgeNeeds(_)
                 | Self::RestedOn { .. }
                 | Self::Changed(_)

@@ -148,7 +148,7 @@ impl Ordering {
             )
             | C::Settings(S::NoteArchive { .. })
             | C::Inputs(I::NoteKeyedHashes { .. } | I::NoteMasks { .. } | I::RewriteBatches { .. })
-            | C::Inputs(I::RestorePart { .. } | I::RefillBatch { .. })
+            | C::Inputs(I::RestorePart { .. } | I::RefillBatch { .. } | I::Fold(_) | I::Collect { .. })
             | C::Inputs(I::Seal { .. } | I::Reopen { .. } | I::Repack { .. })
             | C::Runs(R::StartAttempt { .. } | R::EndAttempt { .. } | R::MoveWork { .. })
             | C::Runs(R::NextChangeset { .. } | R::Checkpoint { .. })
@@ -183,7 +183,7 @@ impl Ordering {
             )
             | C::Drafts(D::StartDraftRun { rebase: false, .. })
             | C::Files(F::Open { .. })
-            | C::Members(M::NoteSpeeds { .. }) => return None,
+            | C::Members(M::NoteSpeeds { .. } | M::NoteRoom { .. }) => return None,
         };
         Some(Self { line, only_adds })
     }

@@ -17,7 +17,15 @@ use crate::{Caller, Role};
 pub(crate) fn unknown_batch() -> ListedBatch {
     let batch =
         tessera_api::Batch { batch: String::new(), triples: 0, version: 0, sequence: 0, left_out: None };
-    ListedBatch { batch, source: Source::default(), bytes: 0, withdrawn: None, purged: None, lost: false }
+    ListedBatch {
+        batch,
+        source: Source::default(),
+        bytes: 0,
+        withdrawn: None,
+        purged: None,
+        folded: None,
+        lost: false,
+    }
 }
 
 impl Caller {
@@ -62,6 +70,7 @@ impl Caller {
             // They are those that no earlier batch had declared.
             listed.source.prefixes.0.clear();
         }
+        listed.folded.take_if(|_| self.writes_unseen());
         if let Some(purged) = listed.purged.as_mut().filter(|_| self.writes_unseen()) {
             // What is left tells what others have deleted.
             (purged.triples_left, listed.bytes) = (purged.triples_sent, 0);

@@ -116,11 +116,18 @@ impl Drop for QueryTimer {
 
 fn of_node(node: &Node, reads: &Reads) -> Vec<Metric> {
     let (counters, scrub) = (&node.counters, node.consensus.scrub_report());
+    let (me, catalog) = (node.consensus.holder(), node.consensus.local());
+    let is_short_of_disk = me.and_then(|me| catalog.members.nodes().get(&me.node)?.short_of_room).is_some();
     vec![
         (
             "leader",
             "Whether this node leads the catalog.",
             node.consensus.leadership().borrow().is_some().into(),
+        ),
+        (
+            "disk_short",
+            "1 if this node has under 1.5 times the disk room that a night needs.",
+            is_short_of_disk.into(),
         ),
         ("disk_room_bytes", "How much more this node may store.", node.files.store.room_bytes().unwrap_or(0)),
         ("requests_total", "Requests answered.", counters.requests.get()),

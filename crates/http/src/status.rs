@@ -73,6 +73,7 @@ pub(crate) fn describe(node: &Node, catalog: &Catalog) -> Status {
         leader: consensus.leader == Some(*id),
         draining: member.draining,
         stored_bytes: stored_bytes.get(id).copied().unwrap_or(0),
+        short_of_room: member.short_of_room,
     });
     let noted = catalog.runs.reports().values().rev().find_map(|report| {
         let changes: Changes = serde_json::from_str(report.changes.as_ref()?).ok()?;

@@ -1,7 +1,7 @@
 //! The cluster's side of backup and restore.
 //!
-//! A backup is one reading of the catalog, and the chunks that it names. Only a purge changes chunks, so nothing has to
-//! wait for a backup: the client checks at the end that no purge has published meanwhile. A restored batch is an upload
+//! A backup is one reading of the catalog, and the chunks that it names. Nothing waits for a backup: the client
+//! begins again if a fold has taken a chunk away, and checks at the end that no purge has published meanwhile. A restored batch is an upload
 //! like any other, which the catalog takes only if its triples have the hash that the backup recorded.
 
 use std::io;
@@ -134,6 +134,7 @@ pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
         version,
         withdrawn,
         purged,
+        folded,
         // These tell of the cluster's own files.
         replaces: _,
         refilled: _,
@@ -151,6 +152,7 @@ pub fn describe_batch(id: &str, batch: &Batch) -> api::PastBatch {
         version,
         withdrawn,
         purged,
+        folded,
     }
 }
 
@@ -300,12 +302,13 @@ pub(crate) fn record_of(past: api::PastBatch) -> Result<Batch, Error> {
         version,
         withdrawn,
         purged,
+        folded,
         batch: _,
         chunks: _,
         checksums: _,
     } = past;
     let source = record::restored(source)?;
-    Ok(Batch { content_hash, sequence, link, source, version, withdrawn, purged, ..Batch::default() })
+    Ok(Batch { content_hash, sequence, link, source, version, withdrawn, purged, folded, ..Batch::default() })
 }
 
 impl Uploads {

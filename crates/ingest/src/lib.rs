@@ -19,6 +19,7 @@ mod distinct;
 pub mod drafts;
 pub mod erasures;
 mod filter;
+mod fold;
 mod group;
 mod history;
 mod labels;
@@ -214,6 +215,7 @@ impl Uploads {
         });
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
         node.spawn("erasures", erasures::keep_counting(uploads.clone()));
+        fold::start(&uploads);
         node.spawn("sealing", seal::keep_sealing(uploads.clone()));
         node.spawn("repacking", seal::keep_repacking(uploads.clone()));
         uploads

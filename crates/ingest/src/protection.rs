@@ -29,7 +29,7 @@ pub(crate) fn iri_of(chunk: &Chunk, graph: Option<u32>) -> Option<std::borrow::C
 pub async fn check_withdrawal(node: &Node, id: &str) -> Result<(), Error> {
     let catalog = node.catalog_with_batch(id).await?;
     tessera_failpoints::failpoint("withdrawal-before-save");
-    let batch = catalog.inputs.batches().get(id).filter(|it| it.withdrawn.is_none() && it.purged.is_none());
+    let batch = catalog.inputs.batches().get(id).filter(|it| it.withdrawn.is_none() && !it.is_final());
     let patterns = GraphPatterns(catalog.settings.protection().patterns.clone());
     let Some(batch) = batch.filter(|it| !patterns.0.is_empty() && it.may_reach(&patterns)) else {
         return Ok(());

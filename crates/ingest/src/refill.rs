@@ -118,6 +118,11 @@ impl Uploads {
         if origin == Origin::Resend && saved.has_lost_triples() {
             return Err(self.unreadable(id, "a resend would bring back what a purge has erased, and "));
         }
+        if origin == Origin::Resend && saved.folding_of_rows() != (false, false) {
+            return Err(
+                self.unreadable(id, "a fold has changed the rows that are stored of this release, and ")
+            );
+        }
         let is_replacement = saved.source.kind == BatchKind::Replace;
         // A purge has dropped that chunk.
         let opening = if saved.purged_in().is_none() { state.content.opening() } else { Vec::new() };
@@ -137,6 +142,7 @@ impl Uploads {
         // A purge does not count the rows that clear a graph.
         let is_cut = saved.has_lost_triples()
             || was_filtered.is_some()
+            || saved.folded.is_some()
             || (saved.source.kind == BatchKind::Patch && saved.purged_in().is_some());
         let goes_by_size = origin == Origin::Backup && (has_own_labels || is_cut);
         if is_as_sent && was_filtered.is_some_and(|it| it.hash != filtered.hash) {

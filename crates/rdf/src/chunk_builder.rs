@@ -38,6 +38,23 @@ impl ChunkBuilder {
         self.push_positions(action, graph, triple);
     }
 
+    /// Repeats the rows of a `chunk` that are `wanted`, given the number and the action of each. It looks each term up only once.
+    pub fn append(&mut self, chunk: &Chunk, wanted: impl Fn(usize, Action) -> bool) {
+        let (mut positions, mut rows) = (vec![u32::MAX; chunk.terms.len()], 0..);
+        for (action, graph, triples) in chunk.changes() {
+            for (triple, _) in triples.iter().zip(&mut rows).filter(|(_, row)| wanted(*row, action)) {
+                let triple = triple.map(|at| {
+                    let position = &mut positions[at as usize];
+                    if *position == u32::MAX {
+                        *position = self.terms.intern(chunk.terms.get(at as usize));
+                    }
+                    *position
+                });
+                self.push_positions(action, chunk.graph(graph), triple);
+            }
+        }
+    }
+
     /// Empties `graph`.
     pub fn clear(&mut self, graph: Option<&[u8]>) {
         self.begin(Action::Clear, graph.and_then(named_graph));

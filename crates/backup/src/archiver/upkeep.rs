@@ -32,13 +32,15 @@ const PAUSE_OVER_SCRUB: u32 = 49;
 
 impl Leader {
     pub(super) async fn keep_tidying(&self) {
-        let mut pause = TIDY_EVERY;
+        let (mut pause, mut tidied_after) = (TIDY_EVERY, 0);
         loop {
             sleep(LOOK_EVERY).await;
             let state = self.archiver.node.consensus.local().settings.archive().clone().unwrap_or_default();
             let memory = self.memory.lock().await;
             let is_unerased = state.erased < memory.known.index.purge.version;
+            let collections = memory.known.index.collections;
             let is_due = is_unerased
+                || collections != tidied_after
                 || memory.passing.len() > PASSING_BACKUPS_MAX
                 || memory.tidied_at.is_none_or(|at| at.elapsed() > pause);
             drop(memory);
@@ -49,6 +51,7 @@ impl Leader {
                     self.note_failure(&error).await;
                     sleep(PAUSE).await;
                 } else {
+                    tidied_after = collections;
                     pause = if is_unerased { ERASE_AGAIN_AFTER } else { TIDY_EVERY.min(2 * pause) };
                 }
             }

@@ -109,7 +109,7 @@ impl Writer<'_> {
         }
         (self.known.of_drafts, self.known.of_page) = (first.chunks_by_checksum(), Archived::new());
         pages.insert(0, Page { checksum: key.clone(), key, ..Page::default() });
-        Ok(Index { purge, pages })
+        Ok(Index { purge, collections: self.catalog.inputs.ledger().collections, pages })
     }
 
     async fn add_page(&mut self, key: &str, content: Vec<u8>) -> anyhow::Result<()> {

@@ -58,6 +58,7 @@ impl Portion {
 
 /// What a member gets of a portion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "there is one for each portion")]
 pub enum Share {
     /// There is such a changeset.
     Chunks {

@@ -38,7 +38,7 @@ impl<'a> SealedShare<'a> {
 
     /// To be called in order, for every batch that may matter in the ranges of the volumes that the changes [need](SealedChanges::needs).
     pub fn offer(&mut self, id: &str, batch: &Batch) {
-        let (SealedChanges { missing, later, withdrawn }, sequence) = (self.changes, batch.sequence);
+        let (SealedChanges { missing, later, withdrawn, version }, sequence) = (self.changes, batch.sequence);
         if withdrawn.overlaps(&(std::mem::replace(&mut self.last_sequence, sequence) + 1..=sequence)) {
             self.reloading.pass_withdrawn();
         }
@@ -48,8 +48,9 @@ impl<'a> SealedShare<'a> {
             return;
         }
         let first = self.batches.last().map_or(0, |(_, end, _)| *end);
-        self.batches.push((sequence, first + batch.chunks.len() as u32, batch.band(id)));
-        for (position, chunk) in (first..).zip(&batch.chunks) {
+        let chunks = batch.chunks_in(*version);
+        self.batches.push((sequence, first + chunks.len() as u32, batch.band(id)));
+        for (position, chunk) in (first..).zip(chunks) {
             let lightest = (0..self.loads.len()).min_by_key(|it| self.loads[*it]).expect("there are members");
             self.loads[lightest] += TRIPLES_PER_CHUNK + chunk.triples;
             self.chunks.extend((lightest == self.member).then_some((position, *chunk)));

@@ -279,8 +279,8 @@ impl Catalog {
             self.give_up_in_draft(&to.name, id);
             return Ok(());
         }
-        if batch.purged.is_some() && batch.withdrawn.is_none() {
-            return Err(Refusal::Purged(id.clone()));
+        if batch.is_final() && batch.withdrawn.is_none() {
+            return Err(batch.refusal_to_withdraw(id));
         }
         if self.inputs.purge().is_some() {
             return Err(Refusal::Purging);

@@ -74,12 +74,12 @@ impl Catalog {
         self.publication().map_or(Ok(()), |(_, draft)| Err(Refusal::Publishing(draft.clone())))
     }
 
-    /// Refuses a draft that withdraws a batch which a purge has since made final.
+    /// Refuses a draft that withdraws a batch which has since become final.
     pub fn check_withdrawals(&self, name: &str) -> Result<(), Refusal> {
-        let is_final = |batch: &Arc<Batch>| batch.purged.is_some() && batch.withdrawn.is_none();
+        let is_final = |batch: &Arc<Batch>| batch.is_final() && batch.withdrawn.is_none();
         let mut withdrawn = self.draft(name)?.contents().withdrawn.into_iter();
         let purged = withdrawn.find(|id| self.inputs.batches().get(*id).is_some_and(is_final));
-        purged.map_or(Ok(()), |id| Err(Refusal::Purged(id.clone())))
+        purged.map_or(Ok(()), |id| Err(self.inputs.batches()[id].refusal_to_withdraw(id)))
     }
 
     /// This catalog as it would be if the batches and withdrawals of a `draft` had just been saved as live ones. It is for looking

@@ -31,7 +31,7 @@ pub(crate) struct DraftRun {
 impl DraftContents<'_> {
     /// A live batch that a purge has made final stays, whatever the draft says.
     pub(super) fn withdraws(&self, id: &String, batch: &Batch) -> bool {
-        self.withdrawn.contains(id) && (batch.purged.is_none() || batch.is_in_draft())
+        self.withdrawn.contains(id) && (!batch.is_final() || batch.is_in_draft())
     }
 }
 
@@ -219,7 +219,7 @@ impl Catalog {
             None => draft.base_through(),
         };
         let sealed_live = self.inputs.ledger().live.without(&self.inputs.ledger().live.from(through + 1));
-        let sealed = crate::SealedChanges::of(&sealed_live, closure, going);
+        let sealed = crate::SealedChanges::of(&sealed_live, closure, going, draft.base);
         let all = live.iter().copied().chain(own.clone());
         let (mut forgotten, mut batches) = to_forget(all.clone().filter(|(id, ..)| is_held(id)));
         let missing = Vec::from_iter(all.filter(|&(id, _, is_withdrawn)| !is_withdrawn && !is_held(id)));

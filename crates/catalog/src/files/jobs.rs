@@ -43,6 +43,8 @@ pub enum Purpose {
     Holding(Arc<crate::HeldBatch>),
     /// Checking the closures that the publication of a draft makes for the datasets.
     Check,
+    /// Reading the chunks of published batches for long. No [fold](crate::Fold) changes them meanwhile.
+    Replay,
 }
 
 /// The jobs that one history had opened and closed by some moment. What it had no record of then, those jobs never saved.

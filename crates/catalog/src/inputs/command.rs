@@ -39,6 +39,10 @@ pub enum InputCommand {
     /// It is refused if a batch or withdrawal is on record that version `if_match` lacks, or a batch after the sequence `if_after`.
     /// The batches `along` go with it, or none does.
     Withdraw { batch: String, along: Vec<String>, if_match: Option<u64>, if_after: Option<u64> },
+    /// Makes a release the base of its source. Yields the next [`Outcome::Version`], as does the following.
+    Fold(crate::Fold),
+    /// Takes the rows out of covered releases, unless a version needs any of them.
+    Collect { releases: Vec<String> },
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
@@ -102,6 +106,8 @@ impl InputCommand {
                 | Self::RefillBatch { .. }
                 | Self::Withdraw { .. }
                 | Self::Purge { .. }
+                | Self::Fold(_)
+                | Self::Collect { .. }
         )
     }
 
@@ -128,6 +134,10 @@ impl Catalog {
                 let last =
                     along.iter().try_fold(version, |last, id| self.withdraw(id, None).map(|it| last.max(it)));
                 return last.map(Outcome::Version);
+            }
+            C::Fold(fold) => return self.fold(fold).map(|()| Outcome::Version(self.next_version())),
+            C::Collect { releases } => {
+                return self.collect_releases(releases).map(|()| Outcome::Version(self.next_version()));
             }
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::Purge { request: Some(request), .. } if let Some(run) = self.purge_asked_by(*request) => {

@@ -229,8 +229,9 @@ impl Catalog {
                 continue;
             };
             let is_purged_there = theirs.has_removed_for_good() || old.withdrawn_and_purged.contains(id);
+            let is_base = ours.withdrawn.is_none() && ours.folded.is_some_and(|it| it.covered_in.is_none());
             let lost = match self.lost_purge() {
-                _ if theirs.withdrawn.is_some() && ours.has_removed_for_good() => {
+                _ if theirs.withdrawn.is_some() && (ours.has_removed_for_good() || is_base) => {
                     fork.not_withdrawn.insert(id);
                     None
                 }

@@ -296,6 +296,12 @@ impl<'a> Fork<'a> {
         let through = purged.map(|(_, batch)| batch.sequence).max().unwrap_or(0);
         let left_of = |id: &String| Event::Rewritten { batch: id.clone(), version };
         self.missing.extend(self.absent.range(..through).map(|(_, id)| left_of(id)));
+        // What two purges have left of a release cannot be compared if only one side has moved rows into it, or out of it.
+        let is_folded_apart = |(id, theirs): &(&&String, &&Batch)| {
+            let ours = catalog.saved_or_awaited(id).filter(|it| it.purged_in().is_some());
+            ours.is_some_and(|it| it.folding_of_rows() != theirs.folding_of_rows())
+        };
+        self.missing.extend(rewritten.iter().filter(is_folded_apart).map(|(id, _)| left_of(id)));
         if !self.missing.is_empty() {
             rewritten.clear();
             for (id, batch) in self.lost.iter().filter(|(_, batch)| has_lost_removals(batch)) {

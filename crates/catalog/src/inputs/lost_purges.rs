@@ -75,7 +75,7 @@ impl Catalog {
             let own_masks =
                 ours.source.traces.masks.iter().filter(|it| !theirs.source.traces.masks.contains(it));
             source.traces.masks.extend(own_masks.cloned());
-            let batch = Batch { chunks: Vec::new(), source, purged, ..ours };
+            let batch = Batch { chunks: Vec::new(), source, purged, folded: theirs.folded, ..ours };
             restore.awaited.insert(id.clone(), batch);
         }
     }

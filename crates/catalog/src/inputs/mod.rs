@@ -4,6 +4,7 @@ pub(crate) mod batches;
 pub(crate) mod command;
 pub(crate) mod doubts;
 mod edits;
+pub(crate) mod fold;
 pub(crate) mod followers;
 pub(crate) mod fork;
 pub(crate) mod ledger;
@@ -47,6 +48,8 @@ pub struct Inputs {
     followers: Followers,
     restore: Option<Restore>,
     lost: Arc<LostHistory>,
+    /// The hash of the graph of the largest source, and the rows of its last release.
+    largest_source: (u64, u64),
 }
 
 stored_fields!(Inputs {
@@ -62,6 +65,7 @@ stored_fields!(Inputs {
     optional followers,
     optional restore,
     required lost,
+    optional largest_source,
 });
 
 impl Inputs {
@@ -104,6 +108,11 @@ impl Inputs {
         &self.followers
     }
 
+    /// How many rows the largest source had in its last release.
+    pub fn largest_release(&self) -> u64 {
+        self.largest_source.1
+    }
+
     /// The latest restore, if any.
     pub fn restore(&self) -> &Option<Restore> {
         &self.restore
@@ -121,7 +130,7 @@ impl Inputs {
             // History, and what changes only together with it.
             batches, ledger, lost, last_purge: _, last_sequence: _, last_link: _,
             // A restore goes without these, and they quote no data.
-            followers: _, pending_bytes: _, effects: _, replacements: _,
+            followers: _, pending_bytes: _, effects: _, largest_source: _, replacements: _,
             // Work in progress, which a purge ends or waits for.
             purge: _, restore: _,
         } = self;

@@ -111,7 +111,7 @@ impl Catalog {
     /// The chunks of a batch as the run in progress is to load them.
     pub fn chunks_to_load(&self, id: &str) -> &[Chunk] {
         let rewritten = self.inputs.purge.as_ref().and_then(|purge| purge.rewritten.as_ref()?.get(id));
-        rewritten.unwrap_or(&self.inputs.batches[id].chunks)
+        rewritten.map_or_else(|| self.inputs.batches[id].chunks_in(u64::MAX), Vec::as_slice)
     }
 
     /// The same for the volumes.

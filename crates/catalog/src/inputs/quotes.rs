@@ -35,7 +35,7 @@ impl Batch {
     #[rustfmt::skip]
     pub(crate) fn erase_quotes(&mut self, is_on_record: impl Fn(&String) -> bool) {
         let Self {
-            source, content_hash: _, chunks: _, sequence: _, version: _, withdrawn: _, purged: _, replaces: _, refilled: _, uploaded_by: _, link: _,
+            source, content_hash: _, chunks: _, sequence: _, version: _, withdrawn: _, purged: _, folded: _, replaces: _, refilled: _, uploaded_by: _, link: _,
         } = self;
         let Source { prefixes, imports, traces, graph: _, kind: _, sender: _, saved_ms: _, delivery: _ } = source;
         let Traces {

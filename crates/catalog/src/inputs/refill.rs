@@ -33,9 +33,11 @@ impl Batch {
         self.chunks.is_empty() && self.replaces.is_some() && self.withdrawn.is_some()
     }
 
-    /// Whether its chunks have the rows that it gave to `version`, which holds it.
+    /// Whether its chunks have what `version`, which holds it, needs of them.
     pub fn is_as_in(&self, version: u64) -> bool {
-        !self.is_given_up() && self.refilled.as_ref().is_none_or(|it| it.labels_from <= version)
+        !self.is_given_up()
+            && (!self.is_collected() || self.covered_in() <= Some(version))
+            && self.refilled.as_ref().is_none_or(|it| it.labels_from <= version)
     }
 }
 

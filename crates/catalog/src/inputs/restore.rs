@@ -322,6 +322,7 @@ impl Catalog {
         for (id, ours) in restore.awaited.clone() {
             // A purge keeps the hash, so that alone would let erased triples in.
             let same = theirs.get(&id).filter(|it| it.content_hash == ours.content_hash);
+            let same = same.filter(|it| it.folding_of_rows() == ours.folding_of_rows());
             match same.map(|it| (left(it), left(&ours))) {
                 Some((there, here)) if there == here => {}
                 // A salvage from both sides has already left out what this cluster had purged.

@@ -23,6 +23,8 @@ pub enum MemberCommand {
     NoteSpeeds { percent: Vec<(NodeId, u16)> },
     /// Says which nodes are [relieved](crate::Members::relieved) from now on.
     Relieve { percent: std::collections::BTreeMap<NodeId, u8> },
+    /// Records whether a node's disk may soon have no room for a night.
+    NoteRoom { node: NodeId, short: Option<tessera_api::ShortOfRoom> },
     /// Forgets a node whose files all have their copies elsewhere.
     Remove { node: NodeId },
     /// An operator has made the cluster go on from a state that may be older than the last.
@@ -40,6 +42,7 @@ impl Catalog {
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::NoteSpeeds { percent } => self.note_speeds(percent)?,
             C::Relieve { percent } => self.members.relieved.clone_from(percent),
+            C::NoteRoom { node, short } => self.node_mut(*node)?.short_of_room = *short,
             C::Remove { node } => self.remove(*node)?,
             C::Overridden => self.overridden()?,
         }

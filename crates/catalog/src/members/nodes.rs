@@ -65,6 +65,9 @@ pub struct Node {
     pub(crate) erasing_error: Option<String>,
     /// How quickly its workers have reasoned lately. The typical node has 100.
     pub speed_percent: u16,
+    /// If it has said that its disk may soon have no room for a night.
+    #[serde(default)]
+    pub short_of_room: Option<tessera_api::ShortOfRoom>,
 }
 
 /// How many copies, each on a different machine.
@@ -255,6 +258,7 @@ impl Catalog {
             holds_up_purges: false,
             erasing_error: None,
             speed_percent: 100,
+            short_of_room: None,
         };
         self.members.nodes.insert(id, Arc::new(node));
         self.settings.set_copies_now(self.copies_on(self.machines_staying()));

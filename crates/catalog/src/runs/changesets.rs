@@ -32,6 +32,9 @@ pub struct SealedChanges {
     pub(crate) later: Sequences,
     /// The withdrawn batches that it is to forget, if there are any such later ones.
     pub(crate) withdrawn: Sequences,
+    /// The closure is to have all batches of this version.
+    #[serde(default)]
+    pub(crate) version: u64,
 }
 
 impl SealedChanges {
@@ -40,11 +43,12 @@ impl SealedChanges {
         live: &Sequences,
         closure: &ClosureFiles,
         withdrawn: impl Iterator<Item = &'a Batch>,
+        version: u64,
     ) -> Self {
         let (missing, withdrawn) =
             (live.without(&closure.batches), BTreeSet::from_iter(withdrawn.map(|it| it.sequence)));
         let later = withdrawn.first().map(|first| live.from(*first).without(&missing)).unwrap_or_default();
-        let mut changes = Self { missing, later, withdrawn: Sequences::default() };
+        let mut changes = Self { missing, later, withdrawn: Sequences::default(), version };
         if !changes.later.is_empty() {
             withdrawn.into_iter().for_each(|sequence| changes.withdrawn.insert(sequence));
         }
@@ -87,6 +91,8 @@ impl Reloading {
             self.replaced.retain(|it| it.0 != Band::Edit);
         }
         match batch.source.kind {
+            // A covered release comes back without its rows, so its base must follow.
+            _ if batch.folded.is_some() => true,
             BatchKind::Add => false,
             BatchKind::Replace if batch.is_difference() => false,
             BatchKind::Replace => self.replaced.insert((band, batch.source.graph.clone())),
@@ -157,7 +163,8 @@ impl Catalog {
             .iter()
             .map(|id| (id, &*self.inputs.batches()[id], self.inputs.batches()[id].withdrawn.is_some()));
         let (forgotten, again) = to_forget(held);
-        let sealed = SealedChanges::of(&self.inputs.ledger().live, closure, self.withdrawn_in(closure));
+        let sealed =
+            SealedChanges::of(&self.inputs.ledger().live, closure, self.withdrawn_in(closure), u64::MAX);
         Changeset {
             batches: self.in_sequence(again.iter().chain(self.missing_from(closure))),
             forgotten,

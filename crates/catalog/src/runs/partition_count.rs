@@ -20,8 +20,12 @@ impl Catalog {
     /// How many partitions a closure that is built from nothing on `nodes` should have.
     pub(crate) fn partition_count(&self, nodes: &BTreeSet<NodeId>) -> usize {
         let workers = nodes.iter().map(|node| self.members.nodes()[node].profile.workers as usize).sum();
-        let chunks =
-            self.inputs.batches().values().filter(|it| it.withdrawn.is_none()).flat_map(|it| &it.chunks);
+        let chunks = self
+            .inputs
+            .batches()
+            .values()
+            .filter(|it| it.withdrawn.is_none())
+            .flat_map(|it| it.chunks_in(u64::MAX));
         // Sealed batches are not at hand, but they are in the latest version, which has about two facts for a triple.
         let triples = chunks.map(|chunk| chunk.triples).sum::<u64>().max(self.latest().triples / 2);
         let runs = Slot::ALL.into_iter().filter_map(|slot| self.run(slot));

@@ -128,8 +128,11 @@ impl Catalog {
     /// The sequence number and the chunks with which the run loads a batch.
     pub(crate) fn input(&self, slot: Slot, id: &str) -> (u64, &[Chunk]) {
         let (sequence, batch) = self.input_record(slot, id);
-        let chunks =
-            if slot == Slot::Side || batch.is_in_draft() { &batch.chunks } else { self.chunks_to_load(id) };
+        let chunks = match slot {
+            Slot::Side => batch.chunks_in(self.running_draft().0.base),
+            Slot::Live if batch.is_in_draft() => &batch.chunks,
+            Slot::Live => self.chunks_to_load(id),
+        };
         let is_wanted = self.dataset_in(slot).is_none_or(|dataset| batch.may_reach(&dataset.graphs));
         (sequence, if is_wanted { chunks } else { &[] })
     }

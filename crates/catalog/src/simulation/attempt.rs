@@ -299,7 +299,7 @@ async fn save(world: World, slot: Slot, attempt: JobId, saved: Saved, bundle_hom
 }
 
 pub fn touches(batch: &str, partition: usize) -> bool {
-    batch.parse::<usize>().unwrap() % 4 == partition % 4
+    !super::folds::is_release(batch) && batch.parse::<usize>().unwrap() % 4 == partition % 4
 }
 
 fn deeper(fact: &Fact) -> Option<Fact> {

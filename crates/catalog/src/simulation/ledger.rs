@@ -86,8 +86,9 @@ impl Process {
         job: JobId,
         number: u64,
     ) -> (Arc<Volume>, Vec<NewFile>) {
-        for (offset, (_, batch)) in (0..).zip(&mut records.batches) {
-            Arc::make_mut(batch).chunks.fill(packed(FileId { job, number }, offset));
+        let chunks = records.batches.iter_mut().flat_map(|(_, batch)| &mut Arc::make_mut(batch).chunks);
+        for (offset, chunk) in (0..).zip(chunks) {
+            *chunk = Chunk { triples: chunk.triples, ..packed(FileId { job, number }, offset) };
         }
         let id = FileId::of_volume(job, number);
         let (new, mut files) = (old.holding(&records, vec![label(id)], label), Vec::new());

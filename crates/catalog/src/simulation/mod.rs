@@ -9,6 +9,7 @@
 mod attempt;
 mod datasets;
 mod drafts;
+mod folds;
 mod leader;
 mod ledger;
 mod node;
@@ -143,6 +144,23 @@ fn no_order_of_events_with_parts_of_drafts_breaks_a_promise() {
     });
     println!("{} closures of datasets were taken over", drafts::TAKEN_OVER.get());
     assert!(drafts::TAKEN_OVER.get() >= seeds().count() / 50, "parts must get as far as being published");
+}
+
+#[test]
+fn no_order_of_events_with_folds_breaks_a_promise() {
+    explore(Sim::with_releases);
+    let [collected, rewritten] = folds::FOLDED.get();
+    println!("{collected} releases were collected, and {rewritten} rewritten");
+    assert!(collected.min(rewritten) >= seeds().count() / 2, "releases must get as far as being folded");
+}
+
+#[test]
+fn planted_bugs_of_folding_are_caught() {
+    for bug in ["collect-kept-release", "withdrawn-base"] {
+        PLANTED.set(bug);
+        let is_caught = |seed| simulate(Sim::with_releases(seed)).is_err_and(|it| it.promise == "folded");
+        assert!((0..1000).any(is_caught), "{bug} went unnoticed");
+    }
 }
 
 #[test]

@@ -36,6 +36,11 @@ pub fn start(world: &World, node: NodeId) {
         process.repeat(600, Process::reopen);
         process.repeat(150, Process::upload_group);
     }
+    if world.state().has_releases {
+        process.repeat(100, Process::release);
+        process.repeat(30, Process::fold);
+        process.repeat(20, Process::collect_releases);
+    }
     if world.state().has_drafts {
         process.repeat(40, Process::curate);
     }

@@ -39,8 +39,10 @@ pub fn check_command(
         ensure(*version == before.latest().version + 1, "saved", || {
             format!("{batch} is promised for {version}")
         })?;
-        let files: Vec<_> = now.inputs.batches()[batch].chunks.iter().map(|chunk| chunk.file).collect();
-        ensure(machines_with(state, &files) >= 3, "copies", || format!("{batch} was acknowledged early"))?;
+        let mut chunks = now.inputs.batches()[batch].chunks.iter();
+        ensure(chunks.all(|chunk| machines_with(state, &[chunk.file]) >= 3), "copies", || {
+            format!("{batch} was acknowledged early")
+        })?;
     }
     if now.runs.main().versions.len() > before.runs.main().versions.len() {
         check_exact(state, now.latest().version)?;

@@ -54,10 +54,11 @@ impl Process {
             for (number, id) in (0..).zip(view.live_batches()) {
                 let batch = &view.inputs.batches()[id];
                 if batch.sequence <= purge.through
-                    && (batch.may_remove_in(&batch.chunks[0]) || batch.chunks[0].part.is_some())
+                    && batch.chunks.iter().any(|chunk| batch.may_remove_in(chunk) || chunk.part.is_some())
                 {
-                    let new = self.new_chunk(FileId { job, number }).await;
-                    batches.insert(id.clone(), vec![Remaining::New(new)]);
+                    let rows = Vec::from_iter(batch.chunks.iter().map(|chunk| chunk.triples));
+                    let new = self.new_chunks(job, 2 * number, &rows).await;
+                    batches.insert(id.clone(), new.into_iter().map(Remaining::New).collect());
                 }
             }
             let mut volumes =
@@ -128,7 +129,10 @@ pub fn check_command(
     }
     if now.inputs.last_purge() != before.inputs.last_purge() {
         check_publication(state, before)?;
-    } else if !matches!(command, Command::Inputs(InputCommand::Seal { .. })) {
+    } else if !matches!(
+        command,
+        Command::Inputs(InputCommand::Seal { .. } | InputCommand::Fold(_) | InputCommand::Collect { .. })
+    ) {
         let is_kept = |(id, batch): (&String, &std::sync::Arc<crate::Batch>)| {
             now.inputs.batches()[id].chunks == batch.chunks
                 || super::ledger::is_given_up(before, batch, &now.inputs.batches()[id])
@@ -163,7 +167,8 @@ fn check_publication(state: &mut State, before: &Catalog) -> Result<(), Broken> 
             to_erase.extend(old.chunks.iter().map(|chunk| chunk.file));
         }
         let files = Vec::from_iter(new.chunks.iter().map(|chunk| chunk.file));
-        let is_safe = !files.is_empty() && machines_with(state, &files) >= 3;
+        let is_safe = (!files.is_empty() || new.covered_in().is_some())
+            && files.iter().all(|file| machines_with(state, &[*file]) >= 3);
         ensure(*is_withdrawn || is_safe, "remains", || format!("{id} is short of copies"))?;
     }
     state.purges.to_erase.insert(version, to_erase);

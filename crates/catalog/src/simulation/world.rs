@@ -63,6 +63,8 @@ pub struct State {
     /// By slot.
     pub coordinators: [Option<CoordinatorHandle>; 2],
     pub has_drafts: bool,
+    pub has_releases: bool,
+    pub releases: super::folds::Sent,
     /// Other curators mostly discard, publish or rebase a draft before it has anything to catch up with.
     pub has_slow_curators: bool,
     /// How many turns an attempt takes before its first round.
@@ -245,6 +247,7 @@ impl World {
                 let purges = super::purge::check_command(&mut state, &before, &command, result.is_ok());
                 promises::check_command(&state, &before, &command, &result)
                     .and(purges)
+                    .and_then(|()| super::folds::check_command(&state, &command, result.is_ok()))
                     .and_then(|()| super::drafts::check_command(&state, &before, &command))
                     .and_then(|()| super::datasets::check_command(&state, &before, &command))
             });
@@ -281,6 +284,12 @@ impl Sim {
         let sim = Self::of(seed, State { has_purges, has_volumes, has_drafts, ..State::default() });
         sim.world.spawn(None, super::datasets::operate(sim.world.clone()));
         sim
+    }
+
+    pub fn with_releases(seed: u64) -> Self {
+        let [has_volumes, has_drafts] = [1, 2].map(|bit| seed & bit > 0);
+        let has_purges = seed.is_multiple_of(5);
+        Self::of(seed, State { has_purges, has_volumes, has_drafts, has_releases: true, ..State::default() })
     }
 
     fn of(seed: u64, state: State) -> Self {

@@ -75,9 +75,23 @@ pub fn describe(status: &Status) -> String {
         + &failed
         + &lost.unwrap_or_default()
         + &purge
+        + &short_of_room(&status.nodes)
         + &older_erasures(status)
         + &contradictions.unwrap_or_default()
         + &uncounted
+}
+
+fn short_of_room(nodes: &[NodeStatus]) -> String {
+    let short =
+        Vec::from_iter(nodes.iter().filter(|it| !it.gone).filter_map(|it| Some((it, it.short_of_room?))));
+    let Some((node, worst)) = short.iter().min_by_key(|(_, it)| it.room_bytes) else { return String::new() };
+    let (room, needed) = (size(worst.room_bytes), size(worst.needed_bytes));
+    let others =
+        if short.len() > 1 { format!(" So are {} other nodes.", short.len() - 1) } else { String::new() };
+    format!(
+        "\n\nWARNING: node {} is short of disk.{others} It has {room} left, and a night may be refused below {needed}. Add disk or machines.",
+        node.id
+    )
 }
 
 fn older_erasures(status: &Status) -> String {

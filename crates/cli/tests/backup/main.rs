@@ -6,6 +6,7 @@ mod buckets;
 mod clones;
 mod erased;
 mod fifth_release;
+mod folds;
 mod fourth_release;
 mod killed;
 mod older_erasures;

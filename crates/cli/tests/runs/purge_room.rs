@@ -64,6 +64,33 @@ fn a_disk_that_other_programs_have_mostly_filled_takes_nights() {
 }
 
 #[test]
+fn the_status_warns_while_a_release_still_fits_and_until_there_is_room_again() {
+    on_small_disk(&[], |site| {
+        let release = |id: &str, count| {
+            let rows = String::from_iter((0..count).map(|number| format!("<x:{number}> <x:p> <x:o> .\n")));
+            site.put_batch(0, &format!("{id}?graph=x:main&replace=true"), rows)
+        };
+        assert_eq!(release("monday", 150_000).status, 201);
+        site.run(false);
+        let warns = || site.tessera(&["status"]).contains("short of disk");
+        let filler = site.data(0).join("filler");
+        let room = || {
+            let metrics = retried(|| site.get(0, "/metrics")).text;
+            metrics
+                .lines()
+                .find_map(|it| it.strip_prefix("tessera_disk_room_bytes ")?.parse::<usize>().ok())
+                .unwrap()
+        };
+        assert!(!warns());
+        std::fs::write(&filler, vec![1; room() - (10 << 20)]).unwrap();
+        wait_until("the status warns", warns);
+        assert_eq!(release("tuesday", 150_100).status, 201);
+        std::fs::remove_file(filler).unwrap();
+        wait_until("it no longer does", || !warns());
+    });
+}
+
+#[test]
 fn patches_that_mostly_add_stop_no_night() {
     on_small_disk(&[], |site| {
         fill(site, |target, text| {

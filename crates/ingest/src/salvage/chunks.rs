@@ -120,7 +120,7 @@ impl Disks {
 
     /// Whether a purge has rewritten a batch since this record of it. The old chunks must then not be used, since the batches
     /// after it no longer delete what it added. If no record is left of the purge's batch in that place, this may be it.
-    fn is_superseded(&self, id: &str, at: Rank, batch: &Batch) -> bool {
+    pub(super) fn is_superseded(&self, id: &str, at: Rank, batch: &Batch) -> bool {
         let Some((&last, rewritten)) = self.purges.last_key_value() else { return false };
         let counts =
             |batch: &Batch| batch.purged_in() >= Some(self.forked_at.map_or(last, |at| at.min(last)));

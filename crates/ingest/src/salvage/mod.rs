@@ -5,6 +5,7 @@
 
 mod chunks;
 mod drafts;
+mod folds;
 mod gaps;
 mod rivals;
 mod volumes;
@@ -51,6 +52,8 @@ pub struct Disks {
     after_purge: BTreeSet<(u64, Rank)>,
     /// The groups of voters that nodes with lost history have joined, and so those of the cluster that has gone on.
     joined: BTreeSet<Epoch>,
+    /// The releases that one side of a fork has withdrawn, and the other has made a base.
+    withdrawn_bases: Vec<String>,
     /// The shapes that were set last, on any side of a fork.
     pub shapes: StandingShapes,
     /// What is damaged or missing in the history files. The chunks of a directory without one are still used.
@@ -130,6 +133,7 @@ impl Disks {
         );
         disks.gaps.extend(directories.iter().filter_map(|it| gaps::unnamed_chunks(it, &extents, &named)));
         disks.gaps.extend(disks.drafts_left_out());
+        disks.agree_on_folds();
         Ok(disks)
     }
 
@@ -226,7 +230,8 @@ impl Disks {
             history.other_places.push(api::PastPlace { batch: id.clone(), sequence, link: Some(link) });
         }
         let torn = copied.keys().filter(|id| is_withdrawn_and_purged(&self.batches[*id]));
-        history.withdrawn_and_purged = torn.chain(&self.drafts.withdrawn_and_purged).cloned().collect();
+        history.withdrawn_and_purged =
+            torn.chain(&self.withdrawn_bases).chain(&self.drafts.withdrawn_and_purged).cloned().collect();
         history.overruled = self.overruled();
         history.draft_ids.clone_from(&self.drafts.ids);
         Ok(history)

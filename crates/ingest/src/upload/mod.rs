@@ -269,7 +269,7 @@ impl Uploads {
         survivors: Option<Survivors>,
         chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
-        let tessera_catalog::Batch { source, content_hash: recorded, purged, withdrawn, .. } = record;
+        let tessera_catalog::Batch { source, content_hash: recorded, purged, withdrawn, folded, .. } = record;
         let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
         let mut content = Content::new(source.kind, graph.as_deref(), self.blank_memory.clone());
         content.survivors = survivors;
@@ -287,9 +287,11 @@ impl Uploads {
         let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
             // It was lost, and has been given up.
             _ if withdrawn.is_some() && sent.triples() == 0 => true,
+            _ if folded.is_some_and(|it| it.triples_left == 0) => sent.triples() == 0,
             // A repeat may have more than was saved of it.
             Some(purged) if state.is_repeat => sent.triples() >= purged.triples_left,
             Some(purged) => sent.triples() == purged.triples_left,
+            None if let Some(folded) = folded => sent.triples() == folded.triples_left,
             None => {
                 source.kind == BatchKind::Replace
                     && sent.has_size_of(recorded, source.traces.filtered_triples())

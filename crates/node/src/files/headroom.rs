@@ -1,13 +1,18 @@
 //! Keeps clients' batches from taking the room that it needs to be rid of them again.
 //!
-//! Only a purge deletes chunks, and it first builds the closure anew beside the old one. So uploads leave room for that. A disk that is
+//! Only a purge deletes the chunks of patches and withdrawn files, and it first builds the closure anew beside the old one. So uploads leave room for that. A disk that is
 //! already short of it must still take the next night. There they get a quarter of the room between two versions, down to a tenth of the disk.
 //! They do not while a purge would free much, since the last chance of one would pass unnoticed. Only trying it shows whether it fits.
 
-use tessera_catalog::{Catalog, FileId, Purpose};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tessera_api::ShortOfRoom;
+use tessera_catalog::{Catalog, FileId, MemberCommand, Purpose};
 
 use super::superseded::bytes_since_purge;
 use super::{FileError, FileStore};
+use crate::Node;
 
 /// A rebuild has scratch files, and segments that are not merged yet.
 const REBUILD_OVER_CLOSURE: u64 = 2;
@@ -17,6 +22,31 @@ const SLACK_BYTES: u64 = 256 << 20;
 const SMALL_BYTES: u64 = 16 << 10;
 /// A purge is worth waiting for if it frees one part in so many of a disk.
 const DISK_PER_FREED: u64 = 20;
+/// What the comparison of a release takes on all disks together, with blank nodes, and with its staged files.
+const SCRATCH_BYTES_PER_ROW: u64 = 50;
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// That of what a purge would free, which reads volumes.
+const ESTIMATE_LASTS: Duration = Duration::from_secs(30);
+
+/// Tells the catalog while this disk has under one and a half times the room that a night needs, so that `status` on any node warns of it.
+pub(super) async fn keep_warning(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(super::between_listings(LOOK_EVERY, &node.consensus.local())).await;
+        let (me, catalog) = (node.consensus.ready().await.node, node.consensus.local());
+        let Some(said) = catalog.members.nodes().get(&me).map(|it| it.short_of_room) else { continue };
+        let Ok(now) = node.files.on_disk(move |store| store.outlook(&catalog)).await else { continue };
+        // It lasts until there is a little more than is wanted, and its figures change only by steps.
+        let wanted = now.needed_bytes / 2 * 3;
+        let short = Some(now).filter(|_| now.room_bytes < wanted + said.map_or(0, |_| wanted / 16));
+        let is_alike = |(said, now): (ShortOfRoom, ShortOfRoom)| {
+            said.room_bytes.abs_diff(now.room_bytes).max(said.needed_bytes.abs_diff(now.needed_bytes))
+                < wanted / 16
+        };
+        if short != said && !said.zip(short).is_some_and(is_alike) {
+            _ = node.propose(MemberCommand::NoteRoom { node: me, short }.into()).await;
+        }
+    }
+}
 
 /// What uploads have taken of a disk since this node learned of a version.
 pub(super) struct Headroom {
@@ -30,6 +60,12 @@ pub(super) struct Headroom {
 }
 
 impl Headroom {
+    fn new(catalog: &Catalog, disk: &fs4::FsStats, first_room_bytes: u64) -> Self {
+        let disk_bytes = own_disk_bytes(catalog, disk.total_space(), disk.available_space());
+        let (version, closure_bytes) = (catalog.latest().version, closure_bytes_per_node(catalog));
+        Self { version, closure_bytes, superseded_bytes: None, disk_bytes, first_room_bytes, taken_bytes: 0 }
+    }
+
     fn bytes_for_a_purge(&self) -> u64 {
         REBUILD_OVER_CLOSURE * self.closure_bytes + SLACK_BYTES.min(self.disk_bytes / 16)
     }
@@ -53,6 +89,24 @@ impl Headroom {
 }
 
 impl FileStore {
+    /// The room that is left, and what a night needs of it: scratch for the largest source, and what uploads must leave.
+    fn outlook(&self, catalog: &Catalog) -> Result<ShortOfRoom, FileError> {
+        let room_bytes = self.room_bytes()?;
+        let mut headroom = Headroom::new(catalog, &fs4::statvfs(&self.root)?, room_bytes);
+        let rows = catalog.inputs.largest_release().min(catalog.latest().triples);
+        let scratch = SCRATCH_BYTES_PER_ROW * rows / catalog.usable_nodes().len().max(1) as u64;
+        let for_a_purge = headroom.bytes_for_a_purge();
+        let mut needed_bytes = scratch + for_a_purge.min(headroom.disk_bytes / 10);
+        if needed_bytes < for_a_purge && room_bytes < 2 * for_a_purge {
+            let mut known = self.superseded.lock();
+            known.take_if(|(at, _)| at.elapsed() > ESTIMATE_LASTS);
+            headroom.superseded_bytes =
+                Some(known.get_or_insert_with(|| (Instant::now(), self.superseded_bytes(catalog))).1);
+            needed_bytes = if self.is_purge_due(catalog, &mut headroom) { for_a_purge } else { needed_bytes };
+        }
+        Ok(ShortOfRoom { room_bytes, needed_bytes })
+    }
+
     /// Whether a file that this node has made is part of a client's batch.
     pub(super) fn is_of_upload(&self, id: FileId) -> bool {
         self.catalog()
@@ -65,14 +119,7 @@ impl FileStore {
         let (room_bytes, disk) = (self.room_bytes()?, fs4::statvfs(&self.root)?);
         let (version, mut headroom) = (catalog.latest().version, self.headroom.lock());
         headroom.take_if(|it| it.version < version);
-        let headroom = headroom.get_or_insert_with(|| Headroom {
-            version,
-            closure_bytes: closure_bytes_per_node(&catalog),
-            superseded_bytes: None,
-            disk_bytes: own_disk_bytes(&catalog, disk.total_space(), disk.available_space()),
-            first_room_bytes: room_bytes,
-            taken_bytes: 0,
-        });
+        let headroom = headroom.get_or_insert_with(|| Headroom::new(&catalog, &disk, room_bytes));
         if headroom.take(bytes, room_bytes, true) {
             Ok(())
         } else if self.is_purge_due(&catalog, headroom) {

@@ -62,6 +62,8 @@ pub struct FileStore {
     pub(super) stuck: Arc<Mutex<HashSet<FileId>>>,
     pub(super) crowding: Arc<Crowding>,
     pub(super) headroom: Arc<Mutex<Option<Headroom>>>,
+    /// What a purge would free, and when that was worked out.
+    pub(super) superseded: Arc<Mutex<Option<(std::time::Instant, u64)>>>,
 }
 
 impl FileStore {
@@ -75,8 +77,18 @@ impl FileStore {
         }
         disk::sync_folder(root)?;
         let reserve_bytes = reserve_bytes.unwrap_or((fs4::total_space(root)? / 20).min(1 << 30));
-        let (catalog, writes, in_use, stuck, crowding, headroom) = Default::default();
-        Ok(Self { root: root.to_owned(), reserve_bytes, catalog, writes, in_use, stuck, crowding, headroom })
+        let (catalog, writes, in_use, stuck, crowding, headroom, superseded) = Default::default();
+        Ok(Self {
+            root: root.to_owned(),
+            reserve_bytes,
+            catalog,
+            writes,
+            in_use,
+            stuck,
+            crowding,
+            headroom,
+            superseded,
+        })
     }
 
     /// From now on writes or opens no file that `catalog` shows to have been purged.

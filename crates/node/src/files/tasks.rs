@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Readers, collect, erase, health, release, repair, scrub, stray};
+use super::{Readers, collect, erase, headroom, health, release, repair, scrub, stray};
 use crate::Node;
 
 /// Starts them.
@@ -15,5 +15,6 @@ pub fn start(node: &Arc<Node>, readers: Arc<dyn Readers>) {
     node.spawn("scrub", scrub::keep_scrubbing(node.clone()));
     node.spawn("rereading damaged files", scrub::keep_rereading_damaged(node.clone()));
     node.spawn("reading files that are put back", stray::keep_reading_changed(node.clone()));
+    node.spawn("watching the room", headroom::keep_warning(node.clone()));
     node.spawn("watching the disk", health::keep_watching(node.clone()));
 }

@@ -34,6 +34,7 @@ impl Versions {
         let reader = self.open(Wanted { dataset: dataset.clone(), ..Some(version).into() }).await?;
         let permit = self.admission.export().await?;
         let keeps_version = [reader.hold_now().await?, self.open(Some(version)).await?.hold_now().await?];
+        let keeps_chunks = self.node.consensus.open(tessera_catalog::Purpose::Replay).await?;
         let catalog = self.node.catalog().await?;
         // A cluster that has just restarted has yet to note who is up. That is no loss of copies.
         if !catalog.members.nodes().keys().any(|&node| catalog.is_up(node)) {
@@ -47,7 +48,7 @@ impl Versions {
         // The steps count the chunks of all graphs.
         let progress = if is_confined { watch::Sender::new(progress.borrow().clone()) } else { progress };
         Ok(async move {
-            let _until_done = (permit, keeps_version);
+            let _until_done = (permit, keeps_version, keeps_chunks);
             let audit = AuditCoordinator {
                 node,
                 catalog,

@@ -22,6 +22,9 @@ impl Batches {
         if !batch.is_as_sent() {
             return Err(Error::Gone(format!("a purge has rewritten batch {id}")));
         }
+        if batch.is_collected() && batch.triples() > 0 {
+            return Err(Error::Gone(format!("later releases have taken the place of batch {id}")));
+        }
         if batch.is_given_up() {
             return Err(Error::Gone(format!("batch {id} lost its chunks, and was given up")));
         }

@@ -57,7 +57,7 @@ impl Batches {
         let own = releases
             .values()
             .flatten()
-            .filter(|(other, it)| it.source.part(other) == Part::Import && it.purged.is_none() && is_own(it));
+            .filter(|(other, it)| it.source.part(other) == Part::Import && !it.is_final() && is_own(it));
         let own = Vec::from_iter(own.map(|(id, it)| (id.as_str(), &**it)));
         let (kept, mut going) = (self.counted_on(view, &own, stays).await?, Vec::new());
         // The latest first, since an import can go only after those that rest on it.
@@ -92,7 +92,7 @@ impl Batches {
             // What its own release has emptied comes back with the same withdrawal.
             let goes_too = |(id, it): &&(String, Arc<Batch>)| {
                 it.source.part(id) == Part::Dropped
-                    && it.purged.is_none()
+                    && !it.is_final()
                     && it.source.release().is_some_and(|id| import.source.release() == Some(id))
             };
             others
@@ -141,7 +141,7 @@ impl Batches {
         let mut emptying = Vec::new();
         for of_graph in self.releases(view, &stay).await?.into_values() {
             emptying.extend(of_graph.into_iter().rev().take_while(|(id, it)| {
-                it.source.part(id) == Part::Dropped && it.sequence > sequence && it.purged.is_none()
+                it.source.part(id) == Part::Dropped && it.sequence > sequence && !it.is_final()
             }));
         }
         if !emptying.is_empty() {

@@ -32,9 +32,7 @@ impl Catalog {
             self.record_batch(id, Batch { sequence, link, version, withdrawn, ..Batch::clone(batch) });
         }
         for id in &contents.withdrawn {
-            if let Some(batch) =
-                self.batch(id).ok().filter(|it| it.withdrawn.is_none() && it.purged.is_none())
-            {
+            if let Some(batch) = self.batch(id).ok().filter(|it| it.withdrawn.is_none() && !it.is_final()) {
                 self.record_batch(id, Batch { withdrawn: Some(version), ..batch.clone() });
             }
         }
@@ -79,6 +77,7 @@ impl Catalog {
             bytes,
             withdrawn: batch.withdrawn,
             purged: batch.purged,
+            folded: batch.folded,
             lost: self.is_batch_lost(batch),
         }
     }
@@ -235,6 +234,13 @@ impl Catalog {
     }
 
     pub(crate) fn record_batch(&mut self, id: &str, batch: Batch) {
+        if batch.withdrawn.is_none() && batch.source.is_replacing_file(id) {
+            let graph = xxhash_rust::xxh3::xxh3_64(batch.source.graph.as_deref().unwrap_or("").as_bytes());
+            let (rows, largest) = (batch.delivered_triples(), &mut self.inputs.largest_source);
+            if graph == largest.0 || rows > largest.1 {
+                *largest = (graph, rows);
+            }
+        }
         if batch.changed_in() > self.latest().version {
             self.inputs.pending_bytes = self.pending_bytes() + batch.record_bytes(&id.to_owned()) as u64;
             self.runs.set_pending(id, true);
@@ -297,8 +303,9 @@ impl Catalog {
         self.check_zones()?;
         self.check_none_rests_on(id)?;
         let is_published = batch.version <= self.latest().version;
-        match (batch.purged.is_some(), self.is_batch_lost(batch), &self.inputs.purge) {
-            (true, false, _) => return Err(Refusal::Purged(id.to_owned())),
+        match (batch.is_final() && !planted("withdrawn-base"), self.is_batch_lost(batch), &self.inputs.purge)
+        {
+            (true, false, _) => return Err(batch.refusal_to_withdraw(id)),
             (true, true, Some(_)) => return Err(Refusal::PurgeNeeds(id.to_owned())),
             (false, true, Some(_)) if is_published => return Err(Refusal::PurgeNeeds(id.to_owned())),
             _ if is_published => self.check_no_purge()?,
@@ -308,8 +315,12 @@ impl Catalog {
         self.check_unsealed()?;
         let version = self.next_version();
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
+        let is_base = batch.folded.is_some_and(|it| it.covered_in.is_none());
         self.record_batch(id, batch);
         self.set_back_for_withdrawal(id)?;
+        if is_base {
+            self.give_up_base(id);
+        }
         self.give_up_if_lost(id);
         Ok(version)
     }

@@ -11,7 +11,7 @@ const STRING_BYTES: usize = 48;
 /// What a map of strings takes once it has an entry.
 const MAP_BYTES: usize = 512;
 
-/// A saved batch. Its record is kept for good, and its files until a purge, even once it is withdrawn.
+/// A saved batch. Its record is kept for good, and its files until a purge or a [fold](crate::Fold), even once it is withdrawn.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// Tells a repeated upload from a conflicting one.
@@ -29,6 +29,9 @@ pub struct Batch {
     pub withdrawn: Option<u64>,
     /// What is left of it, if it is from before a purge.
     pub purged: Option<Purged>,
+    /// The same, if it is a release that has been folded.
+    #[serde(default)]
+    pub folded: Option<tessera_api::Folded>,
     /// If its chunks were once lost, the first of them. The present ones then have the same rows, unless it was given up.
     #[serde(default)]
     pub replaces: Option<FileId>,
@@ -147,6 +150,7 @@ impl Batch {
     pub fn triples(&self) -> u64 {
         match self.purged {
             Some(purged) => purged.triples_sent,
+            None if let Some(folded) = self.folded => folded.triples_sent,
             // It may have been lost, and given up.
             None if self.withdrawn.is_some() && self.chunks.is_empty() => self.triples_left(),
             None => self.chunks.iter().map(|chunk| chunk.triples).sum(),

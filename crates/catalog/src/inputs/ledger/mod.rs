@@ -25,8 +25,11 @@ const FIRST_VOLUME_NUMBER: u64 = 1_000_000_000_000;
 /// What the catalog knows of the sealed records.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
-    /// Rises whenever a record is sealed or reopened.
+    /// Rises whenever a record is sealed or reopened, or a fold takes chunks from a release.
     pub revision: u64,
+    /// Counts only the last of those.
+    #[serde(default)]
+    pub collections: u64,
     /// In the order of their ranges, which leave no gaps.
     pub volumes: Arc<Vec<Arc<Volume>>>,
     /// How many batches have no open record.

@@ -54,7 +54,9 @@ impl Catalog {
                     .inputs
                     .ledger
                     .volumes
-                    .partition_point(|it| it.through.sequence < batch.sequence)] += 1;
+                    .partition_point(|it| it.through.sequence < batch.sequence)] +=
+                    // Its volume keeps the files that it had.
+                    if batch.folded.is_some() { records } else { 1 };
             }
         }
         let complete = self.restored_so_far().unwrap_or(Bounds { sequence: u64::MAX, version: u64::MAX });

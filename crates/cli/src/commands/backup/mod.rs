@@ -41,6 +41,19 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (client, archive) = (args.connection.client()?, open_to_write(&args.to)?);
+    loop {
+        match back_up(&args, &client, &archive) {
+            Err(error) if error.is::<Folded>() => tell(error),
+            outcome => return outcome,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster has folded releases meanwhile; beginning again")]
+struct Folded;
+
+fn back_up(args: &Args, client: &Client, archive: &Archive) -> anyhow::Result<()> {
     // In this order, so that the last backup is never newer than the history.
     let earlier = archive.backups()?;
     let mut history = client.history()?;
@@ -50,16 +63,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let (mut last_chunks, mut unchanged) = (Chunks::new(), HashSet::new());
-    if let Some(last) = last_sound(&archive, &earlier, &progress)? {
+    if let Some(last) = last_sound(archive, &earlier, &progress)? {
         check_not_buried(&last.history, &history)?;
         unchanged = unchanged_batches(&last, &history);
         last_chunks = last.chunks;
     }
-    forget_damaged(&mut last_chunks, &archive, &progress)?;
+    forget_damaged(&mut last_chunks, archive, &progress)?;
     let mut chunks = last_chunks.clone();
     chunks.retain(|batch, _| unchanged.contains(batch));
-    let copied = drafts::copy(&mut history, &chunks, &client, &archive, &progress).and_then(|mut copied| {
-        copied.extend(copy_missing(history.batches.iter(), &chunks, &client, &archive, &progress)?);
+    tessera_failpoints::failpoint("backup-before-chunks");
+    let copied = drafts::copy(&mut history, &chunks, client, archive, &progress).and_then(|mut copied| {
+        copied.extend(copy_missing(history.batches.iter(), &chunks, client, archive, &progress)?);
         Ok(copied)
     });
     let now = client.history()?;
@@ -68,6 +82,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         now.last_purge() == history.last_purge(),
         "a purge has changed the batches meanwhile; back up again"
     );
+    let folds = |of: &History| Vec::from_iter(of.batches.iter().filter_map(|it| it.folded));
+    ensure!(copied.is_ok() || folds(&now) == folds(&history), Folded);
     let copied = copied?;
     let new = Vec::from_iter(copied.iter().filter(|(batch, chunks)| last_chunks.get(*batch) != Some(chunks)));
     let (new_batches, new_bytes) = (new.len(), new.iter().flat_map(|it| it.1).map(|it| it.bytes).sum());
@@ -75,18 +91,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     tessera_failpoints::failpoint("backup-before-manifest");
     let (mut written, cluster) = (None, history.cluster);
     let has_purged = !history.purges.is_empty() || history.last_purge().is_some();
-    let meanwhile = completed_since(&archive, &earlier, cluster)?;
+    let meanwhile = completed_since(archive, &earlier, cluster)?;
     if meanwhile.last().is_some_and(|last| Place::of(last) > Some(place)) {
         progress.line("a later backup is complete already, and stands for this one");
     } else {
-        check_chunks(&copied, &archive, &progress)?;
+        check_chunks(&copied, archive, &progress)?;
         chunks.extend(copied);
         let (batches, manifest) = (chunks.len(), Manifest { history, chunks });
         written = Some((archive.add_manifest(place, &manifest)?, manifest));
         progress.line(format!("copied {new_batches} of {batches} batches, {}", size(new_bytes)));
         // Of two that end at once, at least one sees the other here.
         let seen = earlier.into_iter().chain(meanwhile).chain(written.iter().map(|(name, _)| name.clone()));
-        completed_since(&archive, &Vec::from_iter(seen), cluster)?;
+        completed_since(archive, &Vec::from_iter(seen), cluster)?;
     }
     if let Some(keep) = args.keep {
         let (backups, bytes) = archive.prune(keep.get())?;
@@ -96,7 +112,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         progress.line(format!("deleted {backups} older backups, {}", size(bytes)));
     }
-    print(last_if_whole(&archive, written)?)
+    print(last_if_whole(archive, written)?)
 }
 
 fn open_to_write(place: &str) -> anyhow::Result<Archive> {

@@ -199,8 +199,8 @@ fn refill(
 ) -> anyhow::Result<()> {
     // A purge keeps the hash, and another upload of a replacement has it with other labels.
     let identity = |it: &PastBatch| {
-        let erased = it.purged.map_or(0, |purged| purged.triples_sent - purged.triples_left);
-        (it.content_hash, it.source.saved_ms, erased)
+        let erased = it.purged.map_or(0, |purged| purged.triples_sent.wrapping_sub(purged.triples_left));
+        (it.content_hash, it.source.saved_ms, erased, it.folded.is_some_and(|it| it.is_rewritten))
     };
     let mut backed_up = HashMap::<_, Vec<_>>::new();
     for batch in manifest.history.all_batches().filter(|it| it.chunks > 0) {
@@ -227,7 +227,7 @@ fn refill(
     print(format!("refilled {} of {} lost batches from {backup}", found.len(), lost.len()))?;
     ensure!(
         left.is_empty(),
-        "backup {backup} is from before the saving, or the last purge, of {}",
+        "backup {backup} is from before the saving, or the last purge or fold, of {}",
         LostBatches::new(left.len() as u64, left)
     );
     Ok(())

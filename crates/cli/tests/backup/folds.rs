@@ -1,0 +1,145 @@
+//! Nights of whole dumps: the disks, the backups and a rebuild follow what is in force, and each still gives the same rows.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::fs;
+
+use serde_json::Value;
+use tessera_testkit::cluster::{Cluster, wait_until};
+
+use crate::archive::catch_up;
+use crate::{TESSERA, back_up, exported, files, get, refused, restored, resume, stopped_at};
+
+/// With two rows for each, one of which has a blank node.
+const RECORDS: usize = 6_000;
+
+/// Volumes are small, so the records of most releases are sealed when their turn comes.
+fn cluster(nodes: usize, failpoints: &str) -> Cluster {
+    let mut cluster = Cluster::stopped(TESSERA, nodes);
+    let settings = [("TESSERA_VOLUME_RECORDS", "2"), ("TESSERA_FAILPOINTS", failpoints)];
+    cluster.environment.extend(settings.map(|(name, value)| (name.to_owned(), value.to_owned())));
+    cluster.start_all();
+    cluster.init();
+    cluster.environment.retain(|(name, _)| name != "TESSERA_FAILPOINTS");
+    cluster
+}
+
+/// Each night a third of the records changes, and each comes back as it was six nights before.
+fn rows(night: usize) -> String {
+    (0..RECORDS).fold(String::new(), |mut rows, record| {
+        let value = record * 2 + (night + record) / 3 % 2;
+        _ = writeln!(rows, "<x:{record}> <x:is> \"{value}\" .\n_:b{record} <x:of> \"{value}\" .");
+        rows
+    })
+}
+
+fn send(cluster: &Cluster, night: usize, options: &[&str]) {
+    let (file, id) = (cluster.directory().join("dump.nt"), format!("night-{night}"));
+    fs::write(&file, rows(night)).unwrap();
+    let command = ["ingest", "--replace", "--graph", "x:lab", "--id", &id, file.to_str().unwrap()];
+    cluster.tessera(&[&command[..], options].concat());
+    cluster.tessera(&["run"]);
+}
+
+#[track_caller]
+fn assert_has(cluster: &Cluster, night: usize) {
+    let unlabelled =
+        |row: &str| row.strip_prefix("_:").map_or(row, |it| it.split_once(' ').unwrap().1).to_owned();
+    let mut expected = Vec::from_iter(rows(night).lines().map(unlabelled));
+    let mut found = Vec::from_iter(
+        exported(cluster).iter().filter(|row| !row.contains("<a:clock>")).map(|row| unlabelled(row)),
+    );
+    [&mut expected, &mut found].into_iter().for_each(|rows| rows.sort());
+    assert!(found == expected, "{} rows, which are not those of night {night}", found.len());
+}
+
+/// The nights that still have rows.
+fn stored(cluster: &Cluster) -> BTreeSet<usize> {
+    let history = get(cluster, "/admin/backup");
+    let batches =
+        history["batches"].as_array().unwrap().iter().filter(|it| it["folded"]["triples_left"] != 0);
+    batches.filter_map(|it| it["batch"].as_str()?.strip_prefix("night-")?.parse().ok()).collect()
+}
+
+fn wait_for_stored(cluster: &Cluster, nights: &[usize]) {
+    wait_until(&format!("only the nights {nights:?} are stored"), || stored(cluster).iter().eq(nights));
+}
+
+fn bytes_in(folder: impl AsRef<std::path::Path>) -> u64 {
+    files(folder).iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
+}
+
+fn rows_loaded_by_a_rebuild(cluster: &Cluster) -> u64 {
+    let report: Value = serde_json::from_str(&cluster.tessera(&["run", "--rebuild", "--json"])).unwrap();
+    report["rounds"][0]["derived"].as_u64().unwrap()
+}
+
+#[test]
+fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
+    let mut cluster = cluster(3, "");
+    let [backup, archive, salvaged, old] = ["backup", "archive", "salvaged", "node-0.old"]
+        .map(|it| cluster.directory().join(it).display().to_string());
+    cluster.tessera(&["admin", "archive", &archive]);
+    // A closure stores a release as its difference from this, which is withdrawn once the first releases have gone.
+    let early = cluster.send(
+        0,
+        "PUT",
+        "/batches/early?graph=x:lab",
+        "application/n-triples",
+        rows(7).replace("_:b", "_:c"),
+    );
+    assert_eq!(early.status, 201);
+    send(&cluster, 0, &[]);
+    back_up(&cluster, &[&backup]);
+    let first_bytes = bytes_in(format!("{backup}/chunks"));
+    send(&cluster, 1, &["--again"]);
+    cluster.tessera(&["tag", "cited"]);
+    send(&cluster, 2, &["--again"]);
+    cluster.tessera(&["update", "--draft", "slow", "INSERT DATA { <x:a> <x:b> <x:c> }"]);
+    cluster.copy_disks(&[0]);
+    cluster.start_all();
+    (3..8).for_each(|night| send(&cluster, night, &["--again"]));
+    wait_for_stored(&cluster, &[1, 2, 5, 6, 7]);
+
+    cluster.tessera(&["verify", "--version", "2"]);
+    refused(&cluster, &["withdraw", "night-5"], 2, "later ones have followed it");
+    assert_eq!(cluster.get(0, "/batches/night-3").json()["triples"], 2 * RECORDS);
+    cluster.tessera(&["withdraw", "early"]);
+    cluster.tessera(&["run"]);
+    assert_has(&cluster, 7);
+    cluster.tessera(&["draft", "discard", "slow"]);
+    cluster.tessera(&["tag", "cited", "--delete"]);
+    assert!(rows_loaded_by_a_rebuild(&cluster) <= 3 * 2 * RECORDS as u64);
+    wait_for_stored(&cluster, &[6, 7]);
+
+    back_up(&cluster, &[&backup, "--keep", "1"]);
+    let last_bytes = bytes_in(format!("{backup}/chunks"));
+    assert!(last_bytes < 2 * first_bytes, "{last_bytes} for three batches, and {first_bytes} for two");
+    catch_up(&cluster);
+    cluster.kill(0);
+    cluster.tessera(&["salvage", &old, cluster.data(0).to_str().unwrap(), "--to", &salvaged]);
+    for place in [backup, archive, salvaged] {
+        let new = restored(&place);
+        assert_has(&new, 7);
+        new.tessera(&["withdraw", "night-7"]);
+        new.tessera(&["run"]);
+        assert_has(&new, 6);
+        refused(&new, &["withdraw", "night-6"], 2, "later ones have followed it");
+    }
+}
+
+#[test]
+fn a_backup_begins_again_if_a_release_goes_while_it_is_copied() {
+    let cluster = cluster(1, "");
+    let place = cluster.directory().join("backup").display().to_string();
+    send(&cluster, 0, &[]);
+    let backup = stopped_at(&cluster, "backup-before-chunks=stop@1", &["backup", &place]);
+    (1..4).for_each(|night| send(&cluster, night, &["--again"]));
+    wait_for_stored(&cluster, &[1, 2, 3]);
+    let output = resume(backup);
+    assert!(
+        output.status.success() && String::from_utf8_lossy(&output.stderr).contains("beginning again"),
+        "{output:?}"
+    );
+    assert_has(&restored(&place), 3);
+}
