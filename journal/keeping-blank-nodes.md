@@ -1,5 +1,7 @@
 # Which blank nodes a replacement keeps
 
+This is how release 0.5 did it. It has since been replaced by [the difference of two releases](difference.md), which does not read the graph back.
+
 **The problem.** OBIB's release of 2021 was ingested plainly, and then replaced by that of 2023. The canonical diff had 25,530 rows about 888 named things, led by axioms that had not changed.
 Had the first release been a replacement too, it would have had 8,752 rows about 341. But one note on one blank node, in another graph, brought back the 25,530.
 

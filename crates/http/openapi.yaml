@@ -42,10 +42,12 @@ paths:
       parameters:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
-        - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph. If the source's head has the same rows, the id gets an empty batch, and the answer is a 200 that names the head." }
+        - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph, of which only the difference from the head is stored. If the source's head has the same rows, the id gets an empty batch, and the answer is a 200 that names the head." }
         - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it is saved even if it has not changed, and the graph then holds exactly this." }
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
         - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }
+        - { name: file, in: query, schema: { type: string }, description: "With `replace`: the body is the file of the release with this name, with blank nodes of its own. This node only stages it, for 12 hours. A body of the type `application/vnd.tessera.files`, with one such name on each line and the same other parameters, saves those files as the release. It may go to any node." }
+        - { name: sender, in: query, schema: { type: string }, description: "With such a list, as in `3/48`: it names the files of one of so many senders, who count from 0. The list of the last one saves the release." }
         - { name: prefixes, in: query, schema: { type: string }, description: "Declarations as in Turtle, which count in place of those of the body." }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
         - { name: erasure, in: query, schema: { type: boolean }, description: "It is the patch of `tessera erase`, which needs the role `admin`. It may only delete, and reaches protected graphs too." }
@@ -62,10 +64,10 @@ paths:
       requestBody:
         required: true
         content:
-          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {}, application/rdf-patch: {} }
+          { application/n-triples: {}, application/n-quads: {}, text/turtle: {}, application/trig: {}, application/rdf+xml: {}, application/ld+json: {}, text/owl-functional: {}, application/owl+xml: {}, text/owl-manchester: {}, text/obo: {}, text/sssom+tsv: {}, application/rdf-patch: {}, application/vnd.tessera.files: {} }
       responses:
         "201": { $ref: "#/components/responses/Batch", description: "The acknowledgement: the batch is saved for good." }
-        "202": { $ref: "#/components/responses/Batch", description: "With `hold`: the batch is not saved yet, and its `sequence` is 0." }
+        "202": { $ref: "#/components/responses/Batch", description: "With `hold` or `file`: the batch is not saved yet, and its `sequence` is 0. To a list of files the answer is instead an object with the `files` that no node has, or else the `parts` of the senders that are awaited." }
         "200": { $ref: "#/components/responses/Batch", description: "It was saved before, with the same content. If that could no longer be read, this has refilled it." }
         "400": { $ref: "#/components/responses/Problem", description: "Bad input, of which nothing is saved." }
         "409": { $ref: "#/components/responses/Problem", description: "This id was saved with other content, graph or kind, or another draft has it; a plain file has a row for a source's graph; or a release may be a failed download." }
@@ -155,6 +157,7 @@ paths:
                     graphs: { type: array, items: { type: string }, description: The IRIs of the graphs that it owns. }
                     head: { $ref: "#/components/schemas/ListedBatch" }
                     unclear: { type: integer, description: How many nodes of the head have lost only their links to a blocked term. }
+                    mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost or a restore has put another between. The next release is then compared even if its files are the same." }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]

@@ -35,7 +35,10 @@ pub use owning::{OwningPath, OwningStep};
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
-pub use releases::{Delivery, Difference, Holdings, ListedSource, Part, first_derived_id, leaves_a_tenth};
+pub use releases::{
+    Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Holdings, ListedSource, Part, SenderNumber,
+    first_derived_id, leaves_a_tenth,
+};
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};

@@ -52,6 +52,46 @@ pub struct Difference {
     pub went: u64,
 }
 
+/// The type of a body that names the staged files of a release, one on each line.
+pub const FILES_MEDIA_TYPE: &str = "application/vnd.tessera.files";
+const SENDERS_MAX: u32 = 1000;
+
+/// The answer to such a list while the release cannot be saved yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// Those of its files that no node has.
+    pub files: Vec<String>,
+    /// Once there are none: the other senders that have yet to send theirs.
+    pub parts: Vec<u32>,
+}
+
+/// Which of the senders of one release somebody is. It is written as `3/48`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SenderNumber {
+    /// From 0.
+    pub number: u32,
+    /// How many they are.
+    pub count: u32,
+}
+
+impl std::str::FromStr for SenderNumber {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let both = text.split_once('/').and_then(|(number, count)| {
+            Some(Self { number: number.parse().ok()?, count: count.parse().ok()? })
+        });
+        both.filter(|it| it.number < it.count && it.count <= SENDERS_MAX)
+            .ok_or_else(|| format!("a part is I/K, where I counts from 0, and K is at most {SENDERS_MAX}"))
+    }
+}
+
+impl std::fmt::Display for SenderNumber {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.number, self.count)
+    }
+}
+
 /// One of the sources that `GET /sources` lists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedSource {
@@ -64,6 +104,9 @@ pub struct ListedSource {
     /// How many nodes of that release have lost only their links to a blocked term.
     #[serde(default)]
     pub unclear: u64,
+    /// Whether the head may not have the rows of its release, because an earlier one is missing or has come between.
+    #[serde(default)]
+    pub mixed: bool,
 }
 
 /// The answer to `GET /holdings`: what a graph will hold once all saved batches have taken effect.

@@ -130,6 +130,10 @@ pub enum Refusal {
         "the lost batch {lost} would undo or join {by}, which has since replaced its graph and been purged; say --accept-data-loss to restore such batches as withdrawn"
     )]
     ReplacedSince { lost: String, by: String },
+    #[error(
+        "release {by} has only what changed in a head without the lost {lost}; say --accept-data-loss to leave such changes out, and then send that release once more, with --again"
+    )]
+    ComparedWithout { lost: String, by: String },
     #[error("a later request of an operator, or a new leader, has ended this request's turn")]
     TurnIsOver,
     #[error(
@@ -266,6 +270,7 @@ impl Refusal {
                 | Self::RestoredUnderOtherRules(_)
                 | Self::StillLost(_)
                 | Self::ReplacedSince { .. }
+                | Self::ComparedWithout { .. }
                 | Self::RemovedSince { .. }
                 | Self::TwoHistories(_)
                 | Self::TwoOrders(_)

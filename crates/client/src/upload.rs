@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Write};
 use bytes::Bytes;
 use reqwest::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use reqwest::{Body, Method, StatusCode};
-use tessera_api::Batch;
+use tessera_api::{Awaited, Batch, FILES_MEDIA_TYPE, SenderNumber};
 use tessera_rdf::{Chunk, Compression, Format, LineEncoder, Scope, Source};
 use tokio::sync::mpsc;
 
@@ -56,6 +56,8 @@ pub struct Target<'a> {
     pub hold: Option<u64>,
     /// That number of the imports that are saved with it, and how many they are.
     pub with: Option<(u64, usize)>,
+    /// It is only to be staged, as the file of a release with this name.
+    pub file: Option<&'a str>,
     /// Whether it is worth asking the nodes which of them is free.
     pub is_large: bool,
 }
@@ -76,6 +78,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             delivery: None,
             hold: None,
             with: None,
+            file: None,
             is_large: false,
         }
     }
@@ -187,12 +190,42 @@ impl Client {
         })
     }
 
+    /// Saves the [staged](Target::file) `files` as a release, perhaps with those of other senders, or says what that still needs.
+    pub fn save_staged(
+        &self,
+        target: Target<'_>,
+        files: &[String],
+        sender: Option<SenderNumber>,
+    ) -> Result<Result<Saved, Awaited>, Error> {
+        let list = |body: &mut dyn Write| files.iter().try_for_each(|name| writeln!(body, "{name}"));
+        Ok(match self.put_to(target, sender, (FILES_MEDIA_TYPE, Compression::None), list)? {
+            (StatusCode::ACCEPTED, body) => Err(serde_json::from_slice(&body)?),
+            answer => Ok(saved(answer)?),
+        })
+    }
+
+    /// How many nodes it has the addresses of.
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
     fn put_batch(
         &self,
         target: Target<'_>,
         coding: (&str, Compression),
         content: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
+        saved(self.put_to(target, None, coding, content)?)
+    }
+
+    fn put_to(
+        &self,
+        target: Target<'_>,
+        sender: Option<SenderNumber>,
+        coding: (&str, Compression),
+        content: impl FnMut(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<(StatusCode, Bytes), Error> {
+        let sender = sender.map(|it| it.to_string());
         let Target { id, graph, delivery, imports, hold, with, .. } = target;
         let [hold, with, held, files] = [
             hold,
@@ -214,6 +247,8 @@ impl Client {
             ("in-force", followers.as_ref().map(|_| "true")),
             ("followers", followers.as_deref()),
             ("files", files.as_deref()),
+            ("file", target.file),
+            ("sender", sender.as_deref()),
             ("prefixes", target.prefixes),
             ("imports", imports.as_deref()),
             ("part", part.as_ref().and_then(|it| it.as_str())),
@@ -223,7 +258,13 @@ impl Client {
             ("with", with.as_deref()),
             ("tenth", delivery.filter(|it| !it.tenth).map(|_| "false")),
         ];
-        self.put(self.node_for_upload(target.is_large), &["batches", id], &parameters, coding, content)
+        self.put_streamed(
+            self.node_for_upload(target.is_large),
+            &["batches", id],
+            &parameters,
+            coding,
+            content,
+        )
     }
 
     /// Sends a batch that a restore awaits. `chunks` is called once for each try.
@@ -231,21 +272,8 @@ impl Client {
     where
         C: Iterator<Item = io::Result<Bytes>>,
     {
-        self.put(self.node_for_upload(false), &["admin", "restore", "batches", id], &[], BYTES, |body| {
-            write_framed(chunks(), body)
-        })
-    }
-
-    fn put(
-        &self,
-        first: usize,
-        path: &[&str],
-        parameters: &[(&str, Option<&str>)],
-        coding: (&str, Compression),
-        content: impl FnMut(&mut dyn Write) -> io::Result<()>,
-    ) -> Result<Saved, Error> {
-        let (status, body) = self.put_streamed(first, path, parameters, coding, content)?;
-        Ok(Saved { batch: serde_json::from_slice(&body)?, already: status == StatusCode::OK })
+        let (first, path) = (self.node_for_upload(false), ["admin", "restore", "batches", id]);
+        saved(self.put_streamed(first, &path, &[], BYTES, |body| write_framed(chunks(), body))?)
     }
 
     fn put_streamed(
@@ -282,6 +310,10 @@ impl Client {
             })
         })
     }
+}
+
+fn saved((status, body): (StatusCode, Bytes)) -> Result<Saved, Error> {
+    Ok(Saved { batch: serde_json::from_slice(&body)?, already: status == StatusCode::OK })
 }
 
 fn write_framed(mut chunks: impl Iterator<Item = io::Result<Bytes>>, body: &mut dyn Write) -> io::Result<()> {

@@ -181,7 +181,7 @@ async fn withdraw(
     let view = node.catalog_with_batch(&batch).await?.with_draft(draft.name());
     let mut along = Vec::new();
     if view.inputs.batches().contains_key(&batch) {
-        view.check_none_rests_on(&batch)?;
+        reads.batches.check_none_rests_on(&view, &batch).boxed().await?;
         along = reads.batches.going_with(&view, &batch).boxed().await?;
     }
     drop(view);

@@ -80,6 +80,11 @@ impl Caller {
         if let Some(delivery) = &mut listed.source.delivery {
             delivery.release =
                 delivery.release.take().filter(|_| is_its_own).map(|id| self.shown_id(&id).to_owned());
+            // What came tells what purges have erased.
+            if delivery.difference.take_if(|_| !self.readable.has(listed.source.graph.as_deref())).is_some() {
+                listed.bytes = 0;
+            }
+            delivery.difference.iter_mut().for_each(|it| it.base = self.shown_id(&it.base).to_owned());
         }
         // They include what its imports import.
         listed.source.imports.retain(|iri| self.readable.has(Some(iri)));

@@ -70,25 +70,7 @@ fn may_empty_unnoted(batch: &Batch) -> bool {
         }
 }
 
-/// So many changes of a draft are known to share no blank node with the live batches up to this version.
-#[derive(Default)]
-pub(crate) struct Checked(Option<(usize, u64)>);
-
 impl Publication<'_> {
-    /// Refuses a replacement that has kept a blank node which a live batch has since put into another graph.
-    pub async fn check_labels(&self, catalog: &Arc<Catalog>, checked: &mut Checked) -> Result<(), Problem> {
-        let draft = catalog.draft(self.name)?;
-        let since = checked.0.filter(|it| it.0 == draft.changes.len()).map_or(draft.first_base, |it| it.1);
-        if let Some(id) = self.uploads.replacement_with_shared_nodes(catalog, draft, since).await? {
-            return Err(self.refusal(&format!(
-                "its replacement {id} has kept blank nodes of the earlier release, which a live change has since put into another graph. \
-                 Withdraw that batch from the draft, and send the file again under a new --id"
-            )));
-        }
-        checked.0 = Some((draft.changes.len(), catalog.latest().version));
-        Ok(())
-    }
-
     /// Has the datasets that the draft changes take it in, beside the live runs.
     pub async fn run_datasets(&self, catalog: &Catalog) -> Result<(), Problem> {
         for name in catalog.datasets_changed_by(catalog.draft(self.name)?) {

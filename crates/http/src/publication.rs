@@ -18,7 +18,6 @@ use tessera_node::{Error, Node};
 use tessera_read::{Failing, Reads, Wanted, start_draft_run, until_ended};
 use tokio::time::sleep;
 
-use crate::draft_checks::Checked;
 use crate::draft_closures::has_many_updates;
 use crate::write::{TRIES_MAX, publish_waiting};
 use crate::{Caller, Problem};
@@ -42,7 +41,6 @@ struct Tries {
     /// Whether the draft takes in live changes, and is not run again on them.
     catches_up: bool,
     failing: Failing,
-    checked: Checked,
     checked_withdrawals: (usize, u64),
 }
 
@@ -225,7 +223,6 @@ impl Publication<'_> {
         }
         if !self.force {
             self.check_rules(&catalog).await?;
-            self.check_labels(&catalog, &mut tries.checked).await?;
             self.check_updates(&catalog).await?;
             self.check_conflicts(&catalog).await?;
         }

@@ -103,7 +103,10 @@ impl Target {
             return Err(Refusal::NotHeld.into());
         }
         Self { graph: source.graph.clone(), ..self.clone() }.check(catalog, Part::Import, tested).await?;
-        self.uploads.check_labels(catalog, &held, tested).await
+        let Some(difference) = source.difference() else { return Ok(()) };
+        let head =
+            self.uploads.check_head(catalog, self.draft.name(), source.graph.as_deref(), &difference.base);
+        head.await.map_err(|_| Refusal::NotHeld.into())
     }
 
     /// The condition held at the sequence that was `tested`.
@@ -194,10 +197,11 @@ impl Publication<'_> {
         let mut first_removing = u64::MAX;
         for &id in &contents.withdrawn {
             let Ok(batch) = view.batch(id) else { continue };
-            view.check_none_rests_on(id)?;
-            if catalog.release_resting_on(id).is_some_and(|later| !contents.withdrawn.contains(later)) {
-                catalog.check_none_rests_on(id)?;
-            }
+            batches.check_none_rests_on(&view, id).await?;
+            catalog.check_none_rests_on(
+                id,
+                catalog.inputs.batches().iter().filter(|it| !contents.withdrawn.contains(it.0)),
+            )?;
             going.extend(batches.going_with(&view, id).await?);
             if batch.source.kind != BatchKind::Add && batch.source.part(id) != Part::Dropped {
                 first_removing = first_removing.min(batch.sequence);

@@ -6,11 +6,11 @@ use axum::body::Body;
 use axum::extract::{Path, Query};
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode, Version};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, Delivery, Part, first_derived_id};
-use tessera_catalog::DraftCommand;
-use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Uploads};
+use tessera_api::{Batch, BatchKind, Delivery, FILES_MEDIA_TYPE, Part, SenderNumber};
+use tessera_ingest::{Condition, InForceTest, Intent, NewBatch, Sender, Uploads};
 use tessera_node::Node;
 use tessera_rdf::{Chunk, Compression, Format};
 use tessera_read::Reads;
@@ -19,6 +19,9 @@ use crate::body::{check_length, in_turn, while_wanted};
 use crate::if_match::if_match;
 use crate::releases::Target;
 use crate::{Caller, InDraft, Problem, Role};
+
+/// Of the list of a release's files.
+const LIST_BYTES_MAX: usize = 256 << 10;
 
 /// A misspelt parameter must not turn a replacement into an addition.
 #[derive(Default, Deserialize)]
@@ -36,6 +39,10 @@ pub(crate) struct Options {
     /// Ids, with spaces between them.
     followers: String,
     files: Option<u32>,
+    /// The name of the file of a release that is only to be staged.
+    file: Option<String>,
+    /// As in `3/48`.
+    sender: Option<String>,
     prefixes: Option<String>,
     /// IRIs, with spaces between them.
     imports: String,
@@ -58,6 +65,14 @@ impl Options {
                 "`again` is for `replace`. To apply any other file anew, give it a new id",
             ),
             (replace && (self.edit || self.in_force), "`replace` excludes `edit` and `in-force`"),
+            (
+                replace && self.first.is_some(),
+                "`replace` excludes `first`, since a release never takes the labels of another",
+            ),
+            (
+                self.file.is_some() && (!replace || part != Part::Own),
+                "`file` is for a release of the graph's own",
+            ),
             (!self.followers.is_empty() && !self.in_force, "`followers` is for `in-force`"),
             (part == Part::Own && self.release.is_some(), "`release` needs a `part`"),
             (self.hold.is_some() && !is_held_import, "`hold` is for an import with a `release`"),
@@ -80,8 +95,8 @@ impl Options {
         Ok(Intent {
             is_plain: !self.edit,
             resets: self.again,
-            unless_head: (self.replace && !self.again && is_alone)
-                .then(|| Arc::new(move |it: &_| viewer.knows(it)) as _),
+            may_be_unchanged: is_alone,
+            knows: Some(Arc::new(move |it: &_| viewer.knows(it))),
             in_force: self.in_force.then(|| InForceTest { followers, readable: caller.readable.clone() }),
             ..Intent::default()
         })
@@ -96,7 +111,7 @@ pub(crate) async fn save(
     Query(options): Query<Options>,
     (version, headers, draft): (Version, HeaderMap, InDraft),
     body: Body,
-) -> Result<(StatusCode, Json<Batch>), Problem> {
+) -> Result<Response, Problem> {
     check_length(version, &headers)?;
     caller.role.require(if options.erasure { Role::Admin } else { Role::Write })?;
     options.check()?;
@@ -117,7 +132,18 @@ pub(crate) async fn save(
         draft: draft.clone(),
         graph: graph.clone(),
     };
-    let is_judged_now = tenth && replace && part != Part::Dropped && draft.0.is_none();
+    let is_list = headers.get(CONTENT_TYPE).is_some_and(|it| it == FILES_MEDIA_TYPE);
+    if if is_list {
+        !replace || part != Part::Own || options.file.is_some()
+    } else {
+        options.sender.is_some()
+    } {
+        return Err(Problem::bad_request(
+            "a list of files needs `replace` and no `file` or `part`, and `sender` needs such a list",
+        ));
+    }
+    // The sender of staged files does not count their triples itself.
+    let is_judged_now = tenth && replace && part != Part::Dropped && (draft.0.is_none() || is_list);
     let size_test = is_judged_now.then(|| target.clone().size_test());
     let condition = match if_match(&headers)? {
         version if part == Part::Own && with.is_empty() => version.map(Condition::Unchanged),
@@ -134,12 +160,8 @@ pub(crate) async fn save(
         Some(first) => Some(caller.stored_id(node, first).await?),
         None => None,
     };
-    let empty = NewBatch {
-        graph: graph.clone(),
-        draft: draft.0.clone(),
-        ..caller.new_batch(own.clone(), BatchKind::Add)
-    };
-    let new = NewBatch {
+    let mut new = NewBatch {
+        body: options.file.clone().map_or(tessera_ingest::Body::Whole, tessera_ingest::Body::File),
         delivery: Delivery { part, release, tenth, files: *files, ..Delivery::default() },
         intent: options.intent(node, &caller).await?,
         hold,
@@ -156,27 +178,34 @@ pub(crate) async fn save(
         draft: draft.0.clone(),
         ..caller.new_batch(own.clone(), if replace { BatchKind::Replace } else { BatchKind::Add })
     };
-    let (created, batch) = save_body(&uploads, new, &headers, body).await?;
-    if hold.is_some() && created {
-        return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })));
-    }
-    if batch.batch != own {
-        keep_unchanged(&uploads, &id, empty).await?;
+    let (created, batch) = if is_list {
+        let located = match uploads.locate(&new, sender(options.sender.as_deref(), body).await?).await? {
+            Ok(located) => located,
+            Err(awaited) => return Ok((StatusCode::ACCEPTED, Json(awaited)).into_response()),
+        };
+        (new.delivery.files, new.body) =
+            (Some(located.file_count() as u32), tessera_ingest::Body::Staged(located));
+        uploads.save_staged(new).await?
+    } else {
+        save_body(&uploads, new, &headers, body).await?
+    };
+    if (hold.is_some() && created) || options.file.is_some() {
+        return Ok((StatusCode::ACCEPTED, Json(Batch { batch: id, ..batch })).into_response());
     }
     let batch = caller.acknowledgement(node, batch).await?;
-    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)))
+    Ok((if created { StatusCode::CREATED } else { StatusCode::OK }, Json(batch)).into_response())
 }
 
-/// Saves an `empty` batch under the `id` of an unchanged release, or a late retry would replace a newer one.
-/// A derived id needs none, since its file is meant to become the release whenever it comes.
-async fn keep_unchanged(uploads: &Arc<Uploads>, id: &str, empty: NewBatch) -> Result<(), Problem> {
-    if first_derived_id(id).is_none() {
-        uploads.save_chunks(empty, std::iter::empty()).await?;
-    } else if let Some(draft) = empty.draft {
-        // The job's later steps name the draft.
-        uploads.node.propose(DraftCommand::CreateDraft { draft }.into()).await?;
+/// The sender with this `number` of the files that a `list` names.
+async fn sender(number: Option<&str>, list: Body) -> Result<Sender, Problem> {
+    let SenderNumber { number, count } = number.unwrap_or("0/1").parse().map_err(Problem::bad_request)?;
+    let list = axum::body::to_bytes(list, LIST_BYTES_MAX).await.map_err(Problem::bad_request)?;
+    let files =
+        Vec::from_iter(str::from_utf8(&list).map_err(Problem::bad_request)?.lines().map(str::to_owned));
+    if files.is_empty() {
+        return Err(Problem::bad_request("the list names no file"));
     }
-    Ok(())
+    Ok(Sender::new(number, count, files))
 }
 
 /// The ids of the imports that are `held` for the batch `id`, under a `ticket`.

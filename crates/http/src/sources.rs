@@ -7,7 +7,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use tessera_api::{GraphPatterns, ListedSource};
 use tessera_catalog::{Batch, Catalog};
-use tessera_ingest::{Uploads, plain_file_refusal};
+use tessera_ingest::{Uploads, is_linked, plain_file_refusal};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 
 use crate::publication::Publication;
@@ -28,7 +28,8 @@ pub(crate) async fn list(
     draft: InDraft,
 ) -> Result<Json<Vec<ListedSource>>, Problem> {
     let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
-    let (sources, view) = (uploads.sources(&catalog, draft.name()).await?, catalog.with_draft(draft.name()));
+    let (sources, view) =
+        (uploads.sources(&catalog, draft.name()).await?, catalog.clone().with_draft(draft.name()));
     let heads = match graph.as_deref() {
         Some(iri) => Vec::from_iter(sources.head(if means_unnamed_graph(iri) { UNNAMED_GRAPH } else { iri })),
         None => sources.heads().collect(),
@@ -38,7 +39,9 @@ pub(crate) async fn list(
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
             let (source, graphs) = (head.graph.clone(), vec![head.graph.clone()]);
+            let named = Some(&*head.graph).filter(|it| *it != UNNAMED_GRAPH);
             listed.push(ListedSource {
+                mixed: !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?),
                 source,
                 graphs,
                 unclear: batch.source.traces.unclear_nodes(),

@@ -53,6 +53,7 @@ impl Caller {
             with: Vec::new(),
             delivery: tessera_api::Delivery { is_edit: true, ..Default::default() },
             intent: tessera_ingest::Intent::default(),
+            body: tessera_ingest::Body::Whole,
             prefixes: None,
             again: None,
             sent_as: None,

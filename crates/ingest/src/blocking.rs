@@ -158,7 +158,11 @@ impl Uploads {
                 )
             };
             let (deleted, cleared) = self.with_chunk(chunk, read).await?;
-            rows.extend(deleted);
+            // An erasure may have deleted the row before the difference did.
+            match batch.is_difference() {
+                true => emptied.extend(deleted.first().map(|_| batch.source.graph.clone())),
+                false => rows.extend(deleted),
+            }
             emptied.extend(cleared);
         }
         for (graph, chunks) in self.chunks_filling(catalog, emptied, batch.sequence).await? {

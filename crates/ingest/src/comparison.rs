@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tessera_api::{BatchKind, KeyedHash};
 use tessera_catalog::{Batch, Refusal};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, Kind, Scope};
+use tessera_rdf::{Action, Chunk, Kind};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -34,11 +34,9 @@ const CHUNKS_AT_ONCE: usize = 4;
 
 /// A replacement is saved with other labels than it was sent with, so as saved all its blank nodes count as one.
 #[derive(Clone, Copy, PartialEq)]
-enum Labels<'a> {
+enum Labels {
     AsSent,
     AsSaved,
-    /// As if it had been sent as another batch.
-    In(&'a Scope),
 }
 
 /// Whether the blank nodes of a repeat are compared one by one, as in a replacement of 0.2.
@@ -64,12 +62,11 @@ impl RowHasher {
         SipHash(self.key).of(bytes)
     }
 
-    fn rows(self, chunk: &Chunk, labels: Labels<'_>) -> Vec<u64> {
+    fn rows(self, chunk: &Chunk, labels: Labels) -> Vec<u64> {
         let is_replacement = self.kind == BatchKind::Replace;
         let is_relabelled = is_replacement && labels == Labels::AsSaved;
         let text = |term| if is_relabelled && Kind::of(term) == Kind::Blank { b"_:" } else { term };
-        let adopted = if let Labels::In(scope) = labels { Some(scope.adopt_all(&chunk.terms)) } else { None };
-        let terms = SipHash(self.key).of_each(adopted.as_ref().unwrap_or(&chunk.terms).iter().map(text));
+        let terms = SipHash(self.key).of_each(chunk.terms.iter().map(text));
         let mut rows = Vec::with_capacity(chunk.triples.len() + 8);
         for (action, graph, triples) in chunk.changes() {
             let operation = self.hash(&[&[action as u8], chunk.graph(graph).unwrap_or_default()].concat());
@@ -145,8 +142,6 @@ pub(crate) struct SentRows {
     has_links: AtomicBool,
     /// Of a replacement, with the labels as saved.
     relabelled: Mutex<KeyedSum>,
-    /// Of a release, with the labels that it would have had as its source's head.
-    as_head: Option<(Scope, Mutex<KeyedSum>)>,
     /// Of a replacement.
     pub distinct: Mutex<Distinct>,
     /// Set once all have come.
@@ -165,25 +160,9 @@ impl SentRows {
             nodes,
             has_links: AtomicBool::new(false),
             relabelled: KeyedSum::EMPTY.into(),
-            as_head: None,
             distinct: Mutex::default(),
             whole: Mutex::default(),
         }
-    }
-
-    /// Before any row has come. The release then has the key of the `head`, so that only the rows with blank nodes are hashed twice.
-    pub fn compare_with_head(&mut self, id: &str, head: &Batch) {
-        if let Some(recorded) = head.source.traces.keyed_hash {
-            self.hasher.key = u128::from_le_bytes(recorded.key);
-            self.as_head = Some((Scope::of_batch(id), KeyedSum::EMPTY.into()));
-        }
-    }
-
-    /// Whether that `head` was sent with the rows that have the hash `whole`, in any order.
-    pub fn equals_head(&self, head: &Batch, whole: ContentHash) -> bool {
-        let both = self.as_head.as_ref().zip(head.source.traces.keyed_hash);
-        whole.triples() == head.triples_hashed()
-            && both.is_some_and(|((_, ours), theirs)| ours.lock().sum.to_le_bytes() == theirs.sum)
     }
 
     pub fn note(&self, chunk: &Chunk) -> Result<KeyedSum, Error> {
@@ -191,14 +170,7 @@ impl SentRows {
         let sum = hasher.sum(&rows);
         if hasher.kind == BatchKind::Replace {
             self.distinct.lock().add(&rows);
-            let has_blank_nodes = chunk.terms.iter().any(|term| Kind::of(term) == Kind::Blank);
-            if let Some((scope, so_far)) = &self.as_head {
-                let own =
-                    if has_blank_nodes { hasher.sum(&hasher.rows(chunk, Labels::In(scope))) } else { sum };
-                let mut so_far = so_far.lock();
-                *so_far = so_far.followed_by(own);
-            }
-            if has_blank_nodes {
+            if chunk.terms.iter().any(|term| Kind::of(term) == Kind::Blank) {
                 rows = hasher.rows(chunk, Labels::AsSaved);
             }
             let (sum, mut relabelled) = (hasher.sum(&rows), self.relabelled.lock());

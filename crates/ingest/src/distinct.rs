@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 /// The estimate is then off by 1.6% on average.
 const KEPT_MAX: usize = 4096;
 
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Distinct {
     smallest: BTreeSet<u64>,
     rows: u64,
@@ -21,6 +21,12 @@ impl Distinct {
                 limit = self.limit();
             }
         }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        let rows = self.rows + other.rows;
+        self.add(&Vec::from_iter(other.smallest.iter().copied()));
+        self.rows = rows;
     }
 
     fn limit(&self) -> u64 {

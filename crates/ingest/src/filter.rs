@@ -25,7 +25,7 @@ const ENTRY_BYTES: usize = 12;
 
 bitflags::bitflags! {
     /// What the filter says of a term. The lists store these bits.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
     pub struct Marks: u8 {
         /// No row may have it.
         const BLOCKED = 1;

@@ -22,7 +22,6 @@ mod filter;
 mod fold;
 mod group;
 mod history;
-mod labels;
 mod load;
 mod masks;
 pub mod obo_iris;
@@ -34,6 +33,7 @@ mod purge;
 mod reach;
 mod record;
 mod refill;
+mod release;
 pub mod salvage;
 mod scratch;
 mod seal;
@@ -61,10 +61,11 @@ use tokio::sync::Semaphore;
 pub use self::blocking::BlockedRow;
 pub use self::confinement::Graphs;
 pub use self::filter::{Filter, Marks};
-pub use self::labels::{ReadStructures, TakeRoom};
 use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
+pub use self::release::{Body, Located, Sender};
 pub use self::shared::Uploads;
+pub use self::sources::is_linked;
 pub use self::spool::Spool;
 pub use self::turns::Turn;
 use self::turns::Turns;
@@ -101,6 +102,8 @@ pub struct NewBatch {
     pub hold: Option<u64>,
     /// The ids of the held batches that are saved with it.
     pub with: Vec<String>,
+    /// What the request's body is to it.
+    pub body: Body,
     /// What its sender means by it.
     pub intent: Intent,
     /// Declarations of the prefixes of the files that the client has parsed, as in Turtle.
@@ -136,10 +139,12 @@ pub struct NewBatch {
 pub struct Intent {
     /// It is not said to be an edit, so it is refused if it only adds, and has a row for a source's graph.
     pub is_plain: bool,
-    /// It is a release that changes nothing if the head has the same rows. Only a head whose record passes this test counts.
-    pub unless_head: Option<RecordTest>,
     /// It is a release that ends the edits of its graphs, even if it is not its source's first.
     pub resets: bool,
+    /// It is a release that is not saved if the head has the same rows.
+    pub may_be_unchanged: bool,
+    /// A release is compared only with a head whose record passes this test.
+    pub knows: Option<RecordTest>,
     /// It is a repeat that is refused unless its rows are in force.
     pub in_force: Option<InForceTest>,
     /// It is an update for which all graphs are only those of a dataset or a token.
@@ -182,25 +187,24 @@ impl NewBatch {
     fn scope(&self) -> Result<Scope, Error> {
         check_id(&self.id)?;
         self.graph.as_deref().map_or(Ok(()), record::check_graph)?;
-        let scope =
-            Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).in_graph(self.graph.as_deref())?;
-        let scope = scope.sent_as(self.sent_as.as_deref());
+        let scope = match &self.body {
+            // No batch has such an id.
+            Body::File(name) => check_id(name).map(|()| Scope::of_batch(&format!("{}\n{name}", self.id)))?,
+            _ => Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).sent_as(self.sent_as.as_deref()),
+        };
+        let scope = scope.in_graph(self.graph.as_deref())?;
         self.writable.check_target(self.kind, self.graph.as_deref()).map(|()| scope)
     }
 }
 
 impl Uploads {
     /// Also starts this node's part in sealing records, and in rewriting batches for a purge.
-    pub fn start(node: &Arc<Node>, read_structures: ReadStructures, find_graphs: FindGraphs) -> Arc<Self> {
+    pub fn start(node: &Arc<Node>, find_graphs: FindGraphs) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
             node: node.clone(),
-            memory: Budget::new(MEMORY_BYTES_MIN.max((shares.uploads - shares.blank_nodes()) as usize)),
-            blank_memory: Arc::new(content::BlankMemory {
-                own: Arc::new(Semaphore::new(shares.blank_nodes() as usize / 1024)),
-                node: node.clone(),
-            }),
-            read_structures,
+            memory: Budget::new(MEMORY_BYTES_MIN.max(shares.uploads as usize)),
+            staged: release::Staged::default(),
             find_graphs,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             receiving: load::Receiving::default(),
@@ -213,6 +217,7 @@ impl Uploads {
             known_sources: sources::KnownSources::default(),
             groups: group::Groups::default(),
         });
+        release::start(&uploads);
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
         node.spawn("erasures", erasures::keep_counting(uploads.clone()));
         fold::start(&uploads);
@@ -298,6 +303,13 @@ impl Uploads {
         Ok((is_new, Batch { left_out: left_out.reduce(|one, other| format!("{one}; {other}")), ..batch }))
     }
 
+    /// The same for a release whose files have been [staged](Body::Staged).
+    pub async fn save_staged(self: &Arc<Self>, new: NewBatch) -> Result<(bool, Batch), Error> {
+        let _turn = self.turns.take(&new.sender).await?;
+        let opening = Opening::of_text(new.prefixes.as_deref().unwrap_or_default());
+        self.upload(new, opening, self.pieces_of(std::iter::empty())).await
+    }
+
     /// The same for chunks, which are asked for on a thread that may block.
     pub async fn save_chunks(
         self: &Arc<Self>,
@@ -306,6 +318,20 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let _turn = self.turns.take(&new.sender).await?;
         self.upload(new, Opening::default(), self.pieces_of(chunks)).await
+    }
+
+    /// Whether an `update` copies from a graph that another draft replaces, perhaps with the same blank nodes.
+    pub fn copies_from_drafted_graph(&self, update: &NewBatch) -> bool {
+        let Some(transfer) = update.transfer.as_ref().filter(|it| !it.copied.is_empty()) else {
+            return false;
+        };
+        let (catalog, own) = (self.node.consensus.local(), update.draft.as_ref().map(|it| &it.name));
+        let others = catalog.listed_drafts().filter(|(name, _)| Some(*name) != own);
+        others.flat_map(|(_, draft)| draft.contents().batches).any(|(_, batch)| {
+            let graph = batch.source.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
+            batch.source.kind == BatchKind::Replace
+                && transfer.copied.contains(&tessera_rdf::graph_hash(graph))
+        })
     }
 
     fn pieces_of<I>(&self, chunks: I) -> impl Iterator<Item = Result<Piece, Error>> + use<I>

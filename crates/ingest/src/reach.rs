@@ -52,6 +52,11 @@ impl Reached {
         }
     }
 
+    /// For rows that it has not been shown.
+    pub fn note_deleted(&self, rows: u64) {
+        *self.deleted_rows.lock() += rows;
+    }
+
     /// Those that its rows have named so far.
     pub fn graphs(&self) -> GraphPatterns {
         self.graphs.lock().clone()

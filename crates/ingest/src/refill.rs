@@ -125,11 +125,15 @@ impl Uploads {
         }
         let is_replacement = saved.source.kind == BatchKind::Replace;
         // A purge has dropped that chunk.
-        let opening = if saved.purged_in().is_none() { state.content.opening() } else { Vec::new() };
+        let opening = if saved.purged_in().is_none() && !saved.is_difference() {
+            state.content.opening()
+        } else {
+            Vec::new()
+        };
         let (_, mut chunks) =
             self.digest_all(self.pieces_of(opening.into_iter().map(Ok)), state, AS_IT_IS).await?;
         let (sent, mut rest) = self.digest_all(pieces, state, Content::sift).await?;
-        self.finish_sifting(state, &mut rest, (&mut Vec::new(), false)).await?;
+        self.finish_sifting(state, &mut rest).await?;
         chunks.extend(rest);
         let (filtered, was_filtered) =
             (state.content.filtered().unwrap_or_default(), saved.source.traces.filtered.as_deref());
@@ -143,6 +147,7 @@ impl Uploads {
         let is_cut = saved.has_lost_triples()
             || was_filtered.is_some()
             || saved.folded.is_some()
+            || saved.source.delivery.as_ref().is_some_and(|it| it.rows.is_some())
             || (saved.source.kind == BatchKind::Patch && saved.purged_in().is_some());
         let goes_by_size = origin == Origin::Backup && (has_own_labels || is_cut);
         if is_as_sent && was_filtered.is_some_and(|it| it.hash != filtered.hash) {
@@ -166,7 +171,7 @@ impl Uploads {
         self.record_refill(id, saved, chunks, (rows_hash, is_relabelled), state).await
     }
 
-    async fn record_refill(
+    pub(crate) async fn record_refill(
         &self,
         id: &str,
         saved: &Batch,

@@ -6,12 +6,11 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tessera_catalog::NodeId;
-use tessera_node::Node;
-use tessera_rdf::Budget;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Budget, Chunk};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 
-use crate::ReadStructures;
-use crate::content::BlankMemory;
 use crate::group::Groups;
 use crate::spool::Spooled;
 use crate::turns::Turns;
@@ -25,9 +24,8 @@ pub struct Uploads {
     pub(crate) older_erasures: tokio::sync::watch::Sender<Option<u64>>,
     pub(crate) known_sources: crate::sources::KnownSources,
     pub(crate) memory: Budget,
-    pub(crate) blank_memory: Arc<BlankMemory>,
+    pub(crate) staged: crate::release::Staged,
     pub(crate) find_graphs: crate::reach::FindGraphs,
-    pub(crate) read_structures: ReadStructures,
     pub(crate) turns: Turns,
     pub(crate) receiving: crate::load::Receiving,
     pub(crate) spooled: Spooled,
@@ -38,4 +36,16 @@ pub struct Uploads {
     pub(crate) groups: Groups,
     /// When each node last failed to take a copy in good time.
     pub(crate) slow_nodes: Mutex<HashMap<NodeId, Instant>>,
+}
+
+impl Uploads {
+    pub(crate) async fn with_chunk<T: Send + 'static>(
+        &self,
+        chunk: &tessera_catalog::Chunk,
+        work: impl FnOnce(Chunk) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let bytes = self.node.read_chunk(*chunk).await.map_err(Error::unavailable)?;
+        let done = spawn_blocking(move || Chunk::decode(&bytes).map(work)).await.map_err(Error::internal)?;
+        done.map_err(Error::internal)
+    }
 }

@@ -61,6 +61,15 @@ fn follow(mut sources: Sources, before: &OrdMap<String, Arc<Batch>>, now: &Catal
     Some(sources)
 }
 
+/// Whether each difference among the [batches of a head](Uploads::head_batches) comes right after its base. Otherwise the head is a
+/// mixture of releases, as after a lost one was given up.
+pub fn is_linked(head: &[(String, Arc<Batch>)]) -> bool {
+    let before = [None].into_iter().chain(head.iter().map(|it| Some(&it.0)));
+    head.iter()
+        .zip(before)
+        .all(|((_, it), before)| !it.is_difference() || it.source.difference().map(|it| &it.base) == before)
+}
+
 impl Uploads {
     /// The sources once all the batches of a `catalog` have taken effect, and then those of a `draft`.
     pub async fn sources(&self, catalog: &Arc<Catalog>, draft: Option<&str>) -> Result<Sources, Error> {

@@ -1,19 +1,11 @@
 //! Settles what an attempt leaves to audits. That cannot change once it has begun, so an audit may have to wait for its end.
-//! A large replacement borrows an audit's room.
 //!
 //! A waiting audit holds its permit, so the next attempt leaves it room, however soon that begins.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use crate::MemoryShares;
 use crate::memory::AUDITS_MAX;
-
-/// How long a borrower waits for an attempt to end, and how often it looks.
-const WAIT_MAX: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// How reasoning's share is divided.
 pub struct Loans {
@@ -56,20 +48,6 @@ impl Loans {
         });
         let bytes = (shares.reasoning_beside(0) - left) * u64::from(count) / 2;
         AttemptMemory { bytes, left, loans: self, _halves: halves }
-    }
-
-    /// Takes an audit's permit, and gives the bytes that go with it. Blocks for a few seconds if an attempt has those.
-    pub fn borrow(
-        &self,
-        shares: MemoryShares,
-        audits: &Arc<Semaphore>,
-    ) -> Option<(OwnedSemaphorePermit, u64)> {
-        let (permit, began) = (audits.clone().try_acquire_owned().ok()?, Instant::now());
-        let lent = || shares.left_to_audits(AUDITS_MAX - audits.available_permits());
-        while self.left.borrow().iter().any(|left| *left < lent()) {
-            (began.elapsed() < WAIT_MAX).then(|| std::thread::sleep(LOOK_EVERY))?;
-        }
-        Some((permit, shares.reasoning_beside(0) - shares.reasoning_beside(1)))
     }
 
     /// Returns once an audit that holds its permit may make checks.

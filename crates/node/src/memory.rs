@@ -1,7 +1,7 @@
 //! Divides `--memory` among all that a node and its reasoning process do, so that the parts add up to it.
 //!
 //! Uploads, queries and the node itself go on during a run, so each has a share of its own, and reasoning gets
-//! what they leave. The catalog, audits and large replacements borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
+//! what they leave. The catalog and audits borrow from reasoning, and an attempt that starts meanwhile makes do with the rest.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -50,11 +50,6 @@ impl MemoryShares {
         let share = |part: u64| (memory_bytes / part).max(SHARE_BYTES_MIN.min(memory_bytes / 6));
         let (uploads, queries, upkeep) = (share(12), share(8), share(24));
         Self { uploads, queries, upkeep, reasoning: memory_bytes - uploads - queries - upkeep }
-    }
-
-    /// The part of `uploads` in which replacements hold their triples with blank nodes.
-    pub fn blank_nodes(self) -> u64 {
-        self.uploads / 32 + self.uploads.saturating_sub(SHARE_BYTES_MIN) / 4
     }
 
     /// For the bodies of long queries.

@@ -118,16 +118,6 @@ impl Scope {
         }
     }
 
-    /// The `terms` of another batch, with the labels that they would have in this one.
-    pub fn adopt_all(&self, terms: &Terms) -> Terms {
-        let (mut adopted, mut start) = (terms.clone(), 0);
-        terms
-            .ends
-            .iter()
-            .for_each(|&end| self.adopt(&mut adopted.text[std::mem::replace(&mut start, end)..end]));
-        adopted
-    }
-
     /// For a file that is sent as a part of the batch with that scope. Its labels stay apart from those of the other files.
     pub(crate) fn within(self, batch: &Self) -> Self {
         let within = |prefix| format!("{}_{prefix}", batch.prefix);

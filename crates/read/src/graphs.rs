@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessera_api::{Batch, BatchKind, Effect, Graphs, ListedGraph};
 use tessera_catalog::{Command, InputCommand};
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, Structures};
+use tessera_rdf::{Action, Chunk};
 
 use crate::batches::with_chunk;
 use crate::gate::SenderId;
@@ -52,22 +52,6 @@ impl Versions {
             }
         };
         Ok(Graphs { version: shown, graphs: page.graphs.into_iter().map(listed).collect(), next: page.next })
-    }
-
-    /// [`Closure::add_structures`](tessera_query::Closure::add_structures) in the latest version, whose number it also gives.
-    pub async fn add_structures(
-        self: Arc<Self>,
-        graph: Option<Vec<u8>>,
-        mut structures: Structures,
-        take_room: impl Fn(usize) -> bool + Send + 'static,
-    ) -> Result<(u64, Structures), Error> {
-        let reader = self.open(None).await?;
-        reader.mark_heavy();
-        let version = reader.version;
-        let add = reader.run(move |closure| {
-            closure.add_structures([graph.as_deref(); 2], &mut structures, take_room).map(|()| structures)
-        });
-        Ok((version, add.await?))
     }
 
     /// [`VersionReader::graphs_reached_by`] for several chunks, in the last version that this node knows of, whose number it also gives.

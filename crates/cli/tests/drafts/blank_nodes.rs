@@ -1,8 +1,6 @@
 //! To keep the labels of a graph's blank nodes never joins the nodes of two files.
 
-use tessera_testkit::cluster::{Cluster, retried};
-
-use crate::{Site, TESSERA};
+use crate::Site;
 
 const NOTE: &str = "INSERT { GRAPH :consents { ?s :donor :ada } } WHERE { ?s a :Sample }";
 
@@ -10,12 +8,6 @@ impl Site {
     fn deliver(&self, options: &str, day: u8) {
         let file = self.file("lab.ttl", &format!(":delivery :day {day} . [] a :Sample ."));
         self.ok(&format!("ingest --replace --graph x:lab {options}"), &file);
-        self.ok("run", "");
-    }
-
-    /// A release without blank nodes.
-    fn deliver_plain(&self, day: u8) {
-        self.ok("ingest --replace --graph x:lab", &self.file("lab.ttl", &format!(":delivery :day {day} .")));
         self.ok("run", "");
     }
 
@@ -32,72 +24,31 @@ impl Site {
 }
 
 #[test]
-fn a_graph_outside_a_dataset_speaks_only_of_the_release_that_it_was_about() {
+fn a_structure_that_releases_have_in_common_keeps_what_other_graphs_say_of_it() {
     let site = Site::start(1);
     site.ok("dataset create public --graphs x:lab", "");
     site.deliver("", 1);
     site.update("", NOTE);
-    assert_eq!(site.donors_in_the_lab(), "ada");
-    site.deliver("", 2);
-    assert_eq!(site.donors_in_the_lab(), "");
-}
-
-#[test]
-fn a_withdrawal_brings_back_no_fact_about_a_later_release() {
-    for by_move in [false, true] {
-        let site = Site::start(1);
-        site.deliver("", 1);
-        site.update("", NOTE);
-        site.update("--id slip", "DROP GRAPH :consents");
-        match by_move {
-            true => drop(site.update("", "INSERT DATA { GRAPH :new { [] a :Sample } }; MOVE :new TO :lab")),
-            false => site.deliver("", 2),
-        }
-        site.ok("withdraw slip", "");
-        site.ok("run", "");
-        assert_eq!([site.select("", "[] :donor ?x"), site.donors_in_the_lab()], ["ada", ""]);
-    }
-}
-
-#[test]
-fn a_release_in_a_draft_is_not_published_with_nodes_that_another_graph_has_got_since() {
-    let site = Site::sealing(1);
-    site.deliver("", 1);
     site.deliver("--draft night", 2);
-    site.update("", "INSERT { :other :has [] } WHERE {}");
     site.ok("draft publish night", "");
-    site.deliver("--draft night --id third", 3);
-    site.update("", NOTE);
-    site.seal_first();
-    assert!(site.fails("draft publish night", "").contains("its replacement third"));
-    site.ok("withdraw --draft night third", "");
-    site.deliver("--draft night --id again", 3);
-    site.ok("draft publish night", "");
-    assert_eq!([site.select("", ":delivery :day ?x"), site.donors_in_the_lab()], ["3", ""]);
+    site.deliver("--again", 3);
+    assert_eq!(site.donors_in_the_lab(), "ada");
+    // Once it has gone, an equal one is another thing.
+    site.ok("ingest --replace --graph x:lab", &site.file("lab.ttl", ":delivery :day 4 ."));
+    site.deliver("", 1);
+    assert_eq!([site.select("", "[] :donor ?x"), site.donors_in_the_lab()], ["ada", ""]);
 }
 
 #[test]
-fn a_release_that_cannot_read_its_graph_for_now_is_not_saved_with_new_nodes() {
-    let mut site = Site(Cluster::stopped(TESSERA, 3));
-    site.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
-    site.start_all();
-    site.ok("init --nodes 3 --segment-copies 1 --batch-copies 2", "");
-    site.ok(
-        "ingest",
-        &site.file("all.ttl", &String::from_iter((0..1000).map(|n| format!(":n{n} :p {n} . ")))),
-    );
+fn a_withdrawal_brings_back_no_fact_about_what_was_moved_there_later() {
+    let site = Site::start(1);
     site.deliver("", 1);
-    let (leader, away) = (site.leader(), (site.leader() + 1) % 3);
-    site.wait_ready();
-    site.kill(away);
-    let release = |site: &Site| {
-        site.send(leader, "PUT", "/batches/next?graph=x:lab&replace=true", "text/turtle", "[] a <x:Sample> .")
-    };
-    assert_eq!(release(&site).status, 503);
-    site.start_node(away, &[]);
-    assert_eq!(retried(|| release(&site)).status, 201);
+    site.update("", NOTE);
+    site.update("--id slip", "DROP GRAPH :consents");
+    site.update("", "INSERT DATA { GRAPH :new { [] a :Sample } }; MOVE :new TO :lab");
+    site.ok("withdraw slip", "");
     site.ok("run", "");
-    assert_eq!(site.lines("diff").len(), 1);
+    assert_eq!([site.select("", "[] :donor ?x"), site.donors_in_the_lab()], ["ada", ""]);
 }
 
 #[test]
@@ -124,37 +75,6 @@ fn the_labels_that_an_update_gives_in_one_graph_do_not_depend_on_its_other_graph
         site.select("", "?x a :Sum")
     };
     assert_eq!(labels(3), labels(17));
-}
-
-#[test]
-fn a_release_in_a_draft_shares_its_new_nodes_with_one_that_is_published_first() {
-    for (option, has_backup) in [("", false), ("--draft first", false), ("", true)] {
-        let site = Site::sealing(1);
-        if has_backup {
-            site.deliver_plain(9);
-            site.update("", "COPY :lab TO :backup");
-        }
-        site.deliver_plain(0);
-        site.deliver("--draft night", 2);
-        site.deliver(option, 1);
-        (!option.is_empty()).then(|| site.ok("draft publish first", ""));
-        site.publish_over("night");
-        assert!(!site.ok("diff", "").contains("_:"));
-    }
-}
-
-#[test]
-fn the_nodes_that_a_discarded_draft_has_lent_are_not_made_again() {
-    let site = Site::start(1);
-    site.deliver_plain(0);
-    site.deliver("--draft night", 2);
-    site.deliver("", 1);
-    site.update("", NOTE);
-    assert!(site.fails("draft publish night", "").contains("has not seen"));
-    site.ok("draft discard night", "");
-    site.deliver("--draft night", 2);
-    site.ok("draft publish night", "");
-    assert_eq!([site.select("", "[] :donor ?x"), site.donors_in_the_lab()], ["ada", ""]);
 }
 
 #[test]
@@ -216,8 +136,9 @@ fn jobs_that_share_a_staging_graph_are_all_published_with_nodes_of_their_own() {
     for (night, (staging, first, update)) in (1..).zip(nights) {
         let jobs = [("drugs", first), ("genes", "--draft genes")];
         for (name, draft) in jobs.into_iter().rev() {
-            let file = site.file("job.ttl", &format!(":{name} :night {night} . [] a :Sample ."));
-            site.ok(&format!("ingest --replace --graph x:{staging} {draft}"), &file);
+            let (graph, draft) = (format!("/store?graph=x:{staging}"), draft.replace("--draft ", "&draft="));
+            let text = format!("<x:{name}> <x:night> {night} . [] a <x:Sample> .");
+            assert!(site.ask("PUT", &(graph + &draft), "text/turtle", &text).status < 300);
         }
         for (name, draft) in jobs {
             site.update(draft, &update.replace("{}", &format!("{name}{night}")));

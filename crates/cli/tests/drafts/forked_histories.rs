@@ -81,7 +81,11 @@ impl Story {
         if let Some(batch) =
             earlier.filter(|it| withdraws && *it > side.purged_at && !is_withdrawn(changes, *it))
         {
-            site.json("DELETE", &format!("/batches/{batch}?{query}"));
+            let answer = site.ask("DELETE", &format!("/batches/{batch}?{query}"), "text/plain", "");
+            if answer.text.contains("only the latest release") {
+                return;
+            }
+            assert!(answer.status < 300, "{answer:?}");
             return changes.push(Change::Withdrawal(batch, step));
         }
         let quad = |number| format!("<x:{number}> <x:is> <x:held> <x:g> .\n");
@@ -89,9 +93,12 @@ impl Story {
             (0, Some(batch)) => {
                 (Rows::Delete(batch), "", "application/rdf-patch", format!("D {}", quad(batch)))
             }
-            (1, _) => {
-                (Rows::Replace, "&replace=true&graph=x:g", "text/turtle", quad(step).replace("<x:g>", ""))
-            }
+            (1, _) => (
+                Rows::Replace,
+                "&replace=true&again=true&graph=x:g",
+                "text/turtle",
+                quad(step).replace("<x:g>", ""),
+            ),
             _ => (Rows::Add, "&edit=true", "application/n-quads", quad(step)),
         };
         let answer = site.ask("PUT", &format!("/batches/{step}?{query}{more}"), media_type, &body);
@@ -239,8 +246,11 @@ fn so_it_is_with_purges_around_a_publication() {
 }
 
 fn replace_by(site: &Site, day: &str) {
-    let target = format!("/batches/{day}?replace=true&graph=x:g");
-    assert!(site.ask("PUT", &target, "text/turtle", &format!("<x:{day}> <x:is> <x:held> .")).status < 300);
+    let rows = ["sunday", "monday", "tuesday"]
+        .map(|it| format!("{} <x:{it}> <x:is> <x:held> .\n", if it == day { 'A' } else { 'D' }));
+    assert!(
+        site.ask("PUT", &format!("/batches/{day}"), "application/rdf-patch", &rows.concat()).status < 300
+    );
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod blank_nodes;
 mod cancelling;
 mod catching_up;
 mod datasets;
+mod dumps;
 mod forked_histories;
 mod gate;
 mod histories;

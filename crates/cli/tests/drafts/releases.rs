@@ -237,7 +237,9 @@ fn a_withdrawal_leaves_the_imports_that_others_count_on_until_those_go_too() {
     let bad = site.ontology("a", "a5", "upper", "");
     site.ontology("a", "a6", "upper", "--draft=mend");
     site.ok("withdraw", &bad);
-    site.publish_over("mend");
+    site.fails("draft publish mend", "");
+    site.ok("draft discard mend", "");
+    site.ontology("a", "a6", "upper", "");
     assert!(site.here().contains("a6 deep new"));
 
     site.file("module.ttl", ":module :is :here .");
@@ -268,7 +270,7 @@ fn no_import_is_sent_again_over_another_edition() {
             site.ontology(graph, graph, "upper", "");
         }
     }
-    assert_eq!(site.ok("batches --json", "").matches("owl-imports-upper").count(), 2);
+    assert_eq!(site.ok("batches --json", "").matches(r#""batch":"owl-imports-upper"#).count(), 2);
 }
 
 #[test]

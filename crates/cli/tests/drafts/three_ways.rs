@@ -40,14 +40,18 @@ fn a_release_is_not_published_over_one_that_its_draft_has_not_seen() {
         ("release mon, release tue, run, withdraw tue1, draft release wed", true, "wed"),
         // The live head is as it was, or is the draft's.
         ("release mon, run, draft release tue, release wed, run, withdraw wed3", true, "tue"),
-        ("release mon, run, draft release tue, release tue", true, "tue"),
+        // Two ids do not tell that their differences are the same.
+        ("release mon, run, draft release tue, release tue", false, "tue"),
         ("draft release mon, release tue, refused, draft withdraw mon0, draft release wed", true, "wed"),
     ] {
         let site = Site::start(1);
         site.play(steps);
         match is_published {
             true => _ = site.ok("draft publish review", ""),
-            false => assert!(site.fails("draft publish review", "").contains("<x:lab>"), "{steps}"),
+            false => {
+                let refusal = site.fails("draft publish review", "");
+                assert!(refusal.contains("<x:lab>") || refusal.contains("withdraw wed4 first"), "{steps}");
+            }
         }
         assert_eq!(site.in_the_lab(), left, "{steps}");
     }

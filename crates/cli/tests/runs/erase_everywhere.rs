@@ -49,7 +49,11 @@ fn a_linked_node_that_may_be_somebody_else_is_the_operators_choice() {
         (":ada :has [ :on [ a :Visit ; :code :C50 ] ] .", Some("erase"), 0),
     ];
     for (number, (text, choice, left)) in cases.into_iter().enumerate() {
-        save(&cluster, &format!("{number}?graph=x:g&replace=true"), &format!("PREFIX : <x:> {text}"));
+        save(
+            &cluster,
+            &format!("{number}?graph=x:g&replace=true&again=true"),
+            &format!("PREFIX : <x:> {text}"),
+        );
         let mut arguments = vec!["--no-purge", "<x:ada>"];
         if let Some(choice) = choice {
             assert_ends(&cluster, &arguments, 2, "may be about others");

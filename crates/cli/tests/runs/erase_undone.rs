@@ -63,8 +63,9 @@ fn no_earlier_removal_is_withdrawn_between_an_erasure_and_its_purge() {
 #[test]
 fn two_drafts_do_not_bring_back_together_what_an_erasure_found_in_neither() {
     let cluster = Cluster::start(TESSERA, 1);
-    for (id, donor) in [("first", "ada"), ("second", "ben"), ("third", "cem")] {
-        save(&cluster, &format!("{id}?graph=x:g&replace=true"), &format!("<x:{donor}> <x:p> 1 ."));
+    save(&cluster, "first", "<x:ada> <x:p> 1 .");
+    for id in ["second", "third"] {
+        update(&cluster, id, &[], "DELETE DATA { <x:ada> <x:p> 1 }");
     }
     cluster.tessera(&["run"]);
     assert_eq!(["second?draft=one", "third?draft=other"].map(|it| withdraw(&cluster, it)), [202; 2]);

@@ -112,8 +112,7 @@ fn a_blank_node_that_has_left_its_graph_is_not_given_to_the_next_release() {
         [("MOVE", true), ("COPY", true), ("ADD", false), ("MOVE", false)].into_iter().enumerate()
     {
         update(&cluster, &format!("wait={wait}"), &[], &format!("{verb} <e:staging> TO <e:night-{night}>"));
-        // The second time nothing has changed, so the node is kept.
-        assert_eq!([put("staging"), put("staging"), put("other")], [1, 0, 0].map(Some), "{verb}");
+        assert_eq!(put("staging"), Some(1), "{verb}");
         assert_eq!(rows(&cluster, 0, "", "SELECT * { ?s a <e:Sample> }").len(), night + 3, "{verb}");
     }
 }
@@ -145,26 +144,11 @@ fn an_update_does_not_share_a_blank_node_with_a_release_that_it_has_missed() {
 }
 
 #[test]
-fn a_release_that_a_move_overtakes_gets_blank_nodes_of_its_own() {
-    let mut cluster = Cluster::stopped(BINARY, 2);
-    cluster.start_node(0, &[("TESSERA_FAILPOINTS", "upload-labelled=sleep:3000@2")]);
-    cluster.start_node(1, &[]);
-    cluster.init();
-    stage(&cluster, 0, 1, true);
-    std::thread::scope(|scope| {
-        scope.spawn(|| stage(&cluster, 0, 2, false));
-        wait_until("it has its labels", || cluster.log(0).contains("failpoint upload-labelled"));
-        assert_eq!(update(&cluster, "wait=false", &[], "MOVE <e:staging> TO <e:night>").status, 202);
-    });
-    assert_each_release_has_its_node(&cluster);
-}
-
-#[test]
-fn a_release_whose_node_dies_or_pauses_with_its_labels_is_saved_through_another() {
+fn a_release_whose_node_dies_or_pauses_before_saving_is_saved_through_another() {
     for (action, signal) in [("crash", Signal::KILL), ("stop", Signal::CONT)] {
         // With a fourth node, batches get their copies while one is away.
         let mut cluster = Cluster::stopped(BINARY, 4);
-        cluster.start_node(3, &[("TESSERA_FAILPOINTS", &format!("upload-labelled={action}@1"))]);
+        cluster.start_node(3, &[("TESSERA_FAILPOINTS", &format!("upload-before-save={action}@1"))]);
         cluster.start_all();
         cluster.init();
         let put = |node| {
@@ -176,16 +160,16 @@ fn a_release_whose_node_dies_or_pauses_with_its_labels_is_saved_through_another(
                 "[] a <e:Sample> .",
             )
         };
-        let has_struck = || cluster.log(3).contains("failpoint upload-labelled");
+        let has_struck = || cluster.log(3).contains("failpoint upload-before-save");
         let mut status = 0;
         std::thread::scope(|scope| {
             let first = scope.spawn(|| {
-                wait_until("it has reached its labels", || {
+                wait_until("it is about to save", || {
                     status = put(3).status;
                     has_struck()
                 });
             });
-            wait_until("it has its labels", has_struck);
+            wait_until("it is about to save", has_struck);
             assert_eq!(retried(|| put(0)).status, 201, "{action}");
             wait_until("the first try has ended", || {
                 cluster.signal(3, signal);

@@ -99,8 +99,7 @@ fn other_content_with_the_hash_of_a_saved_batch_is_a_conflict_also_after_a_purge
         let repeats = || [&terms[1], &terms[0]].map(|term| statuses(&cluster, term));
         assert_eq!(repeats(), [[409; 3], [200; 3]]);
         erase(&cluster, "<x:gone>");
-        // A purge cannot make up for the keyed hash of a replacement that has blank nodes.
-        assert_eq!(repeats(), [[409; 3], [200, 200, if is_old { 409 } else { 200 }]]);
+        assert_eq!(repeats(), [[409; 3], [200; 3]]);
         if is_old {
             // As if the purge had been one of 0.2 too.
             let cluster = as_of_0_2(cluster);
@@ -142,16 +141,11 @@ fn a_repeat_of_a_batch_of_0_2_is_compared_in_the_rows_that_this_release_has_eras
 fn a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again() {
     let (cluster, terms) = (Cluster::start(TESSERA, 1), colliding_iris(2, 0));
     let text = |which: usize, object| format!("{} <x:p> {object} .\n<x:gone> <x:p> <x:o> .\n", terms[which]);
-    let (again, conflict) = ("503 Service Unavailable", "409 Conflict");
-    // The purge gives a keyed hash to all but a replacement that has blank nodes.
-    let batches = [
-        ("added", "_:b", again),
-        ("plain?replace=true&graph=x:h", "<x:b>", again),
-        ("new?replace=true&graph=x:g", "_:b", conflict),
-    ];
+    let batches =
+        [("added", "_:b"), ("plain?replace=true&graph=x:h", "<x:b>"), ("new?replace=true&graph=x:g", "_:b")];
     let kind = "application/n-triples";
     let statuses = |cluster: &Cluster, which| {
-        batches.map(|(path, object, _)| put(cluster, path, kind, &text(which, object)))
+        batches.map(|(path, object)| put(cluster, path, kind, &text(which, object)))
     };
     assert_eq!(statuses(&cluster, 0), [201; 3]);
     let cluster = as_of_0_2(cluster);
@@ -175,11 +169,11 @@ fn a_repeat_of_a_batch_of_0_2_that_is_purged_as_it_comes_is_to_be_sent_again() {
             erasing.is_finished()
         });
     });
-    for ((socket, mut answers), (_, object, status)) in uploads.into_iter().zip(batches) {
+    for ((socket, mut answers), (_, object)) in uploads.into_iter().zip(batches) {
         [&text(1, object), ""].into_iter().for_each(|text| send(&socket, text));
-        assert_eq!(answers.next().unwrap(), format!("HTTP/1.1 {status}"));
+        assert_eq!(answers.next().unwrap(), "HTTP/1.1 503 Service Unavailable");
     }
-    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 3], [200, 200, 409]]);
+    assert_eq!([1, 0].map(|which| statuses(&cluster, which)), [[409; 3], [200; 3]]);
 }
 
 #[test]

@@ -221,7 +221,7 @@ fn a_lost_batch_does_not_bring_back_what_the_cluster_has_since_deleted_and_purge
 #[test]
 fn a_lost_release_goes_before_a_later_one_and_the_records_of_versions_say_so() {
     fn release(cluster: &Cluster, name: &str) {
-        save(cluster, &format!("{name}?graph=x:g&replace=true"), &[name]);
+        save(cluster, &format!("{name}?graph=x:g&replace=true&again=true"), &[name]);
     }
     let theirs = |cluster: &Cluster| {
         release(cluster, "second");
@@ -244,6 +244,31 @@ fn a_lost_release_goes_before_a_later_one_and_the_records_of_versions_say_so() {
     cluster.tessera(&["withdraw", "third"]);
     cluster.tessera(&["run"]);
     assert_eq!(held(), ["second"]);
+}
+
+#[test]
+fn no_lost_change_of_a_head_goes_beneath_a_difference_from_that_head() {
+    fn release(cluster: &Cluster, name: &str) {
+        save(cluster, &format!("{name}?graph=x:g&replace=true"), &[name, "common"]);
+        cluster.tessera(&["run"]);
+    }
+    let changes: [fn(&Cluster); 3] = [
+        |cluster| release(cluster, "second"),
+        |cluster| drop(cluster.tessera(&["update", "DROP GRAPH <x:g>"])),
+        |cluster| [&["withdraw", "first"][..], &["run"]].iter().for_each(|it| drop(cluster.tessera(it))),
+    ];
+    for theirs in changes {
+        let cluster =
+            forked_by(|cluster| release(cluster, "first"), theirs, |cluster| release(cluster, "third"));
+        assert_says(salvage(&cluster, &[KNOWING], &["--partial"]), true, "salvaged");
+        let mut restore = cluster.command(&["restore", &salvaged(&cluster), "--last-seen", "5"]);
+        assert_says(restore.output().unwrap(), false, "release third has only what changed");
+        assert_says(restore.arg("--accept-data-loss").output().unwrap(), true, "");
+        assert_eq!(
+            BTreeSet::from_iter(words(&cluster.tessera(&["export"]))),
+            ["common", "third"].map(String::from).into()
+        );
+    }
 }
 
 #[test]

@@ -128,7 +128,9 @@ fn a_batch_whose_holder_is_silent_is_neither_refilled_nor_saved_anew() {
         wait_until("the node says that it cannot tell", || {
             let answer = send(&cluster, other, id);
             assert_eq!(answer.status, 503, "{answer:?}");
-            answer.text.contains("the nodes that hold batch release have not all answered")
+            let why =
+                ["the nodes that hold batch release have not all answered", "could not compare the release"];
+            why.iter().any(|it| answer.text.contains(it))
         });
     }
     cluster.start_all();

@@ -135,8 +135,12 @@ fn a_cluster_that_seals_answers_as_one_that_does_not() {
     assert_alike(&sealing, &plain);
     wait_until("the small chunks are packed", || files(&sealing, Chunk::MAGIC).len() <= 3 * 20);
 
+    for cluster in [&sealing, &plain] {
+        assert_eq!(retried(|| cluster.send(0, "DELETE", "/batches/b7", "", "")).status, 409);
+    }
+
     let commands: [&[&[&str]]; 5] = [
-        &[&["withdraw", "b5", "b6", "b7", "b51", "b55"], &["run"]],
+        &[&["withdraw", "b5", "b6", "b59", "b51", "b55"], &["run"]],
         &[&["admin", "rules", "rdfs"], &["run", "--rebuild"]],
         &[&["admin", "purge"]],
         &[&["erase", "--yes", "<x:s9>"]],

@@ -2,16 +2,17 @@
 
 use std::collections::{HashMap, HashSet};
 
+use serde::{Deserialize, Serialize};
 use tessera_rdf::Chunk;
 use tessera_rdf::erasure::{CLASS_SIGNS, leads_to_class};
 
 use super::SAME_AS;
 
 /// What is known of the IRIs that erased terms link to.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Claims(HashMap<u128, Claim>);
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Claim {
     predicates: HashSet<u128>,
     /// Whether the operator has said that what is unclear goes.
@@ -29,6 +30,17 @@ impl Claims {
 
     pub fn nodes(&self) -> impl Iterator<Item = &u128> {
         self.0.keys()
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (node, Claim { predicates, may_go, has_rows, has_alias, is_shared }) in other.0 {
+            let claim = self.0.entry(node).or_default();
+            claim.predicates.extend(predicates);
+            claim.may_go |= may_go;
+            claim.has_rows |= has_rows;
+            claim.has_alias |= has_alias;
+            claim.is_shared |= is_shared;
+        }
     }
 
     /// Notes a link from an erased term.

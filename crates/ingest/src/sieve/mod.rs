@@ -15,11 +15,13 @@
 
 mod claims;
 mod paths;
+mod sharing;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tessera_api::Filtered;
 use tessera_node::Error;
 use tessera_rdf::erasure::leads_to_class;
@@ -42,17 +44,19 @@ const NODE_BYTES: u64 = 64;
 type Nodes = HashSet<u128>;
 
 /// The filter at work on one release.
+#[derive(Clone)]
 pub(crate) struct Sieve {
     filter: Arc<Filter>,
     masks: Arc<Masks>,
     steps: Steps,
     seed: u64,
     nodes_max: usize,
-    found: Mutex<Found>,
+    found: Arc<Mutex<Found>>,
 }
 
-#[derive(Default)]
-struct Found {
+/// What a sieve knows so far.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Found {
     filtered: Filtered,
     /// The nodes that are the same as a marked term, with its marks.
     aliases: HashMap<u128, Marks>,
@@ -74,7 +78,7 @@ struct Found {
 }
 
 /// One look at each chunk of a release that has come whole.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Pass {
     /// Takes out the rows that the filter would stop if it had the aliases.
     Alias,
@@ -100,7 +104,7 @@ impl Sieve {
             masks,
             seed: fastrand::u64(..),
             nodes_max,
-            found: Mutex::default(),
+            found: Arc::default(),
         }
     }
 
@@ -117,8 +121,13 @@ impl Sieve {
 
     /// The rows of a chunk that the filter and the masks pass.
     pub fn sift(&self, chunk: Chunk) -> Result<Chunk, Error> {
-        let chunk = self.without_marked(&chunk, self.filter.marks_in(&chunk))?.unwrap_or(chunk);
-        Ok(self.without_masked(&chunk).unwrap_or(chunk))
+        Ok(self.sifted(&chunk)?.unwrap_or(chunk))
+    }
+
+    /// The same, if that is less.
+    pub fn sifted(&self, chunk: &Chunk) -> Result<Option<Chunk>, Error> {
+        let left = self.without_marked(chunk, self.filter.marks_in(chunk))?;
+        Ok(self.without_masked(left.as_ref().unwrap_or(chunk)).or(left))
     }
 
     /// Gives what the masks leave of the `chunk`, if that is less.
@@ -202,13 +211,25 @@ impl Sieve {
         self.check_size(&all).map(|()| left)
     }
 
-    /// How many nodes it keeps track of. A pass that adds none has been the last of its kind.
-    pub fn nodes(&self) -> usize {
-        self.found.lock().nodes()
+    /// The passes that are due, each once the one before has been made over all chunks. One that adds no node has been the last of
+    /// its kind. The flag says whether it may concern a chunk without blank nodes.
+    pub fn passes(&self) -> impl Iterator<Item = (Pass, bool)> + Send {
+        let all = [Pass::Alias, Pass::Follow, Pass::Claim, Pass::Descend, Pass::Share, Pass::Remove];
+        let (mut left, mut nodes) = (all.into_iter().peekable(), None);
+        std::iter::from_fn(move || {
+            loop {
+                let pass = *left.peek()?;
+                let ([is_due, is_for_all], now) = (self.begin(pass), self.found.lock().nodes());
+                if is_due && nodes.replace(now) != Some(now) {
+                    return Some((pass, is_for_all));
+                }
+                (nodes, _) = (None, left.next());
+            }
+        })
     }
 
     /// Begins a `pass`. Says whether that has anything to do, and whether that may be so even in a chunk without blank nodes.
-    pub fn begin(&self, pass: Pass) -> [bool; 2] {
+    fn begin(&self, pass: Pass) -> [bool; 2] {
         let found = &mut *self.found.lock();
         let (links, mut nodes) = (std::mem::take(&mut found.links), None);
         while pass == Pass::Follow && nodes.replace(found.nodes()) != nodes {
@@ -302,7 +323,7 @@ impl Sieve {
 }
 
 impl Found {
-    fn nodes(&self) -> usize {
+    pub fn nodes(&self) -> usize {
         self.going.len()
             + self.records.len()
             + self.aliases.len()

@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 
+use serde::{Deserialize, Serialize};
 use tessera_api::OwningPath;
 use tessera_rdf::{Chunk, Kind};
 
 use super::Nodes;
 
+#[derive(Clone)]
 struct Step {
     is_inverse: bool,
     repeats: bool,
@@ -15,13 +17,14 @@ struct Step {
 }
 
 /// The steps of all paths, in a row.
+#[derive(Clone)]
 pub(super) struct Steps {
     all: Vec<Step>,
     by_predicate: HashMap<Vec<u8>, Vec<usize>>,
 }
 
 /// A row by which a step may be taken.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Link {
     pub step: usize,
     pub from: u128,
@@ -33,7 +36,7 @@ pub(super) struct Link {
 }
 
 /// For each step, the nodes that it has led to, if a path may go on from there.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Reached(HashMap<usize, Nodes>);
 
 impl Steps {
@@ -88,6 +91,10 @@ impl Steps {
 }
 
 impl Reached {
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(step, nodes)| self.0.entry(step).or_default().extend(nodes));
+    }
+
     pub fn nodes(&self) -> usize {
         self.0.values().map(Nodes::len).sum()
     }

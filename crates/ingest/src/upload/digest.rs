@@ -120,7 +120,7 @@ impl Uploads {
 }
 
 /// Reads a piece whenever one is asked for, on a thread that may block.
-pub(super) fn cut(
+pub(crate) fn cut(
     pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
 ) -> BoxStream<'static, Result<Piece, Error>> {
     futures::stream::try_unfold(pieces, async |mut pieces| {

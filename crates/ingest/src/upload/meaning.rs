@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tessera_api::{BatchKind, Part, Source, Transfer};
+use tessera_api::{BatchKind, Source, Transfer};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{Chunk, Piece, graph_hash};
@@ -14,7 +14,7 @@ use tessera_writes::{InForce, Masks, Sources};
 use super::digest::cut;
 use super::{AS_IT_IS, UploadState};
 use crate::content_hash::ContentHash;
-use crate::{InForceTest, NewBatch, Uploads};
+use crate::{Body, InForceTest, NewBatch, Uploads};
 
 /// The rows of a repeat are compared as soon as they take this part of the node's memory.
 const MEMORY_DIVISOR: u64 = 32;
@@ -24,8 +24,8 @@ const MEMORY_DIVISOR: u64 = 32;
 pub(super) struct Meaning {
     /// For a plain file, whose rows must be in none of their graphs.
     sources: Option<Sources>,
-    /// For a release, the head that it may equal, with its id.
-    pub head: Option<(String, Arc<Batch>)>,
+    /// Whether it is a release that is [compared](super::releases), or the repeat of one.
+    pub is_compared: bool,
     repeat: Option<Repeat>,
     release: Option<Release>,
 }
@@ -101,29 +101,25 @@ impl Uploads {
             (None, None) if new.intent.is_plain && new.kind == BatchKind::Add => {
                 meaning.sources = Some(self.sources(catalog, draft).await?);
             }
-            (None, None) if new.intent.unless_head.is_some() => {
-                meaning.head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
-            }
-            // An unchanged release has left that empty batch. Its retry is compared with the head that it found.
-            (Some(saved), None)
-                if new.intent.unless_head.is_some()
-                    && (saved.source.kind, &saved.source.graph, saved.triples())
-                        == (BatchKind::Add, &new.graph, 0) =>
-            {
-                let sequence = catalog.clone().with_draft(draft).batch(&new.id)?.sequence;
-                meaning.head = self.head_before(catalog, draft, new.graph.as_deref(), sequence).await?;
-            }
             _ => {}
         }
-        let is_release =
-            new.kind == BatchKind::Replace && !new.delivery.is_edit && new.delivery.part != Part::Dropped;
-        if saved.map_or(is_release && !new.intent.resets, |it| it.source.keeps_edits()) {
+        if saved.map_or(new.is_release() && !new.intent.resets, |it| it.source.keeps_edits()) {
             let graph = new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH).to_owned();
             let masks = self.sources(catalog, draft).await?.masks(|it| it == graph_hash(&graph)).into();
             meaning.release = Some(Release { graph, masks, purged_in: OnceLock::new() });
         }
-        if let Some(counts) = &new.intent.unless_head {
-            meaning.head.take_if(|(id, head)| head.source.part(id) != Part::Own || !counts(&head.source));
+        meaning.is_compared = match saved {
+            _ if !new.is_release() => false,
+            _ if matches!(new.body, Body::Staged(_)) => true,
+            Some(saved) => saved.source.delivery.as_ref().is_some_and(|it| it.rows.is_some()),
+            None => {
+                let head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
+                head.is_some_and(|(id, head)| new.may_compare_with(&id, &head))
+            }
+        };
+        // A difference deletes rows that a later purge may have erased.
+        if let Some(release) = meaning.release.as_ref().filter(|_| meaning.is_compared) {
+            _ = release.purged_in.set(catalog.inputs.last_purge().version);
         }
         Ok(meaning)
     }
@@ -138,7 +134,7 @@ impl Uploads {
         self.head_before(catalog, draft, graph, u64::MAX).await
     }
 
-    async fn head_before(
+    pub(super) async fn head_before(
         &self,
         catalog: &Arc<Catalog>,
         draft: Option<&str>,
@@ -150,32 +146,6 @@ impl Uploads {
         let Some(head) = sources.head_before(graph, sequence) else { return Ok(None) };
         let found = self.node.with_batch(catalog.clone(), &head.batch).await?;
         Ok(found.batch_seen_from(draft, &head.batch).map(|it| (head.batch.clone(), it.clone())))
-    }
-
-    /// The acknowledgement of the head, if that has the rows that were `sent` as a release, and can be read.
-    /// One that has kept unclear nodes is replaced once the operator has decided about some of them.
-    pub(super) async fn unchanged_head(
-        &self,
-        state: &UploadState,
-        sent: ContentHash,
-        if_match: Option<u64>,
-    ) -> Result<Option<tessera_api::Batch>, Error> {
-        let unclear = state.content.filtered().map_or(0, |it| it.unclear);
-        let is_same = |head: &Batch| {
-            state.sent.equals_head(head, sent) && head.source.traces.unclear_nodes() <= unclear
-        };
-        let Some((id, head)) = state.meaning.head.as_ref().filter(|(_, it)| is_same(it)) else {
-            return Ok(None);
-        };
-        let (catalog, draft) = (self.node.catalog().await?, state.draft.as_deref());
-        catalog.check_unchanged(if_match)?;
-        match self.head_of(&catalog, draft, head.source.graph.as_deref()).await? {
-            Some((now, head)) if now == *id && self.can_read(&catalog, id, &head).await? => {
-                self.node.consensus.confirm_history(Some(id)).await?;
-                Ok(Some(head.acknowledgement(id)))
-            }
-            _ => Ok(None),
-        }
     }
 
     /// For a batch that has come whole: whether it is a release that leaves the edits in force. One that has lost other rows than it

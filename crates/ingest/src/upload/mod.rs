@@ -3,8 +3,8 @@
 mod conditions;
 mod digest;
 mod guards;
-mod held;
 mod meaning;
+mod releases;
 mod saving;
 mod sifting;
 
@@ -15,25 +15,25 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tessera_api::{Batch, BatchKind, Source, Traces};
-use tessera_catalog::{FileCommand, JobId, NewFile, Purpose, Refusal, ToDraft, Upload};
+use tessera_api::{Batch, BatchKind, KeyedHash, Source, Traces};
+use tessera_catalog::{FileCommand, JobId, NewChunk, NewFile, Purpose, Refusal, ToDraft, Upload};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, now_ms};
 use tessera_rdf::{Chunk, Opening, Piece};
 use tessera_writes::Survivors;
 use tokio::sync::OnceCell;
 
+pub(crate) use self::digest::cut;
 use self::meaning::Meaning;
 pub use self::meaning::plain_file_refusal;
 use crate::comparison::SentRows;
 use crate::content::Content;
 use crate::content_hash::ContentHash;
 use crate::copies::too_few_machines;
-use crate::labels::Labels;
 use crate::reach::Reached;
 use crate::refill::Origin;
 use crate::sieve::Sieve;
-use crate::{Condition, Filter, Graphs, NewBatch, Uploads, prefixes, record};
+use crate::{Body, Filter, Graphs, NewBatch, Uploads, prefixes, record};
 
 /// What the pieces of one upload share.
 pub(crate) struct UploadState {
@@ -74,20 +74,25 @@ struct Unsaved {
     upload: Upload,
     /// When its copies were last read back.
     read_at: Option<Instant>,
-    /// While it is a replacement that keeps stored blank nodes.
-    closing: Option<Closing>,
     draft: Option<ToDraft>,
     update: Option<crate::DescribeUpdate>,
 }
 
-/// The last chunks of a replacement, which have its blank nodes.
-struct Closing {
-    labels: Arc<Labels>,
-    state: Arc<UploadState>,
-    /// The position of the first.
-    first: usize,
-    /// The last sequence that the labels took into account, once the chunks have been written.
-    known: Option<u64>,
+/// What has been made of the rows that were sent.
+struct Taken {
+    chunks: Vec<NewChunk>,
+    content_hash: [u8; 32],
+    keyed_hash: KeyedHash,
+    /// How many were sent, and at least how many of those repeat another.
+    triples: u64,
+    repeats: u64,
+}
+
+impl UploadState {
+    /// The first of more numbers for files than any node can use.
+    pub fn many_file_numbers(&self) -> u64 {
+        (self.files_made.fetch_add(1, Relaxed) + 1) << 32
+    }
 }
 
 /// Turns a parsed chunk into the one to save. It may only leave triples out.
@@ -103,11 +108,17 @@ impl Uploads {
         opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
-        let mut content = Content::new(new.kind, new.scope()?.default_graph(), self.blank_memory.clone());
+        if let Body::File(name) = &new.body {
+            return Ok((true, self.stage_file(&new, name, pieces).boxed().await?));
+        }
+        let mut content = Content::new(new.kind, new.scope()?.default_graph());
         content.has_one_graph |= new.has_one_graph;
         let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
         let (id, graph, sender) = (new.id.clone(), new.graph.clone(), new.sender.clone());
         let outcome = match state.unreadable.as_deref() {
+            _ if state.meaning.is_compared => {
+                self.receive_release(new, opening, pieces, state.clone()).boxed().await
+            }
             Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
                 Err(Refusal::Conflict(id.clone()).into())
             }
@@ -142,9 +153,49 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
+        let source = Source { kind: new.kind, graph: new.graph.clone(), ..Source::default() };
+        if state.is_repeat {
+            return self.receive_repeat((&new.id, &source), pieces, &state).await;
+        }
+        self.check_new(&new)?;
+        let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
+        let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
+        let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
+        *state.sent.whole.lock() = Some(sent);
+        chunks.extend(admitted);
+        self.finish_sifting(&state, &mut chunks).boxed().await?;
+        let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
+        let (keyed_hash, repeats) = (state.sent.keyed_hash(sent), state.sent.distinct.lock().repeats());
+        self.record(
+            new,
+            &opening,
+            Taken { chunks, content_hash, keyed_hash, triples: sent.triples(), repeats },
+            state,
+        )
+        .await
+    }
+
+    /// The catalog would refuse it too, but only after all of it was sent.
+    fn check_new(&self, new: &NewBatch) -> Result<(), Error> {
+        record::check_imports(&new.imports)?;
+        if !new.is_patient && new.draft.is_none() && self.node.consensus.local().does_purge_hold(new.kind) {
+            return Err(Refusal::Purging.into());
+        }
+        Ok(())
+    }
+
+    /// Judges a batch whose chunks have been made, and has the catalog record it.
+    async fn record(
+        self: &Arc<Self>,
+        new: NewBatch,
+        opening: &Opening,
+        Taken { chunks, content_hash, keyed_hash, triples, repeats }: Taken,
+        state: Arc<UploadState>,
+    ) -> Result<(bool, Batch), Error> {
         let looks_like_a_file = new.delivery.is_edit && new.graph.is_some();
         let mut delivery =
-            (new.kind == BatchKind::Replace || looks_like_a_file).then(|| Box::new(new.delivery.clone()));
+            (new.kind == BatchKind::Replace || looks_like_a_file || new.delivery.rows.is_some())
+                .then(|| Box::new(new.delivery.clone()));
         let upload = Upload { hold: new.hold, with: new.with.clone(), ..Upload::default() };
         let NewBatch {
             id,
@@ -164,48 +215,17 @@ impl Uploads {
             ..
         } = new;
         let source = Source { kind, graph, sender: record::shortened_sender(&sender), ..Source::default() };
-        if state.is_repeat {
-            return self.receive_repeat((&id, &source), pieces, &state).await;
-        }
-        record::check_imports(&imports)?;
-        // The catalog would refuse it too, but only after all of it was sent.
-        if !is_patient && draft.is_none() && self.node.consensus.local().does_purge_hold(kind) {
-            return Err(Refusal::Purging.into());
-        }
-
-        let first = self.pieces_of(state.content.opening().into_iter().map(Ok));
-        let (_, mut chunks) = self.digest_all(first, &state, AS_IT_IS).await?;
-        let (sent, admitted) = self.digest_all(pieces, &state, Content::admit).await?;
-        *state.sent.whole.lock() = Some(sent);
-        chunks.extend(admitted);
-        let (mut held, mut closing) = (state.content.take_held(), None);
-        self.finish_sifting(&state, &mut chunks, (&mut held.chunks, held.is_whole)).boxed().await?;
-        let if_match = if let Some(Condition::Unchanged(version)) = condition { Some(version) } else { None };
-        if let Some(head) = self.unchanged_head(&state, sent, if_match).boxed().await? {
-            return Ok((false, head));
-        }
-        if self.keeps_edits(&state).boxed().await? {
+        if kind == BatchKind::Replace && self.keeps_edits(&state).boxed().await? {
             delivery.get_or_insert_default().keeps_edits = true;
         }
-        let repeats = state.sent.distinct.lock().repeats();
         delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
         if let Some(test) = size_test {
-            test(sent.triples() - repeats).await?;
+            test(triples - repeats).await?;
         }
-        if !held.is_whole {
-            tracing::warn!("a replacement has too many blank nodes to keep those that did not change");
-            let rest = self.pieces_of(std::mem::take(&mut held.chunks).into_iter().map(Ok));
-            chunks.extend(self.digest_all(rest, &state, AS_IT_IS).await?.1);
-        } else if !held.chunks.is_empty() {
-            let labels = Arc::new(self.labels(&id, &state, held).await?);
-            closing = Some(Closing { labels, state: state.clone(), first: chunks.len(), known: None });
-        }
-
-        let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
-        let mut prefixes = prefixes::new_in(&opening, &self.node.consensus.local());
+        let mut prefixes = prefixes::new_in(opening, &self.node.consensus.local());
         let find =
             Some(&self.find_graphs).filter(|_| !self.node.consensus.local().runs.datasets().is_empty());
-        let mut reach = state.reached.take(source.graph.as_deref(), &opening, find).await;
+        let mut reach = state.reached.take(source.graph.as_deref(), opening, find).await;
         for (filter, declared) in state.blocked.iter().cycle().zip([&mut prefixes, &mut reach.prefixes]) {
             declared.0.retain(|_, namespace| filter.marks(format!("<{namespace}>").as_bytes()).is_empty());
         }
@@ -221,7 +241,7 @@ impl Uploads {
                 numbers_by_graph,
                 drafted_after: draft.as_ref().and(state.new_through.max(1).try_into().ok()),
                 seen: None,
-                keyed_hash: Some(state.sent.keyed_hash(sent)),
+                keyed_hash: Some(keyed_hash),
                 reach: Some(reach),
                 is_erasure: state.is_erasure,
                 follows_block: state.is_erasure,
@@ -236,8 +256,7 @@ impl Uploads {
             self.name_dropped_graphs(&mut source, state.draft.as_deref()).boxed().await?;
         }
         let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
-        let mut batch = Unsaved { id, state, upload, read_at: None, closing, draft, update };
-        self.write_closing(&mut batch, true).await?;
+        let mut batch = Unsaved { id, state, upload, read_at: None, draft, update };
         self.save_if(&mut batch, condition.as_ref(), is_patient).await
     }
 
@@ -249,10 +268,6 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let (sent, is_in_force) = self.digest_repeat(id, pieces, state).boxed().await?;
         *state.sent.whole.lock() = Some(sent);
-        if let Some((id, head)) = state.meaning.head.as_ref().filter(|it| state.sent.equals_head(&it.1, sent))
-        {
-            return Ok((false, head.acknowledgement(id)));
-        }
         let content_hash = ContentHash::new(source).followed_by(sent).to_bytes();
         let saved = self.repeat(state.draft.as_deref(), id, content_hash).await?;
         let undone =
@@ -271,7 +286,7 @@ impl Uploads {
     ) -> Result<(bool, Batch), Error> {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, withdrawn, folded, .. } = record;
         let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
-        let mut content = Content::new(source.kind, graph.as_deref(), self.blank_memory.clone());
+        let mut content = Content::new(source.kind, graph.as_deref());
         content.survivors = survivors;
         let _turn = self.turns.take("a restore").await?;
         let state = self.begin(&id, content, None).await?;
@@ -282,7 +297,7 @@ impl Uploads {
             return Ok((false, self.refill((&id, saved), Origin::Backup, pieces, &state).await?));
         }
         let (sent, chunks) = self.digest_all(self.pieces_of(chunks), &state, Content::admit_restored).await?;
-        // The hash is from before a purge rewrote the batch, or a replacement's blank nodes were relabelled. Then only the
+        // The hash is from before a purge rewrote the batch, or a release was compared with another. Then only the
         // size can be compared.
         let has_its_size = match purged.filter(|purged| purged.version.is_some()) {
             // It was lost, and has been given up.
@@ -300,8 +315,7 @@ impl Uploads {
         let content_hash =
             if has_its_size { recorded } else { ContentHash::new(&source).followed_by(sent).to_bytes() };
         let upload = Upload { content_hash, chunks, source, ..Upload::default() };
-        let mut batch =
-            Unsaved { id, state, upload, read_at: None, closing: None, draft: None, update: None };
+        let mut batch = Unsaved { id, state, upload, read_at: None, draft: None, update: None };
         self.save(&mut batch, None, false).await
     }
 
@@ -348,8 +362,7 @@ impl Uploads {
             Some(new) => self.meaning_of(&catalog, new, saved.map(Arc::as_ref)).await?,
             None => Meaning::default(),
         };
-        let mut sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
-        meaning.head.iter().for_each(|(id, head)| sent.compare_with_head(id, head));
+        let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
         let (filter, filtered_before) =
             (self.filter(&catalog), saved.and_then(|it| it.source.traces.filtered.as_deref().copied()));
         // A refill has to give the rows that were saved, whatever has been erased since.

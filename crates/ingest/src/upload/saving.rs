@@ -12,8 +12,8 @@ use tessera_consensus::{Error as ConsensusError, guarded};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 
+use super::Unsaved;
 use super::conditions::LATER_TESTS_MAX;
-use super::{AS_IT_IS, Closing, Unsaved};
 use crate::Uploads;
 use crate::copies::{are_enough, counted};
 use crate::group::Grouped;
@@ -46,26 +46,15 @@ impl Unsaved {
 }
 
 impl Uploads {
-    /// Brings the labels of a replacement up to date, and writes the chunks that have them unless that changes nothing.
-    /// If any stored node is kept, gives the sequence that the batch must come right after.
-    pub(super) async fn write_closing(
-        self: &Arc<Self>,
-        batch: &mut Unsaved,
-        may_keep: bool,
-    ) -> Result<Option<u64>, Error> {
-        let Some(Closing { labels, state, first, known }) = &mut batch.closing else { return Ok(None) };
-        if !may_keep {
-            labels.keep_none();
-        }
-        let (sequence, is_changed) = self.catch_up(labels, known.unwrap_or(0)).boxed().await;
-        if known.replace(sequence).is_none() || is_changed || !may_keep {
-            let pieces = self.pieces_of(labels.clone().chunks().map(Ok));
-            let (_, chunks) = self.digest_all(pieces, state, AS_IT_IS).await?;
-            batch.upload.chunks.splice(*first.., chunks);
-            batch.read_at = None;
-        }
-        batch.closing.take_if(|closing| !closing.labels.keeps_any());
-        Ok(batch.closing.is_some().then_some(sequence))
+    /// If the batch is a difference: the last sequence on record, once its base has been found to be the head still.
+    async fn check_base(&self, Unsaved { state, upload, .. }: &Unsaved) -> Result<Option<u64>, Error> {
+        let Some(difference) = upload.source.difference().filter(|_| state.meaning.is_compared) else {
+            return Ok(None);
+        };
+        let catalog = self.node.catalog().await?;
+        self.check_head(&catalog, state.draft.as_deref(), upload.source.graph.as_deref(), &difference.base)
+            .await?;
+        Ok(Some(catalog.inputs.last_sequence()))
     }
 
     /// Has the catalog record a batch, unless there is one `after` that sequence.
@@ -79,7 +68,7 @@ impl Uploads {
         let (has_condition, mut tries) =
             (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
-            let known = self.write_closing(batch, tries < LATER_TESTS_MAX).await?;
+            let known = self.check_base(batch).boxed().await?;
             batch.upload.if_replacements =
                 self.check_still_plain(&batch.state, &batch.upload.source).boxed().await?;
             let may_retry = !has_condition && (known.is_some() || batch.upload.if_replacements.is_some());
@@ -92,6 +81,11 @@ impl Uploads {
             {
                 Err(Error::Refused(Refusal::Changed(_))) if may_retry => tries += 1,
                 outcome => return outcome,
+            }
+            if tries == LATER_TESTS_MAX {
+                return Err(Error::unavailable(
+                    "other batches keep coming between the checks and the saving",
+                ));
             }
         }
     }

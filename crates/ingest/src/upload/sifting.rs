@@ -13,31 +13,17 @@ use crate::Uploads;
 use crate::sieve::{Pass, Sieve};
 
 impl Uploads {
-    /// Takes the nodes that belong to erased terms out of the chunks that are `written`, and out of those that are `held`.
-    /// The written ones are read again only if they may have such a node. The files that they no longer use go with the upload's job.
+    /// Takes the nodes that belong to erased terms out of the chunks that are `written`. The files that they no longer use go with the
+    /// upload's job.
     pub(crate) async fn finish_sifting(
         &self,
         state: &UploadState,
         written: &mut Vec<NewChunk>,
-        (held, has_all_blank_nodes): (&mut Vec<Chunk>, bool),
     ) -> Result<(), Error> {
         let Some(sieve) = &state.content.sieve else { return Ok(()) };
-        for pass in [Pass::Alias, Pass::Follow, Pass::Claim, Pass::Descend, Pass::Share, Pass::Remove] {
-            let mut nodes = None;
-            while let [true, is_for_all] = sieve.begin(pass)
-                && nodes.replace(sieve.nodes()) != nodes
-            {
-                if is_for_all || !has_all_blank_nodes {
-                    *written = self.sift_written(state, (sieve, pass), std::mem::take(written)).await?;
-                }
-                let (sieve, chunks) = (sieve.clone(), std::mem::take(held));
-                let sift = move |chunk: Chunk| Ok(sieve.pass(pass, &chunk)?.unwrap_or(chunk));
-                let sifted =
-                    spawn_blocking(move || chunks.into_iter().map(sift).collect::<Result<_, Error>>());
-                *held = sifted.await.map_err(Error::internal)??;
-            }
+        for (pass, _) in sieve.passes() {
+            *written = self.sift_written(state, (sieve, pass), std::mem::take(written)).await?;
         }
-        held.retain(|chunk| !chunk.is_empty());
         Ok(())
     }
 

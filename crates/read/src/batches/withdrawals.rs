@@ -61,8 +61,12 @@ impl Batches {
         let own = Vec::from_iter(own.map(|(id, it)| (id.as_str(), &**it)));
         let (kept, mut going) = (self.counted_on(view, &own, stays).await?, Vec::new());
         // The latest first, since an import can go only after those that rest on it.
-        for &(import, _) in own.iter().rev().filter(|it| !kept.contains(&it.0)) {
-            if view.release_resting_on(import).is_none_or(|later| going.contains(later)) {
+        for &(import, base) in own.iter().rev().filter(|it| !kept.contains(&it.0)) {
+            if releases
+                .values()
+                .flatten()
+                .all(|(later, it)| !it.rests_on(import, base) || going.contains(later))
+            {
                 going.push(import.to_owned());
             }
         }
@@ -75,6 +79,19 @@ impl Batches {
         let stays = |other: &str| other != id && !going.iter().any(|it| it == other);
         let emptying = self.emptying_needed(view, since, stays).await?;
         Ok([going, emptying].concat())
+    }
+
+    /// [`Catalog::check_none_rests_on`] with all records of the `view`, sealed or not.
+    pub async fn check_none_rests_on(&self, view: &Arc<Catalog>, id: &str) -> Result<(), Error> {
+        let Some(base) = view.batch(id).ok().filter(|it| it.source.kind == BatchKind::Replace) else {
+            return Ok(());
+        };
+        let mut pages =
+            self.versions.node.pages(view.clone(), base.sequence).only_from(|it| it.has_replacements);
+        while let Some(page) = pages.next().await? {
+            view.check_none_rests_on(id, page.iter().map(|(id, it)| (id, it)))?;
+        }
+        Ok(())
     }
 
     /// Those of some `imports` that the batches which `stay` cannot do without. A release that came after an import has found it in force,

@@ -80,7 +80,12 @@ impl Catalog {
         let (id, draft, upload) = (id.to_owned(), draft.map(str::to_owned), upload.clone());
         let outcome = Outcome::Saved {
             created: true,
-            triples: upload.chunks.iter().map(|it| it.triples).sum(),
+            triples: upload
+                .source
+                .delivery
+                .as_ref()
+                .and_then(|it| it.rows)
+                .unwrap_or_else(|| upload.chunks.iter().map(|it| it.triples).sum()),
             version: 0,
             sequence: 0,
         };

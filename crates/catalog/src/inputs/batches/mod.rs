@@ -125,6 +125,12 @@ impl Catalog {
         if is_replaced || if_at.is_some_and(|it| it != self.position()) {
             return Err(Refusal::Changed(self.latest().version));
         }
+        // Its sender has found that base to be the head, which no later batch has changed. A restore brings records as they are.
+        let base =
+            source.difference().filter(|_| !self.awaits(id)).and_then(|it| self.inputs.batches.get(&it.base));
+        if base.is_some_and(|it| it.withdrawn.is_some()) {
+            return Err(Refusal::Changed(self.latest().version));
+        }
         self.save_held(None, id, upload)?;
         let restored = self.inputs.restore.as_mut().and_then(|restore| restore.awaited.remove(id));
         if restored.as_ref().is_some_and(|before| before.content_hash != content_hash) {
@@ -267,31 +273,18 @@ impl Catalog {
         Ok(())
     }
 
-    /// A later release in force that counts on the replacement `id`: for the rows that have not changed, or for having ended the earlier edits.
-    pub fn release_resting_on(&self, id: &str) -> Option<&String> {
-        let base = self.inputs.batches.get(id).filter(|it| it.source.is_replacing_file(id))?;
-        let rests = |it: &Batch| match it.source.difference() {
-            Some(difference) if difference.base == id => true,
-            _ => {
-                base.withdrawn.is_none()
-                    && it.source.keeps_edits()
-                    && it.source.graph == base.source.graph
-                    && it.sequence > base.sequence
-            }
-        };
-        self.inputs
-            .batches
-            .iter()
-            .filter(|(_, it)| it.withdrawn.is_none() && rests(it))
-            .max_by_key(|(_, it)| it.sequence)
-            .map(|(later, _)| later)
-    }
-
-    /// Without its base, a difference would leave a mixture of two releases. But nothing else gets rid of a base that is lost.
-    pub fn check_none_rests_on(&self, id: &str) -> Result<(), Refusal> {
-        let is_base = |it: &Batch| !self.is_batch_lost(it);
-        let later = self.batch(id).is_ok_and(is_base).then(|| self.release_resting_on(id)).flatten();
-        later.map_or(Ok(()), |later| Err(Refusal::RestedOn { batch: id.to_owned(), later: later.clone() }))
+    /// Refuses to withdraw the batch `id` if one of some `later` records [rests on](Batch::rests_on) it. But nothing else gets rid of a base that is lost.
+    pub fn check_none_rests_on<'a>(
+        &self,
+        id: &str,
+        later: impl Iterator<Item = (&'a String, &'a Arc<Batch>)>,
+    ) -> Result<(), Refusal> {
+        let is_base = |it: &&Batch| it.source.is_replacing_file(id) && !self.is_batch_lost(it);
+        let Some(base) = self.batch(id).ok().filter(is_base) else { return Ok(()) };
+        let later = later.filter(|(_, it)| it.rests_on(id, base)).max_by_key(|(_, it)| it.sequence);
+        later.map_or(Ok(()), |(later, _)| {
+            Err(Refusal::RestedOn { batch: id.to_owned(), later: later.clone() })
+        })
     }
 
     pub(crate) fn withdraw(&mut self, id: &str, if_match: Option<u64>) -> Result<u64, Refusal> {
@@ -301,7 +294,7 @@ impl Catalog {
             return Ok(version);
         }
         self.check_zones()?;
-        self.check_none_rests_on(id)?;
+        self.check_none_rests_on(id, self.inputs.batches.iter())?;
         let is_published = batch.version <= self.latest().version;
         match (batch.is_final() && !planted("withdrawn-base"), self.is_batch_lost(batch), &self.inputs.purge)
         {

@@ -167,6 +167,16 @@ impl Batch {
         self.source.difference().is_some()
     }
 
+    /// Whether it is a release in force that counts on the `base` with this `id`: for the rows that have not changed, or for having ended the earlier edits.
+    pub fn rests_on(&self, id: &str, base: &Self) -> bool {
+        let follows = base.withdrawn.is_none()
+            && self.source.graph == base.source.graph
+            && self.sequence > base.sequence;
+        self.withdrawn.is_none()
+            && (self.source.difference().is_some_and(|it| it.base == id)
+                || (follows && self.source.keeps_edits()))
+    }
+
     /// Whether it is a replacement that empties its graph, and then adds all that is to be there.
     pub fn is_whole_replacement(&self) -> bool {
         self.source.kind == BatchKind::Replace && !self.is_difference()

@@ -95,12 +95,6 @@ impl Catalog {
         self.runs.datasets.get(name).map(Arc::as_ref).ok_or_else(|| Refusal::UnknownDataset(name.to_owned()))
     }
 
-    /// Whether some dataset has the graph with this IRI, and not all other graphs.
-    pub fn is_read_without_others(&self, iri: &str) -> bool {
-        let mut all = self.runs.datasets.values().map(|dataset| &dataset.definition.graphs);
-        all.any(|graphs| graphs.covers(iri) && !graphs.0.iter().any(|pattern| pattern == "*"))
-    }
-
     /// The number of the closure that a `version` has of a `dataset`, or else of all graphs.
     pub fn closure_in(&self, version: u64, dataset: Option<&str>) -> Result<u64, Refusal> {
         let Some(name) = dataset else { return Ok(version) };

@@ -12,6 +12,7 @@ mod release;
 mod repeat;
 mod send;
 mod spool;
+mod staged;
 mod stamp;
 mod tenth;
 
@@ -53,6 +54,12 @@ pub struct Args {
     /// Have a blank node's label mean the same node in all files of the release
     #[arg(long, requires = "replace")]
     one_scope: bool,
+    /// The id of a release that several commands send, each with its --part
+    #[arg(long, value_name = "ID", requires_all = ["replace", "part"], conflicts_with_all = ["id", "one_scope", "skip_bad_lines"])]
+    release: Option<String>,
+    /// This command sends part I of K of that release, counted from 0. The last to finish saves it
+    #[arg(long, value_name = "I/K", requires = "release")]
+    part: Option<tessera_api::SenderNumber>,
     /// The files are edits, and so may add to the graph of a source
     #[arg(long, conflicts_with = "replace")]
     edit: bool,
@@ -65,7 +72,7 @@ pub struct Args {
     /// The pipe is an RDF Patch, and not N-Triples
     #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
     patch: bool,
-    /// How many files to send at once. If any is a patch, they go one by one, in order
+    /// How many files to send at once, and of a release at least one for each node. If any is a patch, they go one by one, in order
     #[arg(short, long, value_name = "N", default_value_t = 4)]
     jobs: usize,
     /// Leave out and list the bad lines of N-Triples and N-Quads, rather than refuse the file
@@ -117,7 +124,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         args,
         uploads,
     };
-    if !ingest.refill_lost()? {
+    if let Some(id) = &ingest.args.release {
+        ingest.send_part(id)?;
+    } else if !ingest.refill_lost()? {
         match ingest.args.replace {
             true => ingest.save_release()?,
             false => in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload))?,

@@ -52,8 +52,9 @@ impl Ingest {
     fn choose(&self, upload: &Upload) -> anyhow::Result<Choice> {
         let (first, saved) = (self.first_id(upload)?, self.saved_batches(upload)?);
         let source = self.client.sources(Some(upload.graph_iri()))?.pop();
-        // Only the node knows whether an erasure has decided about those nodes since.
-        let has_unclear = source.as_ref().is_some_and(|it| it.unclear > 0) && !upload.is_import;
+        // Only the nodes know what a mixed head has, and whether an erasure has decided about unclear nodes since.
+        let must_compare =
+            source.as_ref().is_some_and(|it| it.mixed || (it.unclear > 0 && !upload.is_import));
         let head = source.map(|it| it.head.batch.batch);
         match head.filter(|id| saved.iter().any(|it| it.batch.batch == *id)) {
             None if upload.id.is_some() && saved.iter().any(|it| it.source.kind == BatchKind::Replace) => {
@@ -62,7 +63,7 @@ impl Ingest {
                     upload.title()
                 )))
             }
-            Some(head) if upload.id.is_none() && !self.args.again && !has_unclear => {
+            Some(head) if upload.id.is_none() && !self.args.again && !must_compare => {
                 if self.may_read_otherwise(upload)? && !self.is_saved_as(upload, &head)? {
                     return Err(read_otherwise(upload, &head));
                 }

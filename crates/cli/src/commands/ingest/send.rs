@@ -17,7 +17,7 @@ use super::{Ingest, Upload};
 use crate::units::size;
 
 /// A smaller file is saved in about the time that it takes to find a free node.
-const LARGE_BYTES: u64 = 1 << 20;
+pub(super) const LARGE_BYTES: u64 = 1 << 20;
 /// So much fits in a request beside its other parameters.
 const PREFIXES_BYTES_MAX: usize = 4 << 10;
 
@@ -98,6 +98,9 @@ impl Ingest {
 
     fn send_to(&self, target: Target<'_>, upload: &Upload, is_filtered: bool) -> anyhow::Result<Saved> {
         let saved = match &upload.files[..] {
+            _ if !is_filtered && self.is_staged(upload) => {
+                self.send_staged(target, upload)?.expect("it has no other sender")
+            }
             [file] => self.send_one(target, upload, file, is_filtered)?,
             _ => self.send_several(target, upload, is_filtered)?,
         };
@@ -107,7 +110,7 @@ impl Ingest {
         Ok(saved)
     }
 
-    fn send_one(
+    pub(super) fn send_one(
         &self,
         target: Target<'_>,
         upload: &Upload,
@@ -117,27 +120,19 @@ impl Ingest {
         let (path, (format, compression)) = (&file.path, self.format_of(file)?);
         let outcome = match file_bytes(path) {
             _ if is_filtered => self.send_as_lines(target, upload, BadLines::Skip),
-            Some(_) => self.send_file(target, upload, format, compression),
+            Some(_) => self.send_file(target, upload, file, (format, compression)),
             None => (self.args.pipes.piping().open(path, format).map_err(Into::into))
                 .and_then(|text| self.send_stream(target, upload, text, format)),
         };
         outcome.map_err(|error| explain(error, path, format))
     }
 
-    /// The files of a release are parsed here, and go in one request. So the cluster saves all of them or none.
+    /// The files of a release that cannot be staged are parsed here, and go in one request. So the cluster saves all of them or none.
     fn send_several(&self, target: Target<'_>, upload: &Upload, is_filtered: bool) -> anyhow::Result<Saved> {
         if self.has_any(upload, Format::may_be_obo)? {
             _ = upload.obo_iris.set(self.client.get(&["obo-iris"])?);
         }
-        let mut prefixes = String::new();
-        for file in upload.files.iter().filter(|it| file_bytes(&it.path).is_some()) {
-            for (prefix, namespace) in Opening::of_file(&file.path)?.prefixes() {
-                let line = format!("@prefix {prefix}: <{namespace}>\n");
-                if !prefixes.contains(&line) && prefixes.len() + line.len() <= PREFIXES_BYTES_MAX {
-                    prefixes += &line;
-                }
-            }
-        }
+        let prefixes = prefixes_of(upload)?;
         let target = Target { prefixes: Some(&*prefixes).filter(|it| !it.is_empty()), ..target };
         let send = || match upload.bytes().filter(|_| !is_filtered) {
             Some(bytes)
@@ -166,13 +161,13 @@ impl Ingest {
         &self,
         target: Target<'_>,
         upload: &Upload,
-        format: Format,
-        packed: Compression,
+        Input { path, stamp, .. }: &Input,
+        (format, packed): (Format, Compression),
     ) -> SendResult {
-        let Input { path, stamp, .. } = &upload.files[0];
         let mut file = Metered::new(File::open(path)?, self);
         if let (Some(bytes @ parsed::FILE_BYTES_MIN..), Format::NTriples | Format::NQuads, Compression::None) =
             (upload.bytes(), format, packed)
+            && target.file.is_none()
             && let Some(saved) = self.send_parsed(target, upload, bytes, &mut file)?
         {
             return Ok(saved);
@@ -229,6 +224,20 @@ impl Ingest {
         source.notices().iter().for_each(|notice| self.progress.line(notice));
         saved
     }
+}
+
+/// The declarations at the starts of its files.
+pub(super) fn prefixes_of(upload: &Upload) -> anyhow::Result<String> {
+    let mut prefixes = String::new();
+    for file in upload.files.iter().filter(|it| file_bytes(&it.path).is_some()) {
+        for (prefix, namespace) in Opening::of_file(&file.path)?.prefixes() {
+            let line = format!("@prefix {prefix}: <{namespace}>\n");
+            if !prefixes.contains(&line) && prefixes.len() + line.len() <= PREFIXES_BYTES_MAX {
+                prefixes += &line;
+            }
+        }
+    }
+    Ok(prefixes)
 }
 
 /// That of the cluster's refusal.

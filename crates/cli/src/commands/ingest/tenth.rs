@@ -72,12 +72,16 @@ impl Ingest {
         for upload in due {
             // The other files may well make up a tenth.
             if let Some(empty) = upload.files.iter().find(|it| file_bytes(&it.path) == Some(0))
-                && upload.files.len() > 1
+                && (upload.files.len() > 1 || self.args.part.is_some())
             {
                 return Err(bad_input(format!(
                     "{} is empty. Is it a failed download? If it is meant, leave it out or pass --force",
                     empty.path.display()
                 )));
+            }
+            // The nodes count the triples of staged files.
+            if self.is_staged(upload) && !self.args.skip_bad_lines {
+                continue;
             }
             let tally = Tally::against(self.size_of(upload.named_graph())?);
             match upload.bytes() {

@@ -1,0 +1,308 @@
+//! Takes the nodes through one comparison. The leader is the node that got the request, and handles neither rows nor their hashes.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessera_catalog::{Batch, Catalog, FileId, NewChunk, NodeId};
+use tessera_consensus::addressee;
+use tessera_difference::{Age, Plan, Tally, Wanted, parts};
+use tessera_node::{Error, Node};
+use tessera_peer::Channel;
+use tessera_rdf::Piece;
+use tokio::time::timeout;
+
+use super::messages::{Answer, CHANNEL, Open, SILENCE_MAX, Step, Stored, Summary, Written};
+use super::staged::{File, Sent};
+use super::{Body, Located, Name};
+use crate::distinct::Distinct;
+use crate::sieve::Found;
+use crate::upload::UploadState;
+use crate::{NewBatch, Uploads};
+
+/// No node is asked to help for fewer rows of the head than this.
+const ROWS_FOR_A_NODE: u64 = 500_000;
+/// Smaller parts of the head are read together, so that what goes from them fills a chunk.
+const PART_ROWS_MIN: u64 = 250_000;
+
+/// The files of a release, on their way to becoming chunks.
+pub(crate) struct Comparison {
+    uploads: Arc<Uploads>,
+    name: Name,
+    located: Located,
+    /// The name of the request's own body, if that is the only file.
+    own_file: Option<String>,
+    /// While these are open, no other request compares the same release.
+    members: Vec<Member>,
+}
+
+/// What the nodes have written.
+pub(crate) struct Compared {
+    /// Those that add, and those that delete.
+    pub chunks: [Vec<NewChunk>; 2],
+    /// How many rows the filter has passed.
+    pub rows: u64,
+}
+
+struct Member {
+    node: NodeId,
+    channel: Channel,
+}
+
+impl Member {
+    async fn ask<T: DeserializeOwned>(
+        &mut self,
+        own: &Node,
+        step: &(impl Serialize + Sync),
+    ) -> Result<T, Error> {
+        let (node, channel) = (self.node, &mut self.channel);
+        let failed = |why: &dyn std::fmt::Display| {
+            Error::unavailable(format!(
+                "{} could not compare the release: {why}",
+                own.consensus.local().name(node)
+            ))
+        };
+        let exchange = async {
+            timeout(SILENCE_MAX, channel.sender.send(step))
+                .await
+                .map_err(|it| failed(&it))?
+                .map_err(|it| failed(&it))?;
+            loop {
+                let answer = timeout(SILENCE_MAX, channel.receiver.receive()).await;
+                match answer.map_err(|it| failed(&it))?.map_err(|it| failed(&it))? {
+                    Answer::Busy => {}
+                    Answer::Done(done) => return Ok(done),
+                    Answer::Failed(why, true) => return Err(Error::bad_input(why)),
+                    Answer::Failed(why, false) => return Err(failed(&why)),
+                }
+            }
+        };
+        own.while_up(node, exchange).await?
+    }
+}
+
+impl Uploads {
+    /// Begins with the files that were staged for the `new` batch, or else stages the `pieces` here.
+    pub(crate) async fn comparison(
+        self: &Arc<Self>,
+        new: &mut NewBatch,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<Comparison, Error> {
+        let (uploads, name) = (self.clone(), Name::of(new));
+        if let Body::Staged(located) = std::mem::take(&mut new.body) {
+            return Ok(Comparison { uploads, name, located, own_file: None, members: Vec::new() });
+        }
+        let catalog = self.node.with_batch(self.node.consensus.local(), &name.id).await?;
+        let key = name.saved_key(&catalog).unwrap_or_else(|| self.staged.key_for(&name));
+        let file @ File { sent, .. } = self.take_in(&catalog, new, key, pieces).await?;
+        // No sender can give a file this name.
+        let own_file = format!("\n{}", fastrand::u64(..));
+        self.staged.insert(&name, &own_file, file)?;
+        let (located, own_file) = (Located { key, files: BTreeMap::new(), sent }, Some(own_file));
+        Ok(Comparison { uploads, name, located, own_file, members: Vec::new() })
+    }
+}
+
+impl Drop for Comparison {
+    fn drop(&mut self) {
+        if let Some(own) = &self.own_file {
+            self.uploads.staged.with(&self.name, |it| it.files.remove(own));
+        }
+    }
+}
+
+/// The chunks with rows of the `head`, in order.
+fn chunks_of(head: &[(String, Arc<Batch>)]) -> Vec<Stored> {
+    // A difference has lost some of its rows or of its base's, if it was purged in a draft or comes after another base.
+    let is_linked = crate::is_linked(head);
+    let chunks = head.iter().zip(1..).flat_map(|((_, it), batch)| {
+        let age = Age { batch, is_exact: is_linked && it.purged.is_none() };
+        it.chunks.iter().filter(|chunk| chunk.triples > 0).map(move |chunk| (*chunk, age))
+    });
+    chunks.collect()
+}
+
+fn rows_of(chunks: &[Stored]) -> u64 {
+    chunks.iter().map(|it| it.0.triples).sum()
+}
+
+impl Comparison {
+    pub fn key(&self) -> [u8; 16] {
+        self.located.key
+    }
+
+    pub fn sent(&self) -> Sent {
+        self.located.sent
+    }
+
+    /// Whether another try needs nothing of the sender.
+    pub fn has_own_file(&self) -> bool {
+        self.own_file.is_some()
+    }
+
+    /// Chooses the nodes, and has each get ready. Notes in the `state` what they have found so far, and gives how many rows are repeats.
+    pub async fn open(
+        &mut self,
+        state: &UploadState,
+        head: &[(String, Arc<Batch>)],
+        wanted: Wanted,
+    ) -> Result<u64, Error> {
+        self.members.clear();
+        let (uploads, catalog) = (self.uploads.clone(), self.uploads.node.consensus.local());
+        let leader =
+            uploads.node.consensus.holder().ok_or_else(|| Error::unavailable("the node is starting"))?.node;
+        let count = (rows_of(&chunks_of(head)).div_ceil(ROWS_FOR_A_NODE) as usize).max(1);
+        if let Some(own) = &self.own_file {
+            let others =
+                if count > 1 { uploads.look(&catalog, &self.name, None).await } else { BTreeMap::new() };
+            self.located.files =
+                others.into_keys().map(|it| (it, Vec::new())).chain([(leader, vec![own.clone()])]).collect();
+        }
+        let (usable, slow, files) =
+            (catalog.usable_nodes(), uploads.node.consensus.slow_nodes(), &self.located.files);
+        let mut nodes = Vec::from_iter(files.keys().copied().filter(|it| !files[it].is_empty()));
+        let helpers =
+            files.keys().filter(|it| files[it].is_empty() && usable.contains(it) && !slow.contains(it));
+        nodes.extend(helpers.take(count.saturating_sub(nodes.len())));
+        nodes.extend(nodes.is_empty().then_some(leader));
+        // In one order, so that two leaders never wait for each other.
+        nodes.sort();
+
+        let (comparison, job) = (fastrand::u64(..), uploads.job_of(state).await?);
+        let plan = Plan { key: self.located.key, nodes: nodes.len() as u32, wanted };
+        let (mut sent, mut distinct, mut found) = (Sent::default(), Distinct::default(), Found::default());
+        for (number, &node) in (0..).zip(&nodes) {
+            let to = addressee(&uploads.node.consensus.local(), node);
+            let channel = uploads.node.while_up(node, uploads.node.network.open(&to, CHANNEL)).await?;
+            let mut member = Member {
+                node,
+                channel: channel.map_err(|it| Error::unavailable(format!("{}: {it}", catalog.name(node))))?,
+            };
+            let (first_chunk, name) = (FileId { job, number: state.many_file_numbers() }, self.name.clone());
+            let (nodes, files) = (nodes.clone(), files.get(&node).cloned().unwrap_or_default());
+            let open = Open { comparison, leader, plan, nodes, number, name, files, first_chunk };
+            let summary: Summary = member.ask(&uploads.node, &open).await?;
+            self.members.push(member);
+            sent.add(summary.sent);
+            distinct.merge(&summary.distinct);
+            found.merge(summary.found);
+            summary.imports.into_iter().for_each(|iri| state.content.note_import(iri));
+        }
+        if sent != self.located.sent || (state.content.sieve.is_none() && !found.is_empty()) {
+            return Err(Error::unavailable("a file of the release, or the filter, has changed meanwhile"));
+        }
+        state.content.sieve.iter().for_each(|sieve| sieve.begin_with(std::mem::take(&mut found)));
+        Ok(distinct.repeats())
+    }
+
+    /// Has all nodes take a step, each with its position.
+    async fn all<T: DeserializeOwned>(
+        &mut self,
+        mut step: impl FnMut(usize) -> Step,
+    ) -> Result<Vec<T>, Error> {
+        let node = &self.uploads.node;
+        let steps = self.members.iter_mut().enumerate().map(|(number, member)| {
+            let step = step(number);
+            async move { member.ask(node, &step).await }
+        });
+        try_join_all(Vec::from_iter(steps)).await
+    }
+
+    /// Takes all steps, once it is open. Without a `head`, all rows are written.
+    pub async fn carry_out(
+        &mut self,
+        state: &UploadState,
+        head: &[(String, Arc<Batch>)],
+    ) -> Result<Compared, Error> {
+        self.sift(state).await?;
+        let rows = self.located.sent.rows - state.content.filtered().map_or(0, |it| it.triples);
+        let (stored, mut all) = (chunks_of(head), Written::default());
+        for Written { tally, chunks } in
+            if head.is_empty() { self.all(|_| Step::WriteAll).await? } else { self.compare(&stored).await? }
+        {
+            all.tally.merge(tally);
+            all.chunks.iter_mut().zip(chunks).for_each(|(all, more)| all.extend(more));
+        }
+        let [came, went] = all.chunks.each_ref().map(|it| it.iter().map(|it| it.triples).sum::<u64>());
+        if !head.is_empty() {
+            all.tally.check(rows_of(&stored), rows).map_err(Error::unavailable)?;
+        } else if came != rows {
+            return Err(Error::internal("not all rows of a release were written"));
+        }
+        let (Tally { entries, suspects, oversized, .. }, nodes) = (all.tally, self.members.len());
+        tracing::info!(
+            batch = self.name.id,
+            nodes,
+            rows,
+            entries,
+            suspects,
+            came,
+            went,
+            oversized,
+            "compared a release"
+        );
+        Ok(Compared { chunks: all.chunks, rows })
+    }
+
+    async fn sift(&mut self, state: &UploadState) -> Result<(), Error> {
+        let Some(sieve) = &state.content.sieve else { return Ok(()) };
+        for (pass, is_for_all) in sieve.passes() {
+            let found = self.all(|_| Step::Sift(pass, is_for_all, sieve.found().into())).await?;
+            found.into_iter().try_for_each(|found| sieve.merge(found))?;
+        }
+        Ok(())
+    }
+
+    async fn compare(&mut self, stored: &[Stored]) -> Result<Vec<Written>, Error> {
+        let (catalog, nodes) =
+            (self.uploads.node.consensus.local(), Vec::from_iter(self.members.iter().map(|it| it.node)));
+        let shares = deal(&catalog, &nodes, stored.iter().map(|it| vec![*it]).collect());
+        let blank: Vec<Vec<(Stored, BTreeSet<u64>)>> =
+            self.all(|number| Step::Read(shares[number].concat())).await?;
+        let (blank, mut joined) = (blank.concat(), Vec::<Vec<Stored>>::new());
+        let mut parts = Vec::from_iter(
+            parts(blank.iter().map(|it| &it.1))
+                .into_iter()
+                .map(|part| Vec::from_iter(part.into_iter().map(|at| blank[at].0))),
+        );
+        parts.sort_by_cached_key(|part| Reverse(rows_of(part)));
+        for part in parts {
+            match joined.last_mut().filter(|last| rows_of(last) < PART_ROWS_MIN) {
+                Some(last) => last.extend(part),
+                None => joined.push(part),
+            }
+        }
+        let shares = deal(&catalog, &nodes, joined);
+        self.all::<()>(|number| Step::ReadParts(shares[number].clone())).await?;
+        self.all::<()>(|_| Step::Pair).await?;
+        self.all::<()>(|_| Step::Pick).await?;
+        self.all::<()>(|_| Step::Pair).await?;
+        self.all(|_| Step::Finish).await
+    }
+
+    /// For a release that has been saved, or has changed nothing.
+    pub async fn drop_rows(mut self) {
+        for Member { channel, .. } in &mut self.members {
+            _ = timeout(SILENCE_MAX, channel.sender.send(&Step::DropRows)).await;
+        }
+    }
+}
+
+/// Gives each of the `nodes` about as many rows. A part goes to a holder of its first chunk, unless that has more than it would make up for.
+fn deal(catalog: &Catalog, nodes: &[NodeId], mut parts: Vec<Vec<Stored>>) -> Vec<Vec<Vec<Stored>>> {
+    parts.sort_by_cached_key(|part| Reverse(rows_of(part)));
+    let (mut shares, mut loads) = (vec![Vec::new(); nodes.len()], vec![0; nodes.len()]);
+    for part in parts {
+        let (rows, file) = (rows_of(&part), catalog.files.recorded().get(&part[0].0.file));
+        let is_far = |at: usize| file.is_none_or(|it| !it.holders.contains(&nodes[at]));
+        let best =
+            (0..nodes.len()).min_by_key(|&at| loads[at] + u64::from(is_far(at)) * rows.min(ROWS_FOR_A_NODE));
+        let best = best.expect("some node takes part");
+        loads[best] += rows;
+        shares[best].push(part);
+    }
+    shares
+}

@@ -1,0 +1,202 @@
+//! Finds out which nodes have the files of a release, by asking them all. So any node takes any request, and the catalog knows nothing yet.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tessera_api::Awaited;
+use tessera_catalog::{Catalog, NodeId};
+use tessera_consensus::addressee;
+use tessera_node::{Error, now_ms};
+use tessera_peer::Call;
+
+use super::Name;
+use super::staged::Sent;
+use crate::{NewBatch, Uploads};
+
+const ASKING_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// One of those who send the files of a release. Every node is told of it, so that no failure can pass for a sender that is late.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sender {
+    number: u32,
+    count: u32,
+    files: Vec<String>,
+    at_ms: u64,
+}
+
+impl Sender {
+    /// The one with this `number`, from 0, of so many.
+    pub fn new(number: u32, count: u32, files: Vec<String>) -> Self {
+        Self { number, count, files, at_ms: now_ms() }
+    }
+}
+
+/// Where all the files of a release are.
+pub struct Located {
+    pub(super) key: [u8; 16],
+    /// Each node that has answered, with the files that it is to read.
+    pub(super) files: BTreeMap<NodeId, Vec<String>>,
+    pub(super) sent: Sent,
+}
+
+impl Located {
+    /// How many they are.
+    pub fn file_count(&self) -> usize {
+        self.files.values().map(Vec::len).sum()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Look {
+    name: Name,
+    /// Only the files with rows count.
+    needs_rows: bool,
+    sender: Option<Sender>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Holding {
+    own_key: [u8; 16],
+    files: Vec<(String, [u8; 16], Sent)>,
+    senders: Vec<Sender>,
+}
+
+impl Call for Look {
+    const NAME: &'static str = "release.look";
+    type Reply = Option<Holding>;
+}
+
+pub(super) fn serve(uploads: &Arc<Uploads>) {
+    let own = uploads.clone();
+    uploads.node.network.handle(move |look: Look| {
+        let uploads = own.clone();
+        async move { uploads.holding(look).await.ok() }
+    });
+}
+
+/// That of most files. Before there are any, all who ask take that of the first node.
+fn common_key(holdings: &BTreeMap<NodeId, Holding>) -> Option<[u8; 16]> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    holdings.values().flat_map(|it| &it.files).for_each(|(_, key, _)| *counts.entry(*key).or_default() += 1);
+    let most = counts.into_iter().max_by_key(|it| it.1);
+    most.map(|it| it.0).or(holdings.values().next().map(|it| it.own_key))
+}
+
+impl Uploads {
+    async fn holding(&self, Look { name, needs_rows, sender }: Look) -> Result<Holding, Error> {
+        let (files, senders) = self.staged.with(&name, |release| {
+            release.senders.extend(sender.map(|it| (it.number, it)));
+            (release.files.clone(), release.senders.values().cloned().collect())
+        });
+        let screen = match needs_rows && !files.is_empty() {
+            true => Some(self.screen(&self.node.catalog().await?, &name).await?),
+            false => None,
+        };
+        let usable = files
+            .into_iter()
+            .filter(|(_, it)| screen.is_none() || it.rows.as_ref().map(|it| &it.screen) == screen.as_ref());
+        let files = usable.map(|(file_name, it)| (file_name, it.key, it.sent)).collect();
+        Ok(Holding { own_key: self.staged.key_for(&name), files, senders })
+    }
+
+    /// What each node has that answers.
+    pub(super) async fn look(
+        &self,
+        catalog: &Catalog,
+        name: &Name,
+        sender: Option<Sender>,
+    ) -> BTreeMap<NodeId, Holding> {
+        let look = &Look { name: name.clone(), needs_rows: name.needs_rows(catalog), sender };
+        let ask = |node: NodeId| async move {
+            let to = addressee(catalog, node);
+            let reply = self.node.while_up(node, self.node.network.call(&to, look, ASKING_TIME_MAX)).await;
+            Some((node, reply.ok()?.ok()??))
+        };
+        let up = catalog.members.nodes().keys().copied().filter(|node| catalog.is_up(*node));
+        join_all(Vec::from_iter(up.map(ask))).await.into_iter().flatten().collect()
+    }
+
+    /// The key for one more file of a release.
+    pub(super) async fn key_of(&self, catalog: &Catalog, name: &Name) -> [u8; 16] {
+        match name.saved_key(catalog) {
+            Some(key) => key,
+            None => common_key(&self.look(catalog, name, None).await).unwrap_or(self.staged.key_for(name)),
+        }
+    }
+
+    /// Finds the files of the `new` batch, or else what is still to be sent. The `sender` counts only once all its own files are there.
+    pub async fn locate(&self, new: &NewBatch, sender: Sender) -> Result<Result<Located, Awaited>, Error> {
+        let (name, _) = (Name::of(new), new.scope()?);
+        let catalog = self.node.catalog_with_batch(&name.id).await?;
+        let holdings = self.look(&catalog, &name, None).await;
+        let files = missing(&locate(&holdings, name.saved_key(&catalog), &sender.files).0, &sender.files);
+        if !files.is_empty() {
+            return Ok(Err(Awaited { files, parts: Vec::new() }));
+        }
+        let (count, mut senders) = (sender.count, BTreeMap::from([(sender.number, sender.clone())]));
+        let holdings = if count > 1 { self.look(&catalog, &name, Some(sender)).await } else { holdings };
+        for other in holdings.values().flat_map(|it| &it.senders).filter(|it| it.count == count && count > 1)
+        {
+            let known = senders.entry(other.number).or_insert_with(|| other.clone());
+            if other.at_ms > known.at_ms {
+                known.clone_from(other);
+            }
+        }
+        let parts = Vec::from_iter((0..count).filter(|it| !senders.contains_key(it)));
+        if !parts.is_empty() {
+            let other_count =
+                holdings.values().flat_map(|it| &it.senders).map(|it| it.count).find(|it| *it != count);
+            return match other_count {
+                _ if !name.needs_rows(&catalog) => Err(tessera_catalog::Refusal::Conflict(name.id).into()),
+                Some(other) => Err(Error::Conflict(format!(
+                    "another sender has said that this release has {other} parts. Give it a new id"
+                ))),
+                None => Ok(Err(Awaited { files: Vec::new(), parts })),
+            };
+        }
+        let all = Vec::from_iter(senders.values().flat_map(|it| it.files.iter().cloned()));
+        if BTreeSet::from_iter(&all).len() < all.len() {
+            return Err(Error::bad_input("two files of the release have the same name"));
+        }
+        let (found, located) = locate(&holdings, name.saved_key(&catalog), &all);
+        let lost = senders.values().filter(|it| !missing(&found, &it.files).is_empty());
+        match Vec::from_iter(lost.map(|it| it.number.to_string())).join(", ") {
+            lost if lost.is_empty() => Ok(Ok(located)),
+            lost => Err(Error::Conflict(format!(
+                "nothing was saved, as files of these parts are no longer on any node that answers: {lost}. Send those parts again"
+            ))),
+        }
+    }
+}
+
+fn missing(found: &BTreeSet<String>, files: &[String]) -> Vec<String> {
+    files.iter().filter(|it| !found.contains(*it)).cloned().collect()
+}
+
+/// Those of the `wanted` files that some node has. Each is read by one node.
+fn locate(
+    holdings: &BTreeMap<NodeId, Holding>,
+    saved_key: Option<[u8; 16]>,
+    wanted: &[String],
+) -> (BTreeSet<String>, Located) {
+    let key = saved_key.or_else(|| common_key(holdings)).unwrap_or_default();
+    let mut copies = HashMap::<_, Vec<_>>::new();
+    for (node, holding) in holdings {
+        for (file, _, sent) in holding.files.iter().filter(|it| it.1 == key) {
+            copies.entry(file).or_default().push((*node, *sent));
+        }
+    }
+    let files = holdings.keys().map(|node| (*node, Vec::new())).collect();
+    let (mut found, mut located) = (BTreeSet::new(), Located { key, files, sent: Sent::default() });
+    for file in wanted {
+        if let Some(&(node, sent)) = copies.get(file).and_then(|it| it.first()) {
+            located.files.entry(node).or_default().push(file.clone());
+            located.sent.add(sent);
+            found.insert(file.clone());
+        }
+    }
+    (found, located)
+}

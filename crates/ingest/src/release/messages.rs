@@ -1,0 +1,92 @@
+//! What the leader of a comparison says to each node on a channel of its own, and what the nodes send each other.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Chunk, FileId, NewChunk, NodeId};
+use tessera_difference::{Age, Message, Plan, Tally};
+use tessera_peer::Call;
+
+use super::Name;
+use super::staged::Sent;
+use crate::distinct::Distinct;
+use crate::sieve::{Found, Pass};
+
+pub(super) const CHANNEL: &str = "release.compare";
+/// A node says that it is busy this often, and has failed once it has been silent for that long.
+pub(super) const BUSY_EVERY: Duration = Duration::from_secs(2);
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// Is answered with a [`Summary`], once no other comparison of the release is under way there.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Open {
+    pub comparison: u64,
+    pub leader: NodeId,
+    pub plan: Plan,
+    /// All that take part, and the position of this one.
+    pub nodes: Vec<NodeId>,
+    pub number: u32,
+    pub name: Name,
+    pub files: Vec<String>,
+    /// It numbers its chunks on from this.
+    pub first_chunk: FileId,
+}
+
+/// Of the files that one node has.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub sent: Sent,
+    pub distinct: Distinct,
+    pub imports: BTreeSet<String>,
+    pub found: Found,
+}
+
+/// A chunk of the head.
+pub(super) type Stored = (Chunk, Age);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Step {
+    /// One pass of the sieve over its files. Without the flag, it concerns only blank nodes. Is answered with all that has been found.
+    Sift(Pass, bool, Box<Found>),
+    /// Reads its files, and those of these chunks that have no blank nodes. Is answered with the others and their scopes.
+    Read(Vec<Stored>),
+    /// Reads these parts of the head.
+    ReadParts(Vec<Vec<Stored>>),
+    Pair,
+    Pick,
+    /// Is answered with [`Written`].
+    Finish,
+    /// The same for a release without a head, in the place of all steps from `Read` on.
+    WriteAll,
+    /// The release has been saved.
+    DropRows,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Written {
+    pub tally: Tally,
+    /// Those that add, and those that delete.
+    pub chunks: [Vec<NewChunk>; 2],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Answer<T> {
+    Busy,
+    Done(T),
+    /// The flag says whether it is the release that is at fault.
+    Failed(String, bool),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entries {
+    pub comparison: u64,
+    pub message: Message,
+    pub bytes: Bytes,
+}
+
+impl Call for Entries {
+    const NAME: &'static str = "release.entries";
+    type Reply = Result<(), String>;
+}

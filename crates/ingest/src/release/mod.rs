@@ -1,0 +1,57 @@
+//! Saves of a release only what differs from its source's head. All nodes take part, and no row passes through any one of them.
+//!
+//! Each file is [*staged*](staging) by the node that it is sent to: parsed, filtered, hashed and kept in a scratch file. The request that
+//! names all files [finds](locating) them, and [leads](leading) the [nodes](following) through the steps of [`tessera_difference`].
+//! Those write the chunks, and that request saves them as one batch, on condition that the head is still the one that was read.
+//!
+//! Nothing but that batch is durable. A node that fails ends the comparison, and only the files that it had must be sent again.
+
+mod following;
+mod leading;
+mod locating;
+mod messages;
+mod staged;
+mod staging;
+
+use std::sync::Arc;
+
+pub(crate) use self::leading::{Compared, Comparison};
+pub use self::locating::{Located, Sender};
+pub(crate) use self::staged::Staged;
+use crate::{NewBatch, Uploads};
+
+/// What the body of a request is to its batch.
+#[derive(Default)]
+pub enum Body {
+    /// All of it.
+    #[default]
+    Whole,
+    /// The file of a release with this name, which is only to be staged.
+    File(String),
+    /// Nothing, since the files have been staged.
+    Staged(Located),
+}
+
+/// Tells the files of one release from those of all others.
+#[derive(Clone, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Name {
+    id: String,
+    graph: Option<String>,
+    draft: Option<String>,
+    /// Whether it ends the edits of its graph.
+    resets: bool,
+}
+
+impl Name {
+    fn of(new: &NewBatch) -> Self {
+        let draft = new.draft.as_ref().map(|it| it.name.clone());
+        Self { id: new.id.clone(), graph: new.graph.clone(), draft, resets: new.intent.resets }
+    }
+}
+
+/// Answers the other nodes.
+pub(crate) fn start(uploads: &Arc<Uploads>) {
+    locating::serve(uploads);
+    following::serve(uploads);
+    uploads.node.spawn("staged files", staged::keep_tidy(uploads.clone()));
+}

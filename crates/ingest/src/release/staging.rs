@@ -1,0 +1,180 @@
+//! Takes in one file of a release.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tessera_api::BatchKind;
+use tessera_catalog::Catalog;
+use tessera_difference::{Hasher, Part};
+use tessera_failpoints::failpoint;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Piece, UNNAMED_GRAPH, graph_hash};
+use tessera_writes::Masks;
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Name;
+use super::staged::{File, Rows, Sent};
+use crate::content::Content;
+use crate::distinct::Distinct;
+use crate::sieve::Sieve;
+use crate::upload::cut;
+use crate::{Filter, NewBatch, Uploads};
+
+const PIECES_AHEAD_MAX: usize = 1024;
+
+/// All that decides which rows of a release are left out. A file that was staged under another must be sent again.
+#[derive(PartialEq)]
+pub(super) struct Screen {
+    filter: Arc<Filter>,
+    masks: Arc<Masks>,
+    last_purge: u64,
+}
+
+/// A file that is coming in.
+struct Intake {
+    hasher: Hasher,
+    content: Content,
+    /// There is no part if the release is saved already, so that it is only hashed.
+    so_far: Mutex<(Option<Part>, Sent, Distinct)>,
+    has_part: bool,
+}
+
+/// For a part, or for a node's share in a comparison. Most of it is touched only for a huge structure of blank nodes.
+pub(super) fn memory_bytes(node: &Node) -> usize {
+    (node.config.memory().uploads / 2) as usize
+}
+
+/// Scratch files leave the disk's reserve alone.
+pub(super) fn check_room(node: &Node) -> io::Result<()> {
+    match node.files.store.room_bytes()? {
+        0 => Err(io::Error::other("the disk has no room to compare the release")),
+        _ => Ok(()),
+    }
+}
+
+impl Intake {
+    fn take(&self, piece: Piece, node: &Node) -> Result<(), Error> {
+        let chunk = piece.parse()?;
+        self.content.check(&chunk)?;
+        let sifted = self.content.sieve.as_ref().map(|it| it.sifted(&chunk)).transpose()?.flatten();
+        let as_sent = (sifted.is_some() || !self.has_part).then(|| self.hasher.rows_of(&chunk));
+        let (as_sent, chunk) = (as_sent.transpose().map_err(Error::internal)?, sifted.unwrap_or(chunk));
+        self.content.note_imports(&chunk);
+        node.counters.parsed_triples.add(chunk.triples.len() as u64);
+        let is_kept = self.has_part && !chunk.triples.is_empty();
+        let hashed = is_kept
+            .then(|| self.hasher.hash(chunk))
+            .transpose()
+            .map_err(Error::internal)?
+            .unwrap_or_default();
+        let (rows, (part, sent, distinct)) =
+            (as_sent.as_ref().unwrap_or(&hashed.rows), &mut *self.so_far.lock());
+        sent.add(Sent { rows: rows.len() as u64, sum: rows.iter().fold(0, |sum, it| sum.wrapping_add(*it)) });
+        distinct.add(rows);
+        let Some(part) = part.as_mut().filter(|_| is_kept) else { return Ok(()) };
+        check_room(node).and_then(|()| part.push(&hashed)).map_err(Error::unavailable)
+    }
+}
+
+impl Uploads {
+    pub(super) async fn screen(&self, catalog: &Arc<Catalog>, name: &Name) -> Result<Screen, Error> {
+        let graph = graph_hash(name.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
+        let masks = self
+            .sources(catalog, name.draft.as_deref())
+            .await?
+            .masks(|it| it == graph && !name.resets)
+            .into();
+        Ok(Screen { filter: self.filter(catalog), masks, last_purge: catalog.inputs.last_purge().version })
+    }
+
+    /// Stages the `pieces` as the file of a release with that name. The acknowledgement is of no batch.
+    pub(crate) async fn stage_file(
+        self: &Arc<Self>,
+        new: &NewBatch,
+        file_name: &str,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<tessera_api::Batch, Error> {
+        let name = Name::of(new);
+        let catalog = self.node.catalog_with_batch(&name.id).await?;
+        let key = self.key_of(&catalog, &name).await;
+        let file = self.take_in(&catalog, new, key, pieces).await?;
+        let filtered = file.rows.as_ref().and_then(|it| it.sieve.as_ref()?.filtered());
+        let triples = file.sent.rows - filtered.map_or(0, |it| it.triples);
+        self.staged.insert(&name, file_name, file)?;
+        failpoint("release-after-file");
+        Ok(tessera_api::Batch { batch: name.id, triples, version: 0, sequence: 0, left_out: None })
+    }
+
+    /// For a `catalog` that has the record of the `new` batch, if there is any.
+    pub(super) async fn take_in(
+        self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
+        new: &NewBatch,
+        key: [u8; 16],
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<File, Error> {
+        let name = Name::of(new);
+        let (screen, has_part) = (self.screen(catalog, &name).await?, name.needs_rows(catalog));
+        let mut content = Content::new(BatchKind::Replace, new.scope()?.default_graph());
+        if has_part && !(screen.filter.is_empty() && screen.masks.is_empty()) {
+            // The nodes exchange what their sieves have found.
+            let seed = xxhash_rust::xxh3::xxh3_64(&key);
+            content.sieve = Some(
+                Sieve::new(
+                    screen.filter.clone(),
+                    screen.masks.clone(),
+                    self.node.config.memory().uploads / 4,
+                )
+                .with_seed(seed)
+                .into(),
+            );
+        }
+        let part = has_part.then(|| Part::new(&self.node.config.data, memory_bytes(&self.node)));
+        let so_far = Mutex::new((part, Sent::default(), Distinct::default()));
+        let intake = Arc::new(Intake { hasher: Hasher::new(key), content, so_far, has_part });
+        // A core is taken before the next piece is read, as text is many times the size of its chunk.
+        let tasks = cut(pieces).then(|piece| {
+            let (intake, node) = (intake.clone(), self.node.clone());
+            self.cores.clone().acquire_owned().map(|core| {
+                AbortOnDropHandle::new(spawn_blocking(move || {
+                    let (_core, mut piece) = (core, piece?);
+                    let _room = piece.take_room();
+                    intake.take(piece, &node)
+                }))
+            })
+        });
+        let mut taken = std::pin::pin!(tasks.buffered(PIECES_AHEAD_MAX));
+        while let Some(piece) = taken.next().await {
+            piece.map_err(Error::internal)??;
+        }
+
+        let (core, (part, sent, distinct)) =
+            (self.cores.clone().acquire_owned().await, std::mem::take(&mut *intake.so_far.lock()));
+        let seal = move || (part.map(|it| it.seal(&Hasher::new(key))).transpose(), core).0;
+        let part = spawn_blocking(seal).await.map_err(Error::internal)?.map_err(Error::unavailable)?;
+        if self.node.consensus.local().inputs.last_purge().version != screen.last_purge {
+            return Err(Error::unavailable("there was a purge while the file came"));
+        }
+        let (imports, sieve) = (intake.content.take_imports(), intake.content.sieve.clone());
+        Ok(File {
+            key,
+            sent,
+            rows: part.map(|part| Rows { part: part.into(), distinct, imports, screen, sieve }),
+        })
+    }
+}
+
+impl Name {
+    /// Whether the release has yet to be saved, or has been lost.
+    pub(super) fn needs_rows(&self, catalog: &Catalog) -> bool {
+        catalog.batch_seen_from(self.draft.as_deref(), &self.id).is_none_or(|it| catalog.is_batch_lost(it))
+    }
+
+    /// The key on the release's record.
+    pub(super) fn saved_key(&self, catalog: &Catalog) -> Option<[u8; 16]> {
+        Some(catalog.batch_seen_from(self.draft.as_deref(), &self.id)?.source.traces.keyed_hash?.key)
+    }
+}
