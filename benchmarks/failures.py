@@ -27,6 +27,7 @@ from .traffic import Sample
 
 WARM_UP_SECONDS, MOVE_SECONDS = 2, 2
 NIGHTS_OF_SAVES, SMALL_UPDATES, JOINS = 5, 10, 10
+FIRST_RUN_NODES = 32
 SCENES = ["slow", "moving", "crashes", "rebuild", "stops", "pair", "overload", "saves", "growth", "crowded"]
 
 
@@ -119,17 +120,21 @@ def play(options: argparse.Namespace, graph: Graph, scene: str, calm: Figures) -
         samples += fault.samples
         stage.audit(graph.expectations(len(files)), samples)
     if options.verbose:
-        print(*(f"  {attempt}" for attempt in night.report["attempts"]), night.report["phases"], sep="\n")
+        print(*(f"  {attempt}" for attempt in night.report["attempts"]), sep="\n")
+        print(" ", *(f"{it['phase']} {it['seconds']:.2f}," for it in night.report["phases"]))
+        print("  rounds:", *(f"{it['seconds']:.2f}" for it in night.report["rounds"][:12]))
     return said(scene, fault.figures(night, samples))
 
 
 def crowded(options: argparse.Namespace, graph: Graph) -> Figures:
-    """Many more nodes than cores publish a base, an update and a night."""
+    """Many more nodes than cores publish an update and a night. A first run on all would need too many threads."""
     figures, night = Figures(), graph.night(1)
     with ExitStack() as stack:
-        stage = Stage(argparse.Namespace(**vars(options) | {"nodes": options.crowd}), stack)
+        crowd = argparse.Namespace(**vars(options) | {"nodes": options.crowd})
+        stage = Stage(crowd, stack, "--partitions", str(4 * options.crowd))
+        with stage.drained(range(FIRST_RUN_NODES, options.crowd)):
+            stage.load(graph)
         works: dict[str, Callable[[], object]] = {
-            "base": lambda: [stage.client(0, "ingest", str(file)) for file in graph.base()],
             "update": partial(stage.client, 0, "update", "--no-wait", traffic.insertion("<x:a>").text),
             "night": partial(stage.save, night),
         }
@@ -137,6 +142,7 @@ def crowded(options: argparse.Namespace, graph: Graph) -> Figures:
             save()
             report = json.loads(stage.client(0, "run", "--json"))
             figures |= {f"{name}_seconds": report["seconds"], f"{name}_attempts": len(report["attempts"])}
+            figures[f"{name}_members"] = len(report["load"])
             if options.verbose:
                 print(name, *(f"  {attempt}" for attempt in report["attempts"]), sep="\n", flush=True)
         stage.audit(graph.expectations(1), [])

@@ -113,6 +113,26 @@ class Stage(Cluster):
                 stack.callback(stack.enter_context(subprocess.Popen(command, start_new_session=True)).kill)
             yield
 
+    @contextmanager
+    def drained(self, numbers: range) -> Iterator[None]:
+        """These nodes are given nothing meanwhile. Afterwards the partitions are moved to them."""
+
+        def ask(method: str, number: int) -> Any:
+            request = urllib.request.Request(f"{self.urls[0]}/admin/nodes/{number}/drain", method=method)
+            with urllib.request.urlopen(request, timeout=PATIENCE_SECONDS) as response:
+                return response.read()
+
+        def copies_fetched() -> list[int]:
+            time.sleep(SETTLE_SECONDS)
+            return [node["stored_bytes"] for node in patiently(lambda: self.get("/status"))["nodes"]]
+
+        for number in numbers:
+            patiently(partial(ask, "PUT", number))
+        yield
+        for number in numbers:
+            patiently(partial(ask, "DELETE", number))
+        patiently(lambda: all(stored := copies_fetched()) and stored == copies_fetched())
+
     def get(self, path: str) -> Any:
         with urllib.request.urlopen(self.urls[0] + path, timeout=PATIENCE_SECONDS) as response:
             return json.load(response)

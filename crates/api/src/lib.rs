@@ -99,7 +99,7 @@ pub struct Init {
     pub rules: Vec<RuleSet>,
     /// Copies of a batch. By default 3, or as many as there are machines.
     pub batch_copies: Option<usize>,
-    /// Copies of a segment. By default 2, or as many as there are machines, and a spare one from 32 machines on.
+    /// Copies of a segment. By default 2, or as many as there are machines, and a spare one from 64 machines on.
     pub segment_copies: Option<usize>,
     /// Partitions of a closure. By default they follow from the workers and from the size of the data.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -56,7 +56,7 @@ pub use inputs::restore::{History, Restore};
 pub use inputs::sequences::Sequences;
 pub use inputs::weight::Weight;
 pub use inputs::{Inputs, command::InputCommand};
-pub use members::nodes::{Copies, Health, Node, Profile, Roster};
+pub use members::nodes::{Copies, Health, Node, Profile, Roster, Shortage};
 pub use members::{Members, command::MemberCommand};
 pub use refusal::Refusal;
 pub use runs::attempts::{Attempt, EarlierRules, Run};

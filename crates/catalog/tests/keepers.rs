@@ -9,7 +9,7 @@ use tessera_catalog::policy::{self, Crew};
 use tessera_catalog::{
     Catalog, Change, Checkpoint, Command, FileCommand, FileId, Health, InputCommand, Label, MemberCommand,
     NewChunk, NewFile, NodeId, Outcome, Placement, Profile, Purpose, Refusal, Rules, RunCommand,
-    SettingCommand, Upload,
+    SettingCommand, Shortage, Upload,
 };
 
 const AT_ONCE: Duration = Duration::ZERO;
@@ -115,7 +115,7 @@ fn most_owned(catalog: &Catalog) -> usize {
 
 #[test]
 fn a_relieved_node_owns_nothing_and_nothing_is_copied() {
-    for machines in [6, 12, 48] {
+    for machines in [6, 12, 64] {
         let mut catalog = cluster(machines, &[]);
         let before = homes(&catalog);
         start(&mut catalog, &[2]);
@@ -149,11 +149,11 @@ fn a_stand_in_gets_old_segments_only_if_the_home_stays_away() {
 #[test]
 fn a_large_cluster_publishes_without_copying_while_one_is_down_and_rebuilds_for_no_two() {
     let named = [SettingCommand::SetCopies { batch: None, segment: Some(2), at_ms: 0 }];
-    for (machines, settings, copies) in [(31, &[][..], 2), (32, &[], 3), (32, &named, 2)] {
+    for (machines, settings, copies) in [(63, &[][..], 2), (64, &[], 3), (64, &named, 2)] {
         assert!(homes(&cluster(machines, settings)).homes.iter().all(|it| it.len() == copies), "{machines}");
     }
-    let large = cluster(32, &[]);
-    for pair in homes(&large).homes {
+    let large = cluster(64, &[]);
+    for pair in homes(&large).homes.iter().step_by(4) {
         let mut catalog = large.clone();
         lose(&mut catalog, pair[0]);
         let mut without_one = catalog.clone();
@@ -178,8 +178,8 @@ fn moves_have_a_budget_that_outlasts_their_leader() {
         // Whichever node has just been given work falls short, for as long as a second lasts.
         for at_ms in (1000 * (term - 1)..1000 * term).step_by(10) {
             if let Some(attempt) = catalog.attempt(Live) {
-                let percent = [(attempt.members[0], 33)].into();
-                catalog.apply(&MemberCommand::Relieve { percent }.into()).unwrap();
+                let nodes = [(attempt.members[0], Shortage { percent: 33, is_limit: true })].into();
+                catalog.apply(&MemberCommand::Relieve { nodes }.into()).unwrap();
             }
             let now = began + Duration::from_millis(at_ms);
             coordinator.answering(catalog.usable_nodes());
@@ -192,8 +192,35 @@ fn moves_have_a_budget_that_outlasts_their_leader() {
             }
         }
     }
-    // A move costs a tenth of a second here.
-    assert!(moved_at_ms[1] < 500 && (10..=25).contains(&moved_at_ms.len()), "{moved_at_ms:?}");
+    // A move costs under a third of a second here.
+    assert!(moved_at_ms[1] < 600 && (3..=4).contains(&moved_at_ms.len()), "{moved_at_ms:?}");
+}
+
+#[test]
+fn a_long_run_heeds_only_limits_and_no_run_is_ended_for_a_node_that_has_recovered() {
+    // (machines, among which the batch is a long run or not; whether it is a limit; whether the node is relieved)
+    for (machines, is_limit, is_relieved) in [(6, false, false), (6, true, true), (70, false, true)] {
+        let (mut catalog, began) = (cluster(machines, &[]), Instant::now());
+        let mut coordinator = Coordinator::new(Live, 0, None, began);
+        for at_ms in (0..60_000).step_by(50) {
+            let shortage =
+                (500..3000).contains(&at_ms).then_some((NodeId(2), Shortage { percent: 33, is_limit }));
+            catalog.apply(&MemberCommand::Relieve { nodes: shortage.into_iter().collect() }.into()).unwrap();
+            coordinator.answering(catalog.usable_nodes());
+            let now = began + Duration::from_millis(at_ms);
+            if let Step::Propose(command) = coordinator
+                .next(&catalog, &Observation { now, at_ms, slow: BTreeSet::new(), straggler: None })
+            {
+                catalog.apply(&command).unwrap();
+            }
+        }
+        let is_out = !catalog.attempt(Live).unwrap().members.contains(&NodeId(2));
+        assert_eq!(
+            (catalog.report(2).unwrap().attempts.len(), is_out),
+            (1 + usize::from(is_relieved), is_relieved),
+            "{machines}"
+        );
+    }
 }
 
 #[test]

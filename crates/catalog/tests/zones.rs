@@ -23,9 +23,6 @@ fn cluster(zones: &str) -> Catalog {
     let (mut catalog, nodes) = (Catalog::default(), (0..).zip(zones.chars()).map(profile).collect());
     catalog.apply(&Command::Create { nodes, rules: Rules::default() }).unwrap();
     catalog
-        .apply(&tessera_catalog::SettingCommand::SetCopies { batch: None, segment: Some(2), at_ms: 0 }.into())
-        .unwrap();
-    catalog
 }
 
 fn with_zone(catalog: &Catalog, zone: &str, health: Health) -> Catalog {
@@ -74,27 +71,37 @@ fn few_sets_of_machines_hold_chunks_and_a_new_machine_moves_little() {
 
 #[test]
 fn copies_are_in_as_many_zones_as_there_are() {
-    for zones in ["aabbcc", "aaaabbbbcccc", "aaaaaaaabbbc", "aaabbb", &"abc".repeat(16), &"abcde".repeat(5)] {
+    for zones in ["aabbcc", "aaaabbbbcccc", "aaaaaaaabbbc", "aaabbb", &"abc".repeat(22), &"abcde".repeat(5)] {
         let whole = cluster(zones);
         for catalog in [with_zone(&whole, "a", Health::Down), with_zone(&whole, "a", Health::Gone), whole] {
             let nodes = catalog.usable_nodes();
             let left = by_zone(&catalog, &nodes).len();
             assert!(chunks(&catalog).iter().all(|it| by_zone(&catalog, it).len() == left.min(3)), "{zones}");
             let homes = policy::place(&catalog, None, &nodes).unwrap().homes;
-            assert!(homes.iter().all(|it| by_zone(&catalog, it).len() == left.min(2)), "{zones}");
+            assert!(
+                homes.iter().all(|it| by_zone(&catalog, it).len() == left.min(catalog.homes_wanted())),
+                "{zones}"
+            );
         }
     }
 }
 
 #[test]
 fn equal_zones_share_the_partitions_evenly() {
-    for machines in [2, 4, 16, 66] {
-        let catalog = cluster(&"abc".repeat(machines));
+    // (machines in each zone, the copies that an operator has named, one in how many a node may have too many)
+    for (machines, segment, part) in
+        [(2, None, 4), (4, None, 4), (16, None, 4), (66, Some(2), 4), (66, None, 3)]
+    {
+        let mut catalog = cluster(&"abc".repeat(machines));
+        catalog
+            .apply(&tessera_catalog::SettingCommand::SetCopies { batch: None, segment, at_ms: 0 }.into())
+            .unwrap();
         let homes = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap().homes;
         let held =
             catalog.members.nodes().keys().map(|node| homes.iter().filter(|it| it.contains(node)).count());
-        let (most, due) = (held.max().unwrap(), 2 * homes.len() / catalog.members.nodes().len());
-        assert!(most <= due + due / 4, "{machines}: {most} copies, not {due}");
+        let (most, due) =
+            (held.max().unwrap(), catalog.homes_wanted() * homes.len() / catalog.members.nodes().len());
+        assert!(most <= due + due / part, "{machines}: {most} copies, not {due}");
     }
 }
 

@@ -143,6 +143,9 @@ impl Request for Propose {
     }
 }
 
+/// A node that is short of CPU holds each of its reads back for so long, so that more callers share the next.
+const SHARING_TIME: Duration = Duration::from_millis(30);
+
 /// How far the log is committed, confirmed by a quorum after the request arrived. No lease is trusted.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadIndex {
@@ -259,6 +262,9 @@ impl Consensus {
         let (node, runtime) = (self.clone(), self.0.network.urgent_runtime());
         let read = self.0.reads.join(&runtime, async move {
             let node = &node;
+            if node.is_relieved() {
+                sleep(SHARING_TIME).await;
+            }
             node.ask_leader(|leader| async move {
                 node.call(&leader.address, ReadIndex { cluster: leader.epoch.cluster }, PATIENCE).await
             })

@@ -84,10 +84,12 @@ impl Consensus {
         &self,
         through_leader: impl Future<Output = Result<(), Error>>,
     ) -> Result<(), Error> {
-        let followers = self.followers_to_ask_first().unwrap_or_default();
+        // A node that is short of CPU is mostly late itself, and five more calls would not help.
+        let is_relieved = self.is_relieved();
+        let followers = self.followers_to_ask_first().filter(|_| !is_relieved).unwrap_or_default();
         let through_voters = async {
             if followers.is_empty() {
-                sleep(LEADER_IS_LATE).await;
+                sleep(if is_relieved { 10 * LEADER_IS_LATE } else { LEADER_IS_LATE }).await;
             }
             loop {
                 let copy = self.0.copy.borrow().replica.clone();
@@ -109,7 +111,7 @@ impl Consensus {
         }
     }
 
-    /// A quorum without the leader, drawn at random, if this node has no vote.
+    /// A quorum without the leader and the relieved, drawn at random, if this node has no vote.
     fn followers_to_ask_first(&self) -> Option<Vec<InstanceId>> {
         let (leader, copy) = (self.recent_leader().filter(|_| self.is_ready())?, self.0.copy.borrow());
         let voters = copy.replica.membership.membership();
@@ -117,7 +119,11 @@ impl Consensus {
         if voters.voter_ids().any(|id| address(&id) == Some(&self.0.profile.address)) {
             return None;
         }
-        let followers = voters.voter_ids().filter(|id| address(id) != Some(&leader.address));
+        let members = &copy.replica.catalog.members;
+        let relieved =
+            members.relieved().keys().filter_map(|node| Some(&members.nodes().get(node)?.profile.address));
+        let spared = Vec::from_iter(relieved.chain([&leader.address]).map(Some));
+        let followers = voters.voter_ids().filter(|id| !spared.contains(&address(id)));
         let drawn = fastrand::choose_multiple(followers, voters.voter_ids().count() / 2 + 1);
         is_quorum(voters, |id| drawn.contains(id)).then_some(drawn)
     }

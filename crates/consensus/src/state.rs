@@ -148,8 +148,18 @@ impl Consensus {
         slow
     }
 
+    /// Whether the catalog has this node as short of CPU.
+    pub fn is_relieved(&self) -> bool {
+        let catalog = self.local();
+        let relieved = catalog.members.relieved();
+        !relieved.is_empty() && self.holder().is_some_and(|me| relieved.contains_key(&me.node))
+    }
+
+    /// Whether that is likely to last. Other programs may be gone in a moment.
     pub(crate) fn is_slow(&self) -> bool {
-        self.holder().is_some_and(|me| self.slow_nodes().contains(&me.node))
+        let Some(Holder { node, .. }) = self.holder() else { return false };
+        self.unfit_nodes().contains(&node)
+            || self.local().members.relieved().get(&node).is_some_and(|it| it.is_limit)
     }
 
     pub(crate) fn disk_fails(&self) -> bool {

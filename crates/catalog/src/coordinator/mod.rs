@@ -183,8 +183,9 @@ impl Coordinator {
         } else if progress != self.tries.progress {
             self.tries = RetryState { progress, ..RetryState::default() };
             (self.not_before, self.idle_since) = (now, now);
-        } else if let Some(ended) = ended.filter(|it| !it.was_moved()) {
-            self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now);
+        } else if let Some(ended) = ended {
+            let may_recur = ended.may_recur(catalog);
+            self.not_before = now + self.tries.add_fruitless(ended.unexplained(), now) * u32::from(may_recur);
         }
         if catalog.runs.term() == self.term && catalog.attempt(self.slot).is_some() {
             self.tracker = Some(AttemptTracker::new(catalog, self.slot, self.portion_triples, now, at_ms));
@@ -239,7 +240,8 @@ impl Coordinator {
         let quick = &present - &observed.slow;
         let fit = if are_enough(&quick) { quick } else { present.clone() };
         let nodes = self.avoided.choose(fit, are_enough, observed.now);
-        let relieved = self.avoided.stragglers().chain(catalog.members.relieved().keys().copied()).collect();
+        let relieved =
+            self.avoided.stragglers().chain(relief::relieved(catalog, self.slot, observed.at_ms)).collect();
         let crew = policy::Crew { unfit: &present - &nodes, nodes, relieved };
 
         if let Some(waited) = self.wait.look(catalog, self.slot, observed.now) {

@@ -1,9 +1,12 @@
-//! When to give the partitions other owners, because a node has been relieved or has recovered.
+//! When to give the partitions other owners, because a member has been relieved.
 //!
 //! That copies nothing. It costs the step under way and a new start, and nobody knows for how long it will pay. So it is done
 //! once staying has cost as much. Right after a checkpoint that is soon, and so most moves come at the end of a step.
+//!
+//! A node that is relieved is lacking until the attempt ends. So a long run heeds only limits, which last. For all else it
+//! has the time to go by its own rounds, as [`pace`](super::pace) does. See journal/epochs.md.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::pace::{other_owners, slowest};
@@ -13,17 +16,42 @@ use crate::{Catalog, NodeId, Slot};
 const START_TIME: Duration = Duration::from_millis(100);
 /// For less of a saving, what is done meanwhile counts as work that a move would lose.
 const SAVING_WORTH_A_STEP: f64 = 1.0 / 3.0;
-/// A node that has recovered may be short again soon, and the others lose little without it.
-const LOST_BEFORE_RETURN_MIN: Duration = Duration::from_secs(2);
+/// A run is long once it is so old, or if it has so much to load for each worker.
+const LONG_FROM_MS: u64 = 5_000;
+const LONG_FROM_TRIPLES: u64 = 1_000_000;
+
+/// The nodes to relieve in the run in progress.
+pub(super) fn relieved(catalog: &Catalog, slot: Slot, at_ms: u64) -> BTreeSet<NodeId> {
+    let is_brief = std::cell::LazyCell::new(|| {
+        let report = catalog.run(slot).and_then(|run| catalog.report(run.id));
+        report.is_some_and(|it| !it.rebuild && at_ms < it.started_ms + LONG_FROM_MS) && {
+            let input = catalog.input_of(slot);
+            let chunks = input.batches.iter().flat_map(|id| catalog.input(slot, id).1);
+            let workers: u32 = catalog.members.nodes().values().map(|it| it.profile.workers).sum();
+            input.sealed.is_empty()
+                && chunks.map(|it| it.triples).sum::<u64>() < LONG_FROM_TRIPLES * u64::from(workers)
+        }
+    });
+    catalog
+        .members
+        .relieved()
+        .iter()
+        .filter(|(_, it)| it.is_limit || *is_brief)
+        .map(|(node, _)| *node)
+        .collect()
+}
 
 pub(super) struct Relief {
-    /// The relieved nodes at the last look, and the part of the time that other owners would then save.
-    relieved: Option<BTreeMap<NodeId, u8>>,
+    /// The relieved members at the last look, and the part of the time that other owners would save.
+    short: Vec<NodeId>,
     saving: f64,
-    /// Since other owners have been better.
+    /// Since those members have been short.
     lost: Duration,
-    /// Since the last checkpoint.
+    /// The time since the round of the last checkpoint, and how much of that was work.
+    unsaved: Duration,
     done: Duration,
+    /// The longest save since that checkpoint. The workers go on meanwhile.
+    save: Duration,
     start: Option<Duration>,
     checkpoints: u32,
     looked_at: Instant,
@@ -31,18 +59,18 @@ pub(super) struct Relief {
 
 impl Relief {
     pub fn new(now: Instant) -> Self {
-        let (relieved, saving, lost, done, start, checkpoints) = Default::default();
-        Self { relieved, saving, lost, done, start, checkpoints, looked_at: now }
+        let (short, saving, lost, unsaved, done, save, start, checkpoints) = Default::default();
+        Self { short, saving, lost, unsaved, done, save, start, checkpoints, looked_at: now }
     }
 
-    /// A member took so long to begin its first round.
-    pub fn note_start(&mut self, time: Duration) {
-        self.start = self.start.max(Some(time));
+    /// A member took so long to begin its first round, and to save its latest.
+    pub fn note_times(&mut self, start: Duration, save: Duration) {
+        (self.start, self.save) = (self.start.max(Some(start)), self.save.max(save));
     }
 
-    /// What a move would throw away now.
-    pub fn price(&self) -> Duration {
-        self.done + self.start.unwrap_or(START_TIME)
+    /// All the time that would have been in vain, if the attempt ended now.
+    pub fn cost(&self) -> Duration {
+        self.unsaved + self.start.unwrap_or(START_TIME)
     }
 
     /// Whether a move may soon be due.
@@ -50,28 +78,26 @@ impl Relief {
         self.saving > 0.0
     }
 
-    /// Why the work should move now, if it should.
-    pub fn look(&mut self, catalog: &Catalog, slot: Slot, now: Instant) -> Option<String> {
-        let (attempt, relieved) = (catalog.attempt(slot)?, catalog.members.relieved());
-        let elapsed = now - std::mem::replace(&mut self.looked_at, now);
-        self.lost += elapsed.mul_f64(self.saving);
+    /// The member to relieve now, if there is one.
+    pub fn look(&mut self, catalog: &Catalog, slot: Slot, now: Instant, at_ms: u64) -> Option<NodeId> {
+        let (attempt, elapsed) = (catalog.attempt(slot)?, now - std::mem::replace(&mut self.looked_at, now));
+        (self.lost, self.unsaved) = (self.lost + elapsed.mul_f64(self.saving), self.unsaved + elapsed);
         self.done += elapsed * u32::from(self.saving < SAVING_WORTH_A_STEP);
         if std::mem::replace(&mut self.checkpoints, attempt.checkpoints) < attempt.checkpoints {
-            self.done = Duration::ZERO;
+            self.unsaved = std::mem::take(&mut self.save);
+            self.done = self.unsaved.mul_f64(1.0 - self.saving);
         }
-        let before = self.relieved.replace(relieved.clone());
-        if before.map_or(!relieved.is_empty(), |before| before != *relieved) {
+        let relieved = relieved(catalog, slot, at_ms);
+        let short = Vec::from_iter(relieved.iter().copied().filter(|node| attempt.members.contains(node)));
+        if short != self.short {
+            (self.short, self.saving, self.lost) = (short, 0.0, Duration::ZERO);
+            self.short.first()?;
             let speed = |id: &NodeId| (*id, f64::from(catalog.present_speed_percent(*id).max(1)));
-            let speeds = attempt.participants.iter().map(speed).collect();
-            let other = other_owners(catalog, slot, relieved.keys().copied().collect());
+            let (speeds, other) =
+                (attempt.participants.iter().map(speed).collect(), other_owners(catalog, slot, relieved));
             let [present, other] = [&*attempt.keepers, &other].map(|it| slowest(catalog, it, &speeds));
             self.saving = (1.0 - other?.1 / present?.1).max(0.0);
-            self.lost *= u32::from(self.is_pending());
         }
-        match relieved.keys().find(|node| attempt.members.contains(node)) {
-            _ if !self.is_pending() || self.lost < self.price() => None,
-            Some(short) => Some(format!("{} is short of CPU, and is relieved", catalog.name(*short))),
-            None => (self.lost >= LOST_BEFORE_RETURN_MIN).then(|| "a relieved node has recovered".to_owned()),
-        }
+        self.short.first().copied().filter(|_| self.lost >= self.done + self.start.unwrap_or(START_TIME))
     }
 }

@@ -21,8 +21,8 @@ use super::{Fault, Observation, Portion, Saved, Share, Step, Straggler, pace, ru
 use crate::policy::Effort;
 use crate::runs::loading::Portions;
 use crate::{
-    Attempt, Catalog, Changeset, Checkpoint, Command, JobId, Loaded, NodeId, Refusal, RunCommand, Slot,
-    planted,
+    Attempt, Catalog, Changeset, Checkpoint, Command, Holder, JobId, Loaded, NodeId, Refusal, RunCommand,
+    Slot, planted,
 };
 
 /// One failure breaks every link. After the first report, the one that names the cause is awaited this long.
@@ -40,6 +40,8 @@ pub struct AttemptTracker {
     term: u64,
     attempt: JobId,
     members: Vec<NodeId>,
+    /// The processes of all its nodes.
+    holders: Vec<Holder>,
     /// The reports on the round of the last checkpoint that the catalog has been seen to record, and on those after it.
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     /// By the number of the changeset, and how many of its chunks came before in this attempt.
@@ -79,6 +81,8 @@ struct Ending {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Cause {
+    /// A node has stopped.
+    NodeLost,
     /// Time or other nodes may mend it.
     Explained,
     /// It may be a bug or a lack of memory.
@@ -101,6 +105,7 @@ impl AttemptTracker {
             term: catalog.runs.term(),
             attempt: attempt.id,
             members: attempt.members.clone(),
+            holders: attempt.participants.iter().flat_map(|node| catalog.holder(*node)).collect(),
             waiting: BTreeMap::new(),
             unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
             portions: BTreeMap::new(),
@@ -208,13 +213,16 @@ impl AttemptTracker {
         self.overloaded = self.pace.overloaded_member(catalog, self.slot, efforts);
     }
 
-    /// A member took so long to begin its first round.
-    pub fn started(&mut self, time: Duration) {
-        self.relief.note_start(time);
+    /// A member took so long to begin its first round, and to save its latest.
+    pub fn timed(&mut self, start: Duration, save: Duration) {
+        self.relief.note_times(start, save);
     }
 
-    pub(super) fn was_moved(&self) -> bool {
-        matches!(self.ending, Some(Ending { cause: Cause::Move(_), .. }))
+    /// Whether the next attempt may end at once and in the same way. It cannot if this one has lost a node, or was moved.
+    pub(super) fn may_recur(&self, catalog: &Catalog) -> bool {
+        let has_lost_one =
+            self.holders.iter().any(|it| catalog.holder(it.node) != Some(*it) || !catalog.is_up(it.node));
+        !has_lost_one && !matches!(self.ending, Some(Ending { cause: Cause::Move(_) | Cause::NodeLost, .. }))
     }
 
     pub(super) fn unexplained(self) -> Option<String> {
@@ -255,7 +263,7 @@ impl AttemptTracker {
             (self.term, self.attempt, catalog.attempt(self.slot).expect("the attempt is open"));
         let slow = observed.slow.iter().copied().find(|node| open.participants.binary_search(node).is_ok());
         self.unsaved.look(open.checkpoints, slow.is_some(), observed.now);
-        let relief = self.relief.look(catalog, self.slot, observed.now);
+        let relief = self.relief.look(catalog, self.slot, observed.now, observed.at_ms);
         if self.faults.iter().any(|(_, fault)| *fault == Fault::NeedsRebuild) {
             return Ok(Step::Propose(RunCommand::TurnToRebuild { term, attempt }.into()));
         }
@@ -300,6 +308,7 @@ impl AttemptTracker {
         if is_finished || !catalog.may_move(self.slot, observed.at_ms) {
             return Ok(Step::Wait(observed.now + LOOK_EVERY));
         }
+        let relief = relief.map(|it| format!("{} is short of CPU, and is relieved", catalog.name(it)));
         let slow = self.member_to_leave_out(catalog, slow, observed, avoided);
         let reason =
             (slow.map(|slow| format!("{} is too slow", catalog.name(slow))).or(relief)).or_else(|| {
@@ -309,7 +318,7 @@ impl AttemptTracker {
                 ))
             });
         match reason {
-            Some(reason) => Err(Ending { reason, cause: Cause::Move(self.relief.price()) }),
+            Some(reason) => Err(Ending { reason, cause: Cause::Move(self.relief.cost()) }),
             None if self.relief.is_pending() => Ok(Step::Wait(observed.now + LOOK_EVERY / 20)),
             None => Ok(Step::Wait(observed.now + LOOK_EVERY)),
         }
@@ -434,18 +443,19 @@ impl AttemptTracker {
     ) -> Result<Step, Ending> {
         let cause = self.faults.iter().find(|(_, fault)| !matches!(fault, Fault::Stopped(_)));
         if cause.is_none() {
-            let until = *self.failing_since.get_or_insert(now) + CAUSE_TIME_MAX;
-            if now < until {
-                return Ok(Step::Wait(until));
-            }
-            // A node that was killed cannot name itself as the cause.
-            let Some(answering) = answering else { return Ok(Step::PingNodes) };
+            // A node that was killed cannot name itself as the cause, so nothing is waited for then.
             let mut participants = catalog.attempt(self.slot).into_iter().flat_map(|it| &it.participants);
-            if let Some(absent) = participants.find(|member| !answering.contains(member)) {
-                return Err(Ending {
-                    reason: format!("{} no longer answers", catalog.name(*absent)),
-                    cause: Cause::Explained,
-                });
+            if let Some(absent) = answering.as_ref().and_then(|all| participants.find(|it| !all.contains(it)))
+            {
+                let reason = format!("{} no longer answers", catalog.name(*absent));
+                return Err(Ending { reason, cause: Cause::NodeLost });
+            }
+            let is_first_look = self.failing_since.is_none();
+            let until = *self.failing_since.get_or_insert(now) + CAUSE_TIME_MAX;
+            if is_first_look || (now >= until && answering.is_none()) {
+                return Ok(Step::PingNodes);
+            } else if now < until {
+                return Ok(Step::Wait(until));
             }
         }
         self.faults.iter().for_each(|(member, fault)| avoided.add_fault(*member, fault, now));

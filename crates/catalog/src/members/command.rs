@@ -22,7 +22,7 @@ pub enum MemberCommand {
     /// Records how quickly these nodes reason, by which they are given work.
     NoteSpeeds { percent: Vec<(NodeId, u16)> },
     /// Says which nodes are [relieved](crate::Members::relieved) from now on.
-    Relieve { percent: std::collections::BTreeMap<NodeId, u8> },
+    Relieve { nodes: std::collections::BTreeMap<NodeId, crate::Shortage> },
     /// Records whether a node's disk may soon have no room for a night.
     NoteRoom { node: NodeId, short: Option<tessera_api::ShortOfRoom> },
     /// Forgets a node whose files all have their copies elsewhere.
@@ -41,7 +41,7 @@ impl Catalog {
             C::Silent { holder, health } => self.silent(*holder, *health)?,
             C::Drain { node, draining } => self.drain(*node, *draining)?,
             C::NoteSpeeds { percent } => self.note_speeds(percent)?,
-            C::Relieve { percent } => self.members.relieved.clone_from(percent),
+            C::Relieve { nodes } => self.members.relieved.clone_from(nodes),
             C::NoteRoom { node, short } => self.node_mut(*node)?.short_of_room = *short,
             C::Remove { node } => self.remove(*node)?,
             C::Overridden => self.overridden()?,

@@ -12,7 +12,7 @@ use imbl::OrdMap;
 use imbl::OrdSet;
 
 use crate::stored::stored_fields;
-use crate::{Node, NodeId};
+use crate::{Node, NodeId, Shortage};
 
 /// The nodes of the cluster, and whether each can be relied on.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,7 +23,7 @@ pub struct Members {
     /// The hashes of the addresses that members have left.
     left_addresses: OrdSet<u64>,
     next_node: u32,
-    relieved: BTreeMap<NodeId, u8>,
+    relieved: BTreeMap<NodeId, Shortage>,
 }
 
 stored_fields!(Members {
@@ -40,8 +40,8 @@ impl Members {
         &self.nodes
     }
 
-    /// The nodes that are short of CPU, each with the percentage that it has. They keep their files, but are given no work.
-    pub fn relieved(&self) -> &BTreeMap<NodeId, u8> {
+    /// The nodes that are short of CPU. They keep their files, but are spared work.
+    pub fn relieved(&self) -> &BTreeMap<NodeId, Shortage> {
         &self.relieved
     }
 }

@@ -70,6 +70,15 @@ pub struct Node {
     pub short_of_room: Option<tessera_api::ShortOfRoom>,
 }
 
+/// How a node is short of CPU.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// Of a core, for each of its workers.
+    pub percent: u8,
+    /// Whether a quota or its affinity allows no more. Otherwise other programs take the rest, and may be gone in a moment.
+    pub is_limit: bool,
+}
+
 /// How many copies, each on a different machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copies {
@@ -242,7 +251,7 @@ impl Catalog {
 
     /// The speed of a member, with the CPU that it has now.
     pub fn present_speed_percent(&self, node: NodeId) -> u16 {
-        let share = self.members.relieved.get(&node).map_or(100, |percent| u32::from(*percent));
+        let share = self.members.relieved.get(&node).map_or(100, |it| u32::from(it.percent));
         (u32::from(self.members.nodes[&node].speed_percent) * share / 100) as u16
     }
 

@@ -24,17 +24,22 @@ impl Partners {
         let mut ring = Vec::from_iter(machines.keys().copied());
         let mut neighbours = BTreeMap::<_, BTreeSet<_>>::new();
         let zone = |machine: &str| catalog.zone(machines[machine][0]);
-        let has_zones = ring.iter().any(|machine| zone(machine) != zone(ring[0]));
-        for seed in 0..SCATTER_WIDTH as u64 / 2 {
-            ring.sort_by_cached_key(|machine| xxh3_64_with_seed(machine.as_bytes(), seed));
+        let (zones, homes) = (BTreeSet::from_iter(ring.iter().map(|it| zone(it))), catalog.homes_wanted());
+        for seed in 0..SCATTER_WIDTH / 2 {
+            ring.sort_by_cached_key(|machine| xxh3_64_with_seed(machine.as_bytes(), seed as u64));
             for (place, one) in ring.iter().enumerate() {
-                let mut after = ring[place + 1..].iter().chain(&ring);
-                let next = after.find(|next| !has_zones || zone(next) != zone(one)).expect("another zone");
+                // Three homes in three zones need partners in both of the others, so the rings take those in turn.
+                let turn = zones.iter().filter(|it| **it != zone(one) && homes > 2).cycle().nth(seed);
+                let fits = |next: &&&str| match turn.filter(|_| zones.len() == 3) {
+                    Some(turn) => zone(next) == *turn,
+                    None => zones.len() == 1 || zone(next) != zone(one),
+                };
+                let next = ring[place + 1..].iter().chain(&ring).find(fits).expect("another zone");
                 neighbours.entry(*one).or_default().insert(*next);
                 neighbours.entry(*next).or_default().insert(*one);
             }
         }
-        let (mut partners, homes) = (BTreeMap::new(), catalog.homes_wanted());
+        let mut partners = BTreeMap::new();
         for (machine, mut others) in neighbours {
             if ring.len() <= SCATTER_WIDTH + 1 || others.len() + 1 < homes {
                 others.extend(&ring);

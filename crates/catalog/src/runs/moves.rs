@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, JobId, Refusal, Slot, planted};
 
-/// A run may always make so many moves, and further ones while it is so many times as old as all have cost.
+/// A run may always make so many moves, and another once it is so many times as old as all have cost. That doubles with each.
 const FREE_MOVES: u32 = 2;
 const AGE_OVER_COST: u64 = 4;
 /// Portions get at most eight times smaller.
@@ -19,9 +19,9 @@ const HALVINGS_MAX: u32 = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LostAttempts {
     moves: u32,
-    /// The work that those threw away, and the starts that they took.
+    /// The time that those threw away, and the starts that they took.
     moved_ms: u64,
-    /// How many were moved or failed before they had saved a step.
+    /// How many failed before they had saved a step.
     fruitless: u32,
 }
 
@@ -38,7 +38,7 @@ impl Catalog {
         self.run(slot).is_some_and(|run| {
             let age_ms = at_ms.saturating_sub(self.report(run.id).map_or(at_ms, |it| it.started_ms));
             run.lost.moves < FREE_MOVES
-                || AGE_OVER_COST * run.lost.moved_ms.max(1) <= age_ms
+                || AGE_OVER_COST * run.lost.moved_ms.max(1) <= age_ms >> (run.lost.moves - FREE_MOVES).min(63)
                 || planted("moves-without-a-budget")
         })
     }
@@ -47,7 +47,7 @@ impl Catalog {
         let (slot, _) = self.open_attempt(id)?;
         let lost = &mut self.run_mut(slot).lost;
         (lost.moves, lost.moved_ms) = (lost.moves + 1, lost.moved_ms + cost.as_millis() as u64);
-        self.lose_attempt(slot, reason);
+        self.end_attempt(slot, reason);
         Ok(())
     }
 

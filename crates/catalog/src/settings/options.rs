@@ -9,7 +9,7 @@ use crate::{Catalog, Copies, Refusal};
 
 pub(crate) const COPIES: Copies = Copies { batch: 3, segment: 2 };
 /// From so many machines on, some two are too often down at once. The simulation has only a few.
-const SPARE_COPY_FROM_MACHINES: usize = if cfg!(test) { 6 } else { 32 };
+const SPARE_COPY_FROM_MACHINES: usize = if cfg!(test) { 6 } else { 64 };
 
 pub(crate) const BATCH_COPIES: &str = "batch-copies";
 pub(crate) const SEGMENT_COPIES: &str = "segment-copies";

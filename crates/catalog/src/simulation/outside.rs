@@ -104,7 +104,15 @@ pub async fn relieve_in_turn(world: World, turns_max: usize) {
     while world.has_clients() {
         let node = world.pick(world.catalog().members.nodes().keys().copied());
         world
-            .apply(MemberCommand::Relieve { percent: node.map(|it| (it, 10)).into_iter().collect() }.into())
+            .apply(
+                MemberCommand::Relieve {
+                    nodes: node
+                        .map(|it| (it, crate::Shortage { percent: 10, is_limit: true }))
+                        .into_iter()
+                        .collect(),
+                }
+                .into(),
+            )
             .unwrap();
         world.idle(turns_max).await;
     }

@@ -18,7 +18,7 @@ pub struct Args {
     /// Copies of each batch [default: 3, or as many as there are machines]
     #[arg(long, value_name = "N")]
     batch_copies: Option<usize>,
-    /// Copies of each segment of a closure [default: 2, and a spare one from 32 machines on]
+    /// Copies of each segment of a closure [default: 2, and a spare one from 64 machines on]
     #[arg(long, value_name = "N")]
     segment_copies: Option<usize>,
     /// Partitions of the closure, up to 4096 [default: 4 for each worker, and more for large data]

@@ -183,17 +183,17 @@ impl LeaderState {
             // By then all have answered a new leader. It also bounds how often the list changes.
             sleep(HEARTBEAT).await;
             let catalog = self.instance.applied.borrow().replica.catalog.clone();
-            let percent = loop {
+            let nodes = loop {
                 let share = |(node, reply): (&NodeId, &HeartbeatReply)| Some((*node, reply.fitness.cpu?));
                 let shares = self.node.0.heartbeat_replies.borrow().iter().filter_map(share).collect();
-                let percent = to_relieve(&shares, catalog.members.relieved());
-                if percent != *catalog.members.relieved() {
-                    break percent;
+                let nodes = to_relieve(&shares, catalog.members.relieved());
+                if nodes != *catalog.members.relieved() {
+                    break nodes;
                 }
                 sleep(TICK / 2).await;
             };
-            tracing::info!(?percent, "the nodes that are short of CPU have changed");
-            self.write(MemberCommand::Relieve { percent }.into()).await;
+            tracing::info!(?nodes, "the nodes that are short of CPU have changed");
+            self.write(MemberCommand::Relieve { nodes }.into()).await;
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tessera_catalog::NodeId;
 use tessera_catalog::policy::median;
+use tessera_catalog::{NodeId, Shortage};
 
 use super::cpu::CpuShare;
 
@@ -17,8 +17,11 @@ const NODES_PER_RELIEVED_ONE: usize = 10;
 /// Of fewer, none can be spared.
 const NODES_MIN: usize = 3;
 
-/// The worst nodes and their percentages, given those that were relieved `before`.
-pub fn to_relieve(nodes: &BTreeMap<NodeId, CpuShare>, before: &BTreeMap<NodeId, u8>) -> BTreeMap<NodeId, u8> {
+/// The worst nodes, given those that were relieved `before`.
+pub fn to_relieve(
+    nodes: &BTreeMap<NodeId, CpuShare>,
+    before: &BTreeMap<NodeId, Shortage>,
+) -> BTreeMap<NodeId, Shortage> {
     // Nodes that have the same cores take them from each other, and to move work among them gains nothing.
     let mut left = HashMap::<u64, u8>::new();
     nodes.values().for_each(|it| {
@@ -30,15 +33,27 @@ pub fn to_relieve(nodes: &BTreeMap<NodeId, CpuShare>, before: &BTreeMap<NodeId, 
         let part = if before.contains_key(node) { SHORT_BELOW.1 } else { SHORT_BELOW.0 };
         let is_short =
             |(own, typical): &(u8, f64)| *typical >= TYPICAL_PERCENT_MIN && f64::from(*own) < part * typical;
-        let (percent, _) = measures(share).into_iter().zip(typical).filter(is_short).min_by_key(|it| it.0)?;
+        let [allowed, left] =
+            [0, 1].map(|which| Some((measures(share)[which], typical[which])).filter(is_short));
+        let (percent, is_limit) = (allowed.or(left)?.0, allowed.is_some());
+        let known = before.get(node).copied().filter(|it| it.is_limit == is_limit);
         // Only one that is clearly worse takes another's place.
-        Some(((f64::from(percent) / part) as u32, *node, before.get(node).copied().unwrap_or(percent)))
+        Some(((f64::from(percent) / part) as u32, *node, known.unwrap_or(Shortage { percent, is_limit })))
     };
     let mut short = Vec::from_iter(nodes.iter().filter_map(shortage));
     let would_help = nodes.len() >= NODES_MIN && short.len() <= nodes.len().div_ceil(NODES_PER_SHORT_ONE);
-    short.sort_unstable();
+    short.sort_unstable_by_key(|(badness, node, _)| (*badness, *node));
     short.truncate(if would_help { nodes.len().div_ceil(NODES_PER_RELIEVED_ONE) } else { 0 });
-    short.into_iter().map(|(_, node, percent)| (node, percent)).collect()
+    short.into_iter().map(|(_, node, shortage)| (node, shortage)).collect()
+}
+
+impl crate::Consensus {
+    /// Whether the typical node is short of CPU, as far as this one knows as the leader. It then says little that one is slower.
+    pub fn is_crowded(&self) -> bool {
+        let replies = self.0.heartbeat_replies.borrow();
+        median(replies.values().map(|it| it.fitness.cpu.map_or(100, |cpu| cpu.left).into()))
+            < TYPICAL_PERCENT_MIN
+    }
 }
 
 #[test]
@@ -64,7 +79,8 @@ fn a_few_nodes_that_have_much_less_than_the_others_are_relieved() {
             let (allowed, left) = few.get(node as usize).copied().unwrap_or(most);
             (NodeId(node), CpuShare { allowed, left, cores: node.into() })
         };
-        let before = before.iter().map(|node| (NodeId(*node), 33)).collect();
+        let before =
+            before.iter().map(|node| (NodeId(*node), Shortage { percent: 33, is_limit: false })).collect();
         let relieved = to_relieve(&(0..count).map(share).collect(), &before);
         assert_eq!(Vec::from_iter(relieved.keys().map(|node| node.0)), expected, "{case}");
     }

@@ -1,10 +1,12 @@
-//! Notices that this process keeps being stopped, as on a machine that swaps or has lost its CPU share.
-//! Its own timers show that plainly.
+//! Notices that this process keeps being stopped, as on a machine that swaps or is paused. Its own timers show that plainly.
+//!
+//! Waiting for a core does not count, since [relief](super::relief) sees to that. On a crowded machine it is the leader that waits
+//! longest, so each verdict would only make another node slow. See journal/epochs.md.
 
 use std::collections::VecDeque;
-use std::time::Duration;
-
-use tokio::time::{Instant, sleep};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use crate::Consensus;
 
@@ -36,17 +38,34 @@ impl Stalls {
     }
 }
 
+/// For how long this thread has been ready and has not run, where the system says.
+fn time_without_a_core() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(text.split(' ').nth(1).and_then(|it| it.parse().ok()).unwrap_or(0))
+}
+
 impl Consensus {
     pub(crate) async fn watch_for_stalls(self) {
-        let (mut stalls, mut before) = (Stalls::default(), Instant::now());
-        loop {
-            sleep(NAP).await;
-            let now = Instant::now();
-            let is_stalling = stalls.woke(now, now - std::mem::replace(&mut before, now));
-            if !std::mem::replace(&mut self.0.fitness.lock().is_stalling, is_stalling) && is_stalling {
-                tracing::warn!("this process keeps being stopped; the others will work around it");
+        let alive = Arc::new(self);
+        let node = Arc::downgrade(&alive);
+        let watch = move || {
+            let (mut stalls, mut before) = (Stalls::default(), (Instant::now(), time_without_a_core()));
+            loop {
+                thread::sleep(NAP);
+                let (then, waited) = std::mem::replace(&mut before, (Instant::now(), time_without_a_core()));
+                let slept = (before.0 - then).saturating_sub(before.1.saturating_sub(waited));
+                let (is_stalling, Some(node)) = (stalls.woke(before.0, slept), node.upgrade()) else {
+                    return;
+                };
+                if !std::mem::replace(&mut node.0.fitness.lock().is_stalling, is_stalling) && is_stalling {
+                    tracing::warn!("this process keeps being stopped; the others will work around it");
+                }
             }
+        };
+        if let Err(error) = thread::Builder::new().name("stalls".into()).spawn(watch) {
+            tracing::warn!(%error, "cannot watch for stalls");
         }
+        std::future::pending().await
     }
 }
 

@@ -167,6 +167,10 @@ impl Replicas {
         }
     }
 
+    pub fn is_heavy(&self) -> bool {
+        *self.weight.lock() >= Weight::Heavy
+    }
+
     /// The least weight of its requests from now on.
     pub fn weigh(&self, weight: Weight) {
         let mut least = self.weight.lock();

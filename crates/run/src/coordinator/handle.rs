@@ -50,7 +50,11 @@ impl CoordinatorHandle {
             async |handle, _, SavedRound { attempt, term, saved, costs }| {
                 let report = handle.with(attempt, |tracker, statistics| {
                     (tracker.term() == term).then(|| {
-                        tracker.started(Duration::from_secs_f64(costs.start_seconds));
+                        let save = costs.save_seconds.iter().map(|(_, seconds)| *seconds).fold(0.0, f64::max);
+                        tracker.timed(
+                            Duration::from_secs_f64(costs.start_seconds + costs.statistics.phases.prepare),
+                            Duration::from_secs_f64(save),
+                        );
                         statistics.add(saved.round, saved.member, costs);
                         tracker.saved(saved);
                     })
@@ -119,6 +123,7 @@ impl CoordinatorHandle {
         let is_current = tracked.is_some_and(|attempt| !catalog.is_closed(attempt));
         let straggler =
             statistics.as_ref().filter(|_| is_current).and_then(|statistics| statistics.straggler);
+        let straggler = straggler.filter(|it| it.saves_slowly || !node.consensus.is_crowded());
         let observed =
             Observation { now: Instant::now(), at_ms, slow: node.consensus.unfit_nodes(), straggler };
         let mut step = coordinator.next(catalog, &observed);

@@ -14,7 +14,7 @@ use crate::calls::{Costs, Derived, Names};
 use crate::pipe::UNSAVED_ROUNDS_MAX;
 
 /// A node is a straggler once it has taken so many times as long as the typical one, to reason or to save ...
-const STRAGGLER_RATIOS: [f64; 2] = [2.0, 4.0];
+const STRAGGLER_RATIOS: [f64; 2] = [2.5, 4.0];
 /// ... and that has cost more than starting another attempt would.
 const STRAGGLER_SECONDS: f64 = 10.0;
 
