@@ -115,12 +115,12 @@ async fn seal(uploads: &Uploads, catalog: &Catalog, old: Arc<Volume>) -> Result<
         return Err(Refusal::Superseded.into());
     }
     let job = uploads.node.consensus.open(Purpose::Merge).await?;
-    let (files, mut open) = (NewFiles::new(uploads, catalog, job.id()), catalog.sealable(&old));
+    let (files, open) = (NewFiles::new(uploads, catalog, job.id()), catalog.sealable(&old));
     let digest = open.digest();
-    pack(&files, &old, &mut open).await?;
     let mut records = Arc::unwrap_or_clone(files.read_volume(&old).await?);
     records.batches.retain(|(id, _)| !catalog.inputs.batches().contains_key(id));
     records.overlay(&open);
+    pack(&files, &old, &mut records).await?;
     let new = files.write_volume(&old, records).await?;
     let mut files = Vec::from_iter(new.files().filter_map(|id| files.get(id)));
     uploads.read_back(files.iter_mut().collect()).await?;
@@ -133,7 +133,7 @@ async fn seal(uploads: &Uploads, catalog: &Catalog, old: Arc<Volume>) -> Result<
     Ok(())
 }
 
-/// Moves the chunks of the small batches among `records`, unless they are in a pack of the `old` volume. Each file is read once.
+/// Moves the chunks of the small batches among `records`, unless they fill half of a pack of the `old` volume. Each file is read once.
 async fn pack(files: &NewFiles<'_>, old: &Volume, records: &mut Records) -> Result<(), Error> {
     let mut by_file = BTreeMap::<FileId, Vec<(usize, usize)>>::new();
     for (place, (_, batch)) in records.batches.iter().enumerate() {
@@ -144,7 +144,12 @@ async fn pack(files: &NewFiles<'_>, old: &Volume, records: &mut Records) -> Resu
             }
         }
     }
-    old.files().for_each(|id| drop(by_file.remove(&id)));
+    let mut used = BTreeMap::<FileId, u64>::new();
+    for chunk in records.batches.iter().flat_map(|(_, batch)| &batch.chunks) {
+        *used.entry(chunk.file).or_default() += files.catalog.chunk_bytes(chunk);
+    }
+    let full = old.chunk_files.iter().filter(|it| used.get(&it.id).is_some_and(|used| 2 * used >= it.bytes));
+    full.for_each(|label| drop(by_file.remove(&label.id)));
     let read = |(id, places)| async move { (files.uploads.node.read_file(id).await, places) };
     let mut contents = stream::iter(by_file).map(read).buffered(READS_AT_ONCE);
     while let Some((content, places)) = contents.next().await {

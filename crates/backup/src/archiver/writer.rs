@@ -131,6 +131,9 @@ impl Writer<'_> {
         }
         let sealed = self.archiver.node.read_volume(catalog, volume).await?;
         let mut batches = catalog.page(volume.sequences(), &sealed);
+        if batches.iter().any(|(_, batch)| batch.folded.is_some()) {
+            self.forget_emptied_packs(&batches);
+        }
         let mut history = describe_history(&Arc::default(), std::iter::empty(), std::iter::empty());
         history.versions = versions_in(catalog, volume.versions(), &sealed, &mut None);
         history.batches = batches.iter().map(|(id, batch)| with_checksums(catalog, id, batch)).collect();
@@ -139,6 +142,19 @@ impl Writer<'_> {
             batches.push((VOLUME.to_owned(), Arc::new(Batch { chunks, ..Batch::default() })));
         }
         Ok(Manifest { history, chunks: self.chunks_of(&batches).await? })
+    }
+
+    /// Has the chunks of these `batches` written again that would keep a pack of which they are under half. The rest may be rows that a fold has dropped.
+    fn forget_emptied_packs(&mut self, batches: &[(String, Arc<Batch>)]) {
+        let (of_page, mut used) = (&mut self.known.of_page, HashMap::<String, u64>::new());
+        for chunk in batches.iter().flat_map(|(_, batch)| &batch.chunks) {
+            if let Some(stored) = of_page.get(&checksum_of(self.catalog, chunk)) {
+                *used.entry(stored.checksum.clone()).or_default() += self.catalog.chunk_bytes(chunk);
+            }
+        }
+        of_page.retain(|_, it| {
+            it.part.is_none() || used.get(&it.checksum).is_some_and(|used| 2 * used >= it.bytes)
+        });
     }
 
     /// The first page: version 0, the rules, the settings and the drafts.

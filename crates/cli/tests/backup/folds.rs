@@ -14,13 +14,11 @@ use crate::{TESSERA, back_up, exported, files, get, refused, restored, resume, s
 const RECORDS: usize = 6_000;
 
 /// Volumes are small, so the records of most releases are sealed when their turn comes.
-fn cluster(nodes: usize, failpoints: &str) -> Cluster {
+fn cluster(nodes: usize) -> Cluster {
     let mut cluster = Cluster::stopped(TESSERA, nodes);
-    let settings = [("TESSERA_VOLUME_RECORDS", "2"), ("TESSERA_FAILPOINTS", failpoints)];
-    cluster.environment.extend(settings.map(|(name, value)| (name.to_owned(), value.to_owned())));
+    cluster.environment.push(("TESSERA_VOLUME_RECORDS".into(), "2".into()));
     cluster.start_all();
     cluster.init();
-    cluster.environment.retain(|(name, _)| name != "TESSERA_FAILPOINTS");
     cluster
 }
 
@@ -76,7 +74,7 @@ fn rows_loaded_by_a_rebuild(cluster: &Cluster) -> u64 {
 
 #[test]
 fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
-    let mut cluster = cluster(3, "");
+    let mut cluster = cluster(3);
     let [backup, archive, salvaged, old] = ["backup", "archive", "salvaged", "node-0.old"]
         .map(|it| cluster.directory().join(it).display().to_string());
     cluster.tessera(&["admin", "archive", &archive]);
@@ -116,6 +114,7 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
     let last_bytes = bytes_in(format!("{backup}/chunks"));
     assert!(last_bytes < 2 * first_bytes, "{last_bytes} for three batches, and {first_bytes} for two");
     catch_up(&cluster);
+    wait_until("the archive has let go of most", || bytes_in(format!("{archive}/chunks")) < last_bytes * 3);
     cluster.kill(0);
     cluster.tessera(&["salvage", &old, cluster.data(0).to_str().unwrap(), "--to", &salvaged]);
     for place in [backup, archive, salvaged] {
@@ -129,8 +128,72 @@ fn whole_releases_go_from_the_disks_and_the_backups_once_nothing_needs_them() {
 }
 
 #[test]
+fn a_chain_of_differences_is_written_whole_although_nodes_die_meanwhile() {
+    let mut cluster = cluster(3);
+    let [backup, salvaged, old] =
+        ["backup", "salvaged", "node-0.old"].map(|it| cluster.directory().join(it).display().to_string());
+    send(&cluster, 0, &[]);
+    cluster.tessera(&["tag", "cited"]);
+    // Night 2 takes the row out of the release, and night 5 brings it back.
+    cluster.tessera(&["update", "DELETE DATA { GRAPH <x:lab> { <x:1> <x:is> '2' } }"]);
+    let mask = get(&cluster, "/versions/latest")["batches"][0].as_str().unwrap().to_owned();
+    cluster.tessera(&["admin", "keep-versions", "9"]);
+    (1..6).for_each(|night| send(&cluster, night, &[]));
+    cluster.copy_disks(&[0]);
+    // The holder of the first chunk dies once it has written that, and then the leader before it has told the catalog.
+    for failpoint in ["fold-after-chunk", "fold-before-commit"] {
+        cluster.running().into_iter().for_each(|node| cluster.kill(node));
+        (0..3).for_each(|node| {
+            cluster.start_node(node, &[("TESSERA_FAILPOINTS", &format!("{failpoint}=crash@1"))])
+        });
+        if failpoint == "fold-after-chunk" {
+            cluster.tessera(&["admin", "keep-versions", "3"]);
+        }
+        wait_until(failpoint, || (0..3).any(|node| cluster.log(node).contains(failpoint)));
+    }
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start_all();
+    wait_for_stored(&cluster, &[0, 3, 4, 5]);
+    cluster.tessera(&["verify", "--version", "1"]);
+    cluster.tessera(&["tag", "cited", "--delete"]);
+    wait_for_stored(&cluster, &[3, 4, 5]);
+    let labelled = exported(&cluster);
+    assert!(rows_loaded_by_a_rebuild(&cluster) <= 5 * RECORDS as u64);
+    assert!(exported(&cluster) == labelled);
+    cluster.tessera(&["verify"]);
+
+    send(&cluster, 6, &[]);
+    assert_eq!(exported(&cluster).len(), 2 * RECORDS - 1, "the mask outlives the fold");
+    cluster.tessera(&["withdraw", &mask]);
+    cluster.tessera(&["run"]);
+    assert_has(&cluster, 6);
+    back_up(&cluster, &[&backup]);
+    cluster.kill(0);
+    cluster.tessera(&[
+        "salvage",
+        &old,
+        cluster.data(0).to_str().unwrap(),
+        "--accept-old-disks",
+        "--to",
+        &salvaged,
+    ]);
+    for place in [backup, salvaged] {
+        let new = restored(&place);
+        assert_has(&new, 6);
+        for night in [6, 5] {
+            new.tessera(&["withdraw", &format!("night-{night}")]);
+            new.tessera(&["run"]);
+            assert_has(&new, night - 1);
+        }
+        new.tessera(&["admin", "purge"]);
+        send(&new, 7, &[]);
+        assert_has(&new, 7);
+    }
+}
+
+#[test]
 fn a_backup_begins_again_if_a_release_goes_while_it_is_copied() {
-    let cluster = cluster(1, "");
+    let cluster = cluster(1);
     let place = cluster.directory().join("backup").display().to_string();
     send(&cluster, 0, &[]);
     let backup = stopped_at(&cluster, "backup-before-chunks=stop@1", &["backup", &place]);

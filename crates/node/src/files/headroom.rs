@@ -23,7 +23,7 @@ const SMALL_BYTES: u64 = 16 << 10;
 /// A purge is worth waiting for if it frees one part in so many of a disk.
 const DISK_PER_FREED: u64 = 20;
 /// What the comparison of a release takes on all disks together, with blank nodes, and with its staged files.
-const SCRATCH_BYTES_PER_ROW: u64 = 50;
+const SCRATCH_BYTES_PER_ROW: u64 = 40;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// That of what a purge would free, which reads volumes.
 const ESTIMATE_LASTS: Duration = Duration::from_secs(30);
