@@ -18,6 +18,9 @@ tests:
       - { series: tessera_run_round, values: 0+1x30 30x30 }
       - { series: tessera_run_lost_seconds, values: 0x10 5x19 1200x30 }
       - { series: tessera_version, values: 7x60 }
+      - { series: 'tessera_source_overdue{source="x:lab"}', values: 0x30 1x30 }
+      - { series: 'tessera_refused_draft{draft="night"}', values: _x31 1x30 }
+      - { series: tessera_conflicts, values: 0x30 2x30 }
     promql_expr_test:
       - { eval_time: 30m, expr: ALERTS, exp_samples: [] }
       - eval_time: 60m
@@ -35,6 +38,9 @@ tests:
           - { labels: '{alertname="TesseraArchiveBehind"}', value: 1 }
           - { labels: '{alertname="TesseraRunStalled"}', value: 1 }
           - { labels: '{alertname="TesseraRunKeepsRestarting"}', value: 1 }
+          - { labels: '{alertname="TesseraSourceOverdue"}', value: 1 }
+          - { labels: '{alertname="TesseraDraftRefused"}', value: 1 }
+          - { labels: '{alertname="TesseraCorrectionsConflict"}', value: 1 }
 
   - name: a change waits for 26 hours, in a cluster that has never published or has long been idle
     interval: 1m

@@ -69,3 +69,16 @@ groups:
         expr: max(tessera_failed_datasets) > 0
         annotations:
           runbook: docs/operating/runbooks.md#tesseradatasetfailed
+      - alert: TesseraSourceOverdue
+        expr: max by (source) (tessera_source_overdue) > 0
+        annotations:
+          runbook: docs/operating/runbooks.md#tesserasourceoverdue
+      - alert: TesseraDraftRefused
+        expr: max by (draft) (tessera_refused_draft) > 0
+        for: 15m
+        annotations:
+          runbook: docs/operating/runbooks.md#tesseradraftrefused
+      - alert: TesseraCorrectionsConflict
+        expr: max(tessera_conflicts) > 0
+        annotations:
+          runbook: docs/operating/runbooks.md#tesseracorrectionsconflict

@@ -24,16 +24,12 @@ No wrong row and no wrong status. Five of the first twelve histories failed, and
 - A purge makes a live batch final that a draft was to withdraw. The draft shows the batch's rows again, and its publication is refused. So here a purge does change a later outcome, though not in silence.
 - Withdrawing a deletion that names an erased term is refused, even if the deletion took nothing. That costs only a refusal.
 
-The model also has to copy one thing that breaks the law of purges: a draft forgets its deletions of triples that no live graph has. If such a triple goes live later, the publication leaves it.
+A draft also forgot, at a purge, its deletions of triples that no live graph had. If such a triple went live later, the publication left it. It is now refused.
 
 ## Does it notice?
 Four faults were planted in the model, one at a time: edits outlive a release, `DROP` keeps the head, the filter passes everything, and a repeated file always counts as unchanged.
 The first three failed within two seeds. The last passed all three, because chance seldom sends a file again just after an edit of it. That sequence is now an event of its own, and the first seed fails.
 
 ## Where it accepts either answer
-A publication may be refused if the live data has changed one of the draft's graphs, or after a purge. So the model does not yet demand that a publication overwrites no unseen change.
-Nodes check that only for updates that read, for emptied graphs, and for [a file that has gone live too](one-place-for-an-id.md). The rest is not built. It needs these steps:
-
-1. Heads: refuse a release if another of its graph has gone live since it was sent. The records suffice. Jobs that share a staging graph between drafts would then conflict.
-2. Rows: one pass over the live edits since the draft began, which later tries go on from. `edit_since` reads them all for each batch, and takes too many rows for a conflict.
-3. A purge must mark the drafts that conflict, before it erases the rows that show it.
+The model compares each head and each edited row [three ways](drafts-three-ways.md), and demands the refusal of every conflict.
+It accepts a refusal without one only if the two sides share a graph, and there was a purge, a withdrawal, a plain file or a deletion from every graph.

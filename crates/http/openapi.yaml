@@ -44,6 +44,7 @@ paths:
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph, of which only the difference from the head is stored. If the source's head has the same rows, the id gets an empty batch, and the answer is a 200 that names the head." }
         - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it is saved even if it has not changed, and the graph then holds exactly this." }
+        - $ref: "#/components/parameters/Reason"
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
         - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }
         - { name: file, in: query, schema: { type: string }, description: "With `replace`: the body is the file of the release with this name, with blank nodes of its own. This node only stages it, for 12 hours. A body of the type `application/vnd.tessera.files`, with one such name on each line and the same other parameters, saves those files as the release. It may go to any node." }
@@ -142,6 +143,7 @@ paths:
       description: Batches count that no version has yet. A source is left out if the token may not see its head.
       parameters:
         - { name: graph, in: query, schema: { type: string }, description: Only the source that owns the graph with this IRI. }
+        - { name: corrections, in: query, schema: { type: boolean }, description: Also count each source's corrections. }
       responses:
         "200":
           description: In the order of their names.
@@ -158,6 +160,44 @@ paths:
                     head: { $ref: "#/components/schemas/ListedBatch" }
                     unclear: { type: integer, description: How many nodes of the head have lost only their links to a blocked term. }
                     mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost or a restore has put another between. The next release is then compared even if its files are the same." }
+                    is_overdue: { type: boolean, description: Whether the head is older than is expected. }
+                    corrections: { oneOf: [$ref: "#/components/schemas/StateCounts", type: "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+  /corrections:
+    parameters: [$ref: "#/components/parameters/Draft"]
+    get:
+      x-confined: [graphs, datasets]
+      summary: The edits of sources' graphs in the latest version, and how they stand to the heads
+      description: A confined token sees those of the batches that it knows, in the graphs that it may read and change.
+      security: [token: [write]]
+      parameters:
+        - { name: graph, in: query, schema: { type: string }, description: Only the rows in the graph with this IRI. }
+        - { name: state, in: query, schema: { $ref: "#/components/schemas/CorrectionState" } }
+        - { name: after, in: query, schema: { type: string }, description: The `next` of the page before. }
+        - { name: limit, in: query, schema: { type: integer, default: 1000, maximum: 1000 } }
+      responses:
+        "200":
+          description: In the order in which they took effect.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [corrections, next]
+                properties:
+                  corrections: { type: array, items: { $ref: "#/components/schemas/Correction" } }
+                  next: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+  /corrections/{id}:
+    parameters: [$ref: "#/components/parameters/Batch", $ref: "#/components/parameters/Draft"]
+    delete:
+      x-confined: [graphs, datasets]
+      summary: Retire a correction
+      description: It withdraws the batch, and outside a draft does so even after a purge. What a purge has erased beneath it comes back with the next release.
+      security: [token: [write]]
+      responses:
+        "202": { $ref: "#/components/responses/Withdrawal" }
+        "404": { $ref: "#/components/responses/Problem", description: The batch is no correction. }
+        "409": { $ref: "#/components/responses/Problem", description: It also edits a graph that has no source. }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]
@@ -515,6 +555,7 @@ paths:
         - { name: default-graph, in: query, schema: { enum: [all, unnamed], default: all }, description: The graphs that a DELETE takes triples from if it names none. }
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/BatchOfWrite"
+        - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IfMatch"
       requestBody:
         required: true
@@ -587,6 +628,7 @@ paths:
       parameters: &write-parameters
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/BatchOfWrite"
+        - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/IfMatch"
         - { name: If-None-Match, in: header, schema: { enum: ["*"] }, description: The graph must hold nothing. }
       requestBody: &graph
@@ -1129,6 +1171,25 @@ paths:
         "200": { description: All paths., content: { application/json: { schema: { $ref: "#/components/schemas/Names" } } } }
         "400": { $ref: "#/components/responses/Problem", description: One of them is no such path. }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/expectations:
+    get:
+      summary: List what is expected of sources
+      security: [token: [admin]]
+      responses:
+        "200": { description: By the patterns of their graphs., content: { application/json: { schema: { $ref: "#/components/schemas/Expectations" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    patch:
+      summary: Set that for some patterns, or remove it with null
+      description: Of the patterns that cover a graph, the most exact counts. A release that loses more gets 409, unless `tenth=false`. In a draft, its publication does.
+      security: [token: [admin]]
+      parameters: [$ref: "#/components/parameters/Turn"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Expectations" } } }
+      responses:
+        "200": { description: All of them., content: { application/json: { schema: { $ref: "#/components/schemas/Expectations" } } } }
+        "400": { $ref: "#/components/responses/Problem", description: A pattern or a limit is invalid. }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/erasures-repeated:
     post:
       summary: Say that the erasures which a release up to 0.5 made without a block have been repeated
@@ -1260,6 +1321,7 @@ components:
     Name: { name: name, in: path, required: true, schema: { type: string } }
     Wait: { name: wait, in: query, schema: { type: boolean, default: true }, description: "If false, a write is only saved." }
     BatchOfWrite: { name: Tessera-Batch, in: header, schema: { type: string }, description: "The id for a write's batch, which makes a retry safe." }
+    Reason: { name: Tessera-Reason, in: header, schema: { type: string }, description: "Why the edit is made: up to 1,000 bytes of UTF-8, percent-encoded. The list of corrections shows it, until a purge erases it." }
     Turn: { name: Tessera-Turn, in: header, schema: { type: string }, description: "A new answer of GET /admin/turn. The request gets 503 once an operator's request of a later turn has come, or the leader has changed." }
     LastCancellation: { name: Tessera-Last-Cancellation, in: header, schema: { type: integer }, description: "What GET /runs/last-cancellation answered before the first try. The request gets 409 rather than start again what has been cancelled since. Purges and updates take it too." }
     IfMatch: { name: If-Match, in: header, schema: { type: string }, description: "A version, by its ETag or as in \"7\", that must lack no batch or withdrawal." }
@@ -1473,6 +1535,7 @@ components:
         owner: { type: string, description: Who made its first change. }
         created_ms: { type: integer, description: In Unix time. }
         age_seconds: { type: integer }
+        is_refused: { type: boolean, description: Whether a publication has been refused since its last change. }
         base: { type: integer, description: The version that its changes come after. }
         changes:
           type: array
@@ -1708,11 +1771,53 @@ components:
         from_round: { type: integer }
         last_round: { type: integer }
         ended_by: { type: [string, "null"] }
+    Expectations:
+      type: object
+      additionalProperties:
+        type: [object, "null"]
+        properties:
+          max_loss_percent: { type: [number, "null"], description: "By how much one release may shrink the source, each predicate of it, and each class." }
+          min_triples: { type: integer, default: 100, description: A predicate or a class that has fewer is not held to that. }
+          every_seconds: { type: [integer, "null"], description: A source is overdue once its head is older. }
+    CorrectionState: { enum: [applies, agreed, conflict] }
+    StateCounts:
+      type: object
+      required: [applies, agreed, conflict]
+      properties: { applies: { type: integer }, agreed: { type: integer }, conflict: { type: integer } }
+    CorrectedRow:
+      type: object
+      required: [graph, triple, adds, state, rival]
+      properties:
+        graph: { type: string }
+        triple: { type: array, items: { $ref: "#/components/schemas/Term" } }
+        adds: { type: boolean, description: Otherwise it is deleted. }
+        state: { $ref: "#/components/schemas/CorrectionState" }
+        rival: { type: [array, "null"], items: { $ref: "#/components/schemas/Term" }, description: "In a conflict, a triple that the source has instead." }
+    Correction:
+      type: object
+      required: [batch, sender, saved_ms, reason, state, graphs, counts, purged_masks, rows]
+      properties:
+        batch: { type: string }
+        sender: { type: string }
+        saved_ms: { type: integer }
+        reason: { type: [string, "null"] }
+        state: { $ref: "#/components/schemas/CorrectionState", description: That of its worst row. }
+        graphs: { type: array, items: { type: string } }
+        counts: { $ref: "#/components/schemas/StateCounts", description: The rows that have had no later edit. }
+        purged_masks: { type: integer, description: Further deletions of which a purge has left only hashes. They apply. }
+        rows: { type: array, items: { $ref: "#/components/schemas/CorrectedRow" }, description: "Up to 20, the worst first." }
     Changes:
       type: object
       description: Appears a moment after publication. Triples are counted in the canonical form.
-      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs, contradictions, layers]
+      required: [since, removed, removed_is_estimate, predicates_changed, predicates, largest_cliques, grown_cliques, split_cliques, ignored_constructs, contradictions, conflicts, layers]
       properties:
+        conflicts:
+          type: object
+          description: The rows of corrections that have come into conflict.
+          required: [count, examples]
+          properties:
+            count: { type: integer }
+            examples: { type: array, items: { type: array, prefixItems: [type: string, $ref: "#/components/schemas/CorrectedRow"] }, description: Each with the id of its correction. }
         since: { type: integer, description: The version that it is compared with. }
         removed: { type: integer, description: The triples of that version that are gone. }
         removed_is_estimate: { type: boolean, description: Whether they were counted in a sample. }

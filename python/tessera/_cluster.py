@@ -7,7 +7,7 @@ import re
 import subprocess
 import warnings
 from collections.abc import Iterable
-from datetime import datetime
+from datetime import datetime, timedelta
 from functools import cache
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -76,28 +76,37 @@ class Cluster(Closure):
         if_version: int | None = None,
         batch: str | None = None,
         wait: bool = True,
+        reason: str | None = None,
     ) -> dict[str, Any]:
         """Applies a SPARQL update, and gives its `batch`, `version`, `added`, `deleted` and `still_holding`.
 
         A DELETE that names no graph is from every graph, unless `only_unnamed`. With `if_version` the update is refused
         if anything has changed since. With a `batch` id it takes effect only once. Without `wait` it is only saved.
+        `corrections` shows the `reason`.
         """
         options = _options(no_infer=not infer, canonical=canonical, only_unnamed=only_unnamed, no_wait=not wait)
-        options += _options(if_version=if_version, id=batch, timeout=self._timeout)
+        options += _options(if_version=if_version, id=batch, timeout=self._timeout, reason=reason)
         return dict(json.loads(self._change(["update", "-", "--unframed", "--json", *options], sparql).stdout))
 
     def extend(
-        self, data: Data, *, graph: str | None = None, imports: bool | Path = True, again: bool = False, edit: bool = False
+        self,
+        data: Data,
+        *,
+        graph: str | None = None,
+        imports: bool | Path = True,
+        again: bool = False,
+        edit: bool = False,
+        reason: str | None = None,
     ) -> None:
         """Adds `data`, as `Closure.extend` does.
 
-        Rows for a graph that `replace` has filled are an `InputError`, unless they are an `edit`.
+        Rows for a graph that `replace` has filled are an `InputError`, unless they are an `edit`, which may have a `reason`.
         So is a file that has been saved before and is no longer all asserted, unless `again`.
         An rdflib graph is always applied, and so is a patch that comes after one in `data`.
         """
         items = as_list(data)
         with as_files(items) as files:
-            options = _options(again=again, edit=edit) + _again_for(items, files)
+            options = _options(again=again, edit=edit, reason=reason) + _again_for(items, files)
             self._ingest(files, None if graph is None else str(graph), imports, options)
         self._take_effect()
 
@@ -114,6 +123,7 @@ class Cluster(Closure):
         """Makes all of `data` together the release of the source `graph`. Each of its imports replaces the graph of its own IRI.
 
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
+        So is data that loses more than `expect` allows.
         Edits of the graph outlive its releases, unless `again` ends them.
         With `one_scope`, a blank node's label means the same node in all files.
         """
@@ -187,6 +197,24 @@ class Cluster(Closure):
         self._require_whole("protect", may_be_pinned=not patterns)
         return self._lines("admin", "protect", *_options(remove=remove), "--", *patterns)
 
+    def expect(
+        self,
+        *patterns: str,
+        max_loss_percent: float | None = None,
+        min_triples: int | None = None,
+        every: timedelta | None = None,
+        remove: bool = False,
+    ) -> dict[str, Any]:
+        """Says how much the sources of these graphs may lose in one release, and how often they deliver. Gives that for all patterns.
+
+        The limit holds for the whole source, and for each predicate and class that has `min_triples`, by default 100.
+        """
+        self._require_whole("expect", may_be_pinned=not patterns)
+        loss = None if max_loss_percent is None else f"{max_loss_percent}%"
+        period = None if every is None else f"{int(every.total_seconds())}s"
+        options = _options(max_loss=loss, min_triples=min_triples, every=period, remove=remove)
+        return dict(json.loads(self._printed("admin", "expect", "--json", *options, "--", *patterns)))
+
     def tag(self, name: str, version: int | None = None, *, delete: bool = False) -> None:
         """Keeps a version, by default the latest, until the tag is deleted. `connect(version=name)` reads it."""
         self._change(["tag", *_options(version=version, delete=delete), "--", name])
@@ -200,8 +228,18 @@ class Cluster(Closure):
         return pandas.DataFrame(map(json.loads, self._lines("batches", "--json")))
 
     def sources(self) -> pandas.DataFrame:
-        """Each source's graphs, and the record of its head."""
+        """Each source's graphs, the record of its head, and how many corrections it has in each state."""
         return pandas.DataFrame(map(json.loads, self._lines("sources", "--json")))
+
+    def corrections(self, *, graph: str | None = None, state: str | None = None) -> pandas.DataFrame:
+        """The edits of sources' graphs, each with its `reason`, its first `rows` and its `state`: applies, agreed or conflict."""
+        listed = self._lines("corrections", "--json", *_options(graph=graph, state=state))
+        return pandas.DataFrame(map(json.loads, listed))
+
+    def retire(self, *corrections: str) -> None:
+        """Ends these corrections, by their `batch`, and returns once a version lacks them."""
+        self._change(["corrections", "retire", "--", *corrections])
+        self._take_effect()
 
     def graphs(self) -> pandas.DataFrame:
         """The graphs and their sizes. The unnamed one has no `graph`."""
@@ -298,7 +336,7 @@ class Draft(Cluster):
     def publish(self, *, if_version: int | None = None, force: bool = False) -> dict[str, Any]:
         """Puts all of its changes into one version, and gives that version's record.
 
-        It is refused if it brings a contradiction or a violation, unless `force`, or if anything has changed since `if_version`.
+        It is refused if it brings a contradiction, a violation or a conflict, unless `force`, or if anything has changed since `if_version`.
         """
         options = _options(if_match=if_version, force=force)
         return dict(json.loads(self._printed("draft", "publish", "--json", *options, "--", self.name)))
@@ -314,7 +352,7 @@ class Draft(Cluster):
         if arguments[0] in ("draft", "status"):
             return super()._run(arguments, stdin)
         # A command that takes no draft is refused, and so cannot change the live data by mistake.
-        words = 2 if arguments[0] == "admin" else 1
+        words = 2 if arguments[0] == "admin" or arguments[:2] == ["corrections", "retire"] else 1
         return super()._run([*arguments[:words], f"--draft={self.name}", *arguments[words:]], stdin)
 
 

@@ -1,4 +1,4 @@
-from datetime import datetime
+from datetime import datetime, timedelta
 
 import pytest
 import rdflib
@@ -33,3 +33,24 @@ def test_a_draft_is_seen_only_through_itself_until_it_is_published(url):
         3,
     ]
     assert cluster.tags() == {"release": 1}
+
+
+def test_a_night_meets_a_limit_and_a_correction(url):
+    cluster = tessera.connect(url)
+
+    def lab(*ages):
+        return rdflib.Graph().parse(data="".join(f"<x:ann> <x:age> {age} ." for age in ages), format="ttl")
+
+    limits = cluster.expect("x:lab", max_loss_percent=5, every=timedelta(hours=26))
+    assert limits["x:lab"]["every_seconds"] == 26 * 3600
+    cluster.replace("x:lab", lab(7, 8))
+    with pytest.raises(tessera.InputError, match="may lose 5%"):
+        cluster.replace("x:lab", lab(7))
+    cluster.update("DELETE DATA { GRAPH <x:lab> { <x:ann> <x:age> 7 } }", batch="age", reason="- a slip")
+    night = cluster.draft("night")
+    night.replace("x:lab", lab(8, 9))
+    listed = night.corrections()
+    assert (list(listed["state"]), list(listed["reason"])) == (["conflict"], ["- a slip"])
+    night.retire("age")
+    night.publish()
+    assert cluster.corrections().empty

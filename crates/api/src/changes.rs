@@ -41,6 +41,8 @@ pub struct Changes {
     pub ignored_constructs: Vec<IgnoredConstruct>,
     /// The rules that the later version violates, those with most new contradictions first.
     pub contradictions: Vec<Contradictions>,
+    /// The corrections that it has brought into conflict.
+    pub conflicts: crate::NewConflicts,
     /// What the order of the rules has kept from them, if some are in SPARQL-RL.
     pub layers: LayerNotes,
 }

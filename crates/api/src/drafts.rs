@@ -27,6 +27,9 @@ pub struct Draft {
     pub triples: Option<u64>,
     /// Its runs that have not ended.
     pub running: Vec<u64>,
+    /// Whether a publication of it has been refused, since its last change.
+    #[serde(default)]
+    pub is_refused: bool,
 }
 
 /// One of the changes of a [`Draft`].
@@ -136,4 +139,10 @@ pub struct Seen {
     pub through: u64,
     /// The sequences of the batches whose withdrawals waited.
     pub withdrawn: Vec<u64>,
+    /// A purge has compared the batch with the live ones up to this sequence, before it erased their rows.
+    pub compared_through: u64,
+    /// Whether a purge has found a conflict so.
+    pub has_conflict: bool,
+    /// The batch's deletions of what no graph held at a purge, which has therefore erased those rows.
+    pub idle_deletions: Vec<crate::HashedMasks>,
 }

@@ -5,8 +5,10 @@
 mod backup;
 mod batches;
 mod changes;
+mod corrections;
 mod datasets;
 mod drafts;
+mod expectation;
 mod forks;
 mod names;
 mod owning;
@@ -27,8 +29,10 @@ pub use batches::{
 pub use changes::{
     Changes, Clique, Contradictions, IgnoredConstruct, LayerNotes, PatchForm, PredicateChange, Unconcluded,
 };
+pub use corrections::{CorrectedRow, Correction, CorrectionState, Corrections, NewConflicts, StateCounts};
 pub use datasets::{Dataset, NewDataset};
 pub use drafts::{Draft, DraftChange, PastChange, PastDraft, PublishedDraft, Seen};
+pub use expectation::Expectation;
 pub use forks::{DraftIds, Link, Overruled, PastPlace, VersionVector, first_after_fork};
 pub use names::check_name;
 pub use owning::{OwningPath, OwningStep};
@@ -57,6 +61,10 @@ pub const BATCH_HEADER: &str = "tessera-batch";
 pub const TURN_HEADER: &str = "tessera-turn";
 /// The header with a random number, which is the same in each try of a change to a draft, or of a purge.
 pub const REQUEST_HEADER: &str = "tessera-request";
+/// The header in which an edit says why it is made, as percent-encoded UTF-8. A parameter would get into logs that no purge reaches.
+pub const REASON_HEADER: &str = "tessera-reason";
+/// The longest reason.
+pub const REASON_BYTES_MAX: usize = 1000;
 /// The header with which each try of a request says what `GET /runs/last-cancellation` answered before the first.
 pub const CANCELLATION_HEADER: &str = "tessera-last-cancellation";
 /// How the ids of the patches of `tessera erase` begin.

@@ -107,6 +107,11 @@ pub struct ListedSource {
     /// Whether the head may not have the rows of its release, because an earlier one is missing or has come between.
     #[serde(default)]
     pub mixed: bool,
+    /// Whether its head is older than [is expected](crate::Expectation).
+    #[serde(default)]
+    pub is_overdue: bool,
+    /// Its corrections in the latest version, if they were asked for.
+    pub corrections: Option<crate::StateCounts>,
 }
 
 /// The answer to `GET /holdings`: what a graph will hold once all saved batches have taken effect.

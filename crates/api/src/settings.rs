@@ -26,6 +26,8 @@ pub enum SettingKind {
     Option,
     /// The name is a [path](crate::OwningPath) from a person to that person's records.
     Owns,
+    /// The name is a pattern of graphs, and the value what is [expected](crate::Expectation) of their sources, as JSON.
+    Expectation,
 }
 
 impl fmt::Display for SettingKind {
@@ -39,6 +41,7 @@ impl fmt::Display for SettingKind {
             Self::Blocked => "blocked term",
             Self::Dataset => "dataset",
             Self::Owns => "path of records",
+            Self::Expectation => "expectation",
             Self::Option => "setting",
         })
     }

@@ -49,7 +49,7 @@ pub struct Traces {
     pub follows_block: bool,
     /// Goes up with each release that reads some files to other IRIs. Release 0.5 did not record it.
     pub reading: u8,
-    /// Whether it was sent to a draft as a plain file, and not as an edit. It is then not published into a source's graph.
+    /// Whether it was sent as a plain file, and not as an edit. It then has no rows for a source's graph.
     pub is_plain: bool,
     /// Stands for the blocked terms that it was found not to add, or is 0.
     pub blocked_digest: u32,
@@ -61,6 +61,8 @@ pub struct Traces {
     pub numbers_by_graph: bool,
     /// If it was sent to a draft, the sequence of the last live batch at that time, or 1 if there was none. Release 0.4 did not record it.
     pub drafted_after: Option<std::num::NonZeroU64>,
+    /// Why it was sent, in its sender's words. A purge erases that.
+    pub reason: Option<String>,
     /// If it was sent to a draft, what that draft had seen. Release 0.5 did not record it.
     pub seen: Option<Box<crate::Seen>>,
     /// If it is an edit that a purge has rewritten, what it masks in the graphs of sources.
@@ -88,6 +90,13 @@ pub struct HashedMasks {
     pub graph: u64,
     /// 16 bytes for each, in Base64.
     pub triples: String,
+}
+
+impl HashedMasks {
+    /// How many triples they are.
+    pub fn count(&self) -> u64 {
+        (self.triples.trim_end_matches('=').len() * 3 / 4 / 16) as u64
+    }
 }
 
 /// The rows of a release that were left out, because they have an erased term, belong to one, or were deleted and purged.

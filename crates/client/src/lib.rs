@@ -40,6 +40,8 @@ pub struct Settings {
     pub draft: Option<String>,
     /// The dataset that reads see, in the place of all graphs. Writes may change only its graphs.
     pub dataset: Option<String>,
+    /// Why its edits are made.
+    pub reason: Option<String>,
     /// How long one call goes on retrying.
     pub patience: Duration,
     /// How long a node has to say that it is alive. It is asked once it has been silent for a fifth of this.
@@ -58,6 +60,7 @@ impl Settings {
             compress: None,
             draft: None,
             dataset: None,
+            reason: None,
             patience: Duration::from_secs(300),
             silence: Duration::from_secs(5),
             on_retry: Arc::new(|_| {}),
@@ -120,6 +123,13 @@ impl Client {
         self
     }
 
+    /// This client, giving a reason for its edits if there is one.
+    #[must_use]
+    pub fn with_reason(mut self, reason: Option<String>) -> Self {
+        self.settings.reason = reason;
+        self
+    }
+
     fn on(runtime: Arc<Runtime>, settings: Settings, preferred: usize) -> Result<Self, Error> {
         // Whoever has asked for TLS in any way must not have a token sent in plain, for want of a scheme.
         let is_https = |url: &String| url.trim().to_ascii_lowercase().starts_with("https://");
@@ -178,7 +188,7 @@ impl Client {
             self.dataset().filter(|_| takes_a_dataset).into_iter().flat_map(|name| ["datasets", name]);
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().extend(dataset).extend(path);
         let takes_a_draft = match path {
-            ["batches", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,
+            ["batches" | "corrections", ..] | ["admin", "rules" | "mentions"] | ["versions", _, _] => true,
             ["explain" | "graphs" | "holdings" | "prefixes" | "runs" | "sources" | "validation"] => true,
             // `version_at` asks by GET, about the live versions.
             ["sparql"] => method == Method::POST,
@@ -191,6 +201,10 @@ impl Client {
             if may_come_late(&method, path) { &self.http } else { &self.http_in_time }.request(method, url);
         if self.draft().is_some() {
             request = request.header(tessera_api::REQUEST_HEADER, self.request_number);
+        }
+        if let Some(reason) = &self.settings.reason {
+            let encoded = percent_encoding::utf8_percent_encode(reason, percent_encoding::NON_ALPHANUMERIC);
+            request = request.header(tessera_api::REASON_HEADER, encoded.to_string());
         }
         match &self.settings.token {
             Some(token) => request.bearer_auth(token.trim()),

@@ -112,9 +112,9 @@ export async function select(query, parameters = {}, signal = undefined) {
 export const freshName = (kind) => `${kind}-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
 
 /** Answers once a version holds the update, or failing that, with the batch that is only saved. */
-export async function update(text, parameters = {}, { batch = freshName("update"), signal } = {}) {
+export async function update(text, parameters = {}, { batch = freshName("update"), reason, signal } = {}) {
   // A browser sends a request again by itself if the connection closes. With an id, it takes effect only once.
-  const headers = { "Tessera-Batch": batch, ...(await lastCancellation(signal)) };
+  const headers = { "Tessera-Batch": batch, ...(reason && { "Tessera-Reason": encodeURIComponent(reason) }), ...(await lastCancellation(signal)) };
   return (await request("sparql", { method: "POST", headers, signal, body: new URLSearchParams({ update: text, ...parameters }) })).json();
 }
 

@@ -41,14 +41,23 @@ async function undo(batch) {
   // It may wait for a run, so the node looks again when it takes effect.
   const condition = "unless-undone=true";
   // A draft is checked like an edit, and may change a protected graph.
-  async function inDraft(own) {
-    await send("DELETE", `${path}?draft=${own.draft}`);
-    return publish(own, `&${condition}`).catch((refusal) => drop(own).then(() => Promise.reject(refusal)));
-  }
-  const atOnce = () => send("DELETE", `${path}?${condition}`).then(async () => untilRun(await send("POST", "runs")));
-  const { version } = await (datasets.all ? atOnce() : inDraft(freshDraft()))
+  const { version } = await (datasets.all ? takeBack(`${path}?${condition}`) : takeBackInDraft(path, `&${condition}`))
     .catch((error) => Promise.reject(error.status === 412 ? new Error(BUILT_ON) : error));
   tell(`Version ${version}: the change is undone.`);
+}
+
+const takeBack = (path) => send("DELETE", path).then(async () => untilRun(await send("POST", "runs")));
+
+async function takeBackInDraft(path, conditions) {
+  const own = freshDraft();
+  await send("DELETE", `${path}?draft=${own.draft}`);
+  return publish(own, conditions).catch((refusal) => drop(own).then(() => Promise.reject(refusal)));
+}
+
+/** Ends a correction. In a protected graph that takes a draft. */
+export function retire(batch) {
+  const path = `corrections/${encodeURIComponent(batch)}`;
+  return takeBack(path).catch((error) => (error.status === 403 && !datasets.all ? takeBackInDraft(path) : Promise.reject(error)));
 }
 
 /** The edit whose preview is shown. Its draft goes when the page does. */
@@ -70,6 +79,7 @@ function editor(fact, version) {
   const field = isLiteral
     ? html("textarea", { "aria-label": "New value", rows: 2 }, literal(object).value)
     : html("input", { "aria-label": "New value", placeholder: "A label, an id or an IRI to put in its place", autocomplete: "off", required: "" });
+  const reason = html("input", { "aria-label": "Reason", placeholder: "Why? (optional)", autocomplete: "off", maxlength: 300 });
   const [trouble, place] = [html("div", {}), html("div", {})];
 
   function typed() {
@@ -86,10 +96,10 @@ function editor(fact, version) {
     try {
       const wanted = await replacement();
       // Drafts are closed to a token that is confined to datasets.
-      if (datasets.all) return await attempt(() => replace(fact, wanted, version, {}).then(announce), trouble);
+      if (datasets.all) return await attempt(() => replace(fact, wanted, version, {}, reason.value).then(announce), trouble);
       previewed = own;
       place.replaceChildren(note("Working out what follows…"));
-      const shown = await preview(own, fact[0], await replace(fact, wanted, version, { draft: own.draft }));
+      const shown = await preview(own, fact[0], await replace(fact, wanted, version, { draft: own.draft }, reason.value));
       if (previewed === own) place.replaceChildren(shown);
       else drop(own);
     } catch (error) {
@@ -101,6 +111,7 @@ function editor(fact, version) {
   }
   const controls = html("fieldset", { class: "bar" },
     html("div", { class: "field" }, field, html("div", { class: "suggestions" })),
+    reason,
     html("button", {}, "Correct"),
     html("button", { type: "button", onclick: () => tryOut(() => undefined) }, "Delete the triple"));
   const form = html("form", { onsubmit: (event) => (event.preventDefault(), tryOut(typed)), oninput: endPreview }, controls, trouble);
@@ -165,7 +176,7 @@ function stateOf(subject) {
  * Deletes `fact` from every graph, and gives each of them the same with any new `object`. The update does nothing once the
  * subject differs from what it was in `version`. Publishing a draft tries it again, and so refuses it in just that case.
  */
-async function replace(fact, object, version, parameters) {
+async function replace(fact, object, version, parameters, reason) {
   const variables = ["?s", "?p", "?o"];
   const [s, p, o] = fact.map((term, at) => (isBlank(term) ? variables[at] : term));
   const blanks = fact.map((term, at) => (isBlank(term) ? values(variables[at], [term]) : "")).join(" ");
@@ -174,7 +185,7 @@ async function replace(fact, object, version, parameters) {
   if (object && !graphs?.length) throw new Error("Its proof does not say which graphs hold it. Correct it with an update.");
   const inserted = graphs.map((graph) => (graph ? `GRAPH <${graph}> { ${s} ${p} ${object} }` : `${s} ${p} ${object} .`));
   const unchanged = `${blanks} ${s} ${p} ${o} { ${stateOf(fact[0])} } FILTER(?state = ${state})`;
-  const written = await update(`DELETE { ${s} ${p} ${o} } INSERT { ${inserted.join(" ")} } WHERE { ${unchanged} }`, { ...ASSERTED, ...parameters });
+  const written = await update(`DELETE { ${s} ${p} ${o} } INSERT { ${inserted.join(" ")} } WHERE { ${unchanged} }`, { ...ASSERTED, ...parameters }, { reason });
   if (written.triples === 0) throw new Error(SUBJECT_CHANGED);
   return written;
 }

@@ -13,6 +13,7 @@ import { queryPage } from "./query.js";
 import { runPage } from "./run.js";
 import { runSearchBox, searchPage } from "./search.js";
 import { dropToken, followOtherTabs, hasSignedOut, keepToken, signOutEverywhere, token } from "./session.js";
+import { correctionsPage, sourcesPage } from "./sources.js";
 import { termPage } from "./term.js";
 import { keepNaming } from "./terms.js";
 
@@ -31,6 +32,8 @@ const PAGES = new Map([
   ["contradictions", [{ make: contradictionsPage, follows: (it) => String([it.version, it.contradictions_version, it.rules]) }]],
   ["graphs", [{ make: graphsPage, follows: byVersion }]],
   ["graphs/", [{ make: graphPage, stays: true }]],
+  ["sources", [{ make: sourcesPage, stays: true }]],
+  ["sources/", [{ make: correctionsPage, stays: true }]],
   ["browse", [{ make: figuresPart, follows: byVersion }, { make: browsePage, stays: true }]],
   ["term", [{ make: termPage, stays: true }]],
   ["search", [{ make: searchPage, stays: true }]],

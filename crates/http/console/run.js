@@ -3,6 +3,7 @@
 import { get } from "./api.js";
 import { loadChart, roundsChart } from "./charts.js";
 import { badge, card, columns, count, failure, html, note, seconds, size, table } from "./dom.js";
+import { newConflicts } from "./sources.js";
 import { term } from "./terms.js";
 
 const ROWS_MAX = 8;
@@ -23,6 +24,7 @@ export async function runPage(status, number) {
     run.loading && note(`It has loaded ${count(run.loading.loaded_triples)} of ${count(run.loading.triples)} triples.`),
     figures(run),
     ...contradictions(run.changes),
+    newConflicts(run.changes),
     columns(
       card("Triples by round", run.rounds.length ? roundsChart(run.rounds) : waiting),
       card("Load by worker", run.load.length ? loadChart(run.load) : waiting.cloneNode(true)),

@@ -189,16 +189,10 @@ async fn withdraw(
         caller.check_withdrawal(node, draft.name(), id).await?;
     }
     for id in [&batch].into_iter().chain(&along) {
-        if draft.0.is_none() {
-            tessera_ingest::protection::check_withdrawal(node, id).await?;
-        }
-        uploads.check_stays_blocked(draft.name(), id).await?;
-        uploads.check_stays_erased(draft.name(), id).await?;
+        check_withdrawal(&uploads, &draft, id).await?;
     }
     if let Some(draft) = draft.0 {
-        node.propose_for_batches(DraftCommand::WithdrawInDraft { draft, batch, along, if_id: None }.into())
-            .await?;
-        return Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })));
+        return withdraw_in_draft(node, draft, batch, along).await;
     }
     let if_match = if_match(&headers)?;
     let outcome = match unless_undone {
@@ -212,6 +206,30 @@ async fn withdraw(
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("a withdrawal yielded {other:?}"))),
     }
+}
+
+/// Refuses a withdrawal that would change a protected graph, or bring back what is erased.
+pub(crate) async fn check_withdrawal(
+    uploads: &Arc<Uploads>,
+    draft: &InDraft,
+    id: &str,
+) -> Result<(), Problem> {
+    if draft.0.is_none() {
+        tessera_ingest::protection::check_withdrawal(&uploads.node, id).await?;
+    }
+    uploads.check_stays_blocked(draft.name(), id).await?;
+    Ok(uploads.check_stays_erased(draft.name(), id).await?)
+}
+
+pub(crate) async fn withdraw_in_draft(
+    node: &Node,
+    draft: tessera_catalog::ToDraft,
+    batch: String,
+    along: Vec<String>,
+) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
+    node.propose_for_batches(DraftCommand::WithdrawInDraft { draft, batch, along, if_id: None }.into())
+        .await?;
+    Ok((StatusCode::ACCEPTED, Json(Withdrawal { version: 0 })))
 }
 
 #[derive(Deserialize)]

@@ -47,6 +47,7 @@ const FILES: &[(&str, &str)] = files![
     "run.js",
     "search.js",
     "session.js",
+    "sources.js",
     "tabs.js",
     "term.js",
     "terms.js",

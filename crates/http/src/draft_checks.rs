@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tessera_api::BatchKind;
 use tessera_catalog::{
     Batch, Catalog, DraftChange, DraftCommand, DraftPart, DraftUpdate, Event, FileCommand, JobId, Purpose,
     Refusal, Rules, RulesId, RunState, ToDraft, scratch_draft,
@@ -58,16 +57,6 @@ impl KeptUpdate {
         };
         (reads || outline.clears).then(|| Box::new(describe) as _)
     }
-}
-
-/// Whether it may be a `DROP` or a `CLEAR` of release 0.4, which kept no note of those. A file that replaces a graph has triples.
-fn may_empty_unnoted(batch: &Batch) -> bool {
-    !batch.source.traces.numbers_by_graph
-        && match batch.source.kind {
-            BatchKind::Add => false,
-            BatchKind::Replace => batch.purged.map_or(batch.triples(), |it| it.triples_sent) == 0,
-            BatchKind::Patch => true,
-        }
 }
 
 impl Publication<'_> {
@@ -164,21 +153,10 @@ impl Publication<'_> {
     /// Holds each update against the draft's new base and the changes before it.
     pub async fn check_updates(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
         let draft = catalog.draft(self.name)?;
-        let (withdrawn, mut unnoted, mut earlier) = (draft.contents().withdrawn, None, None);
+        let (withdrawn, mut earlier) = (draft.contents().withdrawn, None);
         let shares_closures = has_many_updates(draft);
         for (&position, change) in &draft.changes {
-            let DraftChange::Batch { id, record, update } = &**change else { continue };
-            let update = match update {
-                Some(update) => update,
-                None if !may_empty_unnoted(record) => continue,
-                None => match &mut unnoted {
-                    Some(known) => &*known,
-                    unknown => {
-                        let base = self.uploads.base_by_date(catalog, self.name).await?.1;
-                        unknown.insert(DraftUpdate { base, request: Some(ONLY_EMPTIES.into()) })
-                    }
-                },
-            };
+            let DraftChange::Batch { id, record, update: Some(update) } = &**change else { continue };
             let has_same_rules =
                 catalog.version(update.base).is_some_and(|it| it.rules == catalog.latest().rules);
             let is_current =
@@ -222,7 +200,7 @@ impl Publication<'_> {
         update @ DraftUpdate { base, .. }: &DraftUpdate,
         earlier: &mut Option<EarlierClosure>,
     ) -> Result<(), Problem> {
-        let (Self { reads, name, .. }, latest) = (self, catalog.latest().version);
+        let (Self { name, .. }, latest) = (self, catalog.latest().version);
         // Whoever names the version has seen what the draft does to it.
         let cannot_tell = |why: &str| {
             match self.if_match {
@@ -240,13 +218,6 @@ impl Publication<'_> {
             format!("its update {id} read version {base}, and would have another effect on version {latest}");
         if update.request.is_none() {
             return cannot_tell("a purge has erased the text");
-        }
-        if let Some((graph, live)) =
-            reads.queries.edit_of_cleared_graph(catalog, (name, record), *base).await?
-        {
-            return Err(self.refusal(&format!(
-                "{other_effect}: it empties <{graph}>, for which batch {live} has since been saved or withdrawn. {SEND_AGAIN}"
-            )));
         }
         let Some(kept) = KeptUpdate::of(update)? else { return Ok(()) };
         if position == 0 && catalog.is_outdated(latest) {

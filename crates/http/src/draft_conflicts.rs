@@ -1,45 +1,14 @@
-//! Refuses a draft that would bring back what the live data has had, and has since undone.
-//!
-//! Two drafts may each have a file, under ids of their own. Once one is published, the other's copy must not undo the edits since.
+//! A publication overwrites no change that its draft has not seen. Whoever names the latest version has seen them all.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessera_api::first_derived_id;
 use tessera_catalog::{Batch, Catalog, Draft, DraftCommand, ToDraft};
-use tessera_ingest::drafts::HeadConflict;
+use tessera_ingest::drafts::{EditConflict, HeadConflict};
 use tessera_node::{Error, now_ms};
 
 use crate::Problem;
 use crate::publication::Publication;
-
-/// The last live sequence that the sender of a draft's batch can have seen. One that was renamed has not seen its namesake.
-fn seen_through(id: &str, batch: &Batch) -> u64 {
-    match Batch::first_id(id) {
-        Some(_) => 0,
-        // The record has 1 for 0 too.
-        None => {
-            batch.source.traces.drafted_after.map_or(u64::MAX, |it| if it.get() == 1 { 0 } else { it.get() })
-        }
-    }
-}
-
-/// Whether the draft that it came from had withdrawn it.
-fn was_left_out(batch: &Batch) -> bool {
-    batch.source.traces.drafted_after.is_some() && batch.withdrawn == Some(batch.version)
-}
-
-/// What two batches of one file have in common. A release gets other blank nodes with each id, and so another hash.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Likeness<'a> {
-    Content(&'a Option<String>, [u8; 32]),
-    File(&'a str),
-}
-
-fn likenesses<'a>(id: &'a str, batch: &'a Batch) -> impl Iterator<Item = Likeness<'a>> {
-    let content = Likeness::Content(&batch.source.graph, batch.content_hash);
-    first_derived_id(id).map(Likeness::File).into_iter().chain([content])
-}
 
 impl Publication<'_> {
     /// Refuses a draft that changes a head which it has not seen. If one of its releases has gone live meanwhile, this withdraws that
@@ -65,57 +34,36 @@ impl Publication<'_> {
         }))
     }
 
-    /// Whoever names the version has seen what the draft does to it.
-    pub(crate) async fn check_conflicts(&self, catalog: &Arc<Catalog>) -> Result<(), Problem> {
-        let draft = catalog.draft(self.name)?;
-        let conflict = match self.if_match {
-            Some(_) => None,
-            None => self.undone_copy(catalog, draft).await?.or_else(|| self.cut_by_withdrawn(draft)),
+    /// Refuses a draft that would overwrite a live edit. `checked` is how many changes it had at the last try, and the latest version then.
+    pub(crate) async fn check_edits(
+        &self,
+        catalog: &Arc<Catalog>,
+        checked: &mut (usize, u64),
+    ) -> Result<(), Problem> {
+        let (draft, latest) = (catalog.draft(self.name)?, catalog.latest().version);
+        if self.if_match.is_some() {
+            return Ok(());
+        }
+        let since = if checked.0 == draft.changes.len() { checked.1 } else { 0 };
+        let describe = |EditConflict { batch, row }| {
+            let batch = self.caller.shown_id(&batch);
+            match row.filter(|(graph, _)| self.caller.readable.has(Some(graph))) {
+                Some((graph, triple)) => format!(
+                    "its batch {batch} has not seen a live edit of {triple} in <{graph}>, and would undo that. \
+                     Withdraw that batch from the draft, and send it again if it is still meant"
+                ),
+                None => format!(
+                    "its batch {batch} has not seen some live changes, and may undo them. Discard the draft"
+                ),
+            }
         };
-        conflict.map_or(Ok(()), |why| {
+        let conflict = self.uploads.edit_conflict(catalog, self.name, since).await?.map(describe);
+        *checked = (draft.changes.len(), latest);
+        conflict.or_else(|| self.cut_by_withdrawn(draft)).map_or(Ok(()), |why| {
             Err(self.refusal(&format!(
-                "{why}. Discard the draft and repeat the job, or look at `tessera diff --draft` and publish with --if-match {}",
-                catalog.latest().version
+                "{why}. Or look at `tessera diff --draft`, and publish with --if-match {latest}"
             )))
         })
-    }
-
-    /// Describes a batch of the `draft` whose like has gone live since it was sent, and has been withdrawn or edited there.
-    async fn undone_copy(&self, catalog: &Arc<Catalog>, draft: &Draft) -> Result<Option<String>, Error> {
-        let (contents, mut own) = (draft.contents(), Vec::new());
-        for &(id, batch) in contents.batches.iter().filter(|(id, _)| !contents.withdrawn.contains(id)) {
-            own.extend(likenesses(id, batch).map(|it| (it, seen_through(id, batch), id, batch)));
-        }
-        own.sort_by(|one, other| one.0.cmp(&other.0));
-        let Some(since) = own.iter().map(|it| it.1).min().filter(|it| *it < u64::MAX) else {
-            return Ok(None);
-        };
-        let (mut pages, mut copies) = (self.node.pages(catalog.clone(), since), Vec::new());
-        while let Some(page) = pages.next().await? {
-            for (live_id, live) in page.iter().filter(|it| !was_left_out(&it.1)) {
-                let alike = likenesses(live_id, live).flat_map(|likeness| {
-                    own[own.partition_point(|it| it.0 < likeness)..]
-                        .iter()
-                        .take_while(move |it| it.0 == likeness)
-                });
-                let unseen = alike.filter(|it| it.1 < live.sequence).map(|it| it.2);
-                copies.extend(unseen.map(|id| (id, live.clone())));
-            }
-        }
-        // The last copy that is in force has overruled all before it.
-        copies.sort_by_key(|(id, live)| (*id, live.withdrawn.is_some(), u64::MAX - live.sequence));
-        copies.dedup_by_key(|it| it.0);
-        for (id, live) in copies {
-            let batch = draft.batch(id).expect("it is the draft's own");
-            let edit = self.reads.batches.edit_since(catalog, batch, live.sequence, live.has_lost_triples());
-            if live.withdrawn.is_some() || edit.await?.is_some() {
-                return Ok(Some(format!(
-                    "the content of its batch {} has gone live since, and has been withdrawn or changed there. Publishing would undo that",
-                    self.caller.shown_id(id)
-                )));
-            }
-        }
-        Ok(None)
     }
 
     /// Release 0.5 withdrew a renamed batch from its draft even after a purge had carried out its removals there.

@@ -85,6 +85,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
         run: closure.and_then(|number| Some(catalog.drafts.previews().get(&number)?.run)),
         triples: closure.and_then(|number| Some(catalog.version(number)?.triples)),
         running: catalog.runs_of_draft(name),
+        is_refused: draft.is_refused(),
     }
 }
 

@@ -17,12 +17,14 @@ mod command_release;
 mod confinement;
 mod connection;
 mod console;
+mod corrections;
 mod datasets;
 mod described;
 mod draft_checks;
 mod draft_closures;
 mod draft_conflicts;
 mod drafts;
+mod expectations;
 mod gathering;
 mod guards;
 mod history_room;
@@ -47,6 +49,7 @@ mod save;
 mod sequences;
 mod server;
 mod socket;
+mod source_metrics;
 mod sources;
 mod sparql;
 mod status;
@@ -96,6 +99,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .route("/admin/turn", get(turn::take))
         .route("/admin/rules", put(admin::set_rules))
         .route("/admin/protected", get(protection::list).put(protection::set).patch(protection::change))
+        .route("/admin/expectations", get(expectations::list).patch(expectations::change))
         .route("/admin/copies", put(admin::set_copies))
         .route("/admin/changes-kept", put(admin::keep_changes))
         .route("/admin/versions-kept", put(admin::keep_versions))
@@ -109,6 +113,7 @@ fn open_routes() -> Router<Arc<Node>> {
         .merge(batches::routes())
         .merge(blocking::routes())
         .merge(console::routes())
+        .merge(corrections::routes())
         .merge(datasets::routes())
         .merge(drafts::routes())
         .merge(obo_iris::routes())
@@ -138,6 +143,7 @@ pub fn routes(
             Extension(uploads),
             Extension(reads),
             Extension(Arc::<update::Updates>::default()),
+            Extension(Arc::<source_metrics::ConflictCount>::default()),
             Extension(Arc::<publishers::Publishers>::default()),
             Extension(unread::ChunkRoom(tessera_peer::Room::new(node.config.memory().backup_chunks()))),
         ))

@@ -19,10 +19,13 @@ use tokio::time::timeout;
 
 use crate::admin::WithCaller;
 use crate::runs::restarts;
+use crate::source_metrics::{ConflictCount, ages};
 use crate::status::{describe, ready};
 
 /// A node that has just been cut off must still answer before a scrape times out.
 const READY_TIME_MAX: Duration = Duration::from_secs(3);
+/// A count of the conflicts that takes longer is left for a later scrape.
+const SOURCES_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// A name, what it means, and its value. Counters are those whose name ends in `_total`.
 type Metric = (&'static str, &'static str, u64);
@@ -30,15 +33,35 @@ type Metric = (&'static str, &'static str, u64);
 pub(crate) async fn metrics(
     State(node): State<Arc<Node>>,
     Extension(reads): Extension<Arc<Reads>>,
+    Extension(uploads): Extension<Arc<tessera_ingest::Uploads>>,
+    Extension(conflicts): Extension<Arc<ConflictCount>>,
     caller: WithCaller,
 ) -> impl IntoResponse {
-    let (ready, confirmed) = tokio::join!(
+    let counting = tokio::spawn(conflicts.clone().refresh(uploads.clone(), reads.clone()));
+    let (_, ages, ready, confirmed) = tokio::join!(
+        timeout(SOURCES_TIME_MAX, counting),
+        timeout(READY_TIME_MAX, ages(&uploads)),
         timeout(READY_TIME_MAX, ready(State(node.clone()))),
         timeout(READY_TIME_MAX, caller.confirm(&node))
     );
     let mut text = lines([("ready", "Whether /readyz answers 200.", matches!(ready, Ok(Ok(_))).into())]);
     if let Ok(Ok(())) = confirmed {
+        let ages = ages.ok().and_then(Result::ok).unwrap_or_default();
+        let age = ages.iter().map(|(source, seconds, _)| (source, *seconds));
+        let overdue = ages.iter().map(|(source, _, is_overdue)| (source, u64::from(*is_overdue)));
         text += &details(&node, &reads);
+        text += &lines([(
+            "conflicts",
+            "Corrections that are in conflict, if this node leads. It may lag.",
+            conflicts.get(),
+        )]);
+        text += &series(
+            "source_age_seconds",
+            "The age of the head of a source of which something is expected.",
+            "source",
+            age,
+        );
+        text += &series("source_overdue", "Whether that is more than is expected.", "source", overdue);
     }
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
 }
@@ -48,7 +71,21 @@ fn details(node: &Node, reads: &Reads) -> String {
     let status = catalog.is_created().then(|| describe(node, &catalog));
     metrics.extend(status.iter().flat_map(|status| of_cluster(status, &catalog)));
     let lost = status.and_then(|status| status.lost_batches).unwrap_or_default().batches;
-    lines(metrics) + &lost_batches(&lost) + &query_durations(node)
+    let refused = catalog.listed_drafts().filter(|(_, it)| it.is_refused()).map(|(name, _)| (name, 1));
+    lines(metrics)
+        + &series(
+            "lost_batch",
+            "One of the first hundred batches that no node has whole.",
+            "batch",
+            lost.iter().map(|id| (id, 1)),
+        )
+        + &series(
+            "refused_draft",
+            "A draft whose publication was refused, and that has not changed since.",
+            "draft",
+            refused,
+        )
+        + &query_durations(node)
 }
 
 fn lines(metrics: impl IntoIterator<Item = Metric>) -> String {
@@ -59,14 +96,19 @@ fn lines(metrics: impl IntoIterator<Item = Metric>) -> String {
     lines.collect()
 }
 
-/// A series for each, so that an alert can name it. An id has no line breaks.
-fn lost_batches(ids: &[String]) -> String {
-    let name = "tessera_lost_batch";
-    let sample =
-        |id: &String| format!("{name}{{batch=\"{}\"}} 1\n", id.replace('\\', r"\\").replace('"', r#"\""#));
-    let samples = String::from_iter(ids.iter().map(sample));
+/// A gauge with a series for each value of a `label`, so that an alert can name it. Those have no line breaks.
+fn series<'a>(
+    name: &str,
+    help: &str,
+    label: &str,
+    samples: impl Iterator<Item = (&'a String, u64)>,
+) -> String {
+    let sample = |(text, value): (&String, u64)| {
+        format!("tessera_{name}{{{label}=\"{}\"}} {value}\n", text.replace('\\', r"\\").replace('"', r#"\""#))
+    };
     format!(
-        "# HELP {name} One of the first hundred batches that no node has whole.\n# TYPE {name} gauge\n{samples}"
+        "# HELP tessera_{name} {help}\n# TYPE tessera_{name} gauge\n{}",
+        String::from_iter(samples.map(sample))
     )
 }
 

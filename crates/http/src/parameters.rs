@@ -29,6 +29,7 @@ const JSON_ROUTES: &[&str] = &[
     "/admin/unblock",
     "/admin/protected",
     "/admin/owns",
+    "/admin/expectations",
     "/admin/init",
     "/admin/rules",
     "/admin/copies",

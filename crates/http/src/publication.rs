@@ -42,6 +42,9 @@ struct Tries {
     catches_up: bool,
     failing: Failing,
     checked_withdrawals: (usize, u64),
+    checked_edits: (usize, u64),
+    checked_losses: usize,
+    checked_corrections: (usize, u64),
 }
 
 /// One request to publish a draft.
@@ -71,12 +74,19 @@ impl Publication<'_> {
         if let Some(job) = tries.job {
             job.close().await;
         }
-        // Whoever mends it will ask for its difference from its base, which could only be found by reading both whole.
         let catalog = self.node.consensus.local();
-        if outcome.as_ref().is_err_and(Problem::is_conflict)
-            && catalog.draft(self.name).is_ok_and(|draft| catalog.has_caught_up(draft))
+        if let Some(draft) =
+            catalog.draft(self.name).ok().filter(|_| outcome.as_ref().is_err_and(Problem::is_conflict))
         {
-            _ = start_draft_run(self.node, self.name, true, Some(0)).await;
+            let (id, changes) = (self.id, draft.changes.len());
+            _ = self
+                .node
+                .propose(DraftCommand::NoteRefusal { draft: self.name.to_owned(), id, changes }.into())
+                .await;
+            // Whoever mends it will ask for its difference from its base, which could only be found by reading both whole.
+            if catalog.has_caught_up(draft) {
+                _ = start_draft_run(self.node, self.name, true, Some(0)).await;
+            }
         }
         outcome
     }
@@ -223,8 +233,9 @@ impl Publication<'_> {
         }
         if !self.force {
             self.check_rules(&catalog).await?;
+            Box::pin(self.check_losses(&catalog, &mut tries.checked_losses)).await?;
             self.check_updates(&catalog).await?;
-            self.check_conflicts(&catalog).await?;
+            Box::pin(self.check_edits(&catalog, &mut tries.checked_edits)).await?;
         }
         let reader = self
             .reads
@@ -240,8 +251,13 @@ impl Publication<'_> {
         self.check_blocks(&catalog, preview).await?;
         let (has_caught_up, failing) =
             (now.has_caught_up(now.draft(self.name)?), tries.catches_up.then_some(&mut tries.failing));
-        let objections =
-            if self.force { Vec::new() } else { self.reads.queries.objections(reader, failing).await? };
+        let mut objections = Vec::new();
+        if !self.force {
+            objections.extend(
+                Box::pin(self.new_conflicts(&catalog, &reader, &mut tries.checked_corrections)).await?,
+            );
+            objections.extend(self.reads.queries.objections(reader, failing).await?);
+        }
         if !objections.is_empty() {
             return Err(self.refusal(&format!("it brings {}", objections.join("; and "))));
         }

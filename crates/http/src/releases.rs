@@ -255,25 +255,6 @@ impl Publication<'_> {
         Ok(())
     }
 
-    /// Release 0.4 did not record whether a file was forced. So its file is judged again if the graph has since changed live.
-    async fn must_leave_a_tenth(
-        &self,
-        catalog: &Arc<Catalog>,
-        id: &str,
-        batch: &Batch,
-    ) -> Result<bool, Error> {
-        let source = &batch.source;
-        if source.delivery.is_some() || source.traces.numbers_by_graph {
-            return Ok(source.delivery.as_ref().is_some_and(|it| it.tenth));
-        }
-        // One without triples is checked like a `DROP`.
-        if source.kind != BatchKind::Replace || batch.triples() == 0 || source.part(id) == Part::Dropped {
-            return Ok(false);
-        }
-        let since = self.uploads.base_by_date(catalog, self.name).await?.1;
-        Ok(self.reads.queries.edit_of_cleared_graph(catalog, (self.name, batch), since).await?.is_some())
-    }
-
     /// Judges each replacement against its own graph, and a release together with its imports and those that it drops.
     async fn check_tenths(
         &self,
@@ -292,7 +273,7 @@ impl Publication<'_> {
         let (mut sizes, drops_any) =
             (Vec::new(), batches.iter().any(|(id, it)| it.source.part(id) == Part::Dropped));
         for &(id, batch) in batches {
-            if self.must_leave_a_tenth(catalog, id, batch).await? {
+            if batch.source.delivery.as_ref().is_some_and(|it| it.tenth) {
                 let few = if drops_any { 0 } else { 10 * batch.distinct_triples() };
                 sizes.push((id, batch, self.reads.batches.size(&self.before(catalog, batch), few).await?));
             }

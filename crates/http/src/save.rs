@@ -145,6 +145,7 @@ pub(crate) async fn save(
     // The sender of staged files does not count their triples itself.
     let is_judged_now = tenth && replace && part != Part::Dropped && (draft.0.is_none() || is_list);
     let size_test = is_judged_now.then(|| target.clone().size_test());
+    let loss_test = if is_judged_now { target.clone().loss_test().await? } else { None };
     let condition = match if_match(&headers)? {
         version if part == Part::Own && with.is_empty() => version.map(Condition::Unchanged),
         None if replace && (graph.is_some() || part == Part::Own) => {
@@ -163,7 +164,7 @@ pub(crate) async fn save(
     let mut new = NewBatch {
         body: options.file.clone().map_or(tessera_ingest::Body::Whole, tessera_ingest::Body::File),
         delivery: Delivery { part, release, tenth, files: *files, ..Delivery::default() },
-        intent: options.intent(node, &caller).await?,
+        intent: Intent { reason: crate::write::reason_in(&headers)?, ..options.intent(node, &caller).await? },
         hold,
         with,
         sent_as: Some(options.first.as_ref().unwrap_or(&id).clone()),
@@ -173,6 +174,7 @@ pub(crate) async fn save(
         again,
         condition,
         size_test,
+        loss_test,
         is_patient: false,
         is_erasure: options.erasure,
         draft: draft.0.clone(),

@@ -1,15 +1,17 @@
 //! Lists the sources, and keeps a draft's plain files out of their graphs.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::{Extension, Json};
 use serde::Deserialize;
-use tessera_api::{GraphPatterns, ListedSource};
+use tessera_api::{Correction, GraphPatterns, ListedSource, StateCounts};
 use tessera_catalog::{Batch, Catalog};
 use tessera_ingest::{Uploads, is_linked, plain_file_refusal};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
 
+use crate::corrections::Asker;
 use crate::publication::Publication;
 use crate::sequences::Sequences;
 use crate::{Caller, InDraft, Problem};
@@ -19,12 +21,16 @@ use crate::{Caller, InDraft, Problem};
 pub(crate) struct ListOptions {
     /// Only the source that owns it.
     graph: Option<String>,
+    /// Whether to count those too.
+    #[serde(default)]
+    corrections: bool,
 }
 
 pub(crate) async fn list(
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Query(ListOptions { graph }): Query<ListOptions>,
+    Extension(reads): Extension<Arc<tessera_read::Reads>>,
+    Query(ListOptions { graph, corrections }): Query<ListOptions>,
     draft: InDraft,
 ) -> Result<Json<Vec<ListedSource>>, Problem> {
     let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
@@ -35,6 +41,20 @@ pub(crate) async fn list(
         None => sources.heads().collect(),
     };
     let (sequences, mut listed) = (Sequences::of(&caller, node, view.clone(), 0).await?, Vec::new());
+    let mut counts = HashMap::<String, StateCounts>::new();
+    if corrections {
+        let count = |it: Correction| {
+            it.graphs.into_iter().for_each(|graph| counts.entry(graph).or_default().add(it.state));
+            true
+        };
+        let asker = Asker {
+            uploads: &uploads,
+            reads: &reads,
+            caller: caller.is_confined().then_some(&caller),
+            draft: &draft,
+        };
+        asker.for_each(graph.as_deref(), 0, count).await?;
+    }
     for head in heads {
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
@@ -44,6 +64,10 @@ pub(crate) async fn list(
                 mixed: !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?),
                 source,
                 graphs,
+                is_overdue: view
+                    .expectation_of(&head.graph)
+                    .is_some_and(|it| it.is_overdue(batch.source.saved_ms, tessera_node::now_ms())),
+                corrections: corrections.then(|| counts.get(&head.graph).copied().unwrap_or_default()),
                 unclear: batch.source.traces.unclear_nodes(),
                 head: caller.view_of(found.listed(&head.batch, batch), &sequences),
             });

@@ -66,7 +66,7 @@ async fn check(
     if let Some(batch) = view.inputs.batches().get(id)
         && batch.source.kind != BatchKind::Add
         && batch.withdrawn.is_none()
-        && reads.batches.edit_since(catalog, batch, since.max(batch.sequence), false).await?.is_some()
+        && reads.batches.edit_since(catalog, batch, since.max(batch.sequence)).await?.is_some()
     {
         return Err(Error::Unmet(format!(
             "batch {} was not withdrawn, as a later batch may have changed the same triples",

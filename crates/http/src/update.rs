@@ -152,8 +152,10 @@ impl Update<'_> {
     fn batch(&self) -> NewBatch {
         let transfer = self.outline.transfer.clone();
         let sees_only_some_graphs = self.write.dataset.is_some() || self.write.caller.datasets.is_some();
-        let intent = tessera_ingest::Intent { sees_only_some_graphs, ..Default::default() };
-        NewBatch { transfer, intent, ..self.write.batch(self.outline.kind, self.outline.graph.clone()) }
+        let mut new =
+            NewBatch { transfer, ..self.write.batch(self.outline.kind, self.outline.graph.clone()) };
+        new.intent.sees_only_some_graphs = sees_only_some_graphs;
+        new
     }
 
     /// Evaluates it on the version of `reader`, and saves the changes.

@@ -8,7 +8,9 @@ use axum::Json;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tessera_api::{BATCH_HEADER, Batch, BatchKind, DRAFT_HEADER, VERSION_HEADER, Written};
+use tessera_api::{
+    BATCH_HEADER, Batch, BatchKind, DRAFT_HEADER, REASON_BYTES_MAX, REASON_HEADER, VERSION_HEADER, Written,
+};
 use tessera_catalog::{Catalog, Refusal};
 use tessera_ingest::{Condition, NewBatch, Uploads};
 use tessera_node::{Error, Node};
@@ -37,6 +39,16 @@ pub(crate) struct WriteRequest {
     pub dataset: Option<String>,
     /// Whether it starts a run and waits for it.
     wait: bool,
+    reason: Option<String>,
+}
+
+/// Why an edit is made, if its request says so.
+pub(crate) fn reason_in(headers: &axum::http::HeaderMap) -> Result<Option<String>, Problem> {
+    let Some(value) = headers.get(REASON_HEADER) else { return Ok(None) };
+    match percent_encoding::percent_decode(value.as_bytes()).decode_utf8() {
+        Ok(text) if text.len() <= REASON_BYTES_MAX => Ok(Some(text.into_owned()).filter(|it| !it.is_empty())),
+        _ => Err(Problem::bad_request(format!("a reason is UTF-8 of at most {REASON_BYTES_MAX} bytes"))),
+    }
 }
 
 impl Caller {
@@ -61,6 +73,7 @@ impl Caller {
             transfer: None,
             numbers_by_graph: true,
             size_test: None,
+            loss_test: None,
             condition: None,
             is_patient: true,
             is_erasure: false,
@@ -94,13 +107,15 @@ impl WriteRequest {
             draft,
             dataset: Reading::of(head).dataset,
             wait,
+            reason: reason_in(&head.headers)?,
         })
     }
 
     pub fn batch(&self, kind: BatchKind, graph: Option<String>) -> NewBatch {
         let (condition, draft) = (self.if_match.map(Condition::Unchanged), self.draft.0.clone());
         let sent_as = Some(self.caller.shown_id(&self.id).to_owned());
-        NewBatch { graph, sent_as, condition, draft, ..self.caller.new_batch(self.id.clone(), kind) }
+        let intent = tessera_ingest::Intent { reason: self.reason.clone(), ..Default::default() };
+        NewBatch { graph, intent, sent_as, condition, draft, ..self.caller.new_batch(self.id.clone(), kind) }
     }
 
     /// Answers with `status` once a version holds the saved `batch`, and with 202 if none is going to.

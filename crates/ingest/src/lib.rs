@@ -120,6 +120,8 @@ pub struct NewBatch {
     pub numbers_by_graph: bool,
     /// Given the number of its triples, refuses it if those are too few.
     pub size_test: Option<SizeTest>,
+    /// Given its record and the sums of its stored rows, refuses a release that loses too much.
+    pub loss_test: Option<LossTest>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
@@ -137,6 +139,8 @@ pub struct NewBatch {
 /// What a request means by its batch.
 #[derive(Clone, Default)]
 pub struct Intent {
+    /// Why it is sent, for the record.
+    pub reason: Option<String>,
     /// It is not said to be an edit, so it is refused if it only adds, and has a row for a source's graph.
     pub is_plain: bool,
     /// It is a release that ends the edits of its graphs, even if it is not its source's first.
@@ -165,6 +169,13 @@ pub struct InForceTest {
 
 /// See [`NewBatch::size_test`].
 pub type SizeTest = Box<dyn FnOnce(u64) -> BoxFuture<'static, Result<(), Error>> + Send + Sync>;
+
+/// See [`NewBatch::loss_test`].
+pub type LossTest = Box<
+    dyn FnOnce(tessera_api::Source, tessera_writes::Kinds) -> BoxFuture<'static, Result<(), Error>>
+        + Send
+        + Sync,
+>;
 
 /// Gives what a draft keeps of an update, once all of its chunks have been taken.
 pub type DescribeUpdate = Box<dyn Fn() -> String + Send + Sync>;

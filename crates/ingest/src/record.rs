@@ -58,6 +58,7 @@ pub(crate) fn shortened_sender(sender: &str) -> String {
 /// The record of a backup, without what no upload may bring. None of that is part of the batch's content.
 pub(crate) fn restored(mut source: Source) -> Result<Source, Error> {
     source.graph.as_deref().map_or(Ok(()), check_graph)?;
+    source.traces.reason.take_if(|it| it.len() > tessera_api::REASON_BYTES_MAX);
     source.traces.request.take_if(|digest| digest.len() > DIGEST_BYTES_MAX);
     source
         .traces

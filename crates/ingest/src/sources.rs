@@ -93,8 +93,19 @@ impl Uploads {
         draft: Option<&str>,
         graph: Option<&str>,
     ) -> Result<Vec<(String, Arc<Batch>)>, Error> {
+        self.head_batches_before(catalog, draft, graph, u64::MAX).await
+    }
+
+    /// The same just before the batch with this `sequence`.
+    pub async fn head_batches_before(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: Option<&str>,
+        graph: Option<&str>,
+        sequence: u64,
+    ) -> Result<Vec<(String, Arc<Batch>)>, Error> {
         let (sources, mut batches) = (self.sources(catalog, draft).await?, Vec::new());
-        let releases = sources.releases_before(graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH), u64::MAX);
+        let releases = sources.releases_before(graph.unwrap_or(tessera_rdf::UNNAMED_GRAPH), sequence);
         for id in Vec::from_iter(releases.map(|it| it.batch.clone())) {
             let found = self.node.with_batch(catalog.clone(), &id).await?;
             let batch =

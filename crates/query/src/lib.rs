@@ -20,6 +20,7 @@ pub mod sparql;
 pub use closure::{
     Closure,
     cache::Caches,
+    corrections::EditedTriple,
     export::{Form, in_parallel},
     graphs::{GraphPage, Holding},
     mentions::Mentioned,

@@ -1,14 +1,13 @@
 //! Whether an update in a draft would still add and delete what it did.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tessera_api::{BatchKind, GraphPatterns};
-use tessera_catalog::{Batch, Catalog};
+use tessera_catalog::Batch;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, Scope, Structures, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, Scope, Structures};
 use tokio::task::spawn_blocking;
 
 use crate::batches::with_chunk;
@@ -119,76 +118,5 @@ impl Queries {
             Ok([0, 1].map(|side| saved[side].is_same(&now[side])))
         };
         spawn_blocking(compare).await.map_err(Error::internal)?
-    }
-
-    /// A graph that a `batch` of a `draft` empties, and a live batch with rows for it that was saved or withdrawn after version `since`.
-    pub async fn edit_of_cleared_graph(
-        &self,
-        catalog: &Arc<Catalog>,
-        (draft, batch): (&str, &Batch),
-        since: u64,
-    ) -> Result<Option<(String, String)>, Error> {
-        let (cleared, withdrawn) =
-            (self.cleared_by(batch).await?, catalog.draft(draft)?.contents().withdrawn);
-        let mut pages = self.versions.node.pages(catalog.clone(), 0).only_from(|it| it.changed_in > since);
-        while !cleared.is_empty()
-            && let Some(page) = pages.next().await?
-        {
-            for (id, live) in page {
-                let is_new = live.version > since && live.withdrawn.is_none() && !withdrawn.contains(&id);
-                let reaches = |iri: &&String| match live.source.traces.reach.as_ref().filter(|_| is_new) {
-                    // What it deletes from every graph leaves nothing to lose.
-                    Some(reach) => reach.graphs.covers(iri),
-                    None => live.may_reach(&GraphPatterns(vec![String::clone(iri)])),
-                };
-                if (is_new || live.is_held_by(since) && live.withdrawn.is_some())
-                    && cleared.iter().any(|it| reaches(&it))
-                    && let Some(graph) = self.graph_with_rows(&live, &cleared, !is_new).await?
-                {
-                    return Ok(Some((graph, id)));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// The record of a batch of many graphs covers others too, so its chunks decide. One that cannot be read is taken to have such rows.
-    async fn graph_with_rows(
-        &self,
-        batch: &Batch,
-        graphs: &BTreeSet<String>,
-        or_everywhere: bool,
-    ) -> Result<Option<String>, Error> {
-        let is_lost = self.versions.node.consensus.local().is_batch_lost(batch);
-        let named =
-            batch.source.traces.reach.iter().flat_map(|it| &it.graphs.0).find(|it| graphs.contains(*it));
-        if let Some(graph) = named.or(graphs.first().filter(|_| is_lost)) {
-            return Ok(Some(graph.clone()));
-        }
-        for chunk in &batch.chunks {
-            let chunk = with_chunk(&self.versions.node, *chunk, |chunk| chunk).await?;
-            let found = chunk.changes().find_map(|(action, graph, _)| match action {
-                Action::DeleteEverywhere => graphs.first().filter(|_| or_everywhere),
-                _ => graphs.get(&*chunk.graph_iri(graph)),
-            });
-            if found.is_some() {
-                return Ok(found.cloned());
-            }
-        }
-        Ok(None)
-    }
-
-    async fn cleared_by(&self, batch: &Batch) -> Result<BTreeSet<String>, Error> {
-        let replaced = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
-        let mut graphs =
-            BTreeSet::from_iter((batch.source.kind == BatchKind::Replace).then(|| replaced.to_owned()));
-        for chunk in batch.chunks.iter().filter(|_| batch.source.kind == BatchKind::Patch) {
-            let cleared = |chunk: Chunk| {
-                let rows = chunk.changes().filter(|(action, ..)| *action == Action::Clear);
-                Vec::from_iter(rows.map(|(_, graph, _)| chunk.graph_iri(graph).to_string()))
-            };
-            graphs.extend(with_chunk(&self.versions.node, *chunk, cleared).await?);
-        }
-        Ok(graphs)
     }
 }

@@ -8,6 +8,7 @@ mod admission;
 mod audit;
 mod batches;
 mod change_log;
+mod corrections;
 mod draft_checks;
 mod draft_updates;
 mod explain;
@@ -32,6 +33,7 @@ use tessera_sandbox::{Entry, entry};
 pub use self::change_log::NetChanges;
 pub use self::{
     batches::{Batches, Prospect, Ranking, Sought},
+    corrections::Corrected,
     explain::ProofFormat,
     queries::{
         Chunks, Digests, EarlierClosure, Principal, Queries, QueryOutput, QueryRequest, Running,

@@ -87,6 +87,9 @@ async fn note(
         }
         other => other?,
     };
+    if since > 0 && catalog.drafts.previews().get(&version).is_none_or(|it| it.dataset.is_none()) {
+        changes.conflicts = versions.new_conflicts([since, version], 0).await?;
+    }
     // Any other name came from the data, and must not outlast a purge. Those are counted together.
     let key = |it: &Contradictions| labels.get(&it.rule).cloned().unwrap_or_default();
     let mut contradictions = BTreeMap::new();
@@ -141,7 +144,11 @@ impl Versions {
             catalog.version(later.version).ok_or_else(|| Error::unavailable(dropped(name.version)))?;
         let (rules, since) = (parse_stored(catalog.rules_of(record))?, earlier.name.version);
         let _permit = self.admission.export().await?;
-        Ok((name, Changes { since, ..compare(&catalog, [earlier, later], rules, None).await? }))
+        let conflicts = match since > 0 && name.dataset.is_none() {
+            true => self.new_conflicts([since, later.version], 0).await?,
+            false => Default::default(),
+        };
+        Ok((name, Changes { since, conflicts, ..compare(&catalog, [earlier, later], rules, None).await? }))
     }
 }
 

@@ -6,14 +6,18 @@
 #[cfg(test)]
 mod histories;
 mod in_force;
+mod kinds;
 mod masks;
 mod removals;
 mod sources;
 mod standings;
+mod three_ways;
 
 pub use in_force::InForce;
+pub use kinds::{Kind, Kinds};
 pub use masks::Masks;
 pub use removals::{Removals, Survivors};
 pub use sources::{Head, SourceChange, Sources};
 pub use standings::Standings;
 pub use tessera_rdf::{Band, Standing};
+pub use three_ways::{RowConflict, Sides, ThreeWays};

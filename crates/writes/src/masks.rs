@@ -9,6 +9,9 @@ use tessera_api::HashedMasks;
 use tessera_rdf::{Action, Chunk, IdentityHash, graph_hash};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// In the place of a graph's hash.
+pub(crate) const EVERY_GRAPH: u64 = 0;
+
 /// Hashes the triples of one chunk under a key. Records have these hashes, so they must never change.
 pub(crate) struct TripleHasher<'a> {
     chunk: &'a Chunk,
@@ -91,7 +94,9 @@ impl Masks {
         move |graph, triple| {
             hashers.iter().any(|(hasher, own)| {
                 own.shorts.contains(&hasher.short(triple))
-                    && own.quads.contains(&(graph_hash(&chunk.graph_iri(graph)), hasher.whole(triple)))
+                    && [graph_hash(&chunk.graph_iri(graph)), EVERY_GRAPH]
+                        .iter()
+                        .any(|&graph| own.quads.contains(&(graph, hasher.whole(triple))))
             })
         }
     }

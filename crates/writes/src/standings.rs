@@ -182,6 +182,20 @@ impl Standings {
         })
     }
 
+    /// Adds those deletions to the `masks`.
+    pub fn note_idle_deletions(&self, chunk: &Chunk, masks: &mut crate::Masks) {
+        let hasher = self.hasher(chunk);
+        for (action, graph, triples) in chunk.changes().filter(|it| it.0 != Action::Add) {
+            let graph = match action {
+                Action::DeleteEverywhere => crate::masks::EVERY_GRAPH,
+                _ => graph_hash(&chunk.graph_iri(graph)),
+            };
+            let hashes = triples.iter().map(|&it| hasher.whole(it));
+            let idle = hashes.filter(|&it| !self.of(it).any(|(_, standing)| standing.is_asserted()));
+            idle.for_each(|it| masks.insert(self.key, graph, it));
+        }
+    }
+
     /// Roughly the memory that it takes.
     pub fn bytes(&self) -> usize {
         Self::TRIPLE_BYTES * self.triples.len()

@@ -28,7 +28,7 @@ impl Draft {
     }
 
     /// No batch of its base has a higher sequence number.
-    pub(super) fn base_through(&self) -> u64 {
+    pub fn base_through(&self) -> u64 {
         self.base_sequence - self.room
     }
 }

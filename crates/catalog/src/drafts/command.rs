@@ -42,10 +42,14 @@ pub enum DraftCommand {
     },
     /// The `checker` of a publication has found nothing wrong in the [datasets](crate::Catalog::datasets_to_check).
     PassDatasets { checker: JobId, at_ms: u64 },
+    /// The publication of the draft with this name and id has been refused, when that had so many `changes`.
+    NoteRefusal { draft: String, id: u64, changes: usize },
     /// Forgets the draft of this name and id, unless it has had more than so many `changes`.
     DiscardDraft { draft: String, id: u64, changes: Option<usize> },
     /// Supplies a batch of a draft that a restore [awaits](crate::Catalog::awaited_in_draft), unless it has come. Closes the job.
     RestoreInDraft { job: JobId, key: String, chunks: Vec<NewChunk> },
+    /// Records what the purge of `run` has found out about these batches of the draft with this name and id.
+    NoteSeen { run: u64, draft: String, id: u64, seen: Vec<(String, tessera_api::Seen)> },
     /// Records what the purge of `run` is to leave of those [batches of drafts](crate::Catalog::drafts_to_rewrite) that change. Closes the job.
     RewriteDrafts { job: JobId, run: u64, stamp: u64, batches: Vec<(crate::DraftBatchKey, Vec<Remaining>)> },
 }
@@ -109,6 +113,14 @@ impl Catalog {
             }
             C::DiscardDraft { draft, id, .. } => self.discard_draft(draft, *id)?,
             C::RestoreInDraft { job, key, chunks } => self.restore_in_draft(*job, key, chunks)?,
+            C::NoteRefusal { draft, id, changes } if self.draft(draft)?.id == *id => {
+                self.draft_mut(draft).refused_with = Some(*changes)
+            }
+            C::NoteRefusal { .. } => {}
+            C::NoteSeen { run, .. } if self.purge_to_rewrite().is_none_or(|it| it.run != *run) => {
+                return Err(Refusal::Superseded);
+            }
+            C::NoteSeen { draft, id, seen, .. } => self.note_seen(draft, *id, seen),
             C::RewriteDrafts { job, run, stamp, batches } => {
                 self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }

@@ -44,6 +44,9 @@ pub struct Draft {
     /// The [number](crate::Cancellations) of the last cancellation of one of its runs, or of its publication.
     #[serde(default)]
     pub(crate) last_cancellation: u64,
+    /// How many changes it had when its publication was last refused.
+    #[serde(default)]
+    pub(super) refused_with: Option<usize>,
     /// The [requests](ToDraft::request) that have changed it.
     #[serde(default)]
     pub(super) requests: imbl::OrdSet<u64>,
@@ -138,6 +141,11 @@ impl Draft {
     /// The version whose batches come before its own.
     pub(super) fn comes_after(&self) -> u64 {
         self.base + u64::from(self.stranded.is_some())
+    }
+
+    /// Whether a publication of it has been refused, since its last change.
+    pub fn is_refused(&self) -> bool {
+        self.refused_with == Some(self.changes.len())
     }
 
     /// What all of its changes come to.

@@ -99,7 +99,7 @@ impl Catalog {
                 // A restore computes these again.
                 base: _, stranded: _, first_base: _, seen: _, base_sequence: _, room: _, preview: _, earlier_preview: _, positions: _,
                 // And it goes without these.
-                last_cancellation: _, requests: _, reports: _, is_partial: _, scratch: _,
+                last_cancellation: _, refused_with: _, requests: _, reports: _, is_partial: _, scratch: _,
             } = &**draft;
             for difference in old.changes.diff(changes) {
                 let (DiffItem::Add(&position, change) | DiffItem::Update { new: (&position, change), .. }) =

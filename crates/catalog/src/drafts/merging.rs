@@ -345,7 +345,7 @@ impl<'a> Merge<'a> {
                         if is_taken { renamed(id, planned.id, *position as u64) } else { id.clone() };
                     (new.change, new.key) =
                         (with_id(change, &new_id), self.restored.await_chunks(theirs, None));
-                    self.date_update(Arc::make_mut(&mut new.change));
+                    self.date_batch(Arc::make_mut(&mut new.change));
                     removes |= record.source.kind != BatchKind::Add;
                     if given_up.contains(&theirs.key) {
                         let (link, change) =
@@ -381,13 +381,18 @@ impl<'a> Merge<'a> {
         }
     }
 
-    /// The cluster may have used the number of a lost version too. So an update that has read one has read only the last common version here.
-    fn date_update(&self, change: &mut DraftChange) {
+    /// The cluster may have used the number of a lost version too. So a batch that has seen one has seen only the last common version here.
+    fn date_batch(&self, change: &mut DraftChange) {
         let are_gone = self.catalog.inputs.restore().as_ref().is_some_and(|it| it.lost_versions.is_empty());
-        if let DraftChange::Batch { update: Some(update), .. } = change
+        if let DraftChange::Batch { record, update, .. } = change
             && let Some(first) = self.first_lost_version.filter(|_| are_gone)
         {
-            update.base = update.base.min(first.saturating_sub(1));
+            let common = first.saturating_sub(1);
+            update.iter_mut().for_each(|it| it.base = it.base.min(common));
+            let seen = Arc::make_mut(record).source.traces.seen.as_mut();
+            if let Some(seen) = seen.filter(|it| it.version > common) {
+                (seen.version, seen.through, seen.withdrawn) = (common, 0, Vec::new());
+            }
         }
     }
 

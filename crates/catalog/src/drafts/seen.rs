@@ -14,6 +14,16 @@ impl Catalog {
             version: self.latest().version,
             through: self.inputs.last_sequence(),
             withdrawn: withdrawn.map(|(_, it)| it.sequence).take(WITHDRAWALS_MAX).collect(),
+            ..Seen::default()
+        }
+    }
+
+    /// Changes what some batches of a draft have seen, as far as it still has them.
+    pub(super) fn note_seen(&mut self, name: &str, id: u64, seen: &[(String, Seen)]) {
+        for (batch, seen) in seen {
+            if self.draft(name).is_ok_and(|it| it.id == id && it.batch(batch).is_some()) {
+                self.draft_mut(name).batch_mut(batch).0.source.traces.seen = Some(seen.clone().into());
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Where the catalog quotes the data, and how a purge takes that out.
 //!
-//! The log of changes and the reports of runs quote terms. A batch's record has the prefixes that it declared, the graphs of its rows, and the objects of its
+//! The log of changes and the reports of runs quote terms. A batch's record has the prefixes that it declared, the graphs of its rows, its reason, and the objects of its
 //! `owl:imports`. An import's own batch names its graph after such an object. Nothing else in the catalog comes from triples.
 
 use std::collections::BTreeSet;
@@ -39,12 +39,14 @@ impl Batch {
         } = self;
         let Source { prefixes, imports, traces, graph: _, kind: _, sender: _, saved_ms: _, delivery: _ } = source;
         let Traces {
-            reach, request: _, keyed_hash: _, is_erasure: _, follows_block: _, blocked_digest: _, filtered: _, transfer: _, numbers_by_graph: _, drafted_after: _,
+            reach, reason, request: _, keyed_hash: _, is_erasure: _, follows_block: _, blocked_digest: _, filtered: _, transfer: _, numbers_by_graph: _, drafted_after: _,
             reading: _, is_plain: _, seen: _, masks: _,
         } = traces;
         // A namespace may spell out a term that is being erased.
         prefixes.0.clear();
         *reach = None;
+        // Free text may name a person in any way.
+        *reason = None;
         imports.retain(is_on_record);
     }
 }

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use tessera_api::{Overruled, Setting, SettingKind};
+use tessera_api::{Expectation, GraphPatterns, Overruled, Setting, SettingKind};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::inputs::rivals::Winner;
@@ -70,11 +70,11 @@ impl crate::Command {
     /// Whether it says what clients may do. That must be as durable as a batch.
     pub fn changes_a_guard(&self) -> bool {
         use crate::SettingCommand::{Protect, Set, SetShapes};
-        use SettingKind::{Blocked, Grant, Owns, Protected, Revoked};
+        use SettingKind::{Blocked, Expectation, Grant, Owns, Protected, Revoked};
         matches!(
             self,
             Self::Settings(
-                Set { kind: Grant | Revoked | Blocked | Owns | Protected, .. }
+                Set { kind: Grant | Revoked | Blocked | Owns | Protected | Expectation, .. }
                     | Protect { .. }
                     | SetShapes { .. }
             )
@@ -114,6 +114,18 @@ impl Catalog {
     pub fn owning_paths(&self) -> Vec<tessera_api::OwningPath> {
         let texts = std::collections::BTreeSet::from_iter(self.settings_of(SettingKind::Owns).map(|it| it.0));
         texts.into_iter().filter_map(|text| tessera_api::OwningPath::parse(text, |_| None).ok()).collect()
+    }
+
+    /// What is expected of the sources of graphs, by the patterns of those.
+    pub fn expectations(&self) -> impl Iterator<Item = (&str, Expectation)> {
+        self.settings_of(SettingKind::Expectation)
+            .filter_map(|(name, it)| Some((name, serde_json::from_str(it).ok()?)))
+    }
+
+    /// That of the most exact pattern that covers the graph with this IRI.
+    pub fn expectation_of(&self, graph: &str) -> Option<Expectation> {
+        let covering = self.expectations().filter(|(pattern, _)| GraphPatterns::matches(pattern, graph));
+        covering.max_by_key(|(pattern, _)| (!pattern.ends_with('*'), pattern.len())).map(|it| it.1)
     }
 
     /// Records that a setting has this value, or none. If it has that already, this counts only once after each recovery, since it
@@ -159,6 +171,7 @@ impl Catalog {
             SettingKind::Protected => self.follow_protected(),
             SettingKind::Archive => self.follow_archive(),
             SettingKind::Tag => self.follow_tags(),
+            SettingKind::Expectation => {}
             SettingKind::Option => self.follow_options()?,
             SettingKind::Grant | SettingKind::Revoked | SettingKind::Blocked | SettingKind::Owns => {
                 self.settings.access_changes += 1

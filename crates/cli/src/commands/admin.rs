@@ -81,6 +81,8 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Say how much the sources of some graphs may lose in one release, and how often they deliver; and list that
+    Expect(super::expect::Args),
     /// Say what a group of the OpenID provider may do, and list the grants
     Grant(super::access::GrantArgs),
     /// Refuse every token of a name from now on, and list the names that are revoked
@@ -192,6 +194,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Args::Protect { patterns, remove, connection } => {
             return protect(&connection.client()?, &patterns, remove);
         }
+        Args::Expect(args) => return super::expect::run(args),
         Args::Grant(args) => return super::access::grant(args),
         Args::Revoke(args) => return super::access::revoke(args),
         Args::Block(args) => return super::erase_filter::block(args),

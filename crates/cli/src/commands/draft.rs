@@ -22,7 +22,7 @@ pub enum Args {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Publish all the changes of a draft in one version, unless that would bring a contradiction or a violation
+    /// Publish all the changes of a draft in one version, unless that would bring a contradiction, a violation or a conflict
     Publish {
         /// The draft
         name: String,
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     drafts[0].changes.iter().map(change_row),
                 ))
             } else {
-                print(table(&["draft", "owner", "age", "base", "changes"], drafts.iter().map(row)))
+                print(table(&["draft", "owner", "age", "base", "changes", "refused"], drafts.iter().map(row)))
             }
         }
         Args::Publish { name, if_match, if_changes, force, json, connection } => {
@@ -124,6 +124,7 @@ fn row(draft: &Draft) -> Vec<String> {
         age,
         draft.base.to_string(),
         count(draft.changes.len() as u64),
+        if draft.is_refused { "yes" } else { "-" }.into(),
     ]
 }
 

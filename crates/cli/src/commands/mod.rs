@@ -7,12 +7,14 @@ mod backup;
 mod batches;
 mod bench;
 mod completions;
+mod corrections;
 mod dataset;
 mod demo;
 mod draft;
 mod erase;
 mod erase_filter;
 mod erase_search;
+mod expect;
 mod explain;
 mod export;
 mod follow;
@@ -67,6 +69,8 @@ pub enum Command {
     Graphs(graphs::Args),
     /// List the sources, each with its latest release
     Sources(sources::Args),
+    /// List the edits of sources' graphs, with their reasons and what the sources now say; or retire one
+    Corrections(corrections::Args),
     /// Publish the next version, with every saved batch, and wait for it
     Run(run::Args),
     /// Show what a run changed: by rule, by predicate, and which cliques are large, grew suddenly or split
@@ -142,6 +146,7 @@ impl Command {
             Self::Batches(args) => batches::run(args),
             Self::Graphs(args) => graphs::run(args),
             Self::Sources(args) => sources::run(args),
+            Self::Corrections(args) => corrections::run(args),
             Self::Run(args) => run::run(args),
             Self::Report(args) => report::run(args),
             Self::Status(args) => status::run(args),

@@ -144,6 +144,8 @@ fn show_changes(changes: &Changes) -> anyhow::Result<()> {
     section(&["cliques that split", "largest part", "before"], changes.split_cliques.iter().map(row))?;
     ignored_table(&changes.ignored_constructs).map_or(Ok(()), print)?;
     layer_tables(&changes.layers).try_for_each(print)?;
+    let conflicts = changes.conflicts.examples.iter().map(|(id, row)| vec![format!("{id} {row}")]);
+    section(&[&format!("{} new CONFLICTS with corrections", count(changes.conflicts.count))], conflicts)?;
     contradictions::by_rule(&changes.contradictions).map_or(Ok(()), |table| print(format!("\n{table}")))
 }
 

@@ -1,6 +1,7 @@
 //! `tessera sources`
 
-use tessera_api::ListedSource;
+use tessera_api::{ListedSource, StateCounts};
+use tessera_client::Method;
 
 use super::batches::date_and_sender;
 use crate::connection::DraftConnection;
@@ -18,17 +19,50 @@ pub struct Args {
 }
 
 pub fn run(Args { json, connection }: Args) -> anyhow::Result<()> {
-    let sources = connection.client()?.sources(None)?;
+    let sources = connection
+        .client()?
+        .call::<Vec<ListedSource>>(Method::GET, &["sources"], |it| it.query(&[("corrections", true)]))?;
     if json {
         return sources.iter().try_for_each(|source| print(serde_json::to_string(source)?));
     }
-    let titles = ["source", "graphs", "files", "triples", "size", "head", "saved", "by"];
+    let titles = [
+        "source",
+        "graphs",
+        "files",
+        "triples",
+        "size",
+        "last change",
+        "corrections",
+        "conflicts",
+        "head",
+        "saved",
+        "by",
+    ];
     print(table(&titles, sources.into_iter().map(row)))
 }
 
-fn row(ListedSource { source, graphs, head, .. }: ListedSource) -> Vec<String> {
+fn row(ListedSource { source, graphs, head, corrections, is_overdue, .. }: ListedSource) -> Vec<String> {
     let files = head.source.delivery.as_ref().and_then(|it| it.files).unwrap_or(1);
     let [graphs, files, triples] = [graphs.len() as u64, files.into(), head.batch.triples].map(count);
     let [saved, by] = date_and_sender(&head.source);
-    vec![source, graphs, files, triples, size(head.bytes), head.batch.batch, saved, by]
+    let saved = if is_overdue { format!("{saved}, OVERDUE") } else { saved };
+    let change = head
+        .source
+        .difference()
+        .map_or("all".into(), |it| format!("+{} -{}", count(it.came), count(it.went)));
+    let StateCounts { applies, agreed, conflict } = corrections.unwrap_or_default();
+    let [corrections, conflicts] = [applies + agreed + conflict, conflict].map(count);
+    vec![
+        source,
+        graphs,
+        files,
+        triples,
+        size(head.bytes),
+        change,
+        corrections,
+        conflicts,
+        head.batch.batch,
+        saved,
+        by,
+    ]
 }

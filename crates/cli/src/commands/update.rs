@@ -20,6 +20,9 @@ pub struct Args {
     /// The id of its batch. With the same id, the same command takes effect only once [default: a new one]
     #[arg(long)]
     id: Option<String>,
+    /// Why it is made. `tessera corrections` shows that, until a purge
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
     /// Refuse it if anything has been saved or withdrawn that this version lacks
     #[arg(long, value_name = "N", conflicts_with = "draft")]
     if_version: Option<u64>,
@@ -58,7 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         same_as: args.canonical.then_some(Form::Canonical),
         timeout: args.timeout,
     };
-    let client = args.connection.client()?;
+    let client = args.connection.client()?.with_reason(args.reason);
     let (written, is_published) = client.update(&update).map_err(|error| match error.status() {
         Some(_) => anyhow::Error::from(error),
         None => anyhow::Error::from(error)

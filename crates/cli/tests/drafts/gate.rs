@@ -218,7 +218,8 @@ fn the_fault_of_a_blank_node_stays_old_under_a_new_label() {
             assert_eq!(site.refusal_of("night").is_some(), is_new, "{shapes:?}: {more}");
         }
         site.update("--draft night", "COPY :lab TO :archive");
-        release("--draft night", &(faulty("ann") + ":a :p 2 ."));
+        // An unchanged structure would stay the one node that both graphs have.
+        release("--draft night", ":ann :gave [ a :Blood, :Urine ; :p 2 ] .");
         assert!(site.refusal_of("night").is_some(), "{shapes:?}: the old node is still at fault");
     }
 }

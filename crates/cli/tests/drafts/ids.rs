@@ -42,7 +42,7 @@ fn a_file_that_waits_in_a_draft_does_not_go_live_beside_it_even_after_a_purge() 
 
 #[test]
 fn a_draft_that_was_left_open_holds_up_no_later_night_and_undoes_no_later_edit() {
-    let events = ["nothing", "other edit", "edit", "purged edit", "withdrawal"];
+    let events = ["nothing", "other edit", "withdrawal", "edit", "purged edit"];
     for (options, event) in ["", "--replace"].into_iter().flat_map(|it| events.map(|event| (it, event))) {
         let site = Site::start(1);
         let file = site.file("lab.ttl", ":ben :has :gout . :ann :has [ :is :flu ] .");
@@ -62,10 +62,10 @@ fn a_draft_that_was_left_open_holds_up_no_later_night_and_undoes_no_later_edit()
             _ => _ = site.update("", "DELETE DATA { GRAPH :lab { :ben :has :gout } }"),
         }
         (event == "purged edit").then(|| site.ok("admin purge", ""));
-        if events[..2].contains(&event) {
+        if events[..3].contains(&event) {
             site.ok("draft publish tuesday", "");
         } else {
-            assert!(site.fails("draft publish tuesday", "").contains("would undo"), "{options} {event}");
+            assert!(site.fails("draft publish tuesday", "").contains("has not seen"), "{options} {event}");
             assert_eq!(site.select("", "?x :has :gout"), "");
             site.ok("draft publish tuesday --force", "");
         }
@@ -75,16 +75,8 @@ fn a_draft_that_was_left_open_holds_up_no_later_night_and_undoes_no_later_edit()
 
 /// Release 0.5 gave such ids to the batches of a draft that had gone live too.
 #[test]
-fn a_renamed_batch_is_not_published_over_an_edit_or_after_a_purge_that_it_took_part_in() {
+fn a_renamed_batch_is_not_published_after_a_purge_that_it_took_part_in() {
     let site = Site::start(1);
-    site.update("--id lab", "INSERT DATA { :ben :has :gout }");
-    site.update("", "DELETE DATA { :ben :has :gout }");
-    site.update("--id lab-again-7-1 --draft copy", "INSERT DATA { :ben :has :gout }");
-    assert!(site.fails("draft publish copy", "").contains("has gone live since"));
-    site.ok("withdraw lab-again-7-1 --draft copy", "");
-    site.ok("draft publish copy", "");
-    assert_eq!(site.select("", "?x :has :gout"), "");
-
     site.update("--draft cut", "INSERT DATA { GRAPH :g { :note :is :here . :typo :is :here } }");
     site.update("--draft cut", "DELETE DATA { GRAPH :g { :typo :is :here } }");
     site.update("--draft cut --id bad-again-9-1", "DELETE DATA { GRAPH :g { :note :is :here } }");

@@ -3,8 +3,10 @@
 mod blank_nodes;
 mod cancelling;
 mod catching_up;
+mod corrections;
 mod datasets;
 mod dumps;
+mod expectations;
 mod forked_histories;
 mod gate;
 mod histories;

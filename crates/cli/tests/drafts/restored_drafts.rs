@@ -29,7 +29,7 @@ fn an_update_has_not_read_the_version_that_has_the_number_of_a_lost_one() {
     let (site, place) =
         Site::forked(|site| site.add_gene("", "first"), lost, |site| site.add_gene("", "edit"));
     site.ok(TAKE_BACK, &place);
-    assert!(site.fails("draft publish tidy", "").contains("another effect"));
+    assert!(site.fails("draft publish tidy", "").contains("has not seen"));
 }
 
 #[test]

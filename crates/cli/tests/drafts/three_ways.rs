@@ -16,7 +16,10 @@ impl Site {
                 "note" => {
                     self.update(&options, &format!("INSERT DATA {{ GRAPH :notes {{ :{name} a :Note }} }}"))
                 }
-                "drop" => self.update(&options, "DROP GRAPH :lab"),
+                "add" => self.update(&options, &format!("INSERT DATA {{ GRAPH :lab {{ {row} }} }}")),
+                "delete" => self.update(&options, &format!("DELETE DATA {{ GRAPH :lab {{ {row} }} }}")),
+                "delete-everywhere" => self.update(&options, &format!("DELETE DATA {{ {row} }}")),
+                "drop" => self.update(&options, "DROP SILENT GRAPH :lab"),
                 "withdraw" => self.ok(&format!("withdraw {to}"), name),
                 "refused" => self.fails("draft publish review", ""),
                 _ => self.ok(&format!("{step} {to}"), ""),
@@ -42,6 +45,7 @@ fn a_release_is_not_published_over_one_that_its_draft_has_not_seen() {
         ("release mon, run, draft release tue, release wed, run, withdraw wed3", true, "tue"),
         // Two ids do not tell that their differences are the same.
         ("release mon, run, draft release tue, release tue", false, "tue"),
+        ("release mon, run, draft drop, drop", true, ""),
         ("draft release mon, release tue, refused, draft withdraw mon0, draft release wed", true, "wed"),
     ] {
         let site = Site::start(1);
@@ -50,8 +54,46 @@ fn a_release_is_not_published_over_one_that_its_draft_has_not_seen() {
             true => _ = site.ok("draft publish review", ""),
             false => {
                 let refusal = site.fails("draft publish review", "");
-                assert!(refusal.contains("<x:lab>") || refusal.contains("withdraw wed4 first"), "{steps}");
+                assert!(refusal.contains("<x:lab>") || refusal.contains("wed"), "{steps}: {refusal}");
             }
+        }
+        assert_eq!(site.in_the_lab(), left, "{steps}");
+    }
+}
+
+#[test]
+fn an_edit_is_not_published_over_one_that_its_draft_has_not_seen() {
+    for (steps, is_published, left) in [
+        ("add ann, draft add ann, delete ann", false, ""),
+        ("add ann, draft note a, delete ann, draft add ann", false, ""),
+        ("add ann, draft add ann, withdraw ann0", false, ""),
+        ("add ann, draft add ann, drop", false, ""),
+        ("add ann, draft add ann, delete-everywhere ann", false, ""),
+        ("release ann, run, draft delete ann, add ann", false, "ann"),
+        ("draft delete ann, add ann", false, "ann"),
+        ("add ann, draft drop, add ben", false, "ann ben"),
+        ("draft release ann, add ben", false, "ben"),
+        ("add ann, delete ann, draft drop, withdraw ann1", false, "ann"),
+        // A purge erases the rows of either side.
+        ("add ann, draft add ann, delete ann, admin purge, admin purge", false, ""),
+        ("draft delete ann, admin purge, add ann", false, "ann"),
+        ("release ben, run, draft delete ann, admin purge, release ann", false, "ann"),
+        ("add ann, draft add ben, delete ann, admin purge", true, "ben"),
+        ("draft delete ann, admin purge, add ben", true, "ben"),
+        // The live edit is as it was, or is the draft's.
+        ("add ann, draft delete ann, delete ann, add ann", true, ""),
+        ("add ann, draft delete ann, delete ann", true, ""),
+        ("add ann, add ben, draft drop, delete ann", true, ""),
+        ("add ann, draft add ann, delete ann, refused, draft add ann", true, "ann"),
+        // A night and the curators never meet.
+        ("release ann, run, draft release ben, delete ben, add cy, admin purge", true, "cy"),
+        ("release ann, run, draft delete ben, draft add cy, release ben", true, "cy"),
+    ] {
+        let site = Site::start(1);
+        site.play(steps);
+        match is_published {
+            true => _ = site.ok("draft publish review", ""),
+            false => assert!(site.fails("draft publish review", "").contains("has not seen"), "{steps}"),
         }
         assert_eq!(site.in_the_lab(), left, "{steps}");
     }

@@ -127,7 +127,7 @@ fn an_update_that_empties_a_graph_takes_no_later_live_edit_with_it() {
         site.update(&format!("--id slip-{number}"), "DELETE DATA { :a :p 3 }");
         site.update("--draft review", update);
         site.ok(&format!("withdraw slip-{number}"), "");
-        assert!(site.refusal_of("review").is_some_and(|it| it.contains("slip")), "{update}");
+        assert!(site.refusal_of("review").is_some_and(|it| it.contains("edit of <x:a> <x:p> ")), "{update}");
         site.update("--draft review", update);
         site.update("", "INSERT DATA { GRAPH :old { :curated :p 1 } }");
         (0..8).for_each(|n| _ = site.update("--no-wait", &format!("INSERT DATA {{ :other :p {n} }}")));

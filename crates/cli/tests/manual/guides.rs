@@ -105,6 +105,7 @@ pages! {
     tutorial: "tutorial" with_the_gene_ontology,
     clients: "guides/clients" with_client_libraries,
     clinical_rules: "guides/clinical-rules" on_a_cluster,
+    corrections: "guides/corrections" on_a_cluster,
     datasets: "guides/datasets" with_a_secret,
     drafts: "guides/drafts" on_a_cluster,
     erasing: "guides/erasing" on_a_cluster,

@@ -32,9 +32,10 @@ fn unknown_word<'a>(mut command: &clap::Command, words: &'a str) -> Option<&'a s
             if !command.get_arguments().any(|it| it.get_long() == Some(option)) {
                 return Some(word);
             }
-        } else if command.has_subcommands() {
-            let Some(subcommand) = command.find_subcommand(word) else { return Some(word) };
+        } else if let Some(subcommand) = command.find_subcommand(word) {
             command = subcommand;
+        } else if command.is_subcommand_required_set() {
+            return Some(word);
         }
     }
     None

@@ -58,12 +58,13 @@ fn option_table(command: &clap::Command, of_connection: bool) -> String {
 }
 
 fn command_sections(command: &clap::Command) -> String {
-    if command.has_subcommands() {
-        let shown = command.get_subcommands().filter(|it| !it.is_hide_set() && it.get_name() != "help");
-        return shown.map(command_sections).collect();
+    let shown = command.get_subcommands().filter(|it| !it.is_hide_set() && it.get_name() != "help");
+    let (inner, options) = (String::from_iter(shown.map(command_sections)), option_table(command, false));
+    if command.is_subcommand_required_set() {
+        return inner;
     }
     let about = escaped(&command.get_about().unwrap().to_string());
-    format!("\n## {}\n{about}.\n{}", command.get_bin_name().unwrap(), option_table(command, false))
+    format!("\n## {}\n{about}.\n{options}{inner}", command.get_bin_name().unwrap())
 }
 
 #[test]

@@ -137,12 +137,50 @@ def versions_go_back_to_the_first(page):
     look(page, "earlier_versions")
 
 
+def a_correction_is_listed_with_its_reason_and_retired_once_it_is_in_conflict(page):
+    def release(shelf, draft=""):
+        turtle = f'{PREFIXES} :vial rdfs:label "vial 3" ; :rack "{shelf}" .'
+        url = f"{URL}batches/{shelf}?replace=true&graph=x:freezer{draft}"
+        assert page.request.put(url, data=turtle, headers={"Content-Type": "text/turtle"}).ok
+        return sparql(page, update="INSERT DATA {}")["version"]
+
+    visit(page, "vial", release("upper"))
+    rows(page, "upper").get_by_role("button", name="edit", exact=True).click()
+    page.get_by_label("New value").fill("lower")
+    page.get_by_label("Reason").fill(f"Åse saw it {MARKUP}")
+    look(page, "a_reason")
+    press(page, "Correct")
+    press(page, "Save")
+    expect(page.locator("#outcome")).to_contain_text("1 added, 1 deleted")
+    press(page, "Close")
+
+    release("middle", "&draft=freezer")
+    page.goto(URL + "#drafts/freezer")
+    expect(page.locator("section", has_text="New conflicts")).to_contain_text("where the source now has middle")
+    press(page, "Publish")
+    expect(page.locator("main .failure")).to_contain_text("1 new conflict")
+    assert page.request.post(URL + "drafts/freezer/publish?force=true").ok
+
+    page.get_by_role("link", name="Sources").click()
+    expect(page.locator("tr", has_text="x:freezer")).to_contain_text("conflict 1")
+    look(page, "sources")
+    page.get_by_role("link", name="x:freezer").click()
+    conflicts = page.locator("section", has_text="In conflict")
+    expect(conflicts).to_contain_text(f"Åse saw it {MARKUP}")
+    look(page, "corrections")
+    press(page, "Retire")
+    expect(page.locator("#outcome")).to_contain_text("the correction is retired")
+    expect(conflicts).to_contain_text("None.")
+    assert not sparql(page, query="ASK { :vial :rack 'lower' }")["boolean"]
+
+
 STEPS = [
     mistakes_are_seen_before_they_are_saved,
     only_a_change_of_its_subject_refuses_an_edit,
     an_edit_is_undone_even_in_a_protected_graph,
     a_draft_shows_what_is_wrong_with_it,
     a_draft_is_moved_on_and_published,
+    a_correction_is_listed_with_its_reason_and_retired_once_it_is_in_conflict,
     versions_go_back_to_the_first,
 ]
 

@@ -37,7 +37,7 @@ impl Door {
         let role = match parts[..] {
             ["healthz" | "readyz" | "" | "openapi.yaml" | "login"] | ["console", _, ..] => return None,
             ["admin", _, ..] => Role::Admin,
-            ["drafts" | "holdings", ..] => Role::Write,
+            ["corrections" | "drafts" | "holdings", ..] => Role::Write,
             ["sparql"] | ["queries", _] => Role::Read,
             _ if method.is_safe() => Role::Read,
             _ => Role::Write,
@@ -47,6 +47,8 @@ impl Door {
             | ("GET", ["batches", _, "withdrawal" | "content" | "undone-by"])
             | ("GET" | "PUT" | "DELETE", ["batches", _])
             | ("PUT" | "POST" | "DELETE", ["store"])
+            | ("GET", ["corrections"])
+            | ("DELETE", ["corrections", _])
             | ("POST", ["runs"])
             | ("DELETE", ["queries", _])
             | ("GET", ["obo-iris"]) => Shows::Own,

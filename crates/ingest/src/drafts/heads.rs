@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessera_api::{GraphPatterns, Part, Seen, first_derived_id};
+use tessera_api::{BatchKind, GraphPatterns, Part, Seen, first_derived_id};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
-use tessera_rdf::UNNAMED_GRAPH;
+use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 use tessera_writes::Sources;
 
 use super::unseen::Record;
@@ -36,6 +36,13 @@ fn sources_seen(live: &Sources, changed: &[Record], batch: &Batch, seen: &Seen) 
         }
     }
     sources
+}
+
+/// Whether an edit makes all of a `graph` equal to its content, as a `PUT` or a `COPY` does.
+fn rewrites(edit: &Batch, graph: &str) -> bool {
+    let is_put = edit.source.kind == BatchKind::Replace
+        && edit.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH) == graph;
+    is_put || edit.source.traces.transfer.as_ref().is_some_and(|it| it.refilled.contains(&graph_hash(graph)))
 }
 
 /// A release gets other blank nodes with each id, and so another hash.
@@ -84,7 +91,9 @@ impl Uploads {
             return Ok(found);
         }
         let mut own = self.own_batches(catalog, draft).await?;
-        own.retain(|((id, batch), _)| change_of(id, batch).is_some());
+        own.retain(|((_, batch), _)| {
+            batch.source.kind == BatchKind::Replace || batch.source.traces.transfer.is_some()
+        });
         let Some(oldest) = own.iter().map(|(_, seen)| seen.version).min() else { return Ok(None) };
         let is_change = |id: &str, batch: &Batch| change_of(id, batch).is_some();
         let changed = self.changed_after(catalog, oldest.saturating_sub(1), is_change).await?;
@@ -93,10 +102,14 @@ impl Uploads {
             let (then, change) = (sources_seen(&live, &changed, batch, seen), change_of(id, batch));
             let graphs = Vec::from_iter(then.heads().chain(live.heads()).map(|it| it.graph.clone()));
             for graph in graphs {
-                if then.head(&graph) == live.head(&graph)
-                    || !change.as_ref().is_some_and(|it| it.reaches(&graph))
-                    || !settled.insert(graph.clone())
-                {
+                if then.head(&graph) == live.head(&graph) {
+                    continue;
+                } else if !change.as_ref().is_some_and(|it| it.reaches(&graph)) {
+                    if rewrites(batch, &graph) && !settled.contains(&graph) {
+                        return Ok(Some(HeadConflict { graph, batch: id.clone(), is_withdrawal: false }));
+                    }
+                    continue;
+                } else if !settled.insert(graph.clone()) {
                     continue;
                 }
                 let theirs = self.head_of(catalog, None, Some(&graph)).await?;

@@ -3,6 +3,8 @@
 pub mod backup;
 mod heads;
 pub(crate) mod purge;
+mod rows;
 mod unseen;
 
 pub use self::heads::HeadConflict;
+pub use self::rows::EditConflict;

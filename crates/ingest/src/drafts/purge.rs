@@ -1,11 +1,13 @@
 //! Rewrites the batches of drafts for a purge.
 //!
 //! An addition stays unless a later row of its draft undoes it, or it is a release's and [masked](crate::masks). A deletion stays only if the live graphs still have that triple, so no
-//! row names a triple that nothing asserts. Either way the draft does to the live graphs what it did before.
+//! row names a triple that nothing asserts. Its hash stays, so that the draft is not published as if it still deleted a triple that has come since.
+//! The purge also erases the live rows that show a conflict, so it [compares](super::rows) each draft first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tessera_api::HashedMasks;
 use tessera_catalog::{Catalog, DraftBatchKey, DraftCommand, NewChunk, Purpose, Remaining, ToRewrite};
 use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
@@ -17,6 +19,10 @@ use crate::packs::NewFiles;
 
 type Stored = tessera_catalog::Chunk;
 
+/// A batch whose idle deletions would take more in its record counts as a conflict.
+const IDLE_BYTES_MAX: usize = 64 << 10;
+const BATCHES_IN_A_COMMAND: usize = 64;
+
 /// A chunk of a draft.
 struct Part {
     batch: DraftBatchKey,
@@ -24,6 +30,8 @@ struct Part {
     chunk: Option<Stored>,
     band: Band,
     may_remove: bool,
+    /// Its deletions of what no live graph has.
+    idle: Vec<HashedMasks>,
 }
 
 struct Rewriter<'a> {
@@ -34,7 +42,7 @@ struct Rewriter<'a> {
 
 pub(crate) async fn rewrite(
     uploads: &Uploads,
-    catalog: &Catalog,
+    catalog: &Arc<Catalog>,
     run: u64,
     masks: &BTreeMap<String, Arc<Masks>>,
 ) -> Result<(), Error> {
@@ -47,7 +55,7 @@ pub(crate) async fn rewrite(
     for ToRewrite { key, draft, id, batch } in old {
         for chunk in &batch.chunks {
             let (band, may_remove) = (batch.band(id), batch.may_remove_in(chunk));
-            let mut part = Part { batch: key, chunk: Some(*chunk), band, may_remove };
+            let mut part = Part { batch: key, chunk: Some(*chunk), band, may_remove, idle: Vec::new() };
             if let Some(masks) =
                 masks.get(draft).filter(|it| band == Band::Release && !it.is_empty()).cloned()
             {
@@ -60,6 +68,9 @@ pub(crate) async fn rewrite(
         rewriter.drop_undone_additions(of_one).await?;
     }
     rewriter.drop_idle_deletions(&mut parts).await?;
+    for name in Vec::from_iter(catalog.listed_drafts().map(|it| it.0)) {
+        compare(uploads, (catalog, run), name, &parts).await?;
+    }
 
     let mut batches = BTreeMap::<_, Vec<_>>::new();
     for Part { batch, chunk, .. } in parts {
@@ -82,6 +93,39 @@ pub(crate) async fn rewrite(
         .propose(DraftCommand::RewriteDrafts { job: job.id(), run, stamp, batches }.into())
         .await
         .map(drop)
+}
+
+/// Records with the batches of a draft what its publication can no longer find out after the purge.
+async fn compare(
+    uploads: &Uploads,
+    (catalog, run): (&Arc<Catalog>, u64),
+    name: &str,
+    parts: &[Part],
+) -> Result<(), Error> {
+    let (id, conflict) = (catalog.draft(name)?.id, uploads.edit_conflict(catalog, name, 0).await?);
+    let mut all = Vec::new();
+    for ((batch, record), mut seen) in uploads.own_batches(catalog, name).await? {
+        let mut idle = Masks::default();
+        // The filter stands for what an erasure deletes.
+        let own = parts.iter().filter(|it| it.batch == (id, record.sequence) && !record.is_erasure(&batch));
+        own.flat_map(|it| &it.idle).chain(&seen.idle_deletions).for_each(|it| idle.add(it));
+        seen.idle_deletions = idle.to_record();
+        if seen.idle_deletions.iter().map(|it| it.triples.len()).sum::<usize>() > IDLE_BYTES_MAX {
+            (seen.idle_deletions, seen.has_conflict) = (Vec::new(), true);
+        }
+        match &conflict {
+            Some(conflict) => seen.has_conflict |= conflict.batch == batch,
+            None => seen.compared_through = catalog.inputs.last_sequence(),
+        }
+        all.push((batch, seen));
+    }
+    for seen in all.chunks(BATCHES_IN_A_COMMAND) {
+        uploads
+            .node
+            .propose(DraftCommand::NoteSeen { run, draft: name.to_owned(), id, seen: seen.to_vec() }.into())
+            .await?;
+    }
+    Ok(())
 }
 
 impl Rewriter<'_> {
@@ -140,6 +184,12 @@ impl Rewriter<'_> {
             }
             let deletions = Arc::new(deletions);
             for part in noted {
+                if let Some(stored) = part.chunk.filter(|_| part.band == Band::Edit) {
+                    let (deletions, mut idle) = (deletions.clone(), Masks::default());
+                    let note =
+                        move |chunk| (deletions.note_idle_deletions(&chunk, &mut idle), idle.to_record()).1;
+                    part.idle = self.with_chunk(stored, note).await?;
+                }
                 let deletions = deletions.clone();
                 self.replace(part, move |chunk| deletions.without_idle_deletions(chunk)).await?;
             }

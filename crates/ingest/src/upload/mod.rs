@@ -208,6 +208,7 @@ impl Uploads {
             numbers_by_graph,
             size_test,
             condition,
+            loss_test,
             is_patient,
             draft,
             update,
@@ -241,13 +242,14 @@ impl Uploads {
                 numbers_by_graph,
                 drafted_after: draft.as_ref().and(state.new_through.max(1).try_into().ok()),
                 seen: None,
+                reason: intent.reason.clone(),
                 keyed_hash: Some(keyed_hash),
                 reach: Some(reach),
                 is_erasure: state.is_erasure,
                 follows_block: state.is_erasure,
                 blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
                 filtered: state.content.filtered().map(Box::new),
-                is_plain: intent.is_plain && kind == BatchKind::Add && draft.is_some(),
+                is_plain: intent.is_plain && kind == BatchKind::Add,
                 masks: Vec::new(),
             },
             ..source
@@ -257,6 +259,7 @@ impl Uploads {
         }
         let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, draft, update };
+        self.check_loss(&batch, loss_test).boxed().await?;
         self.save_if(&mut batch, condition.as_ref(), is_patient).await
     }
 

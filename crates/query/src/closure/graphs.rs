@@ -13,7 +13,9 @@ use super::search::SearchBounds;
 use crate::error::Result;
 use crate::request::expect_reply;
 use crate::request::pattern::route;
-use crate::request::quads::{FIRST_QUAD, GraphFilter, GraphSizes, QuadMatch, QuadRequest};
+use crate::request::quads::{
+    FIRST_QUAD, GraphFilter, GraphSizes, QuadMatch, QuadRequest, StoredStanding, WhichGraphs,
+};
 use crate::request::stride::Stride;
 use crate::{Closure, Error, Pattern, Reply, Request, View};
 
@@ -60,24 +62,38 @@ impl Closure {
         let (names, mut graphs) =
             (self.names(View::Asserted, named.clone().collect())?, vec![Vec::new(); triples.len()]);
         self.check_held(named.map(|graph| names.one(graph).len()).sum())?;
-        let place = |&(_, [subject, predicate, object], graph): &QuadMatch| {
-            let triple = Entry::new(predicate, subject, object);
-            (self.layout().graphs_partition(triple), (triple, graph))
-        };
-        found.sort_unstable_by_key(place);
-        for found in found.chunks(FETCH_QUADS_MAX) {
-            let requests = found.chunk_by(|one, other| place(one).0 == place(other).0).map(|own| {
-                (place(&own[0]).0, Request::HeldSince(own.iter().map(|it| place(it).1).collect()))
-            });
-            let replies = self.ask(requests.collect())?.into_iter();
-            let times = replies.flat_map(|reply| expect_reply!(reply, Reply::HeldSince(times) => times));
-            for (&(position, _, graph), since) in found.iter().zip(times) {
-                let graph = (graph != Id::UNNAMED_GRAPH).then(|| names.iri(graph));
-                graphs[position].push(Holding { graph, since });
-            }
+        let wanted = found.iter().map(|&(_, triple, graph)| (triple, WhichGraphs::One(graph)));
+        for (at, graph, standing) in self.standings(wanted)? {
+            let graph = (graph != Id::UNNAMED_GRAPH).then(|| names.iri(graph));
+            let since = standing.added_since.or(standing.supplied_since).unwrap_or(0);
+            graphs[found[at].0].push(Holding { graph, since });
         }
         graphs.iter_mut().for_each(|graphs| graphs.sort());
         Ok(graphs)
+    }
+
+    /// The standings of the `wanted` triples, each with the triple's position and the graph.
+    pub(super) fn standings(
+        &self,
+        wanted: impl Iterator<Item = ([Id; 3], WhichGraphs)>,
+    ) -> Result<Vec<(usize, Id, StoredStanding)>> {
+        let mut placed =
+            Vec::from_iter(wanted.enumerate().map(|(position, ([subject, predicate, object], graphs))| {
+                let triple = Entry::new(predicate, subject, object);
+                (self.layout().graphs_partition(triple), triple, graphs, position)
+            }));
+        placed.sort_unstable_by_key(|it| (it.0, it.1));
+        let mut found = Vec::new();
+        for placed in placed.chunks(FETCH_QUADS_MAX) {
+            let groups = || placed.chunk_by(|one, other| one.0 == other.0);
+            let requests = groups()
+                .map(|own| (own[0].0, Request::Standings(own.iter().map(|it| (it.1, it.2)).collect())));
+            for (own, reply) in groups().zip(self.ask(requests.collect())?) {
+                let standings = expect_reply!(reply, Reply::Standings(standings) => standings);
+                found.extend(standings.into_iter().map(|(at, graph, standing)| (own[at].3, graph, standing)));
+            }
+        }
+        Ok(found)
     }
 
     /// For each of `triples`, given as text, one graph that holds it, if any does. There may be millions of others.
@@ -192,6 +208,28 @@ impl Closure {
             None => Some(Id::UNNAMED_GRAPH),
         };
         id.map_or(Ok(0), |id| Ok(self.graph_sizes(id, 1)?.get(&id).copied().unwrap_or(0)))
+    }
+
+    /// How many triples of a graph have a `predicate`, and an `object` if one is given. It stops counting once those are `enough`.
+    pub fn count_in(
+        &self,
+        iri: Option<&str>,
+        predicate: &str,
+        object: Option<&str>,
+        enough: u64,
+    ) -> Result<u64> {
+        let graph = iri.map(|iri| format!("<{iri}>"));
+        let terms = [Some(predicate), object, graph.as_deref()];
+        let keys =
+            self.keys(View::Asserted, &Vec::from_iter(terms.iter().flatten().map(|it| it.as_bytes())))?;
+        let Some(mut keys) = Option::<Vec<Id>>::from_iter(keys).map(Vec::into_iter) else { return Ok(0) };
+        let [predicate, object, graph] = terms.map(|term| term.and_then(|_| keys.next()));
+        let (graphs, mut count) = (GraphFilter::among([graph.unwrap_or(Id::UNNAMED_GRAPH)]), 0);
+        let ended = self.quads(&[[None, predicate, object]], &graphs, None, FETCH_ROWS, &mut |matches| {
+            count += matches.len() as u64;
+            if count >= enough { Err(Error::Cancelled) } else { Ok(()) }
+        });
+        if count >= enough { Ok(count) } else { ended.map(|()| count) }
     }
 
     /// Whether `graph` holds anything.

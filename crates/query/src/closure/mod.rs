@@ -4,6 +4,7 @@ mod belonging;
 mod blank_nodes;
 pub(crate) mod cache;
 mod cliques;
+pub(crate) mod corrections;
 mod edges;
 mod effect;
 pub(crate) mod export;

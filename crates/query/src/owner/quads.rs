@@ -1,12 +1,15 @@
 //! Answers the requests that go through the quads of a partition.
 
+use std::collections::HashMap;
+
 use tessera_rdf::Kind;
 use tessera_store::{Cause, Change, Entry, Id, Order, Partition, Quad, QuadReader, Span, Stamp};
 
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
 use crate::request::quads::{
-    EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest,
+    EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest, StoredStanding,
+    WhichGraphs,
 };
 
 /// How many quads an owner looks at for one reply.
@@ -112,28 +115,47 @@ pub(super) fn compare(here: &Partition, there: Option<&Partition>, from: (Entry,
     QuadPage { done: 1, ..page }
 }
 
-/// The answer to [`Request::HeldSince`](crate::Request::HeldSince).
-pub(super) fn held_since(partition: &Partition, held: &[(Entry, Id)]) -> Vec<u64> {
-    let (mut reader, mut times) = (partition.quads(), Vec::new());
-    for same in held.chunk_by(|one, other| one.0 == other.0) {
+/// The answer to [`Request::Standings`](crate::Request::Standings).
+pub(super) fn standings(
+    partition: &Partition,
+    wanted: &[(Entry, WhichGraphs)],
+) -> Vec<(usize, Id, StoredStanding)> {
+    let (mut reader, mut found, mut first) = (partition.quads(), Vec::new(), 0);
+    for same in wanted.chunk_by(|one, other| one.0 == other.0) {
+        let mut asked = HashMap::<_, Vec<_>>::new();
+        (first..).zip(same).for_each(|(position, it)| asked.entry(it.1).or_default().push(position));
+        first += same.len();
         let mut history = reader.history(Span::triple(same[0].0)).peekable();
-        for &(_, graph) in same {
-            let (mut edited, mut supplied) = (None, None);
-            while let Some(Quad { graph: its, stamp, .. }) = history.next_if(|quad| quad.graph <= graph) {
-                let since = |first: Option<u64>, adds: bool| adds.then(|| first.unwrap_or(stamp.sequence()));
-                match stamp.cause() {
-                    _ if its != graph => {}
-                    Cause::Edit => edited = since(edited, stamp.change() == Change::Added),
-                    Cause::Reset => {
-                        (edited, supplied) = (None, since(supplied, stamp.change() == Change::Added))
-                    }
-                    cause => supplied = since(supplied, cause == Cause::Supply),
-                }
-            }
-            times.push(edited.or(supplied).unwrap_or(0));
+        while let Some(&Quad { graph, .. }) = history.peek() {
+            let stamps = std::iter::from_fn(|| history.next_if(|it| it.graph == graph));
+            let standing = stamps.fold(StoredStanding::default(), |before, it| before.after(it.stamp));
+            let ways = [Some(WhichGraphs::One(graph)), standing.edit.map(|it| WhichGraphs::EditedBy(it.0))];
+            let positions = ways.iter().flatten().filter_map(|it| asked.get(it)).flatten();
+            found.extend(positions.map(|&position| (position, graph, standing)));
         }
     }
-    times
+    found
+}
+
+impl StoredStanding {
+    fn after(self, stamp: Stamp) -> Self {
+        let (sequence, is_held) = (stamp.sequence(), stamp.change() == Change::Added);
+        let since = |first: Option<u64>, adds: bool| adds.then(|| first.unwrap_or(sequence));
+        match stamp.cause() {
+            Cause::Edit => Self {
+                edit: Some((sequence, is_held)),
+                added_since: since(self.added_since, is_held),
+                ..self
+            },
+            Cause::Reset => Self { supplied_since: since(self.supplied_since, is_held), ..Self::default() },
+            Cause::Supply => {
+                Self { supplied_since: since(self.supplied_since, true), retracted_by: None, ..self }
+            }
+            Cause::Retraction => {
+                Self { supplied_since: None, retracted_by: self.retracted_by.or(Some(sequence)), ..self }
+            }
+        }
+    }
 }
 
 impl GraphSizes {

@@ -89,8 +89,8 @@ pub enum Request {
     ScanKeys(View, Order, Span, Vec<Id>),
     /// How many terms there are.
     TermCount,
-    /// For some sorted triples, each with a graph that holds it, the sequence number of the batch since which it has.
-    HeldSince(Vec<(Entry, Id)>),
+    /// The standings of some sorted triples.
+    Standings(Vec<(Entry, quads::WhichGraphs)>),
     /// As `Compare`, but the entries that a view shows in just one of the two versions, whichever that is.
     Differing(u64, View, Span),
     /// About one in so many of the triples that give the canonical form a line.
@@ -215,8 +215,8 @@ pub enum Reply {
     FewMatches(Vec<Prefetched>),
     /// In this partition.
     TermCount(u32),
-    /// One for each triple and graph.
-    HeldSince(Vec<u64>),
+    /// Each with the position of its triple, and its graph.
+    Standings(Vec<(usize, Id, quads::StoredStanding)>),
     /// The entries by subject.
     Sample(Vec<Entry>),
     /// One for each pattern that has a match.
@@ -241,7 +241,8 @@ impl Reply {
             Self::Ids(items, prefetched) => items.len() + triples(prefetched),
             Self::FewMatches(found) => triples(found),
             Self::Representatives(items) | Self::Predicates(items) => items.len(),
-            Self::Sizes(items) | Self::HeldSince(items) => items.len(),
+            Self::Sizes(items) => items.len(),
+            Self::Standings(items) => items.len(),
             Self::HubAliases(items) | Self::CountByObject(items) => items.len(),
             Self::Texts((_, items)) => items.len(),
             Self::Scan(items, _) | Self::Lacking(items) | Self::Sample(items) => items.len(),

@@ -114,3 +114,24 @@ pub struct EffectPage {
     pub(crate) next: Option<Entry>,
     pub(crate) work: usize,
 }
+
+/// The graphs in which a triple's [`StoredStanding`] is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WhichGraphs {
+    One(Id),
+    /// Those in which the batch with this sequence has the last edit.
+    EditedBy(u64),
+}
+
+/// What the batches have done to one triple in one graph, with their sequences.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoredStanding {
+    /// The last edit, and whether that adds it.
+    pub(crate) edit: Option<(u64, bool)>,
+    /// Since when edits have added it without a break.
+    pub(crate) added_since: Option<u64>,
+    /// The same for releases.
+    pub(crate) supplied_since: Option<u64>,
+    /// The last release that has taken it out of the head.
+    pub(crate) retracted_by: Option<u64>,
+}

@@ -6,6 +6,7 @@ mod content;
 mod holdings;
 mod importers;
 mod listing;
+mod losses;
 mod mentions;
 mod origins;
 mod records;

@@ -67,14 +67,12 @@ impl Batches {
         self.list((catalog, since), wanted, ranking, limit.unwrap_or(usize::MAX), view).await
     }
 
-    /// A live batch after the sequence `since` that the publication of a draft's `batch` would undo.
-    /// If the live batch of that file `is_cut` by a purge, any batch counts whose removals that has erased.
+    /// A live batch after the sequence `since` that has undone some of `batch`, or may have.
     pub async fn edit_since(
         &self,
         catalog: &Arc<Catalog>,
         batch: &Batch,
         since: u64,
-        is_cut: bool,
     ) -> Result<Option<String>, Error> {
         let (node, then) = (&self.versions.node, Batch { sequence: since, ..batch.clone() });
         let (mut pages, mut later) = (node.pages(catalog.clone(), since), Vec::new());
@@ -86,9 +84,7 @@ impl Batches {
         }
         let _permit = self.versions.admission.export().await?;
         let found = undoing(node, batch, &Vec::from_iter(later.iter().map(|it| &*it.1))).await?;
-        let is_erased = |it: &Batch| it.source.kind != BatchKind::Add && it.purged_in().is_some();
         let position = found.map_or(Some(0), |all| all.first().copied());
-        let position = position.or_else(|| later.iter().position(|it| is_cut && is_erased(&it.1)));
         Ok(position.and_then(|it| Some(later.get(it)?.0.clone())))
     }
 }

@@ -218,6 +218,7 @@ impl Batch {
             .chain(self.source.delivery.iter().flat_map(|it| &it.release))
             .chain(self.source.difference().map(|it| &it.base))
             .chain(&traces.request)
+            .chain(&traces.reason)
             .chain(traces.masks.iter().map(|it| &it.triples))
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));

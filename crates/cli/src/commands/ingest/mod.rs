@@ -48,7 +48,7 @@ pub struct Args {
     /// of its own IRI, and one that they no longer have is emptied
     #[arg(long, requires = "graph")]
     replace: bool,
-    /// Replace even if under a tenth of the graph's triples would be left, which is otherwise taken for a failed download
+    /// Replace even if under a tenth of the graph's triples would be left, or more is lost than `admin expect` allows
     #[arg(long, requires = "replace")]
     force: bool,
     /// Have a blank node's label mean the same node in all files of the release
@@ -63,6 +63,9 @@ pub struct Args {
     /// The files are edits, and so may add to the graph of a source
     #[arg(long, conflicts_with = "replace")]
     edit: bool,
+    /// Why these edits or patches are sent. `tessera corrections` shows that, until a purge
+    #[arg(long, value_name = "TEXT", conflicts_with = "replace")]
+    reason: Option<String>,
     /// Apply a file that has been saved before anew. With --replace, end the edits of the graph
     #[arg(long)]
     again: bool,
@@ -114,7 +117,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     Scope::of_file(0).in_graph(args.graph.as_deref()).map_err(|error| error.in_file("--graph"))?;
     let jobs = if has_patch { 1 } else { args.jobs };
     let uploads = inputs::uploads(&args)?;
-    let client = args.connection.client()?;
+    let client = args.connection.client()?.with_reason(args.reason.clone());
     let ingest = Ingest {
         client,
         progress: Progress::start(),

@@ -93,7 +93,7 @@ impl History {
         let ended = client.wait_with_output().unwrap();
         let said = String::from_utf8_lossy(&ended.stderr);
         // The model of writes says which drafts conflict.
-        if crate::histories::is_unseen(&said) || said.contains("it empties") {
+        if crate::histories::is_unseen(&said) {
             return self.publish(&[command, &["--force"]].concat());
         }
         assert!(ended.status.success(), "{command:?}: {said}");

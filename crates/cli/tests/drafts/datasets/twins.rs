@@ -156,7 +156,9 @@ impl Twin {
         for graph in ["x:open/a", "x:open/own", "x:secret"] {
             self.fetch(&format!("GET /holdings?graph={graph}&by-hand=true"), "", "");
         }
-        self.fetch("GET /sources", "", "");
+        self.fetch("GET /sources?corrections=true", "", "");
+        self.fetch("GET /corrections", "", "");
+        self.fetch("DELETE /corrections/hidden-0", "", "");
         self.fetch("GET /obo-iris", "", "");
         self.fetch("GET /runs/last-cancellation", "", "");
         let started: Value = serde_json::from_str(&self.fetch("POST /runs", "", "")).unwrap();

@@ -42,6 +42,8 @@ pub struct Batch {
     /// Those that a purge has left.
     terms: Terms,
     is_final: bool,
+    /// How many live changes there were when it was sent.
+    seen: usize,
     /// Whether it ends the edits of its graph. A release does if it was its source's first when it was saved.
     resets: bool,
 }
@@ -199,7 +201,14 @@ impl Model {
         let resets = is_first || matches!(sent.kind, Kind::ReleaseAgain | Kind::Drop);
         self.push(
             place,
-            Change::Batch(Batch { id, terms: sent.terms.clone(), sent, is_final: false, resets }),
+            Change::Batch(Batch {
+                id,
+                terms: sent.terms.clone(),
+                sent,
+                is_final: false,
+                resets,
+                seen: self.live.len(),
+            }),
         );
     }
 
@@ -243,6 +252,57 @@ impl Model {
         withdrawn.any(|(at, base)| live[at + 1..].iter().any(|it| rests_on(base, it)))
     }
 
+    /// The state after the first so many live changes, without the batches that the draft in some `place` withdraws.
+    fn live_after(&self, count: usize, place: Place) -> State<'_> {
+        let (live, mut state) = (&self.live[..count], State::default());
+        let changes = || live.iter().chain(self.changes(place).skip(self.live.len()));
+        let is_withdrawn = |id| changes().any(|it| matches!(it, Change::Withdrawal(other) if other == id));
+        batches(live).filter(|it| !is_withdrawn(&it.id)).for_each(|batch| state.apply(batch));
+        state
+    }
+
+    /// What must come of comparing each head and each row that a draft writes three ways.
+    fn compare_three_ways(&self, name: &'static str) -> Verdict {
+        let (place, now) = (Some(name), self.live.len());
+        let own = Vec::from_iter(
+            batches(&self.drafts[name].changes).filter(|it| !self.is_withdrawn(place, &it.id)),
+        );
+        let (ours, theirs, mut verdicts) = (self.state(place), self.state(None), BTreeSet::new());
+        for graph in BTreeSet::from_iter(own.iter().map(|it| it.sent.graph)) {
+            let in_graph = || own.iter().filter(move |it| it.sent.graph == graph);
+            let [our_head, their_head] = [&ours, &theirs].map(|it| it.heads.get(&graph));
+            if let Some(first) = in_graph().find(|it| it.sent.is_release() || it.sent.kind == Kind::Drop)
+                && self.live_after(first.seen, None).heads.get(&graph).map(|it| &it.id)
+                    != their_head.map(|it| &it.id)
+            {
+                let is_same = our_head.map(|it| &it.sent.terms) == their_head.map(|it| &it.sent.terms);
+                verdicts.insert(if is_same { Verdict::DoneOrRefused } else { Verdict::Refused });
+            }
+            let effect = |edit: Option<bool>| edit.filter(|adds| *adds || our_head.or(their_head).is_some());
+            for term in (0..super::TERMS).filter(|it| !self.filter.contains(it)) {
+                let edits = |it: &Batch| !it.sent.is_release() && it.sent.terms.contains(&term);
+                let writes = |it: &&&Batch| it.sent.reaches(graph) && (it.resets || edits(it));
+                let Some(last) = own.iter().rfind(writes).filter(|it| it.sent.kind != Kind::DeleteEverywhere)
+                else {
+                    continue;
+                };
+                let wanted = (!last.resets).then_some(!last.sent.masks());
+                let [seen, live] =
+                    [last.seen, now].map(|it| self.live_after(it, place).edits.get(&(graph, term)).copied());
+                // A purge has left only the hash of that deletion.
+                let is_void = wanted == Some(false) && self.asserted(place).contains(&(graph, term));
+                if is_void || (live != seen && effect(live) != effect(wanted)) {
+                    // After a purge nothing shows that a mask has ended.
+                    let may_pass = !is_void
+                        && (seen, live) == (Some(false), None)
+                        && batches(&self.live).any(|it| it.is_final);
+                    verdicts.insert(if may_pass { Verdict::DoneOrRefused } else { Verdict::Refused });
+                }
+            }
+        }
+        verdicts.first().copied().unwrap_or(Verdict::Done)
+    }
+
     pub fn judge_publication(&self, name: &'static str) -> Verdict {
         let draft = &self.drafts[name];
         let batch_of = |change: &Change| match change {
@@ -255,12 +315,19 @@ impl Model {
         let meets = |own: &Batch| {
             unseen.iter().any(|it| it.sent.reaches(own.sent.graph) || own.sent.reaches(it.sent.graph))
         };
-        match () {
-            () if draft.is_overtaken => Verdict::Refused,
-            () if draft.changes.iter().map(batch_of).any(|it| meets(&it) || it.is_final) => {
+        // A cluster may be stricter about these, or refuse them for another cause.
+        let is_vague = |it: &Change| {
+            matches!(it, Change::Withdrawal(_))
+                || matches!(batch_of(it).sent.kind, Kind::DeleteEverywhere | Kind::File)
+        };
+        let has_vague = draft.changes.iter().chain(&self.live[draft.seen..]).any(is_vague)
+            || batches(&self.live).any(|it| it.is_final);
+        match self.compare_three_ways(name) {
+            _ if draft.is_overtaken => Verdict::Refused,
+            Verdict::Done if has_vague && draft.changes.iter().map(batch_of).any(|it| meets(&it)) => {
                 Verdict::DoneOrRefused
             }
-            () => Verdict::Done,
+            verdict => verdict,
         }
     }
 
@@ -269,7 +336,7 @@ impl Model {
         self.live.extend(draft.changes.into_iter().filter(|_| is_published));
     }
 
-    /// No batch can be withdrawn any more. Nothing else changes, except that a draft forgets its deletions of triples that no live graph has.
+    /// No batch can be withdrawn any more. A draft keeps only the hashes of its deletions of triples that no live graph has.
     pub fn purge(&mut self) {
         let held = Terms::from_iter(self.asserted(None).iter().map(|row| row.1));
         let made_final = BTreeSet::from_iter(self.in_force(None).map(|it| it.id.clone()));

@@ -1,0 +1,182 @@
+//! `/corrections`, and the conflicts that stop a draft.
+//!
+//! A correction shows what has been deleted, so a caller sees only those of the batches that it knows, in the graphs that it may read and change.
+
+use std::sync::Arc;
+
+use axum::extract::Query;
+use axum::handler::Handler;
+use axum::http::StatusCode;
+use axum::middleware::from_fn;
+use axum::routing::{delete, get};
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
+use tessera_api::{Correction, CorrectionState, Corrections, Withdrawal};
+use tessera_catalog::{Batch, Catalog, InputCommand, Outcome};
+use tessera_ingest::Uploads;
+use tessera_node::{Error, Node};
+use tessera_rdf::{Band, UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_read::{Corrected, Reads, VersionReader};
+
+use crate::batch_ids::StoredId;
+use crate::batches::{check_withdrawal, withdraw_in_draft};
+use crate::guards::under_same_guards;
+use crate::publication::Publication;
+use crate::{Caller, InDraft, Problem};
+
+const PAGE_MAX: usize = 1000;
+
+pub(crate) fn routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/corrections", get(list))
+        .route("/corrections/{id}", delete(retire.layer(from_fn(under_same_guards))))
+}
+
+/// Whose corrections are asked for, and where.
+pub(crate) struct Asker<'a> {
+    pub uploads: &'a Uploads,
+    pub reads: &'a Reads,
+    /// Without one, all count.
+    pub caller: Option<&'a Caller>,
+    pub draft: &'a InDraft,
+}
+
+impl Asker<'_> {
+    /// Hands `take` those after a sequence, of one `graph` or of all, for as long as it wants more.
+    pub async fn for_each(
+        &self,
+        graph: Option<&str>,
+        after: u64,
+        take: impl FnMut(Correction) -> bool + Send,
+    ) -> Result<(), Error> {
+        let reader = self.reads.versions.open(self.draft.wanted(None)).await?;
+        let sources = &self.uploads.sources(&self.uploads.node.consensus.local(), self.draft.name()).await?;
+        let graph = graph.map(|iri| if means_unnamed_graph(iri) { UNNAMED_GRAPH } else { iri });
+        let is_open =
+            |iri: &str| self.caller.is_none_or(|it| it.readable.has(Some(iri)) && it.writable.has(Some(iri)));
+        let shows = &|iri: &str| graph.is_none_or(|only| only == iri) && is_open(iri);
+        let knows = &|batch: &Batch| self.caller.is_none_or(|it| it.knows(&batch.source));
+        self.reads.versions.corrections(&reader, Corrected { sources, shows, knows, after }, take).await
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListOptions {
+    graph: Option<String>,
+    state: Option<CorrectionState>,
+    /// The id of a batch.
+    after: Option<String>,
+    limit: Option<usize>,
+}
+
+async fn list(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Query(ListOptions { graph, state, after, limit }): Query<ListOptions>,
+    draft: InDraft,
+) -> Result<Json<Corrections>, Problem> {
+    let (node, mut page, limit) =
+        (&uploads.node, Corrections::default(), limit.unwrap_or(PAGE_MAX).clamp(1, PAGE_MAX));
+    let (mut sequence, mut awaited) = (0, None);
+    if let Some(id) = after {
+        let id = caller.stored_id(node, &id).await?;
+        let catalog = node.catalog_with_batch(&id).await?;
+        let batch = caller.batch(&catalog, draft.name(), &id)?;
+        // The closure of a draft numbers its batches in its own way, after the live ones.
+        (sequence, awaited) = match batch.is_in_draft() {
+            true => (catalog.inputs.last_sequence(), Some(id.clone())),
+            false => (batch.sequence, None),
+        };
+    }
+    let take = |correction: Correction| {
+        if awaited.is_some() {
+            awaited.take_if(|id| *id == correction.batch);
+        } else if state.is_none_or(|it| it == correction.state) {
+            if page.corrections.len() == limit {
+                page.next = page.corrections.last().map(|it| it.batch.clone());
+                return false;
+            }
+            page.corrections
+                .push(Correction { batch: caller.shown_id(&correction.batch).to_owned(), ..correction });
+        }
+        true
+    };
+    let asker = Asker { uploads: &uploads, reads: &reads, caller: Some(&caller), draft: &draft };
+    asker.for_each(graph.as_deref(), sequence, take).await?;
+    Ok(Json(page))
+}
+
+/// It is a withdrawal, but only of a correction, and also after a purge.
+async fn retire(
+    StoredId(id): StoredId,
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(reads): Extension<Arc<Reads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    draft: InDraft,
+) -> Result<(StatusCode, Json<Withdrawal>), Problem> {
+    let (node, shown) = (&uploads.node, caller.shown_id(&id));
+    caller.check_withdrawal(node, draft.name(), &id).await?;
+    let catalog = node.catalog_with_batch(&id).await?;
+    let batch = caller.batch(&catalog, draft.name(), &id)?;
+    if batch.is_in_draft() || batch.version > catalog.latest().version {
+        return Err(Problem::conflict(format!("no version has batch {shown} yet: withdraw it")));
+    }
+    if batch.withdrawn.is_none() {
+        let (reader, sources) = (reads.versions.open(None).await?, uploads.sources(&catalog, None).await?);
+        let graphs = match batch.band(&id) {
+            Band::Edit if !batch.source.traces.is_plain && !batch.is_erasure(&id) => {
+                reads.versions.graphs_edited_by(&reader, &id).await?
+            }
+            _ => Default::default(),
+        };
+        let has_masks =
+            batch.source.traces.masks.iter().any(|it| sources.is_correction(batch.sequence, it.graph));
+        if !has_masks && graphs.iter().all(|it| sources.head(it).is_none()) {
+            return Err(Problem::not_found(format!(
+                "batch {shown} is no correction; see `tessera corrections`"
+            )));
+        }
+        if graphs.iter().any(|it| sources.head(it).is_none()) {
+            return Err(Problem::conflict(format!(
+                "batch {shown} also edits a graph that has no source. To undo that too, withdraw the batch. Or else send the opposite edit"
+            )));
+        }
+    }
+    check_withdrawal(&uploads, &draft, &id).await?;
+    if let Some(draft) = draft.0 {
+        return withdraw_in_draft(node, draft, id.clone(), Vec::new()).await;
+    }
+    match node.propose_for_batches(InputCommand::Retire { batch: id.clone() }.into()).await? {
+        Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
+        other => Err(Problem::internal(format!("retiring a correction yielded {other:?}"))),
+    }
+}
+
+impl Publication<'_> {
+    /// Describes the conflicts that the draft's closure has, and its base lacks. `checked` is how many changes the draft had at the last
+    /// try, and the last live sequence in its base then.
+    pub(crate) async fn new_conflicts(
+        &self,
+        catalog: &Catalog,
+        closure: &VersionReader,
+        checked: &mut (usize, u64),
+    ) -> Result<Option<String>, Error> {
+        let draft = catalog.draft(self.name)?;
+        let after = if checked.0 == draft.changes.len() { checked.1 } else { 0 };
+        let new = self.reads.versions.new_conflicts([closure.name.version, closure.version], after).await?;
+        *checked = (draft.changes.len(), draft.base_through());
+        let shown = new.examples.iter().filter(|(_, row)| self.caller.readable.has(Some(&row.graph)));
+        let examples = String::from_iter(
+            shown.map(|(id, row)| format!(". Correction {} {row}", self.caller.shown_id(id))),
+        );
+        Ok((new.count > 0).then(|| {
+            format!(
+                "{} new conflict{} with corrections{examples}. In the draft, retire such a correction or delete the source's value",
+                new.count,
+                if new.count == 1 { "" } else { "s" }
+            )
+        }))
+    }
+}

@@ -1,0 +1,117 @@
+//! `/admin/expectations`, and the limit of loss: for a live release as it is saved, and for a draft's as that is published.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use futures::FutureExt;
+use tessera_api::{Expectation, Part, SettingKind};
+use tessera_catalog::{Catalog, SettingCommand};
+use tessera_ingest::LossTest;
+use tessera_node::{Error, Node, now_ms};
+use tessera_rdf::UNNAMED_GRAPH;
+
+use crate::protection::patterns;
+use crate::publication::Publication;
+use crate::releases::Target;
+use crate::{Caller, Problem};
+
+type All = BTreeMap<String, Expectation>;
+
+pub(crate) async fn list(State(node): State<Arc<Node>>) -> Result<Json<All>, Problem> {
+    Ok(Json(node.catalog().await?.expectations().map(|(pattern, it)| (pattern.to_owned(), it)).collect()))
+}
+
+/// Leaves the other patterns alone, so that two requests at once lose neither.
+pub(crate) async fn change(
+    State(node): State<Arc<Node>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    Json(sent): Json<BTreeMap<String, Option<Expectation>>>,
+) -> Result<Json<All>, Problem> {
+    let (Json(mut all), mut changes) = (list(State(node.clone())).await?, Vec::new());
+    for (pattern, value) in sent {
+        if value.and_then(|it| it.max_loss_percent).is_some_and(|it| !(0.0..=100.0).contains(&it)) {
+            return Err(Problem::bad_request("a limit of loss is from 0 to 100 percent"));
+        }
+        let pattern = patterns([pattern].into())?.0.remove(0);
+        all.extend(value.map(|it| (pattern.clone(), it)));
+        changes.push((pattern, value.map(|it| serde_json::to_string(&it).expect("plain data"))));
+    }
+    patterns(all.into_keys().collect())?;
+    caller.changes(serde_json::to_string(&changes).expect("plain data"));
+    node.propose(SettingCommand::Set { kind: SettingKind::Expectation, changes, at_ms: now_ms() }.into())
+        .await?;
+    list(State(node)).await
+}
+
+fn limit_of(catalog: &Catalog, graph: Option<&str>) -> Option<Expectation> {
+    catalog.expectation_of(graph.unwrap_or(UNNAMED_GRAPH)).filter(|it| it.max_loss_percent.is_some())
+}
+
+/// What a `caller` is told of a `loss` in a `graph`.
+fn shown(caller: &Caller, graph: Option<&str>, loss: String) -> String {
+    if caller.readable.has(graph) { loss } else { "more than its source may".into() }
+}
+
+impl Target {
+    /// Refuses a live release that loses more than its source may, if that has a limit.
+    pub async fn loss_test(self) -> Result<Option<LossTest>, Error> {
+        let Some(limit) = limit_of(&*self.uploads.node.catalog().await?, self.graph.as_deref()) else {
+            return Ok(None);
+        };
+        let test = move |release, rows| async move {
+            let (catalog, graph) = (self.uploads.node.catalog().await?, self.graph.as_deref());
+            let head = Vec::from_iter(
+                self.uploads.head_batches(&catalog, None, graph).await?.into_iter().map(|it| it.1),
+            );
+            let loss = self.reads.batches.excess_loss(&catalog, (&release, rows), &head, limit).await?;
+            loss.map_or(Ok(()), |loss| {
+                Err(Error::Conflict(format!(
+                    "it would lose {}. Is a part missing? If it is meant, pass --force, or over HTTP `tenth=false`",
+                    shown(&self.caller, graph, loss)
+                )))
+            })
+        };
+        Ok(Some(Box::new(move |release, rows| test(release, rows).boxed())))
+    }
+}
+
+impl Publication<'_> {
+    /// The same for the releases of the draft. It has passed with so many changes as are `checked`, and its heads are still those.
+    pub(crate) async fn check_losses(
+        &self,
+        catalog: &Arc<Catalog>,
+        checked: &mut usize,
+    ) -> Result<(), Problem> {
+        let (draft, batches) = (catalog.draft(self.name)?, &self.reads.batches);
+        if std::mem::replace(checked, draft.changes.len()) == draft.changes.len() {
+            return Ok(());
+        }
+        let (contents, view) = (draft.contents(), catalog.clone().with_draft(Some(self.name)));
+        for (id, batch) in
+            Vec::from_iter(contents.batches.iter().copied().filter(|it| !contents.withdrawn.contains(it.0)))
+        {
+            let (source, graph) = (&batch.source, batch.source.graph.as_deref());
+            let is_judged = source.delivery.as_ref().is_some_and(|it| it.tenth && it.part != Part::Dropped);
+            let Some(limit) = limit_of(catalog, graph).filter(|_| is_judged) else { continue };
+            let head = self
+                .uploads
+                .head_batches_before(catalog, Some(self.name), graph, view.batch(id)?.sequence)
+                .await?;
+            let (head, rows) = (
+                Vec::from_iter(head.into_iter().map(|it| it.1)),
+                batches.kinds_in(std::slice::from_ref(batch)).await?,
+            );
+            if let Some(loss) = batches.excess_loss(catalog, (source, rows), &head, limit).await? {
+                return Err(self.refusal(&format!(
+                    "its release {} of <{}> would lose {}. Is a part missing? Withdraw it from the draft. If it is meant, then ingest it with --force",
+                    self.caller.shown_id(id),
+                    graph.unwrap_or(UNNAMED_GRAPH),
+                    shown(self.caller, graph, loss)
+                )));
+            }
+        }
+        Ok(())
+    }
+}
