@@ -35,3 +35,4 @@ Two files used `twox-hash` for speed, and all others `xxhash-rust`. Both gave th
 
 `twox-hash` is faster on files, since it picks AVX2 at run time. But it lacks the constant XXH32 that the engine needs, and the fuzzers' stand-in replaces the other. So it went.
 By these figures, 16 million triples, at 61 bytes each and hashed twice, cost about 0.1 s more of their 28 s of CPU. [An earlier profile](first-run-cpu.md) credited it with another 0.1 s on rows, which the small program does not show. Neither was measured in a whole run.
+It [came back](mapped-files.md) for blocks and files, once reading a block had become cheap.
