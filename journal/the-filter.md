@@ -35,6 +35,9 @@ That left `:ada :gave :tube . :tube :hospitalNumber 4711`, and said "erased".
 A hub costs a look-up of two links. What only the *records* link to is listed and makes it `purged`, but stops nothing: each real patient has some code that nobody else has.
 A later release is judged by its own rows, so it is read once more whenever an erased person in it links to an IRI, unless the answer was `keep`. For 2 million triples the node then took 1.56 to 1.66 s of CPU, against 1.42 to 1.62 s.
 
+At first such an IRI then lost its rows under `--unclear erase`. An independent test showed what that takes, with status 0: a hospital whose other patients are in another graph, and the name of a living sibling.
+`erase` looks at all graphs and shows what it will delete, and a release does neither. So a release now only counts them. Those that `erase` took stay out as records.
+
 ### Blank nodes that rules equate with the person
 They have no name to block. Blocking the value that identifies them would take `4711` from everybody, and blocking all that they share with the person guesses what the rule was.
 So the filter gets the pair of predicate and value, for properties that are declared functional or inverse functional. It is stored as a record under a made-up IRI, so `--undo` and backups needed no change.

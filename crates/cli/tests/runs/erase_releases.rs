@@ -79,8 +79,9 @@ fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
              :Rare :says 'kept' . :gout a <http://www.w3.org/2002/07/owl#Class> . :clinic :says 'kept' .
              :code a <http://www.w3.org/2004/02/skos/core#Concept> .
              :ward <http://www.w3.org/2002/07/owl#sameAs> :unit . :cem :at :clinic, :unit . :freezer :holds :tube .
-             :tube :says 'canary' . :tube{night} :says [ :it 'canary' ] ; :by :nurse . :nurse :says 'listed' .
+             :tube :says 'canary' . :tube{night} :says [ :it '{}' ] ; :by :nurse . :nurse :says 'listed' .
              :ben :gave :vial{night} . :night :is {night} . {}",
+            if night > 1 { "counted" } else { "canary" },
             if night > 1 { format!(":vial{night} :says 'counted' .") } else { String::new() }
         )
     };
@@ -101,10 +102,10 @@ fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
         "{erased:?}"
     );
 
-    // The vial is Ben's, for whom there is no answer, and others may know the ward by its alias.
-    assert!(release(&cluster, "2?graph=x:g", &text(2)).contains(". 2 nodes that"));
+    // Other graphs may link to the new tube, the vial and the ward, so they keep their rows whatever the answer was.
+    assert!(release(&cluster, "2?graph=x:g", &text(2)).contains(". 3 nodes that"));
     let left = asserted(&cluster, &[]);
-    assert!(!left.concat().contains("canary") && left.len() == erased.len() + 1, "{left:?}");
+    assert!(!left.concat().contains("canary") && left.len() == erased.len() + 4, "{left:?}");
     assert_eq!(cluster.put_batch(0, "edit", "<x:tube> <x:says> \"canary\" .").status, 400);
 }
 

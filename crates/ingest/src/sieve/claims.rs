@@ -1,4 +1,6 @@
 //! Finds the IRIs of a release that only erased terms link to by their predicates, and that have rows and are no classes.
+//!
+//! They are only counted. Another graph may link to one too, and a release cannot show that.
 
 use std::collections::{HashMap, HashSet};
 
@@ -15,11 +17,7 @@ pub(super) struct Claims(HashMap<u128, Claim>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Claim {
     predicates: HashSet<u128>,
-    /// Whether the operator has said that what is unclear goes.
-    may_go: bool,
     has_rows: bool,
-    /// Others may link to it under that name.
-    has_alias: bool,
     is_shared: bool,
 }
 
@@ -33,21 +31,17 @@ impl Claims {
     }
 
     pub fn merge(&mut self, other: Self) {
-        for (node, Claim { predicates, may_go, has_rows, has_alias, is_shared }) in other.0 {
+        for (node, Claim { predicates, has_rows, is_shared }) in other.0 {
             let claim = self.0.entry(node).or_default();
             claim.predicates.extend(predicates);
-            claim.may_go |= may_go;
             claim.has_rows |= has_rows;
-            claim.has_alias |= has_alias;
             claim.is_shared |= is_shared;
         }
     }
 
     /// Notes a link from an erased term.
-    pub fn add(&mut self, [predicate, node]: [u128; 2], may_go: bool) {
-        let claim = self.0.entry(node).or_default();
-        claim.predicates.insert(predicate);
-        claim.may_go |= may_go;
+    pub fn add(&mut self, [predicate, node]: [u128; 2]) {
+        self.0.entry(node).or_default().predicates.insert(predicate);
     }
 
     /// Looks at the rows that are left of a `chunk`, whose terms are these `nodes`.
@@ -61,8 +55,7 @@ impl Claims {
                 let is_sign = |(sign, class): (_, Option<_>)| {
                     sign == verb && class.is_none_or(|it| it == chunk.terms.get(object))
                 };
-                claim.has_alias |= verb == SAME_AS;
-                claim.has_rows |= place == subject || claim.has_alias;
+                claim.has_rows |= place == subject || verb == SAME_AS;
                 claim.is_shared |= match place == subject {
                     true => CLASS_SIGNS.into_iter().any(is_sign),
                     false => leads_to_class(verb) || claim.predicates.contains(&nodes[predicate]),
@@ -71,9 +64,9 @@ impl Claims {
         }
     }
 
-    /// Once all rows are weighed: each of those IRIs, and whether it goes.
-    pub fn unshared(&self) -> impl Iterator<Item = (u128, bool)> {
+    /// Once all rows are weighed: those IRIs.
+    pub fn unshared(&self) -> impl Iterator<Item = u128> {
         let unshared = self.0.iter().filter(|(_, it)| it.has_rows && !it.is_shared);
-        unshared.map(|(node, it)| (*node, it.may_go && !it.has_alias))
+        unshared.map(|(node, _)| *node)
     }
 }

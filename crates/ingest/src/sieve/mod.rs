@@ -7,7 +7,7 @@
 //!
 //! | the operator's answer | what goes too |
 //! |---|---|
-//! | `--unclear erase` | whatever links to the term, the blank nodes that the term links to, the IRIs that [only it links to](claims), and the blank nodes below all those |
+//! | `--unclear erase` | whatever links to the term, the blank nodes that the term links to, and the blank nodes below all those |
 //! | `--unclear keep` | nothing |
 //! | none | the blank nodes below the term that nothing else links to |
 //!
@@ -189,8 +189,7 @@ impl Sieve {
                 && marks(object).is_empty()
                 && !leads_to_class(text(predicate))
             {
-                let link = [predicate, object].map(|at| self.node(text(at)));
-                claims.push((link, marks(subject).contains(Marks::ERASE_UNCLEAR)));
+                claims.push([predicate, object].map(|at| self.node(text(at))));
             }
             if marks(subject).is_empty() && text(predicate) != FIRST {
                 note(subject, of_person(object), &mut found.unclear);
@@ -202,7 +201,7 @@ impl Sieve {
         all.filtered.hash = all.filtered.hash.wrapping_add(found.filtered.hash);
         all.has_iris |= found.has_iris;
         aliases.into_iter().for_each(|(alias, marks)| *all.aliases.entry(alias).or_default() |= marks);
-        claims.into_iter().for_each(|(link, may_go)| all.claims.add(link, may_go));
+        claims.into_iter().for_each(|link| all.claims.add(link));
         all.going.extend(found.going);
         all.hanging.extend(found.hanging);
         all.unclear.extend(found.unclear);
@@ -236,10 +235,7 @@ impl Sieve {
             links.iter().for_each(|link| found.follow(&self.steps, link));
         }
         found.links = links;
-        for (node, goes) in found.claims.unshared().filter(|_| pass == Pass::Descend) {
-            found.has_iris |= goes;
-            if goes { &mut found.going } else { &mut found.unclear }.insert(node);
-        }
+        found.unclear.extend(found.claims.unshared().filter(|_| pass == Pass::Descend));
         let is_any_going = [&found.hanging, &found.going, &found.records].iter().any(|it| !it.is_empty());
         match pass {
             Pass::Alias => [!found.aliases.is_empty(), true],
