@@ -110,6 +110,24 @@ fn an_iri_that_only_the_person_links_to_is_unclear_now_and_in_later_releases() {
 }
 
 #[test]
+fn a_record_that_a_correction_has_given_to_another_outlives_the_erasure() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let text = |night: u8| {
+        format!(":ben :name 'canary' . :visit :patient :ben ; :says 'kept' . :night :is {night} .")
+    };
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    release(&cluster, "1?graph=x:g", &text(1));
+    cluster.tessera(&[
+        "update",
+        "DELETE DATA { GRAPH <x:g> { <x:visit> <x:patient> <x:ben> } } ; INSERT DATA { GRAPH <x:g> { <x:visit> <x:patient> <x:ann> } }",
+    ]);
+    assert_ends(&cluster, &["<x:ben>"], 0, "erased");
+    release(&cluster, "2?graph=x:g", &text(2));
+    let left = asserted(&cluster, &[]).concat();
+    assert!(left.contains("kept") && left.contains("<x:ann>") && !left.contains("<x:ben>"), "{left}");
+}
+
+#[test]
 fn a_blank_node_that_a_key_shows_to_be_the_person_stays_out() {
     let cluster = Cluster::start(TESSERA, 1);
     let text = |night: u8| {

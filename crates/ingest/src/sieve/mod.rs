@@ -126,8 +126,10 @@ impl Sieve {
 
     /// The same, if that is less.
     pub fn sifted(&self, chunk: &Chunk) -> Result<Option<Chunk>, Error> {
-        let left = self.without_marked(chunk, self.filter.marks_in(chunk))?;
-        Ok(self.without_masked(left.as_ref().unwrap_or(chunk)).or(left))
+        // A link that a curator has taken away leads to no record.
+        let unmasked = self.without_masked(chunk);
+        let left = unmasked.as_ref().unwrap_or(chunk);
+        Ok(self.without_marked(left, self.filter.marks_in(left))?.or(unmasked))
     }
 
     /// Gives what the masks leave of the `chunk`, if that is less.
