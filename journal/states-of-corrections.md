@@ -12,6 +12,15 @@ Once edits outlive releases, a source may replace a corrected value by a third, 
 
 A version without a release looks only at its own edits. A later try of a publication looks only at the edits since the last.
 
+Three nodes with one worker each, in a test build on a busy machine. Each correction replaces one value. The figures are CPU seconds of all nodes, from two tries.
+
+| head | corrections | list them | a refused publication, with 200 new conflicts |
+|--:|--:|--:|--:|
+| 0.5 million | 2,000 | 0.33 to 0.40 | 0.33 to 0.34 |
+| 8 million | 2,000 | 0.42 to 0.46 | 0.38 to 0.43 |
+
+That is 0.2 ms for a correction. Comparing the larger night with its head took 6.2 s.
+
 ## What is a conflict?
 The design said: the masked row has left the head, which has another value for that subject and predicate. That is wrong for properties with several values. If a curator deletes one of three diagnoses and the source follows, the other two would stop the night.
 So the other value must be *new*: supplied when or after the masked row left, or after the mask. The first half catches a curator whose draft is published after the night.

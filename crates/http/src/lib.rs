@@ -20,6 +20,7 @@ mod console;
 mod corrections;
 mod datasets;
 mod described;
+mod draft_bases;
 mod draft_checks;
 mod draft_closures;
 mod draft_conflicts;
@@ -135,7 +136,10 @@ pub fn routes(
     let (origins, gate) = (&node.config.cors_origins, access::Gate::start(node, secret));
     let routes = open_routes()
         .layer(middleware::from_fn(turn::keep))
-        .layer(middleware::map_request_with_state(node.clone(), if_match::check_history))
+        .layer((
+            middleware::map_request_with_state(node.clone(), if_match::check_history),
+            middleware::map_request(draft_bases::prepare),
+        ))
         // Each call of `layer` makes a box, which every layer outside it clones for every request. Of a tuple, the first is the outermost.
         .layer((
             Extension(gate.clone()),

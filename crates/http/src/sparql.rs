@@ -16,6 +16,7 @@ use tessera_api::{RunningQueries, RunningQuery};
 use tessera_node::Node;
 use tessera_read::{QueryOutput, QueryRequest, Reads, VersionName, VersionReader};
 
+use crate::draft_bases::{catch_up, make_readable};
 use crate::metrics::QueryTimer;
 use crate::output::{body, etag, version_headers};
 use crate::parameters::{Parameters, header};
@@ -49,6 +50,10 @@ async fn endpoint(
     let mut parameters = Parameters::read(&head, body).await?;
     if let Some(text) = parameters.update.take() {
         crate::in_dataset::confine(&node, &mut head).await?;
+        // An update may be what mends the draft, and is evaluated again when that is published.
+        if parameters.draft.0.is_some() {
+            Box::pin(catch_up(&head, &parameters.draft)).await?;
+        }
         let update = Box::pin(update(&node, &reads, &head, text, parameters));
         return crate::turn::from_now_on(&node, update).await;
     }
@@ -64,6 +69,7 @@ async fn endpoint(
         };
     };
     Caller::of(&head).audit.note_question(text);
+    make_readable(&head, &parameters.draft).await?;
     let timer = QueryTimer::start(&node);
     Ok(timer.until_sent(answer_when_confirmed(&node, &reads, &head, text, &parameters).await?))
 }

@@ -1,6 +1,7 @@
 //! Corrections, their reasons and their states.
 
 use serde_json::Value;
+use tessera_testkit::cluster::wait_until;
 
 use crate::Site;
 use crate::repeats::REPLACE;
@@ -8,9 +9,15 @@ use crate::repeats::REPLACE;
 const FIX: &str = "DELETE DATA { GRAPH :lab { :ann :age 7 } }; INSERT DATA { GRAPH :lab { :ann :age 70 } }";
 
 impl Site {
-    fn hand_in(&self, options: &str, turtle: &str) -> String {
+    fn hand_in(&self, options: &str, turtle: &str) {
         self.ok(&format!("{REPLACE} {options}"), &self.file("lab.ttl", &format!(":lab a :Lab . {turtle}")));
-        self.ok(&format!("run {options}"), "")
+        self.ok(&format!("run {options}"), "");
+    }
+
+    fn full_report(&self, options: &str) -> String {
+        let report = || self.ok(&format!("report {options}"), "");
+        wait_until("the report is whole", || !report().contains("not been worked out yet"));
+        report()
     }
 
     fn corrections(&self, options: &str) -> Vec<Value> {
@@ -67,7 +74,8 @@ fn a_new_conflict_is_reported_and_stops_a_draft_until_it_is_settled() {
         let site = Site::start(1);
         site.hand_in("", ":ann :age 7 .");
         site.update("--id age", FIX);
-        assert!(site.hand_in("--draft night", ":ann :age 71 .").contains("1 new CONFLICTS"));
+        site.hand_in("--draft night", ":ann :age 71 .");
+        assert!(site.full_report("--draft night").contains("1 new CONFLICTS"));
         assert_eq!([site.states(""), site.states("--draft night")], ["age applies", "age conflict"]);
         assert!(site.fails("draft publish night", "").contains("Correction age deletes <x:ann> <x:age>"));
         site.ok(&format!("{command} --draft night"), last);
@@ -82,7 +90,7 @@ fn a_new_conflict_is_reported_and_stops_a_draft_until_it_is_settled() {
     site.hand_in("", ":ann :age 71 .");
     assert!(site.fails("draft publish fix", "").contains("1 new conflict"));
     site.ok("draft publish fix --force", "");
-    assert!(site.ok("report", "").contains("1 new CONFLICTS"));
+    assert!(site.full_report("").contains("1 new CONFLICTS"));
     site.hand_in("--draft night", ":ann :age 71 . :ben :age 3 .");
     site.ok("draft publish night", "");
     assert_eq!(site.states(""), "age conflict");

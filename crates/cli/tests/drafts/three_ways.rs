@@ -33,12 +33,13 @@ fn a_release_is_not_published_over_one_that_its_draft_has_not_seen() {
     for (steps, is_published, left) in [
         ("release mon, run, draft release tue, release wed", false, "wed"),
         ("draft release tue, release wed, run, admin purge", false, "wed"),
-        ("release mon, run, draft note a, release tue, run, draft release wed", false, "tue"),
+        ("release mon, run, draft note a, release tue, run, draft drop", false, "tue"),
         ("release mon, release tue, run, draft release wed, withdraw tue1", false, "mon"),
         ("release mon, run, draft release tue, drop", false, ""),
         ("release mon, run, draft drop, release tue", false, "tue"),
         ("release mon, release tue, run, draft withdraw tue1, release wed", false, "wed"),
-        // What waited for a run has been seen.
+        // What waited for a run has been seen, and so has the head that a release was compared with.
+        ("release mon, run, draft note a, release tue, run, draft release wed", true, "wed"),
         ("release mon, draft note a, draft release tue", true, "tue"),
         ("release mon, release tue, run, withdraw tue1, draft release wed", true, "wed"),
         // The live head is as it was, or is the draft's.
@@ -96,5 +97,24 @@ fn an_edit_is_not_published_over_one_that_its_draft_has_not_seen() {
             false => assert!(site.fails("draft publish review", "").contains("has not seen"), "{steps}"),
         }
         assert_eq!(site.in_the_lab(), left, "{steps}");
+    }
+}
+
+#[test]
+fn a_draft_is_read_only_on_the_head_that_its_release_was_compared_with() {
+    for (steps, shown) in [
+        ("release mon, run, release tue, draft release wed", Some("wed")),
+        ("release mon, run, draft note a, release tue, run, draft release wed", Some("wed")),
+        ("release mon, release tue, run, withdraw tue1, draft release wed", Some("wed")),
+        ("release mon, run, draft release tue, release wed, run", Some("tue")),
+        ("release mon, run, draft release tue, release wed, run, draft run", None),
+        ("release mon, run, draft release tue, release wed, admin purge", None),
+    ] {
+        let site = Site::start(1);
+        site.play(steps);
+        match shown {
+            Some(name) => assert_eq!(site.select("--draft review", "?x :is :here"), name, "{steps}"),
+            None => assert!(site.fails("diff --draft review", "").contains("has not seen"), "{steps}"),
+        }
     }
 }

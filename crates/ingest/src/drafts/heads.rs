@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tessera_api::{BatchKind, GraphPatterns, Part, Seen, first_derived_id};
+use tessera_api::{BatchKind, GraphPatterns, Part, first_derived_id};
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
@@ -23,16 +23,13 @@ pub struct HeadConflict {
     pub is_withdrawal: bool,
 }
 
-/// The `live` sources, without the changes that `batch` has not `seen`.
-fn sources_seen(live: &Sources, changed: &[Record], batch: &Batch, seen: &Seen) -> Sources {
-    // A release is compared with the head as it begins to come in, which may be before its draft begins.
-    let sent_after = batch.source.traces.drafted_after.map_or(u64::MAX, |it| it.get());
-    let mut sources = live.clone();
-    for (id, other) in changed {
-        let Some(change) = change_of(id, other) else { continue };
-        match other.was_in_force(seen) && other.sequence <= sent_after {
-            true => sources.add(other.sequence, &change),
-            false => sources.remove(other.sequence, &change),
+/// The `sources` with just those of the `changed` batches that `count`.
+fn sources_with(mut sources: Sources, changed: &[Record], count: impl Fn(&Batch) -> bool) -> Sources {
+    for (id, batch) in changed {
+        match change_of(id, batch) {
+            Some(change) if count(batch) => sources.add(batch.sequence, &change),
+            Some(change) => sources.remove(batch.sequence, &change),
+            None => {}
         }
     }
     sources
@@ -81,6 +78,38 @@ impl Uploads {
         Ok(None)
     }
 
+    /// The first release of a `draft` that is stored as its difference from another head than the draft's base has.
+    pub async fn difference_off_base(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: &str,
+    ) -> Result<Option<HeadConflict>, Error> {
+        let (base, contents) = catalog.draft(draft).map(|it| (it.base, it.contents()))?;
+        let is_in_force = |id: &str| !contents.withdrawn.iter().any(|it| *it == id);
+        let differences =
+            Vec::from_iter(contents.batches.iter().filter(|(id, it)| it.is_difference() && is_in_force(id)));
+        if differences.is_empty() || catalog.stranded_changes().is_some() {
+            return Ok(None);
+        }
+        let is_change = |id: &str, batch: &Batch| change_of(id, batch).is_some() && is_in_force(id);
+        let changed = self.changed_after(catalog, base, is_change).await?;
+        let sources =
+            sources_with(self.sources(catalog, Some(draft)).await?, &changed, |it| it.is_held_by(base));
+        let view = catalog.clone().with_draft(Some(draft));
+        for (id, batch) in differences {
+            let graph = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+            let before = sources.head_before(graph, view.batch(id)?.sequence).map(|it| &it.batch);
+            if before != batch.source.difference().map(|it| &it.base) {
+                return Ok(Some(HeadConflict {
+                    graph: graph.to_owned(),
+                    batch: String::clone(id),
+                    is_withdrawal: false,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
     /// The first conflict of a `draft` with the live heads.
     pub async fn head_conflict(
         &self,
@@ -99,7 +128,16 @@ impl Uploads {
         let changed = self.changed_after(catalog, oldest.saturating_sub(1), is_change).await?;
         let (live, mut settled) = (self.sources(catalog, None).await?, BTreeSet::new());
         for ((id, batch), seen) in own.iter().filter(|_| !changed.is_empty()) {
-            let (then, change) = (sources_seen(&live, &changed, batch, seen), change_of(id, batch));
+            if batch.is_difference() {
+                // It has been compared with the head, which it is known to follow.
+                settled.insert(batch.source.graph.clone().unwrap_or(UNNAMED_GRAPH.into()));
+                continue;
+            }
+            // A release is judged as it begins to come in, which may be before its draft begins.
+            let sent_after = batch.source.traces.drafted_after.map_or(u64::MAX, |it| it.get());
+            let then =
+                sources_with(live.clone(), &changed, |it| it.was_in_force(seen) && it.sequence <= sent_after);
+            let change = change_of(id, batch);
             let graphs = Vec::from_iter(then.heads().chain(live.heads()).map(|it| it.graph.clone()));
             for graph in graphs {
                 if then.head(&graph) == live.head(&graph) {

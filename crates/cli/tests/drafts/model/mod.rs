@@ -214,6 +214,14 @@ impl History {
             self.attempt(Verdict::Refused, "draft publish", name);
             self.discard_draft(name);
         }
+        for name in Vec::from_iter(self.model.drafts().into_iter().filter(|it| self.model.is_off_head(it))) {
+            // Otherwise the same release has gone live.
+            if self.model.judge_publication(name) == Verdict::Refused {
+                self.attempt(Verdict::Refused, "draft publish", name);
+                self.attempt(Verdict::Refused, "diff --draft", name);
+            }
+            self.discard_draft(name);
+        }
     }
 
     fn discard_draft(&mut self, name: &str) {

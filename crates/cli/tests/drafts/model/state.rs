@@ -261,6 +261,16 @@ impl Model {
         state
     }
 
+    /// Whether a draft has the difference of a release from a head that is no longer the live one.
+    pub fn is_off_head(&self, name: &'static str) -> bool {
+        let own = || batches(&self.drafts[name].changes).filter(|it| !self.is_withdrawn(Some(name), &it.id));
+        (0..super::GRAPHS).any(|graph| {
+            let head = |count| self.live_after(count, Some(name)).heads.get(&graph).map(|it| it.id.clone());
+            let first = own().find(|it| it.sent.graph == graph && (it.sent.is_release() || it.resets));
+            first.is_some_and(|it| !it.resets && head(it.seen) != head(self.live.len()))
+        })
+    }
+
     /// What must come of comparing each head and each row that a draft writes three ways.
     fn compare_three_ways(&self, name: &'static str) -> Verdict {
         let (place, now) = (Some(name), self.live.len());
