@@ -101,6 +101,7 @@ fn only_the_difference_is_stored_through_withdrawals_drafts_purges_and_a_restore
     assert_eq!((site.head()["delivery"]["difference"].is_null(), site.changed_rows()), (true, 48));
     site.send_dump(6, "");
     expect_night(&site, 6);
+    site.send_dump(6, "--id unchanged");
     site.ok("run --rebuild", "");
     site.assert_holds(6);
     site.ok("verify", "");
@@ -114,6 +115,19 @@ fn only_the_difference_is_stored_through_withdrawals_drafts_purges_and_a_restore
     restored.assert_holds(6);
     restored.send_dump(7, "");
     expect_night(&restored, 7);
+    restored.send_dump(6, "--id unchanged");
+    restored.assert_holds(7);
+}
+
+#[test]
+fn a_file_that_is_empty_once_it_is_unpacked_is_a_failed_download() {
+    let site = Site::start(1);
+    let empty = site.directory().join("last.nt.zst");
+    std::fs::write(&empty, zstd::encode_all(&b""[..], 1).unwrap()).unwrap();
+    let files = format!("{} {}", site.dump(0).join(" "), empty.display());
+    assert!(site.fails(&format!("{REPLACE} {files}"), "").contains("last.nt.zst is empty"));
+    site.ok(&format!("{REPLACE} --force {files}"), "");
+    site.assert_holds(0);
 }
 
 #[test]

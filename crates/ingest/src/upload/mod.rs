@@ -310,6 +310,12 @@ impl Uploads {
             Some(purged) if state.is_repeat => sent.triples() >= purged.triples_left,
             Some(purged) => sent.triples() == purged.triples_left,
             None if let Some(folded) = folded => sent.triples() == folded.triples_left,
+            // It only keeps the id of an unchanged release.
+            None if source.kind == BatchKind::Add
+                && source.delivery.as_ref().is_some_and(|it| it.rows == Some(0)) =>
+            {
+                sent.triples() == 0
+            }
             None => {
                 source.kind == BatchKind::Replace
                     && sent.has_size_of(recorded, source.traces.filtered_triples())

@@ -4,8 +4,10 @@
 //! it is sent. See `journal/broken-downloads.md`.
 
 use std::collections::{HashSet, VecDeque};
+use std::fs::File;
 use std::hash::BuildHasher;
 use std::io::{self, Read};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
@@ -71,8 +73,8 @@ impl Ingest {
     ) -> anyhow::Result<()> {
         for upload in due {
             // The other files may well make up a tenth.
-            if let Some(empty) = upload.files.iter().find(|it| file_bytes(&it.path) == Some(0))
-                && (upload.files.len() > 1 || self.args.part.is_some())
+            if (upload.files.len() > 1 || self.args.part.is_some())
+                && let Some(empty) = upload.files.iter().find(|it| is_empty(&it.path))
             {
                 return Err(bad_input(format!(
                     "{} is empty. Is it a failed download? If it is meant, leave it out or pass --force",
@@ -119,6 +121,13 @@ impl Ingest {
         let name = uploads.last().map(|it| it.title()).unwrap_or_default();
         Ok(tally.check(holder).map_err(|error| error.in_file(&name))?)
     }
+}
+
+/// Also once it is unpacked. A file that cannot be read is refused when it is sent.
+fn is_empty(path: &Path) -> bool {
+    let (compression, _) = Compression::of_name(&path.to_string_lossy().to_lowercase());
+    let first_byte = || compression.unpack(File::open(path)?).read(&mut [0]);
+    file_bytes(path).is_some_and(|bytes| bytes == 0 || matches!(first_byte(), Ok(0)))
 }
 
 fn name_of(upload: &Upload) -> String {
