@@ -99,5 +99,7 @@ Not yet measured on nodes.
 - **One changed value replaces its structure,** which makes 1.3 to 1.5 times the true difference.
 - **One node parses** a release that is one file or a pipe, has `--one-scope` or `--skip-bad-lines`, or has over 1,000 files for a sender. The others still read the head.
 - **A release that waits for a part** is listed nowhere but in its senders' output, and is forgotten after 12 hours.
+- **A purge undoes the correction of a structure** ([known issue](../known_issues/input-purge-undoes-correction-of-blank-node.py)). A mask without the labels would hide equal rows of all other structures.
+  The purge should instead keep the hash of the whole structure as it was delivered, under a lasting key, with its labels.
 - **`PUT /store` is an edit,** and gives its blank nodes new labels.
 - **The filter's passes** read every staged chunk of the files concerned. A fingerprint for each chunk would skip most.
