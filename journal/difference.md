@@ -92,7 +92,34 @@ For two releases of 12 billion rows that is under one in 10^15, even if every ro
 `Tally::check` compares sums at both ends: the rows read with those on record, the entries sent with those sorted, and the answers with new hashes of the text that is given out. A structure is checked there by its place, and is not hashed again.
 
 ## Speed
-Not yet measured on nodes.
+The steps are those of `benchmarks/dumps.py`: four nodes of two workers and 3 GiB, and 20 million triples in 16 `.nt.zst` files. The unit is 0.5's plain first load.
+Both shapes ran at once on six cores of a machine with a load of 150 to 260, so these are rough. Each column is one run of the profile `fast`, at 4c4083a0.
+
+| | IRIs | blank nodes | must |
+|---|--:|--:|--:|
+| the unit, CPU s: night 0; night 10 | 35.9; 30.7 | 45.1; 31.9 | |
+| the first release | 34.6 | 40.7 | |
+| the cheapest night; the dearest | 19.4; 24.8 | 24.2; 33.3 | |
+| the same over the lesser unit | 0.63; **0.81** | 0.76; **1.04** | 0.5; 0.7 |
+| ns for each delivered triple in night 1: the upload; the run | 770; 180 | 1,050; 190 | |
+| bytes written for each triple in night 1, mostly scratch | 44 | 72 | |
+| disks after night 10 over the first load's | 1.42 | 1.44 | 1.5 |
+
+**So the bounds for CPU are missed.** Every answer was right, no night was a rebuild, and night ten had the fingerprint of a fresh load by 0.5. The three pairs of real releases gave exactly the rows of the table above.
+A night of 10 million triples has 6.7 million entries for 20 million rows of both sides, and 450,000 suspects. With blank nodes it has 2.3 million and 115,000.
+
+| where a night of IRIs goes, by its profiles | % |
+|---|--:|
+| the kernel: new pages and giving them back | 16 |
+| the kernel: scratch files, sockets and switches | 13 |
+| parse | 17 |
+| unpack | 11 |
+| hash both sides | 8 |
+| decode the head, and pick rows | 6 |
+| sort and pair | 3 |
+
+No other symbol has over 2.5%. **The comparison itself is no longer the bottleneck; the page faults come first.** There were 700,000 in a night, which is as much memory as the text has bytes.
+With `MIMALLOC_PURGE_DELAY=10000`, one node's uploads of 4 million triples had a fifth of the faults and took 2.4 s for 3.3, at 180 MB more. Smaller pieces of text should give some of that without the memory, since a compared file is not stored in its pieces.
 
 ## What is left
 - **A structure that spans chunks must fit in memory,** at 256 bytes a row. A larger one is right, but is replaced each night, and the log counts it as `oversized`. So is a very regular one whose tied nodes are not symmetric, uncounted.

@@ -46,7 +46,7 @@ Each column is one run. Release 0.5 got each night as one joined file, which is 
 
 A test build with [releases of many files](sources-and-edits.md) took the 16 files as they are, at 500,000 triples. Its answers and fingerprints were right in both shapes, and no night was a rebuild.
 Its backup grew 11.3 and 11.7 times, and `blank` had 1.35 times the rows in `diff`. The CPU of such a build says nothing.
-Not yet measured: a release build of that code, `blank` at 20 million, and 17 bytes a triple, which needs 64 million.
+[The figures with stored differences](difference.md#speed) came later. Not yet measured: 17 bytes a triple, which needs 64 million.
 
 What these runs taught:
 - **Two million triples are too few to judge by.** There a night as a patch costs 0.5 to 0.6 units, and at 20 million 0.2. Much of it does not grow with the data.
