@@ -81,6 +81,7 @@ Each file goes as it is to some node, which parses, filters and hashes it into a
 With `--release ID --part I/K`, each of K senders stages its files, and the last one leads.
 
 - **Staged files are not durable.** Encoding and copying them would cost about 150 ns a triple each night, to save a resend after a rare crash. A repeated command sends only the files that no node has.
+- **A node gets one large file at a time** for each three workers. At first it got four, and on 48 machines of one core nearly every sender had a file fail for memory or time out, so staging took 8 minutes for 3.
 - **The key** is the one that most staged files have, or else the first node's choice. A file under another key counts as missing, so a race costs a resend and nothing else.
 - **The filter comes first,** and can need several passes, since an erased node's parts may lie in any file. The nodes merge what they have found after each pass. Without erasures there is no pass.
 - **The check for a failed download** has the count of the whole release before any head is read.

@@ -75,7 +75,7 @@ pub struct Args {
     /// The pipe is an RDF Patch, and not N-Triples
     #[arg(long, conflicts_with_all = ["replace", "skip_bad_lines"])]
     patch: bool,
-    /// How many files to send at once, and of a release at least one for each node. If any is a patch, they go one by one, in order
+    /// How many files to send at once. Of a release, each node gets at least one, and no more than it can parse. If any is a patch, they go one by one, in order
     #[arg(short, long, value_name = "N", default_value_t = 4)]
     jobs: usize,
     /// Leave out and list the bad lines of N-Triples and N-Quads, rather than refuse the file

@@ -18,6 +18,8 @@ use crate::parallel::in_parallel;
 const FILES_MAX: usize = 1000;
 /// How often the files that nodes have lost are sent again.
 const ROUNDS_MAX: usize = 10;
+/// One file keeps so many of a node's workers busy.
+const WORKERS_FOR_A_FILE: usize = 3;
 
 impl Ingest {
     pub(super) fn is_staged(&self, upload: &Upload) -> bool {
@@ -38,6 +40,17 @@ impl Ingest {
             Ok(format!("{part}-{}-{count}", &hash.finalize().to_hex()[..32]))
         };
         upload.files.iter().map(name).collect()
+    }
+
+    /// Further large files would only wait for a node's cores and memory, until they time out.
+    fn files_at_once(&self, has_large: bool) -> usize {
+        let nodes = self.client.node_count();
+        let wanted = self.args.jobs.max(nodes);
+        if !has_large {
+            return wanted;
+        }
+        let workers = self.client.status().ok().and_then(|it| it.nodes.iter().map(|it| it.workers).min());
+        wanted.min(nodes * workers.unwrap_or(1).div_ceil(WORKERS_FOR_A_FILE).max(1))
     }
 
     /// Gives the acknowledgement, or else the other senders that the release waits for.
@@ -66,7 +79,8 @@ impl Ingest {
                     names.len()
                 ));
             }
-            in_parallel(&due, self.args.jobs.max(self.client.node_count()), |&(file, name)| {
+            let has_large = due.iter().any(|(file, _)| file_bytes(&file.path) >= Some(LARGE_BYTES));
+            in_parallel(&due, self.files_at_once(has_large), |&(file, name)| {
                 let is_large = file_bytes(&file.path) >= Some(LARGE_BYTES);
                 let target = Target { file: Some(name), with: None, imports: &[], is_large, ..target };
                 let left_out = self.send_one(target, upload, file, false)?.batch.left_out;
