@@ -54,28 +54,8 @@ CPU moves by a fifth on a shared machine, and counts do not. The engine counts e
 3. Move `delete` and `retract` from `engine/worker/mod` to `engine/worker/deleting`, so that changes 3 and 7 share no file.
 
 ## 1. Look up in batches, without a copy
-**Today** (*read*). Opening a block searches three tables, copies it with `pread`, hashes all of its up to 512 entries, and finds its columns. A sparse look-up then unpacks one group of 32.
-`Cursor::get_each` batches only within a block, so each block's cache misses are waited for in turn. Many callers do not batch at all: `Suspects::among`, `Lookup::fetch`, `is_clique`, `Partition::representatives` and `net`.
-
-*Measured:* a run copies 4.15 GB to use 1.05. Mapping the files, with every checksum kept, took it to 0.86. In a model with 0.3 look-ups a block, one took 980 to 1,290 ns as now, 330 to 410 mapped, and 57 to 105 with prefetching and a checksum for each group.
-But finding the lost triples still took half its time with no copy and no checksum. The cursor's own work has to go too.
-
-**Steps.**
-1. One call, `SortedRun::find_batch`, for sorted triples or keys. It first merges them with the table of first entries into a list of blocks. It then goes through that list, and gives flags and birth together.
-   `get_each` and `for_each_under` become uses of it, and `announce` takes the same list. Test it against a `BTreeSet`.
-2. Move the callers over, one commit each. For joins, a step takes its next few thousand rows, which are sorted, and fetches their matches first, as `join/prefetch` does for atoms without a predicate. Long lists and `one_is_enough` keep the cursor.
-3. Map the runs of entries, in the reasoning process alone, in one module with `unsafe`. Prefetch a block's head 16 blocks ahead, and its group 8 ahead.
-4. A checksum for each group and one for the block's head, in a new format that grows entries by about 3% (*guess*). Build it only if hashing and its misses are still over 5% of the profile.
-5. Skip a segment for a triple with a term that is newer than it. [That gains little](night-reads.md#options-that-were-not-built) on a cold disk, but the anti-join opens 287,000 blocks (*measured*).
-
-**Why it stays exact.** The same entries are read, and every byte is checked before its use. Mapping has traps of its own:
-- A page can be evicted and read again between its check and its use. Copy the group to the stack, and check the copy. Until step 4, that is the whole block.
-- A bad or short file raises SIGBUS. The node must take that death for a fault of its disk, and check the files, or the attempt repeats for ever.
-- A page fault is not under `disk::watched`, so a hanging disk needs another watch.
-- The prototype dropped `blocks/ahead`, and its cold night took 24 s against 16 (*measured*). Keep that advice, and time a batch to tell whether it waited.
-- Mapped pages count as resident, and `fadvise` does not drop them. Look at `held_memory_bytes`, and do not map the terms.
-
-**Gain by itself:** 10% of a night *measured* for mapping, 25 to 30% *guessed* for all. Count bytes copied, and ns for each block opened.
+**[Built](mapped-files.md),** but for checksums of groups, for fetching a join's matches ahead, and for skipping segments by a term's age. The plan guessed 25 to 30% of a night, from a model in which a look-up fell from 980 ns or more to 105 or less.
+With change 8 and the first step of 5 it gained 13% on one node, and 6% on four.
 
 ## 2. Let only the leavers leave a clique
 **Today** (*read*). A lost link or key, or any suspect `r sameAs r`, retires that triple. `Dissolved::extend` then retires all that mentions `r`. *Measured:* that is 764,000 of the reference night's 1.04 million retirements, and 98% of those of `xrefs`.
@@ -140,6 +120,7 @@ It must join `spared`, so that `find_among` sees it: under a clique's name it ma
 
 1. **Search by subject first.** Where a rule has many rows that differ in their predicate, list the subject's predicates with `store/reader/by_key`, and meet them with the rule's table. It leaves out only look-ups that would find nothing, and stores nothing.
    It should gain 20% on `cohort` (*guess*). Building that index takes a seek for each predicate and range of 512 keys, so count the seeks.
+   [Built another way](mapped-files.md): the join did ask by subject already, and it was the leaps between keys and predicates that were dear.
 2. **Then try a lower bound in place of a count:** two bits beside the birth, for derivations by a domain or range from an asserted triple without aliases and an asserted axiom. A suspect whose bound stays above 0 needs no search.
    Additions may be dropped, so the sender's filter stays. But none may be counted twice, and no loss may be dropped: not by folding duplicates, nor on resuming. A lost axiom sets the bound to 0.
 
@@ -166,6 +147,8 @@ It touches the files of nearly all the others, so only the bound runs beside the
 
 ## 8. The report
 *Measured:* about 1.2 s of the reference night, and 1.4 of 15 on four nodes. Counters in the engine [cannot give `removed`](report-costs.md#the-options), since a line names the least text of its clique. Leaving it to a request would only move the cost, since `tessera run` asks.
+
+[Built](mapped-files.md#the-report) in place of step 2: an owner compares two versions without their shared segments, and predicates are compared by id. Steps 1 and 3 are open.
 
 1. Profile it again after change 2. A clique that is dissolved may elect another representative, which moves every member. One that stays moves only its leavers, so most nights should need no sample of 200,000 triples (*guess*).
 2. Have each owner count the retired triples without a changed clique in one pass over the new segments, and send only the sum.

@@ -24,7 +24,8 @@ so trust the shares, and the [figures of a machine of its own](#on-a-quiet-machi
 | the anti-join of the additions | 533 | 386 | 1, 2 |
 | the mentions of dissolved cliques | 354 | 220 | 3 |
 | known terms and their representatives | 830 | 570 | 2, 3 |
-| the worker | 11,600 | 9,470 with 1, 2 and 4; 8,050 with 3 and without false waits | |
+| on `cohort`, 12 million triples on four nodes: look-ups without a predicate | 596 | 428 | 3 |
+| the worker, on the generated graph | 11,600 | 9,470 with 1, 2 and 4; 8,050 with 3 and without false waits | |
 
 ## A mapping and a bad disk
 | trap | what is done |
@@ -49,7 +50,7 @@ The plan had the process die of `SIGBUS`, and the node take that for a fault of 
 
 ## The report
 - **Predicates were compared by their text**, all of them, for every version. On `cohort`, which has thousands, that was 100 ms of a small update's 410. Now only those of the unshared segments are counted, by id, and only the 50 that are named are spelled.
-  The node processes' CPU for an update fell from 313 to 174 ms, though the first figure was taken under the profiler.
+  The node processes' CPU for an update fell from 276 to 198 ms, in one pair of runs, and the report of a night from 267 to 145.
 - **Comparing two versions looked each changed triple up in both.** An entry's `AMENDS` says whether the shared segments had it live, so they are no longer read, unless there is an upper layer: 328 to 128 ms.
 - The sizes of changed cliques took a search of a tree for each member, and now take one of a table for each part: 152 ms to under 20.
 
@@ -79,7 +80,9 @@ The generated graph has 40 million triples and another seed than the profiles, a
 **That is 13% on one node and 6% on four, where the plan hoped for 30 to 35.** On four nodes the workers are under half of a small night, and the rest is rounds, calls and consensus. The first turn's baseline met a cold machine, so a first run is unchanged.
 
 ## Wrong guesses
-- **A slow read has waited for the disk.** On a busy machine it has mostly waited for a core. Three blocks in ten were still read with `pread`, and `fadvise` ran on cached files, as it had before. A slow read now counts only if the thread has slept.
+- **A slow read has waited for the disk.** On a busy machine it has mostly waited for a core. A quarter of the time for blocks still went to `pread`, and `fadvise` ran on cached files, as it had before. A slow read now counts only if the thread has slept.
+- **A search by subject would gain 20% on `cohort`.** The join searched by subject already. With thousands of keys and thousands of small predicates, nearly every group may have a key, so all are unpacked,
+  and a binary search for each row is a quarter of what is left. Only an index of each subject's predicates would spare those blocks.
 - **Look-ups are 25 to 30% of a night.** They were 23%, and about half of that is gone.
 
 ## Not built, and what stands in the way

@@ -286,6 +286,33 @@ fn a_report_costs_what_has_changed() {
 }
 
 #[test]
+fn a_report_looks_only_at_the_predicates_that_may_have_changed() {
+    let base = String::from_iter((0..2_000).map(|n| format!(":s :p{n} :o . ")));
+    let grown = |amount: fn(usize) -> usize| {
+        String::from_iter((0..120).flat_map(|n| (0..amount(n)).map(move |it| format!(":s{it} :p{n} :o . "))))
+    };
+    // (night, predicates that differ, the most work)
+    let cases = [
+        (":x :p7 :y .".to_owned(), 1, 200),
+        // More than are named, of which the last have a tie.
+        (grown(|n| n / 7), 113, 5_000),
+        (grown(|_| 1), 120, 5_000),
+        // One gets another name, though it has no new triple.
+        (":p7 owl:sameAs :a .".to_owned(), 3, 10_000),
+        (grown(|n| n) + ":p1500 owl:sameAs :p1501, :a . :p119 owl:sameAs :b .", 124, 30_000),
+    ];
+    for (night, changed, work_max) in cases {
+        let work = Arc::default();
+        let versions = versions(&[base.clone(), night], usize::MAX, false, &work);
+        let pair = VersionPair { from: (0, &versions[0]), to: (1, &versions[1]), same_ids: true };
+        let report = pair.changes(None).unwrap();
+        assert!(work.load(Relaxed) < work_max, "{changed}: {work:?}");
+        assert_eq!(report, VersionPair { same_ids: false, ..pair }.changes(None).unwrap());
+        assert_eq!(report.predicates_changed, changed);
+    }
+}
+
+#[test]
 fn what_a_large_rebuild_removed_is_estimated() {
     let [earlier, later] = [0..500_000, 100_000..500_000].map(|numbers| {
         let facts: String = numbers.map(|n| format!(":s{} :p :o{} . ", n / 500, n % 500)).collect();
