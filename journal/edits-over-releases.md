@@ -1,63 +1,69 @@
-# How edits are to outlive a release
+# How edits outlive a release
 
-This is a design. [Its first steps](sources-and-edits.md) are built. Today a changed release still empties its graph, and so ends the edits there.
+**The problem.** A release emptied its graph, and so ended the curators' corrections there, with status 0. A purge would have lost them a second time, since it keeps only what is asserted.
 
 **The goal.** A row is asserted if the filter passes it, and either its last edit adds it, or its source's head has it and no edit masks it. Edits then commute with releases, and a purge changes no later outcome.
 
-## Options
-| | outcome |
+## The log keeps its order
+| option | outcome |
 |---|---|
-| carry the corrections along, in each release's chunks or in a patch behind it | The least work, since every reader of the log stays as it is. But the copy outlives a withdrawal of its edit, a purge drops the masks, and the node must replay the graph's edits for each release. Dropped on paper. |
-| let a release take its head's place in the order | No row is copied. But a `Clear` of a `PUT` or `COPY` then stands above all later releases, and masks them whole. Dropped on paper. |
-| **two bands of stamps** | Chosen. The engine already lets the last stamp decide, and takes a stamp beneath stored ones (`conformance/tests/graphs/layers.rs`). |
+| carry the corrections along, in each release's chunks or in a patch behind it | Every reader of the log stays as it is. But the copy outlives a withdrawal of its edit, and the node must replay the graph's edits for each release. Dropped on paper. |
+| let a release take its head's place in the order | The `Clear` of a `PUT` then stands above all later releases, and masks them whole. Dropped on paper. |
+| two bands of stamps, with edits in the upper one | The first design. The engine needs no change. But a reset moves all earlier edits of its graph into the lower band, and its withdrawal moves them back. Those may be sealed, and an edit of two graphs lies in both bands, so chunks, shares and all readers would have to be cut by graph. Dropped on paper. |
+| **fold two values for each quad, in the order of the log** | Chosen (ad8562bb). A batch has one *band*, which follows from its record and never changes. |
 
-## What is stored
-- **Heads** stay a fold of the records (`writes::Sources`). A release is one batch, which begins with a `Clear` of each graph that the source owns or owned.
-- **An edit** is a batch as now, but has only `Add` and `Delete` rows. A `Delete` is the mask. The node compiles `PUT`, `COPY` and a deletion that names no graph to such rows when it saves them, on condition of the state that it read. `DELETE WHERE` works so already.
-- **A reset** of a graph ends its edits: `--again`, a first release, `DROP`, `CLEAR`, and the origin of `MOVE`. It is a flag of the record, and one more thing that `SourceChange` folds: for each graph the sequence of its last reset.
-- A release of 0.5 has no flag, and counts as a reset. So old logs mean what they meant, and the upgrade rewrites nothing. The edits since the last one become corrections.
+`rdf::Standing` is that fold, in six lines: whether the head supplies the quad, and what its last edit says.
 
-## How it reaches the engine
-One function of `crates/writes` gives a batch its *layer*, and `run/member/supply.rs` puts that into the top bit of the stamp.
-A release is in the lower band. An edit is in the upper one, unless a reset of its graph follows it. Then it is in the lower band too, where the reset's `Clear` covers it.
+| band | which batches | what its rows do |
+|---|---|---|
+| `Release` | a release with `keeps_edits` | They set what is supplied. |
+| `Reset` | a first release, `--again`, every release of 0.5, and an update that only drops | The same, and its `Clear` ends the edits. |
+| `Edit` | all others | They add and mask. A `Clear` or a deletion without a graph masks what is then asserted. |
 
-So a reset, or the withdrawal of one, moves stored edits between the bands. Treat that as a withdrawal and a new load of those rows, which `Reloading` does today. It costs what the graph's edits cost, and not what its releases do.
-An edit for several graphs may be in both bands, so the layer is a property of a chunk's section, and not of the batch.
+So old logs mean what they meant, and the upgrade rewrites nothing. The engine, purges, `verify`, `InForce` and the search for imports all use that one fold.
 
-Everything else that replays the log must use the same order: the purge, `verify`, proofs, `InForce`, holdings, `undone`, the pairing of blank nodes, and a draft's catching up. Give them one iterator first, while its order is still the sequence.
+**In the engine** a stamp got a *cause* (edit, reset, supply, retraction), and its change says what came of it. So readers still look only at the last stamp, and netting works all of them out anew when one comes or goes.
+A withdrawn reset brings the earlier edits back with nothing loaded again. A clearing is still stored as its difference, so a withdrawal reloads the next one of each band. Stamps of 0.5 are bare sequence numbers, and a high bit tells the two apart.
 
-## Purges
-A purge keeps what is asserted, and so would drop both a mask and the row beneath it. The next release would bring that row back.
-So before it rewrites, it turns each mask in a source's graph into a keyed hash of the quad, and stores those as it stores the filter. `Sieve` applies them to later releases of that source, until a reset drops them.
-They are then in backups, the archive and salvage wherever the filter is. The purge must also keep an added row in the *edit* that adds it, even if the head has it too.
+The random histories of `conformance` found one bug: a deletion from every graph is filed under the least id, which I took for no graph. It is an ordinary term's, so that graph got a mask.
 
-Such a mask cannot be withdrawn, as no purged batch can. `corrections retire` drops the hash, and marks the head as incomplete, so that the same release is saved again.
+## Masks in a purge
+A purge erases both a mask and the row beneath it. The mask stays as a keyed hash, and later releases lose the row as they come in.
 
-## Blank nodes
-An edit about a source's blank node holds only while the pairing gives that structure the same labels. Refuse an edit that *adds* such a row until labels are derived from content. A mask whose structure has changed is a conflict.
+| where the hashes are | outcome |
+|---|---|
+| settings, as the filter's | Backups have them. But each needs the reset that it follows, and says nothing of its edit's sender or reason. Not built. |
+| made-up rows in the edit's chunk | Any size fits. But the engine would load them, and every count of a batch's rows and each cut of a restore would have to skip them. Not built. |
+| **the edit's record** | Chosen. Volumes, backups, the archive and salvage needed no line, and `Sources` folds them with the heads, drafts included. |
 
-## Sources of several graphs
-`--source NAME` for quads is independent of the bands, and can be built beside them.
+A hash has 96 bits of SHA-256, and 32 of XXH3 that rule out nearly all other rows of a release. The purge finds the masks by replaying only the triples that edits delete, and halves that set until it fits in memory.
+A mask takes 22 bytes of a record, so a purged deletion of millions of a source's rows makes a large one. That has not been measured.
+
+## A correction names its rows
+What a `PUT`, a `COPY` or a deletion without a graph does depends on the release beneath it. Replayed, it would change when that release is withdrawn, and no such release could be folded.
+A `PUT` would also add every row that it keeps, which no release could then take away. So where there are sources, these are updates that read, and are saved as the rows that differ.
+The deletion reads only its own triples, so unrelated writes do not overtake it. Without sources nothing has changed.
+
+These still go by replay, which is right but holds back the folding of earlier releases: a patch's deletion without a graph, an update that adds before it deletes, `DROP` followed by `INSERT`, an update in a dataset, and old logs.
+After such an edit `verify` takes any row that it might have masked for masked.
+
+## Withdrawals
+Only a source's head can be withdrawn, unless it is lost. A later release counts on the ones before it, for its unchanged rows and for having ended older edits.
+The model found the case across drafts: one withdraws the head, and another publishes a release on top of it. The first is then refused.
+
+## What is left
+- A purged mask of a row with a blank node does not hold, since the release's structure no longer equals the stored one. Such a row comes back under new labels.
+- A purge forgets a draft's deletion of a row that no live graph has. Its hash holds for later releases, but not for one that went live before the draft did.
+
+### Sources of several graphs
+`--source NAME` for quads is not built.
 
 | a release of quads is | outcome |
 |---|---|
 | a replacement for each graph, held and saved together | All that works for one graph works. But the command must split the files by graph, a blank node cannot span two graphs, and the filter cannot follow a record across them. Dropped on paper. |
-| a patch that clears the graphs, and then adds | No reader changes. But a patch's hash depends on the order of its rows, it keeps no blank nodes, and it is loaded again after every withdrawal. Dropped on paper. |
-| **a replacement with a set of graphs** | Chosen. Some thirty places take `BatchKind::Replace` to mean `source.graph`. Give them one accessor first. |
+| **a replacement whose `graph` is the source's name, with the hashes of its graphs** | The plan. Heads, chains, comparisons and withdrawals go by that name already, and the comparison hashes each row's graph. |
 
-- The record has the source's name and only the *hashes* of its graphs. A graph's IRI may spell out a person, and a purge would have to erase it. The IRIs are in the opening chunk, which a purge must then keep for the graphs that still have rows.
-- The node writes that chunk last, when it knows the graphs. It saves the batch on condition that the head is still the one whose graphs it clears, and that no other source has any of them. A draft's publication checks both again.
-- Once a `DROP` has taken a graph from it, a head is incomplete, and no release equals it.
-- The check for a failed download compares the whole release with all the source's graphs.
-
-## The steps, in order
-Each leaves the tests passing, and the fourth is the only one that changes what a job sees.
-1. One iterator for the order of batches, used by all the readers above.
-2. Compile `PUT`, `COPY` and deletions without a graph to rows. `Clear` is then only in releases and resets.
-3. Masks as keyed hashes in a purge, with backup and salvage. They are not applied yet.
-4. The flag for a reset, the two bands, and the masks in `Sieve`. Set `HAS_CORRECTIONS` in [the model](model-of-writes.md).
-5. `corrections`, with `--reason`: a replay of the graph's edits against the head's rows, which `InForce` nearly is. Then conflicts in the reports, and in the gate.
-6. Compare heads three ways when a draft is published. Refuse to withdraw a release that is not the head, since that could revive the masks before a reset.
-7. `--source NAME` for quads, as above. Then `ingest --source NAME night.rdfp`: a patch in the lower band, which becomes the head.
-8. `--release ID --part I/K`: held batches, as imports are, committed by the last one. Move the imports into the release then.
-9. Labels from content, and the difference of two heads as a cache, so that a night costs what has changed.
+- These take a replacement to reach only `source.graph`: `may_reach` after a purge, `Reloading`, `Content::opening`, the fold's `Clear`, protection, confinement, `adds_to`, `Senders` and the check of withdrawals for blocked terms.
+- A graph's IRI may spell out a person, so the record gets only hashes. The IRIs are in the opening chunk, which a purge must then keep for the graphs that still have rows.
+- The commit must check that no other source has any of the graphs, and a draft's publication too.
+- Once a `DROP` has taken one graph from it, the next release must be whole, or the comparison would find that graph unchanged.

@@ -14,7 +14,7 @@ After each step it compares the status, whether a batch was saved, the sources, 
 | It replays requests, where the Python model stored what each came to. | A withdrawal skips a batch, so a later `DROP` or a deletion from every graph may then take other rows. The nodes do the same. |
 | It lives in the tests of `cli`. | It needs nothing of `conformance`, and only the command drives it. |
 | Two graphs and four triples | Requests must meet. |
-| `HAS_CORRECTIONS` is off. | A changed release still ends the edits of its graph ([the plan](edits-over-releases.md)). |
+| An update that reads keeps the rows that it saw. | Where there are sources, [the nodes save those](edits-over-releases.md#a-correction-names-its-rows). |
 
 It replaces `source_histories`, which had one node, one draft at a time and no erasures. `histories` and `mixed_histories` stay, since it has no rules, blank nodes, datasets or updates that read.
 

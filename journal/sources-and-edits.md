@@ -12,7 +12,7 @@ send the same requests and want opposite things. No rule can mend that. The send
 | a plain file with a row for a source's graph | Refused. It is an edit with `--edit`, or else belongs into the release. |
 | a plain file that has been saved | Status 0 if applying it would change nothing. Otherwise refused, unless `--again` is given. |
 
-`crates/writes` has what that needs, and does no I/O. [What is left of the model](edits-over-releases.md) has its own entry.
+`crates/writes` has what that needs, and does no I/O. [How edits outlive a release](edits-over-releases.md) has its own entry.
 
 ## Where the heads are kept
 They must survive sealing, purges, backups, restores and salvage, follow withdrawals and drafts, and come over from 0.5.
@@ -75,9 +75,7 @@ To require that no batch at all had come would make concurrent files refuse each
 - A file that 0.4 saved is no longer recognised once it has been packed anew. It is a new file then.
 - The retry of a file that an earlier release read otherwise still gets 409 under an explicit id.
 
-An independent test of 1c6cd0ec found that one empty file among several went unnoticed, which is mended, and these:
-- The same graph under other labels, or with a repeated line, counts as changed and so ends the edits. That stops mattering once [edits outlive releases](edits-over-releases.md).
-- `DELETE WHERE { GRAPH g { ?s ?p ?o } }` is recorded as a `CLEAR`, and so ends the source. It should be an edit.
+An independent test of 1c6cd0ec found that one empty file among several went unnoticed, that the same graph under other labels ended the edits, and that a `DELETE WHERE` of a whole graph ended its source. All three are mended.
 
 ## Tests that went
 `short_jobs`, `jobs`, `corrections`, `erased_files` and most of `repeats` asserted the guesses. [One model](model-of-writes.md) takes their place.

@@ -160,6 +160,7 @@ paths:
                     head: { $ref: "#/components/schemas/ListedBatch" }
                     unclear: { type: integer, description: How many nodes of the head have lost only their links to a blocked term. }
                     mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost or a restore has put another between. The next release is then compared even if its files are the same." }
+                    older_files: { $ref: "#/components/schemas/Names", description: "The plain files that tessera 0.5 or earlier added after the release. They count as edits. Not with `graph`." }
                     is_overdue: { type: boolean, description: Whether the head is older than is expected. }
                     corrections: { oneOf: [$ref: "#/components/schemas/StateCounts", type: "null"] }
         default: { $ref: "#/components/responses/Problem" }

@@ -29,6 +29,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         scope: Scope::of_batch("fuzz"),
         has_all_graphs: true,
         moves_to_new_nodes: true,
+        source_graphs: Vec::new(),
         now: UNIX_EPOCH,
         made: Default::default(),
         is_last: false,

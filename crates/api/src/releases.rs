@@ -112,6 +112,9 @@ pub struct ListedSource {
     pub is_overdue: bool,
     /// Its corrections in the latest version, if they were asked for.
     pub corrections: Option<crate::StateCounts>,
+    /// The ids of the plain files that an earlier release of tessera added to its graph. They count as edits, but may be parts of its releases.
+    #[serde(default)]
+    pub older_files: Vec<String>,
 }
 
 /// The answer to `GET /holdings`: what a graph will hold once all saved batches have taken effect.
@@ -157,6 +160,14 @@ impl Source {
     pub fn is_replacing_file(&self, id: &str) -> bool {
         self.kind == BatchKind::Replace
             && !self.delivery.as_ref().map_or(id.starts_with("update-"), |it| it.is_edit)
+    }
+
+    /// Whether the batch `id` is a file that release 0.5 or an earlier one has added, without being told whether it is an edit.
+    pub fn is_older_file(&self, id: &str) -> bool {
+        let is_update = id.starts_with("update-")
+            || self.traces.request.is_some()
+            || self.delivery.as_ref().is_some_and(|it| it.is_edit);
+        self.kind == BatchKind::Add && self.traces.reading == 0 && !is_update
     }
 
     /// If it is a release of which only that has been stored.

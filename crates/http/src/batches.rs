@@ -178,13 +178,14 @@ async fn withdraw(
         return Err(Problem::bad_request("give `unless-undone` to the publication of the draft"));
     }
     caller.check_withdrawal(node, draft.name(), &batch).await?;
-    let view = node.catalog_with_batch(&batch).await?.with_draft(draft.name());
+    let catalog = node.catalog_with_batch(&batch).await?;
+    let view = catalog.clone().with_draft(draft.name());
     let mut along = Vec::new();
     if view.inputs.batches().contains_key(&batch) {
-        reads.batches.check_none_rests_on(&view, &batch).boxed().await?;
+        uploads.check_is_head(&catalog, draft.name(), &batch).boxed().await?;
         along = reads.batches.going_with(&view, &batch).boxed().await?;
     }
-    drop(view);
+    drop((view, catalog));
     for id in &along {
         caller.check_withdrawal(node, draft.name(), id).await?;
     }

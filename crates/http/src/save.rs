@@ -247,7 +247,7 @@ pub(crate) async fn save_body(
     Ok(uploads.save_text(turn, new, text, (format, crate::parameters::charset(headers)), compression).await?)
 }
 
-fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
+pub(crate) fn encoding(headers: &HeaderMap) -> Result<(Format, Compression), Problem> {
     let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
     let unsupported = |detail: String| Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, detail);
     let format = header(CONTENT_TYPE).and_then(Format::from_media_type).ok_or_else(|| {

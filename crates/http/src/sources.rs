@@ -1,15 +1,18 @@
 //! Lists the sources, and keeps a draft's plain files out of their graphs.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use axum::extract::Query;
 use axum::{Extension, Json};
+use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{Correction, GraphPatterns, ListedSource, StateCounts};
 use tessera_catalog::{Batch, Catalog};
 use tessera_ingest::{Uploads, is_linked, plain_file_refusal};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
+use tessera_read::Reads;
+use tessera_writes::Sources;
 
 use crate::corrections::Asker;
 use crate::publication::Publication;
@@ -28,8 +31,8 @@ pub(crate) struct ListOptions {
 
 pub(crate) async fn list(
     Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Extension(reads): Extension<Arc<tessera_read::Reads>>,
     Query(ListOptions { graph, corrections }): Query<ListOptions>,
     draft: InDraft,
 ) -> Result<Json<Vec<ListedSource>>, Problem> {
@@ -55,6 +58,10 @@ pub(crate) async fn list(
         };
         asker.for_each(graph.as_deref(), 0, count).await?;
     }
+    let mut older = match graph.is_none() && caller.datasets.is_none() {
+        true => older_files(&reads, &uploads, &view, &sources).boxed().await?,
+        false => BTreeMap::new(),
+    };
     for head in heads {
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
@@ -68,6 +75,7 @@ pub(crate) async fn list(
                     .expectation_of(&head.graph)
                     .is_some_and(|it| it.is_overdue(batch.source.saved_ms, tessera_node::now_ms())),
                 corrections: corrections.then(|| counts.get(&head.graph).copied().unwrap_or_default()),
+                older_files: older.remove(&head.graph).unwrap_or_default(),
                 unclear: batch.source.traces.unclear_nodes(),
                 head: caller.view_of(found.listed(&head.batch, batch), &sequences),
             });
@@ -75,6 +83,34 @@ pub(crate) async fn list(
     }
     listed.sort_by(|one, other| one.source.cmp(&other.source));
     Ok(Json(listed))
+}
+
+/// See [`ListedSource::older_files`]. They come by the IRIs of their graphs.
+async fn older_files(
+    reads: &Reads,
+    uploads: &Uploads,
+    view: &Arc<Catalog>,
+    sources: &Sources,
+) -> Result<BTreeMap<String, Vec<String>>, Problem> {
+    let resets = Vec::from_iter(sources.heads().map(|it| (&it.graph, sources.last_reset(&it.graph))));
+    let first = resets.iter().map(|it| it.1).min().unwrap_or(u64::MAX);
+    let (mut pages, mut found) = (uploads.node.pages(view.clone(), first), BTreeMap::<_, Vec<_>>::new());
+    while let Some(page) = pages.next().await? {
+        for (id, batch) in
+            page.iter().filter(|(id, it)| it.withdrawn.is_none() && it.source.is_older_file(id))
+        {
+            for &(graph, reset) in &resets {
+                if reset < batch.sequence && reads.batches.adds_to(batch, &[graph]).await? {
+                    found.entry(graph.clone()).or_default().push(id.clone());
+                }
+            }
+        }
+        // Only the few that waited in drafts come later.
+        if !page.is_empty() && page.iter().all(|(_, it)| it.source.traces.reading > 0) {
+            break;
+        }
+    }
+    Ok(found)
 }
 
 impl Publication<'_> {

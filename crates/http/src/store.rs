@@ -13,16 +13,16 @@ use futures::FutureExt;
 use serde::Deserialize;
 use tessera_api::{Batch, BatchKind, GraphPatterns};
 use tessera_catalog::{Catalog, Position};
-use tessera_ingest::Condition;
+use tessera_ingest::{Condition, NewBatch};
 use tessera_node::{Error, Node};
 use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_read::Reads;
 
-use crate::body::check_length;
+use crate::body::{check_length, in_turn, while_wanted};
 use crate::draft_checks::ONLY_EMPTIES;
 use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
-use crate::save::save_body;
+use crate::save::{encoding, save_body};
 use crate::tags::named;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{InDraft, Problem, Reading, sparql};
@@ -117,6 +117,16 @@ async fn change(
         _ => return Err(Problem::bad_request("a write takes either If-Match, or If-None-Match: *")),
     }
     let (_, batch) = match head.method {
+        Method::PUT if is_correction(&write, &new, &head).await? => {
+            check_length(head.version, &head.headers)?;
+            let ((body, _until_answered), (format, compression)) =
+                (while_wanted(body), encoding(&head.headers)?);
+            let (turn, text) = in_turn(&write.uploads, &new.sender, body).await?;
+            let syntax = (format, crate::parameters::charset(&head.headers));
+            let content = write.uploads.read_content(turn, &new, text, syntax, compression).await?;
+            let batch = Box::pin(crate::update::make_equal(&reads, &head, &write, graph, content)).await?;
+            return write.respond(&reads, batch, StatusCode::OK).await;
+        }
         Method::DELETE => {
             new.update = Some(Box::new(|| ONLY_EMPTIES.to_owned()));
             write.uploads.save_chunks(new, std::iter::empty()).await?
@@ -136,6 +146,20 @@ async fn change(
                 .await
                 .is_ok_and(|existed| !existed));
     write.respond(&reads, batch, if creates { StatusCode::CREATED } else { StatusCode::OK }).await
+}
+
+/// Whether a `PUT` is to be saved as the rows that differ, since its graph is a source's. For a retry, its first try has decided.
+async fn is_correction(write: &WriteRequest, new: &NewBatch, head: &Parts) -> Result<bool, Error> {
+    let (catalog, draft) = (write.uploads.node.catalog_with_batch(&write.id).await?, write.draft.name());
+    if let Some(first) = catalog.batch_seen_from(draft, &write.id) {
+        return Ok(first.source.kind == BatchKind::Patch);
+    }
+    let graph = new.graph.as_deref();
+    let can_compare = write.caller.datasets.is_none()
+        && write.dataset.is_none()
+        && !head.headers.contains_key(IF_NONE_MATCH);
+    Ok(can_compare
+        && write.uploads.sources(&catalog, draft).await?.head(graph.unwrap_or(UNNAMED_GRAPH)).is_some())
 }
 
 /// Whether `graph` may have held anything just before `batch`.

@@ -6,6 +6,9 @@
 //! Otherwise it has been *overtaken*: it joins its node's queue, has those changes published, and is evaluated again. If it keeps being
 //! overtaken at the head of that queue, it makes a [reservation](crate::reservation). So does one that never gets saved because changes
 //! that do not matter keep coming between the test and the saving.
+//!
+//! A correction must not depend on the release beneath it. So where there are sources, a deletion that names no graph reads which graphs hold its
+//! triples, and names those. A `PUT`, `COPY` or `MOVE` to a source's graph names the rows that differ.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,13 +26,14 @@ use tessera_node::{Error, Node, now_ms};
 use tessera_query::Footprint;
 use tessera_query::sparql::Outline;
 use tessera_read::{ClosureName, Digests, Reads, UpdateRequest, VersionReader, Wanted};
+use tessera_writes::Content;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::body_room::TakenRoom;
 use crate::draft_checks::KeptUpdate;
 use crate::guards::same_protection;
-use crate::parameters::{Parameters, check_conditions};
+use crate::parameters::{Parameters, TIME_LIMIT_MAX, check_conditions};
 use crate::reservation::{WAIT_MAX, wait_for_earlier};
 use crate::update_steps::{Circumstances, Evaluation};
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
@@ -70,6 +74,48 @@ struct Update<'a> {
     protection: Arc<Protection>,
     /// The graphs of its dataset, if that has failed. It is then evaluated on the closure of all graphs.
     failed_graphs: Option<tessera_api::GraphPatterns>,
+    /// Whether its deletions from every graph are to name the graphs.
+    names_graphs: bool,
+    /// The hashes of the graphs that it fills anew, and that belong to sources.
+    source_graphs: Vec<u64>,
+    /// If it stands for a `PUT`, and so deletes all of a graph: what that is to hold.
+    content: Option<Arc<Content>>,
+}
+
+/// Saves the edits that make a `graph` equal some `content`.
+pub(crate) async fn make_equal(
+    reads: &Reads,
+    head: &Parts,
+    write: &WriteRequest,
+    graph: Option<String>,
+    content: Content,
+) -> Result<Batch, Error> {
+    let iri = graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
+    let request = Arc::new(UpdateRequest {
+        // The comment tells a retry from another request.
+        text: format!("DELETE WHERE {{ GRAPH <{iri}> {{ ?s ?p ?o }} }} # {:x}", content.digest()),
+        base_iri: tessera_query::BASE_IRI.to_owned(),
+        view: Default::default(),
+        dataset: Default::default(),
+        deletes_only_unnamed: true,
+        time_limit: TIME_LIMIT_MAX,
+    });
+    let reader = Arc::new(reads.versions.open(None).await?);
+    let outline = reads.queries.outline(reader, request.clone(), &write.caller.principal()).await?;
+    let update = Update {
+        node: &write.uploads.node,
+        reads,
+        updates: head.extensions.get::<Arc<Updates>>().expect("the routes have it"),
+        write,
+        request,
+        outline: Outline { graph, reads: None, transfer: None, ..outline },
+        protection: Arc::default(),
+        failed_graphs: None,
+        names_graphs: false,
+        source_graphs: Vec::new(),
+        content: Some(content.into()),
+    };
+    update.save_once(&Footprint::everything()).await
 }
 
 pub(crate) async fn update(
@@ -121,9 +167,31 @@ pub(crate) async fn update(
         // Its batch is to name the graphs that hold the triples at its place in the order.
         outline.reads = Some(Footprint::everything());
     }
+    let sources = match outline.kind {
+        BatchKind::Patch => write.uploads.sources(&node.catalog().await?, write.draft.name()).await?,
+        _ => Default::default(),
+    };
+    let deleted =
+        outline.deleted.clone().filter(|_| write.dataset.is_none() && sources.heads().next().is_some());
+    let names_graphs = deleted.is_some() || (outline.deletes_everywhere && write.caller.is_confined());
+    let reads_all = outline.reads.clone().into_iter().chain(deleted).reduce(Footprint::and);
+    let refilled = outline.transfer.iter().flat_map(|it| &it.refilled);
+    let source_graphs = refilled.copied().filter(|&it| sources.owns(it)).collect();
     let updates = head.extensions.get::<Arc<Updates>>().expect("the routes have it");
     let guard = same_protection(may_delete_anywhere.then(|| protection.clone()));
-    let update = Update { node, reads, updates, write: &write, request, outline, protection, failed_graphs };
+    let update = Update {
+        node,
+        reads,
+        updates,
+        write: &write,
+        request,
+        outline,
+        protection,
+        failed_graphs,
+        names_graphs,
+        source_graphs,
+        content: None,
+    };
     // The guards have decided whether a deletion is known by its text or by its rows, and may have been others at its first try.
     let first = match is_fixed
         && update.outline.kind == BatchKind::Patch
@@ -133,8 +201,7 @@ pub(crate) async fn update(
         false => None,
     };
     let nothing = Footprint::default();
-    let read =
-        first.map_or(update.outline.reads.as_ref(), |it| it.source.traces.request.as_ref().map(|_| &nothing));
+    let read = first.map_or(reads_all.as_ref(), |it| it.source.traces.request.as_ref().map(|_| &nothing));
     let batch = if let Some(read) = read {
         drop(reader);
         TakenRoom::make_lasting(head).await?;
@@ -168,7 +235,8 @@ impl Update<'_> {
             moves_to_new_nodes: uploads.copies_from_drafted_graph(&new),
             now_ms: now_ms(),
             only_graphs: self.failed_graphs.clone(),
-            names_graphs: outline.deletes_everywhere && caller.is_confined(),
+            names_graphs: self.names_graphs,
+            source_graphs: self.source_graphs.clone(),
             idle_graph: caller
                 .idle_graph(self.node.consensus.local().settings.protection())
                 .map(str::to_owned),
@@ -183,9 +251,12 @@ impl Update<'_> {
         }
         let _stop = reader.stop_on_drop();
         self.node.counters.update_evaluations.add(1);
-        let changes = Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests }
+        let mut changes = Evaluation { uploads, reads, caller, request, outline, id, circumstances, digests }
             .chunks(reader.clone())
             .await?;
+        if let Some(content) = self.content.clone() {
+            changes = Box::new(content.edits(fastrand::u64(..), changes));
+        }
         // A deletion reaches the protected graphs outside the dataset that it has read, too.
         let whole = || self.reads.versions.open_in(&self.node.consensus.local(), Some(reader.name.version));
         let (protection, reader) =
@@ -240,7 +311,7 @@ impl Update<'_> {
     /// It is evaluated on the draft's closure, and saved if the draft has had no other change since.
     async fn save_in_draft(&self, draft: &ToDraft) -> Result<Batch, Error> {
         let (request, mut _place) = (serde_json::to_string(&self.request).map_err(Error::internal)?, None);
-        if request.len() > KEPT_TEXT_BYTES_MAX {
+        if self.outline.reads.is_some() && request.len() > KEPT_TEXT_BYTES_MAX {
             let limit = KEPT_TEXT_BYTES_MAX >> 10;
             return Err(Error::bad_input(format!(
                 "an update that reads a draft has at most {limit} KiB: send its INSERT DATA and DELETE DATA apart"

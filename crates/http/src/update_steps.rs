@@ -32,6 +32,8 @@ pub(crate) struct Circumstances {
     #[serde(default)]
     pub moves_to_new_nodes: bool,
     pub idle_graph: Option<String>,
+    #[serde(default)]
+    pub source_graphs: Vec<u64>,
     /// The graphs of its dataset, if that has no closure, so that the one of all graphs stands in. A draft has no dataset.
     #[serde(skip)]
     pub only_graphs: Option<GraphPatterns>,
@@ -117,6 +119,7 @@ impl Evaluation<'_> {
             numbers_by_graph,
             has_all_graphs: reader.name.dataset.is_none(),
             moves_to_new_nodes,
+            source_graphs: circumstances.source_graphs.clone(),
             now,
             made,
             is_last,

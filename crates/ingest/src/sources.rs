@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use tessera_catalog::{Batch, Catalog, FileId, Volume};
+use tessera_catalog::{Batch, Catalog, FileId, Refusal, Volume};
 use tessera_node::Error;
 use tessera_writes::{SourceChange, Sources};
 use tokio::sync::Mutex;
@@ -84,6 +84,28 @@ impl Uploads {
         };
         (known.sources, known.open) = (of(&known, catalog), catalog.inputs.batches().clone());
         Ok(of(&known, &catalog.clone().with_draft(draft)))
+    }
+
+    /// Refuses the withdrawal of a release that is not its source's head, unless it is lost. The `catalog` must have its record.
+    pub async fn check_is_head(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: Option<&str>,
+        id: &str,
+    ) -> Result<(), Error> {
+        let view = catalog.clone().with_draft(draft);
+        let batch = view.batch(id)?;
+        let Some(own) = change_of(id, batch).and_then(|it| it.head()) else { return Ok(()) };
+        if batch.withdrawn.is_some() || view.is_batch_lost(batch) {
+            return Ok(());
+        }
+        match self.sources(&self.node.consensus.local(), draft).await?.head(&own.graph) {
+            Some(head) if head.batch == id => Ok(()),
+            Some(head) => Err(Refusal::RestedOn { batch: id.to_owned(), later: head.batch.clone() }.into()),
+            None => Err(Error::Conflict(format!(
+                "only the latest release of a source can be withdrawn, and the graph of {id} has been dropped since: withdraw that update first"
+            ))),
+        }
     }
 
     /// The releases whose rows, replayed in this order, make up the head of a `graph`: the last whole one, and the differences since.

@@ -3,6 +3,7 @@
 //! A *source* owns a graph, and its *head* is its latest *release*. Any other write is an *edit*. A request is judged only by
 //! what it says and by the present state, which is the [`Sources`] and the asserted rows. See `journal/sources-and-edits.md`.
 
+mod content;
 #[cfg(test)]
 mod histories;
 mod in_force;
@@ -13,6 +14,7 @@ mod sources;
 mod standings;
 mod three_ways;
 
+pub use content::Content;
 pub use in_force::InForce;
 pub use kinds::{Kind, Kinds};
 pub use masks::Masks;

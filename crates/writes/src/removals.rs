@@ -101,7 +101,7 @@ impl Removals {
 /// A row is given by the number, action and graph of its operation, and by its triple.
 pub(crate) fn filtered(
     chunk: &Chunk,
-    stays: impl Fn((u32, Action, Option<u32>), [u32; 3]) -> bool,
+    mut stays: impl FnMut((u32, Action, Option<u32>), [u32; 3]) -> bool,
 ) -> Option<Chunk> {
     let mut left = ChunkBuilder::default();
     for (number, (action, graph, triples)) in (0..).zip(chunk.changes()) {

@@ -34,6 +34,11 @@ pub struct SourceChange {
 }
 
 impl SourceChange {
+    /// The head that it makes, if it is a release.
+    pub fn head(&self) -> Option<Arc<Head>> {
+        self.graphs.iter().find_map(|(_, head)| head.clone())
+    }
+
     /// That of the batch `id`, which was sent with so many `triples`, unless it leaves the sources alone.
     pub fn of(id: &str, record: &Source, triples: u64) -> Option<Self> {
         let graph = record.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
@@ -129,9 +134,13 @@ impl Sources {
 
     /// Whether a mask of the batch with this `sequence`, in the `graph` with this hash, holds for the next release.
     pub fn is_correction(&self, sequence: u64, graph: u64) -> bool {
+        self.owns(graph) && sequence > self.last_reset_of(graph)
+    }
+
+    /// Whether the `graph` with this hash is a source's.
+    pub fn owns(&self, graph: u64) -> bool {
         let last = self.changes.range((graph, 0)..=(graph, u64::MAX)).next_back();
         last.is_some_and(|(_, head)| head.as_ref().is_some_and(|it| self.head(&it.graph).is_some()))
-            && sequence > self.last_reset_of(graph)
     }
 
     /// What the next release must lose as it comes in, in the graphs whose hashes are `wanted`. Other masks are still rows.

@@ -25,6 +25,13 @@ pub fn run(Args { json, connection }: Args) -> anyhow::Result<()> {
     if json {
         return sources.iter().try_for_each(|source| print(serde_json::to_string(source)?));
     }
+    for ListedSource { source, older_files, .. } in sources.iter().filter(|it| !it.older_files.is_empty()) {
+        eprintln!(
+            "warning: before the upgrade, these batches added to <{source}> after its release: {}. They are edits now, and outlive releases. \
+             If one is a file of the release, withdraw it, and name its file in the source's `ingest --replace`",
+            older_files.join(", ")
+        );
+    }
     let titles = [
         "source",
         "graphs",

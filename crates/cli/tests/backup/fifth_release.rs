@@ -33,6 +33,12 @@ fn its_last_replacements_are_heads_and_their_later_edits_stay() {
         assert_answers(cluster, last_closure(source));
         let sources = get(cluster, "/sources").to_string();
         assert!(sources.contains("release-2") && sources.contains("bank.ttl"), "{sources}");
+        let said = cluster.command(&["sources"]).output().unwrap().stderr;
+        let said = String::from_utf8(said).unwrap();
+        assert!(
+            said.lines().count() == 1 && said.contains("<x:bank> after its release: addition, late."),
+            "{said}"
+        );
         assert_publishes_the_draft(cluster, source);
     });
 }

@@ -62,6 +62,12 @@ pub fn seeds() -> std::ops::Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
+/// A random withdrawal may be refused only because its batch is a release that has been superseded.
+pub fn is_withdrawn_by(answer: &tessera_testkit::cluster::Answer) -> bool {
+    assert!(answer.status == 202 || answer.text.contains("only the latest release"), "{answer:?}");
+    answer.status == 202
+}
+
 /// The rows that turn one closure into another.
 pub fn patch(from: &BTreeSet<String>, to: &BTreeSet<String>) -> BTreeSet<String> {
     let deleted = from.difference(to).map(|line| format!("D {line}"));
@@ -152,6 +158,9 @@ impl History {
                 &format!(r#"[{{"name": "{name}"}}]"#),
             ),
         };
+        if matches!(change, Change::Withdrawal(_)) && !is_withdrawn_by(&answer) {
+            return;
+        }
         assert!(answer.status < 300, "step {}: {answer:?}", self.step);
         match draft {
             Some(name) => {

@@ -67,3 +67,50 @@ fn a_proof_names_the_correction_and_not_a_later_release() {
         assert!(proof.contains(batch), "{proof}");
     }
 }
+
+#[test]
+fn what_makes_a_graph_equal_some_content_edits_only_the_rows_that_differ() {
+    let (site, content) = (Site::start(1), ":ann :is :here . :ben :is :here . :zoe :is :here .");
+    let put = |id: &str, query: &str, rows: &str| {
+        let (url, body) =
+            (site.url(0, &format!("/store?graph=x:lab{query}")), format!("{}{rows}", crate::PREFIXES));
+        let headers = [("content-type", "text/turtle"), (tessera_api::BATCH_HEADER, id)];
+        tessera_testkit::cluster::request("PUT", &url, &headers, body.as_bytes()).status
+    };
+    let ways: [&dyn Fn(); 3] = [
+        &|| {
+            assert_eq!(
+                [put("put", "", content), put("put", "", content), put("put", "", "")],
+                [200, 200, 409]
+            )
+        },
+        &|| {
+            assert_eq!(put("drafted", "&draft=d", content), 200);
+            site.ok("draft publish d", "");
+        },
+        &|| {
+            drop(
+                site.update("", &format!("INSERT DATA {{ GRAPH :new {{ {content} }} }} ; MOVE :new TO :lab")),
+            )
+        },
+    ];
+    for make_equal in ways {
+        site.deliver_people("--again", "ann ben cy");
+        make_equal();
+        assert_eq!(site.in_the_lab(), "ann ben zoe");
+        assert_eq!(site.deliver_people("", "ann cy dee"), "ann dee zoe");
+    }
+}
+
+#[test]
+fn a_deletion_without_a_graph_holds_although_the_release_beneath_it_is_withdrawn() {
+    let site = Site::start(1);
+    site.deliver_people("--id monday", "ann");
+    site.deliver_people("--id tuesday", "ann ben");
+    site.update("", "DELETE DATA { :ben :is :here }");
+    assert!(site.fails("withdraw", "monday").contains("withdraw tuesday first"));
+    site.ok("withdraw", "tuesday");
+    assert_eq!(site.deliver_people("--id wednesday", "ann ben cy"), "ann cy");
+    site.update("", "DROP GRAPH :lab");
+    assert!(site.fails("withdraw", "wednesday").contains("dropped since"));
+}

@@ -101,7 +101,15 @@ impl History {
         let is_first = draft.is_some_and(|it| !self.drafts.contains_key(it));
         let change = match (self.random.u8(..10), self.random.choice(&before)) {
             (0, Some(Change::Batch(other, ..))) => {
-                self.site.ok(&format!("withdraw {to}"), other);
+                let query = draft.map(|it| format!("draft={it}")).unwrap_or_default();
+                if !crate::histories::is_withdrawn_by(&self.site.ask(
+                    "DELETE",
+                    &format!("/batches/{other}?{query}"),
+                    "",
+                    "",
+                )) {
+                    return;
+                }
                 self.site.ok("run", "");
                 Change::Withdrawal(other.clone())
             }

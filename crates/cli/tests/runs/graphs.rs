@@ -25,6 +25,14 @@ impl Site {
         let number = history.step();
         let Batch { replaces, rows, is_withdrawn, .. } = &history.batches[number];
         if *is_withdrawn {
+            let later = &history.batches[number + 1..];
+            if replaces.is_some() && later.iter().any(|it| it.replaces == *replaces && !it.is_withdrawn) {
+                let answer = retried(|| {
+                    self.send(self.running()[0], "DELETE", &format!("/batches/{}", id(number)), "", "")
+                });
+                history.batches[number].is_withdrawn = answer.status == 202;
+                return;
+            }
             return drop(self.ask("DELETE", &format!("/batches/{}", id(number)), &[]));
         }
         let is_patch = rows.iter().any(|(action, ..)| *action == Action::Delete);

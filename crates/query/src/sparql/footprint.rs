@@ -5,7 +5,7 @@
 use hashbrown::HashMap;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
-use spargebra::term::{GroundTerm, TermPattern};
+use spargebra::term::{GroundTerm, TermPattern, TriplePattern};
 use tessera_rdf::to_text;
 
 use super::algebra::{
@@ -37,6 +37,24 @@ impl Footprint {
     pub(super) fn of(pattern: &GraphPattern) -> Self {
         let mut footprint = Self::default();
         footprint.add(pattern, &Required::default()).map_or_else(Self::everything, |()| footprint)
+    }
+
+    /// That of the graphs that hold the triples which these templates make, each for the solutions of a pattern.
+    pub(super) fn of_templates<'a>(
+        mut templates: impl Iterator<Item = (TriplePattern, Option<&'a GraphPattern>)>,
+    ) -> Self {
+        let mut footprint = Self::default();
+        let is_bounded = templates.try_for_each(|(triple, pattern)| {
+            let around = pattern.map_or_else(|| Some(Required::default()), |it| footprint.required(it))?;
+            footprint.add(&GraphPattern::Bgp { patterns: vec![triple] }, &around)
+        });
+        is_bounded.map_or_else(Self::everything, |()| footprint)
+    }
+
+    /// What either reads.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self([self.0, other.0].concat())
     }
 
     /// Adds a pattern whose solutions matter only if they agree with a match of `around`.

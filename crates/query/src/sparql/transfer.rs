@@ -5,9 +5,9 @@ use std::mem::take;
 
 use oxrdf::NamedNode;
 use spargebra::GraphUpdateOperation as Operation;
-use spargebra::algebra::{GraphPattern, GraphTarget};
-use spargebra::term::{GraphNamePattern, GroundQuadPattern, NamedNodePattern, QuadPattern};
-use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, means_unnamed_graph, to_text};
+use spargebra::algebra::{Expression, GraphPattern, GraphTarget};
+use spargebra::term::{GraphNamePattern, GroundQuadPattern, NamedNodePattern, QuadPattern, TriplePattern};
+use tessera_rdf::{Relabelling, Structures, UNNAMED_GRAPH, graph_hash, means_unnamed_graph, to_text};
 
 use super::parse::UpdateStatement;
 use crate::error::Result;
@@ -55,6 +55,51 @@ pub(super) fn delete_only_what_is_moved(statement: &mut UpdateStatement) {
         using: None,
         pattern: pattern.clone(),
     };
+}
+
+/// If the target of a `COPY` or `MOVE` is one of the `graphs` with these hashes, has it delete and add only the rows that differ, and says so.
+/// To add the others again would keep them in the graph whatever its source sends later.
+pub(super) fn change_only_what_differs(statement: &mut UpdateStatement, graphs: &[u64]) -> bool {
+    let [first @ Operation::Drop { .. }, Operation::DeleteInsert { insert, pattern, .. }, ..] =
+        &mut statement.operations[..]
+    else {
+        return false;
+    };
+    let target = match &insert[0].graph_name {
+        GraphNamePattern::NamedNode(iri) if !means_unnamed_graph(iri.as_str()) => iri.clone(),
+        _ => NamedNode::new_unchecked(UNNAMED_GRAPH),
+    };
+    if !graphs.contains(&graph_hash(target.as_str())) {
+        return false;
+    }
+    let [subject, predicate, object] = ["s", "p", "o"].map(oxrdf::Variable::new_unchecked);
+    let triple = TriplePattern {
+        subject: subject.clone().into(),
+        predicate: predicate.clone().into(),
+        object: object.clone().into(),
+    };
+    let held = match (GraphPattern::Bgp { patterns: vec![triple] }) {
+        all if target.as_str() == UNNAMED_GRAPH => all,
+        all => GraphPattern::Graph { name: target.clone().into(), inner: all.into() },
+    };
+    let only = |one: &GraphPattern, other: &GraphPattern| {
+        let expr = Expression::Not(Expression::Exists(other.clone().into()).into());
+        Box::new(GraphPattern::Filter { expr, inner: one.clone().into() })
+    };
+    let gone = GroundQuadPattern {
+        subject: subject.into(),
+        predicate: predicate.into(),
+        object: object.into(),
+        graph_name: target.into(),
+    };
+    *first = Operation::DeleteInsert {
+        delete: vec![gone],
+        insert: Vec::new(),
+        using: None,
+        pattern: only(&held, pattern),
+    };
+    *pattern = only(pattern, &held);
+    true
 }
 
 /// Whether an `ADD`, `COPY` or `MOVE` has anything to copy. If not it fails, unless it is `SILENT`, and does not empty its target:

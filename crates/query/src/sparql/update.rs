@@ -8,8 +8,8 @@ use std::time::SystemTime;
 
 use oxrdf::{NamedNode, TermRef};
 use spargebra::GraphUpdateOperation as Operation;
-use spargebra::algebra::{GraphTarget, QueryDataset};
-use spargebra::term::GraphNamePattern;
+use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
+use spargebra::term::{GraphName, GraphNamePattern, GroundQuad, GroundQuadPattern, TriplePattern};
 use tessera_api::BatchKind;
 use tessera_rdf::{Chunk, ChunkBuilder, Scope, UNNAMED_GRAPH, means_unnamed_graph};
 
@@ -19,7 +19,9 @@ use super::chance::Made;
 use super::dataset::Dataset;
 use super::new_nodes::Labeller;
 use super::parse::{UpdateStatement, parse_update};
-use super::transfer::{delete_only_what_is_moved, has_source, nodes_to_keep, resolve_unnamed_graph};
+use super::transfer::{
+    change_only_what_differs, delete_only_what_is_moved, has_source, nodes_to_keep, resolve_unnamed_graph,
+};
 use super::update_rows::BatchBuilder;
 use crate::error::Result;
 use crate::{Closure, Error, Footprint, View};
@@ -55,6 +57,8 @@ pub struct Outline {
     pub reads: Option<Footprint>,
     /// Whether it may delete a triple from every graph that has it.
     pub deletes_everywhere: bool,
+    /// If so, and it adds nothing before: what decides which graphs those are.
+    pub deleted: Option<Footprint>,
     /// Whether it may empty a graph.
     pub clears: bool,
     /// Whether an `INSERT DATA` has a blank node.
@@ -80,6 +84,8 @@ pub struct Step {
     pub has_all_graphs: bool,
     /// Whether a `MOVE` leaves the blank nodes of its source behind, because a release in another draft may have them too.
     pub moves_to_new_nodes: bool,
+    /// The hashes of the graphs that belong to sources. A `COPY` or `MOVE` to one changes only the rows that differ.
+    pub source_graphs: Vec<u64>,
     /// What `NOW()` gives.
     pub now: SystemTime,
     /// What the earlier steps have made.
@@ -112,16 +118,16 @@ impl Update<'_> {
             [Operation::DeleteInsert { pattern, .. }] if steps == 1 => Footprint::of(pattern),
             _ => Footprint::everything(),
         });
-        let names_no_graph = |operation: &&Operation| match operation {
-            Operation::DeleteData { data } => {
-                data.iter().any(|it| it.graph_name == spargebra::term::GraphName::DefaultGraph)
-            }
-            Operation::DeleteInsert { delete, .. } => {
-                delete.iter().any(|it| it.graph_name == GraphNamePattern::DefaultGraph)
-            }
-            _ => false,
+        let last_deletion =
+            operations.iter().rposition(|it| !self.deletes_only_unnamed && !without_graph(it).is_empty());
+        let deletes_everywhere = last_deletion.is_some();
+        let adds = |operation: &&Operation| match operation {
+            Operation::DeleteInsert { insert, .. } => !insert.is_empty(),
+            other => matches!(other, Operation::InsertData { .. }),
         };
-        let deletes_everywhere = !self.deletes_only_unnamed && operations.iter().any(names_no_graph);
+        let deleted = last_deletion.filter(|&last| !operations[..last].iter().any(adds));
+        let deleted =
+            deleted.map(|_| Footprint::of_templates(operations.iter().flat_map(|it| without_graph(it))));
         let clears =
             operations.iter().any(|it| matches!(it, Operation::Clear { .. } | Operation::Drop { .. }));
         let has_chance = operations.iter().any(
@@ -139,6 +145,7 @@ impl Update<'_> {
             graph,
             reads,
             deletes_everywhere,
+            deleted,
             clears,
             has_blank_data,
             has_chance,
@@ -172,7 +179,7 @@ impl Update<'_> {
             take,
         };
         let mut its_step = 0;
-        for (position, statement) in self.parse()?.into_iter().enumerate() {
+        for (position, mut statement) in self.parse()?.into_iter().enumerate() {
             its_step += usize::from(position > 0 && reads(&statement));
             if its_step != step || statement.copies && !has_source(&statement, closure)? {
                 continue;
@@ -185,7 +192,9 @@ impl Update<'_> {
             };
             batch.kept = None;
             batch.digest.take_if(|_| statement.copies);
-            if statement.copies && has_all_graphs {
+            let is_correction =
+                statement.copies && change_only_what_differs(&mut statement, &setting.source_graphs);
+            if statement.copies && has_all_graphs && !is_correction {
                 batch.kept =
                     nodes_to_keep(&statement, closure, setting.moves_to_new_nodes, limits.memory_bytes / 2)?;
             }
@@ -233,6 +242,31 @@ impl Update<'_> {
             return refuse(UNUSED_DATASET_REFUSAL);
         }
         Ok(statements)
+    }
+}
+
+/// The triples that an `operation` deletes without naming a graph, each with the pattern whose solutions fill it in.
+fn without_graph(operation: &Operation) -> Vec<(TriplePattern, Option<&GraphPattern>)> {
+    match operation {
+        Operation::DeleteData { data } => {
+            let quads = data.iter().filter(|it| it.graph_name == GraphName::DefaultGraph).cloned();
+            let triple = |it: GroundQuad| TriplePattern {
+                subject: it.subject.into(),
+                predicate: it.predicate.into(),
+                object: oxrdf::Term::from(it.object).into(),
+            };
+            quads.map(|it| (triple(it), None)).collect()
+        }
+        Operation::DeleteInsert { delete, pattern, .. } => {
+            let quads = delete.iter().filter(|it| it.graph_name == GraphNamePattern::DefaultGraph).cloned();
+            let triple = |it: GroundQuadPattern| TriplePattern {
+                subject: it.subject.into(),
+                predicate: it.predicate,
+                object: it.object.into(),
+            };
+            quads.map(|it| (triple(it), Some(&**pattern))).collect()
+        }
+        _ => Vec::new(),
     }
 }
 

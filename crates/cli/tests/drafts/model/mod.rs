@@ -19,7 +19,7 @@ const GRAPHS: u8 = 2;
 /// Every release has the first term, which is never erased. So none looks like a failed download.
 const TERMS: u8 = 4;
 
-const KINDS: [Kind; 14] = {
+const KINDS: [Kind; 16] = {
     use Kind::*;
     [
         Release,
@@ -36,6 +36,8 @@ const KINDS: [Kind; 14] = {
         Delete,
         DeleteEverywhere,
         Drop,
+        DeleteAll,
+        Move,
     ]
 };
 
@@ -122,6 +124,10 @@ impl History {
             Kind::Insert => update(format!("INSERT DATA {{ GRAPH <x:g{graph}> {{ {triples}}} }}")),
             Kind::Delete => update(format!("DELETE DATA {{ GRAPH <x:g{graph}> {{ {triples}}} }}")),
             Kind::DeleteEverywhere => update(format!("DELETE DATA {{ {triples}}}")),
+            Kind::DeleteAll => update(format!("DELETE WHERE {{ GRAPH <x:g{graph}> {{ ?s ?p ?o }} }}")),
+            Kind::Move => update(format!(
+                "INSERT DATA {{ GRAPH <x:new> {{ {triples}}} }} ; MOVE <x:new> TO <x:g{graph}>"
+            )),
             Kind::Drop => update(format!("DROP SILENT GRAPH <x:g{graph}>")),
         }
     }
@@ -146,7 +152,8 @@ impl History {
             self.random.choice(self.writes.iter().rev().take(6)).filter(|_| self.random.u8(..3) == 0);
         let mut write = recent.cloned().unwrap_or(new);
         write.terms.extend(matches!(write.kind, Kind::Release | Kind::ReleaseAgain).then_some(0));
-        self.send(place, write);
+        // A draft's updates that read are evaluated again, which `mixed_histories` knows of.
+        self.send(place.filter(|_| !matches!(write.kind, Kind::DeleteAll | Kind::Move)), write);
     }
 
     /// Chance alone would seldom send a file again just after an edit of one of its rows.

@@ -25,6 +25,10 @@ pub enum Kind {
     Delete,
     DeleteEverywhere,
     Drop,
+    /// `DELETE WHERE` of all of a graph.
+    DeleteAll,
+    /// From a graph that the same update has filled.
+    Move,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +50,8 @@ pub struct Batch {
     seen: usize,
     /// Whether it ends the edits of its graph. A release does if it was its source's first when it was saved.
     resets: bool,
+    /// All that was asserted when it was saved, if its rows were worked out from that. Otherwise they are whenever it is replayed.
+    held: Option<Rows>,
 }
 
 #[derive(Clone, Debug)]
@@ -117,13 +123,23 @@ impl Write {
 impl<'a> State<'a> {
     fn apply(&mut self, batch: &'a Batch) {
         let Write { kind, graph, .. } = batch.sent;
+        let held = batch.held.clone().unwrap_or_else(|| self.rows());
         self.edits.retain(|row, _| !batch.resets || row.0 != graph);
         match kind {
             Kind::Release | Kind::ReleaseAgain => _ = self.heads.insert(graph, batch),
             Kind::Drop => _ = self.heads.remove(&graph),
             Kind::DeleteEverywhere => {
-                let held = self.rows().into_iter().filter(|row| batch.terms.contains(&row.1));
-                self.edits.extend(held.map(|row| (row, false)));
+                self.edits.extend(
+                    held.into_iter().filter(|row| batch.terms.contains(&row.1)).map(|row| (row, false)),
+                );
+            }
+            Kind::DeleteAll | Kind::Move => {
+                let wanted =
+                    Rows::from_iter(batch.terms.iter().filter(|_| kind == Kind::Move).map(|&it| (graph, it)));
+                self.edits
+                    .extend(held.difference(&wanted).filter(|row| row.0 == graph).map(|&row| (row, false)));
+                let added = wanted.iter().filter(|row| batch.held.is_none() || !held.contains(row));
+                self.edits.extend(added.map(|&row| (row, true)));
             }
             _ => self.edits.extend(batch.terms.iter().map(|&term| ((graph, term), !batch.sent.masks()))),
         }
@@ -182,8 +198,8 @@ impl Model {
         let is_saved = batches(self.changes(place)).any(is_same);
         let holds = write.terms.iter().all(|&term| asserted.contains(&(write.graph, term)) != write.masks());
         let is_in_draft = self.drafts.values().any(|draft| batches(&draft.changes).any(is_same));
-        let adds_erased =
-            (write.is_file() || write.kind == Kind::Insert) && !write.terms.is_disjoint(&self.filter);
+        let adds_erased = (write.is_file() || matches!(write.kind, Kind::Insert | Kind::Move))
+            && !write.terms.is_disjoint(&self.filter);
         match write.kind {
             Kind::Release if head.is_some_and(|it| it.sent.terms == write.terms) => Verdict::Unchanged,
             Kind::File | Kind::FileAsEdit | Kind::Patch if is_saved && holds => Verdict::Unchanged,
@@ -199,6 +215,13 @@ impl Model {
     pub fn save(&mut self, place: Place, id: String, sent: Write) {
         let is_first = sent.is_release() && !self.state(place).heads.contains_key(&sent.graph);
         let resets = is_first || matches!(sent.kind, Kind::ReleaseAgain | Kind::Drop);
+        let heads = self.state(place).heads;
+        let has_read = match sent.kind {
+            Kind::DeleteEverywhere => !heads.is_empty(),
+            Kind::Move => heads.contains_key(&sent.graph),
+            kind => kind == Kind::DeleteAll,
+        };
+        let held = has_read.then(|| self.asserted(place));
         self.push(
             place,
             Change::Batch(Batch {
@@ -207,6 +230,7 @@ impl Model {
                 sent,
                 is_final: false,
                 resets,
+                held,
                 seen: self.live.len(),
             }),
         );
@@ -216,7 +240,7 @@ impl Model {
         let is_head = self.state(place).heads.values().any(|it| it.id == batch.id);
         match () {
             () if batch.is_final => Verdict::Refused,
-            () if batch.sent.is_release() && !is_head => Verdict::DoneOrRefused,
+            () if batch.sent.is_release() && !is_head => Verdict::Refused,
             () if batch.sent.masks() && !batch.terms.is_disjoint(&self.filter) => Verdict::DoneOrRefused,
             () => Verdict::Done,
         }
