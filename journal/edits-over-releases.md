@@ -47,13 +47,35 @@ The deletion reads only its own triples, so unrelated writes do not overtake it.
 These still go by replay, which is right but holds back the folding of earlier releases: a patch's deletion without a graph, an update that adds before it deletes, `DROP` followed by `INSERT`, an update in a dataset, and old logs.
 After such an edit `verify` takes any row that it might have masked for masked.
 
+## A publisher's patch
+`ingest --source G night.rdfp` is saved as a release's difference from the head. So withdrawals, drafts, masks and the filter needed no line for it.
+
+| option | outcome |
+|---|---|
+| a batch of the kind `Patch` in the release's band | The comparison and the fold would each have to find it among a chain's replacements. Not built. |
+| work out the exact difference first | That reads the whole head, which a patch is sent to avoid. Not built. |
+| **a difference that is marked as inexact** | Chosen. It may add a row that is there, or delete one that is not. The comparison already takes every row of such a subject for a suspect. |
+
+Within one batch the comparison lets a deletion win, and the fold an addition. So the node reads a patch whole and keeps the last row for each triple, in up to half of its memory for uploads. A larger patch is refused, and must be cut.
+Blank nodes are refused too: a deletion could never name one, and would do nothing without a word.
+
 ## Withdrawals
 Only a source's head can be withdrawn, unless it is lost. A later release counts on the ones before it, for its unchanged rows and for having ended older edits.
 The model found the case across drafts: one withdraws the head, and another publishes a release on top of it. The first is then refused.
 
 ## What is left
-- A purged mask of a row with a blank node does not hold, since the release's structure no longer equals the stored one. Such a row comes back under new labels.
 - A purge forgets a draft's deletion of a row that no live graph has. Its hash holds for later releases, but not for one that went live before the draft did.
+
+- A deletion that 0.5 has purged left no hash, so the next release brings its row back.
+
+### Purged masks of blank nodes
+They do not hold (`known_issues/input-purge-undoes-correction-of-blank-node.py`). The stored structure has lost the row, so the release's no longer equals it, and comes in under new labels.
+
+| option | outcome |
+|---|---|
+| keep such rows through a purge | It breaks the promise that what was deleted is on no disk. |
+| hash the row without its labels, alone or with its node's other rows | It would also mask equal rows of other structures, such as the cells of two lists. |
+| **a stand-in for the row** | The plan. The purge leaves `_:w <masked> "H"` in the release, where H is the keyed hash of the row without its labels, and no loader takes that. The comparison hashes any row with that H, on both sides, as its stand-in. So the structure pairs, and keeps its labels and its gap. |
 
 ### Sources of several graphs
 `--source NAME` for quads is not built.

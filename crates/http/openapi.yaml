@@ -43,7 +43,8 @@ paths:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph, of which only the difference from the head is stored. If the source's head has the same rows, the id gets an empty batch, and the answer is a 200 that names the head." }
-        - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it is saved even if it has not changed, and the graph then holds exactly this." }
+        - { name: source, in: query, schema: { type: string }, description: "In place of `graph`, the IRI of a source's graph. The body is that source's own RDF Patch, without blank nodes. It makes the next release of the head, and is no edit." }
+        - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it ends the edits of the graph, which then holds exactly this." }
         - $ref: "#/components/parameters/Reason"
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
         - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }

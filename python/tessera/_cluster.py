@@ -134,6 +134,15 @@ class Cluster(Closure):
             self._ingest(files, str(graph), imports, options)
         self._take_effect()
 
+    def patch(self, source: str, data: Data, *, force: bool = False, again: bool = False) -> None:
+        """Makes the next releases of `source` from the publisher's own RDF Patches. They are no edits, so curators' corrections stay.
+
+        A patch that has been saved, and is no longer the latest release, is an `InputError` unless `again`. `force` is as in `replace`.
+        """
+        with as_files(data) as files:
+            self._ingest(files, None, False, _options(source=str(source), force=force, again=again))
+        self._take_effect()
+
     def withdraw(self, *batches: str) -> None:
         """Takes these batches back, and returns once a version lacks them."""
         self._change(["withdraw", "--", *batches])

@@ -246,6 +246,16 @@ def test_merged_things_are_counted_once_in_the_canonical_form(closure: tessera.C
         closure.query(count, infer=False, canonical=True)
 
 
+def test_a_publishers_patch_leaves_the_corrections(url: str, tmp_path: Path) -> None:
+    cluster, patch = tessera.connect(url), tmp_path / "night.rdfp"
+    cluster.replace(EX.g, turtle(":s :p 1, 2 ."))
+    cluster.update(f"DELETE DATA {{ GRAPH <{EX.g}> {{ <{EX.s}> <{EX.p}> 3 }} }}")
+    rows = [("D", 1), ("A", 3), ("A", 4)]
+    patch.write_text("".join(f'{code} <{EX.s}> <{EX.p}> "{n}"^^<{rdflib.XSD.integer}> .\n' for code, n in rows))
+    cluster.patch(EX.g, patch)
+    assert cluster.query("SELECT ?o { ?s ?p ?o } ORDER BY ?o").o.tolist() == [2, 4]
+
+
 def test_a_cluster_is_edited(url: str) -> None:
     cluster = tessera.connect(url)
     for number in (1, 2, 1):

@@ -36,6 +36,7 @@ pub struct Delivery {
     /// Whether it is a release that leaves the edits of its graphs in force. No release of 0.5 did.
     pub keeps_edits: bool,
     /// How many rows the filter has passed of the whole release, if it was staged. Otherwise its chunks have them all.
+    /// After a publisher's patch it is an estimate.
     pub rows: Option<u64>,
     /// If only this has been stored of it.
     pub difference: Option<Difference>,
@@ -50,6 +51,9 @@ pub struct Difference {
     pub came: u64,
     /// How many it deletes. A row that was stored twice is deleted twice.
     pub went: u64,
+    /// Whether it is the publisher's own patch. That may delete a row less often than it was stored, or one that was not.
+    #[serde(default)]
+    pub is_patch: bool,
 }
 
 /// The type of a body that names the staged files of a release, one on each line.
@@ -168,6 +172,11 @@ impl Source {
             || self.traces.request.is_some()
             || self.delivery.as_ref().is_some_and(|it| it.is_edit);
         self.kind == BatchKind::Add && self.traces.reading == 0 && !is_update
+    }
+
+    /// Whether it is a release that its publisher has sent as a patch.
+    pub fn is_patch_of_source(&self) -> bool {
+        self.difference().is_some_and(|it| it.is_patch)
     }
 
     /// If it is a release of which only that has been stored.

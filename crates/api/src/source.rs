@@ -172,6 +172,9 @@ pub struct Reach {
     /// How many of its rows delete. Release 0.4 did not record that.
     #[serde(default)]
     pub deleted_rows: u64,
+    /// Whether it is known to clear no graph. Release 0.5 did not record that.
+    #[serde(default)]
+    pub clears_none: bool,
     /// If it deletes some triples from every graph.
     pub everywhere: Option<Found>,
     /// The prefixes that it declared, if all its rows are in the graph of its request.

@@ -36,13 +36,15 @@ pub struct Target<'a> {
     pub graph: Option<&'a str>,
     /// Whether the graph is to hold nothing else afterwards.
     pub replace: bool,
+    /// Whether it is the patch by which the source of the graph makes its next release.
+    pub is_of_source: bool,
     /// Whether it is the patch of an erasure.
     pub is_erasure: bool,
     /// The IRIs of the graphs that were replaced along with it, for its record.
     pub imports: &'a [String],
     /// Whether it is an edit, and so may add to a source's graph.
     pub is_edit: bool,
-    /// Whether a release is saved even if the head has the same rows.
+    /// Whether a release ends the edits of its graph.
     pub again: bool,
     /// The id under which the same file was first sent. It then gets no new blank nodes.
     pub first: Option<&'a str>,
@@ -68,6 +70,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Target<'a> {
             id: id.as_ref(),
             graph: None,
             replace: false,
+            is_of_source: false,
             is_erasure: false,
             imports: &[],
             is_edit: false,
@@ -238,7 +241,7 @@ impl Client {
         let part = delivery.map(|it| serde_json::to_value(it.part)).transpose()?;
         let imports = (!imports.is_empty()).then(|| imports.join(" "));
         let parameters = [
-            ("graph", graph),
+            (if target.is_of_source { "source" } else { "graph" }, graph),
             ("replace", target.replace.then_some("true")),
             ("erasure", target.is_erasure.then_some("true")),
             ("edit", target.is_edit.then_some("true")),

@@ -28,6 +28,8 @@ const LIST_BYTES_MAX: usize = 256 << 10;
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub(crate) struct Options {
     graph: Option<String>,
+    /// The name of the source whose own patch it is.
+    source: Option<String>,
     replace: bool,
     again: bool,
     tenth: Option<bool>,
@@ -55,6 +57,22 @@ pub(crate) struct Options {
 }
 
 impl Options {
+    /// A source's patch is a release of its graph.
+    fn with_source_as_release(self) -> Result<Self, Problem> {
+        let Some(name) = &self.source else { return Ok(self) };
+        let has_others = self.replace
+            || self.again
+            || self.graph.is_some()
+            || self.file.is_some()
+            || self.sender.is_some();
+        if has_others || self.erasure || self.part != Part::Own || self.with.is_some() {
+            return Err(Problem::bad_request(
+                "`source` is for one patch, and excludes the parameters of a whole release",
+            ));
+        }
+        Ok(Self { graph: Some(name.clone()), replace: true, ..self })
+    }
+
     fn check(&self) -> Result<(), Problem> {
         let Self { replace, part, .. } = *self;
         let is_held_import = self.release.is_some() && part == Part::Import && self.with.is_none();
@@ -95,6 +113,7 @@ impl Options {
         Ok(Intent {
             is_plain: !self.edit,
             resets: self.again,
+            is_patch: self.source.is_some(),
             may_be_unchanged: is_alone,
             knows: Some(Arc::new(move |it: &_| viewer.knows(it))),
             in_force: self.in_force.then(|| InForceTest { followers, readable: caller.readable.clone() }),
@@ -114,6 +133,7 @@ pub(crate) async fn save(
 ) -> Result<Response, Problem> {
     check_length(version, &headers)?;
     caller.role.require(if options.erasure { Role::Admin } else { Role::Write })?;
+    let options = options.with_source_as_release()?;
     options.check()?;
     let (node, Options { replace, part, hold, files, .. }) = (&uploads.node, &options);
     let (replace, part, hold, tenth) = (*replace, *part, *hold, options.tenth.unwrap_or(*replace));
@@ -132,7 +152,8 @@ pub(crate) async fn save(
         draft: draft.clone(),
         graph: graph.clone(),
     };
-    let is_list = headers.get(CONTENT_TYPE).is_some_and(|it| it == FILES_MEDIA_TYPE);
+    let is_list =
+        headers.get(CONTENT_TYPE).is_some_and(|it| it == FILES_MEDIA_TYPE) && options.source.is_none();
     if if is_list {
         !replace || part != Part::Own || options.file.is_some()
     } else {
@@ -238,6 +259,7 @@ pub(crate) async fn save_body(
     let (body, _until_answered) = while_wanted(body);
     if headers.get(CONTENT_TYPE).is_some_and(|it| it == Chunk::MEDIA_TYPE)
         && !headers.contains_key(CONTENT_ENCODING)
+        && !new.intent.is_patch
     {
         let (turn, chunks) = in_turn(uploads, &new.sender, body).await?;
         return Ok(uploads.save_encoded(turn, new, chunks).await?);

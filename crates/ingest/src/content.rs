@@ -22,6 +22,8 @@ pub(crate) struct Content {
     pub graph: Option<Vec<u8>>,
     /// Whether all its triples must be in that graph.
     pub has_one_graph: bool,
+    /// Whether it is a replacement that comes as a patch.
+    pub is_patch: bool,
     /// What a replacement says that it imports.
     imports: Mutex<BTreeSet<String>>,
     /// Of a restored batch that this cluster has purged too, what that left.
@@ -36,6 +38,7 @@ impl Content {
             kind,
             graph: graph.map(<[u8]>::to_vec),
             has_one_graph: kind == BatchKind::Replace,
+            is_patch: false,
             imports: Mutex::default(),
             survivors: None,
             sieve: None,
@@ -46,13 +49,13 @@ impl Content {
     pub fn opening(&self) -> Vec<Chunk> {
         let mut clearing = ChunkBuilder::default();
         clearing.clear(self.graph.as_deref());
-        Vec::from_iter((self.kind == BatchKind::Replace).then(|| clearing.finish()))
+        Vec::from_iter((self.kind == BatchKind::Replace && !self.is_patch).then(|| clearing.finish()))
     }
 
     /// Checks that a chunk that was sent suits its batch.
     pub fn check(&self, chunk: &Chunk) -> Result<(), Error> {
         for (action, graph, _) in chunk.changes() {
-            if self.kind != BatchKind::Patch && action != Action::Add {
+            if self.kind != BatchKind::Patch && !self.is_patch && action != Action::Add {
                 return Err(Error::bad_input("only a patch may delete"));
             }
             if self.has_one_graph && chunk.graph(graph) != self.graph.as_deref() {

@@ -45,6 +45,7 @@ mod spool;
 mod sums;
 mod turns;
 mod upload;
+mod whole_text;
 
 use std::io::Read;
 use std::sync::Arc;
@@ -55,7 +56,7 @@ use parking_lot::Mutex;
 use tessera_api::{Batch, BatchKind};
 use tessera_catalog::{Position, ToDraft, Upload};
 use tessera_node::{Error, Node};
-use tessera_rdf::{Action, Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
+use tessera_rdf::{Budget, Chunk, Compression, Format, Opening, Piece, Pieces, Scope};
 use tokio::sync::Semaphore;
 
 pub use self::blocking::BlockedRow;
@@ -149,6 +150,8 @@ pub struct Intent {
     pub may_be_unchanged: bool,
     /// A release is compared only with a head whose record passes this test.
     pub knows: Option<RecordTest>,
+    /// It is a release that comes as the publisher's patch of the head.
+    pub is_patch: bool,
     /// It is a repeat that is refused unless its rows are in force.
     pub in_force: Option<InForceTest>,
     /// It is an update for which all graphs are only those of a dataset or a token.
@@ -247,6 +250,10 @@ impl Uploads {
         (format, charset): (Format, Option<String>),
         compression: Compression,
     ) -> Result<(bool, Batch), Error> {
+        if new.intent.is_patch {
+            return Box::pin(self.save_patch_of_source(turn, new, text, (format, charset), compression))
+                .await;
+        }
         let mut scope = new.scope()?;
         if format.may_be_obo() {
             scope.obo_iris = obo_iris::in_force(&self.node).await?;
@@ -272,57 +279,6 @@ impl Uploads {
             &self.memory,
         );
         self.save_pieces(turn, new, pieces, pace).await
-    }
-
-    /// Parses the `text` that the graph of a `new` batch is to hold, and saves nothing.
-    pub async fn read_content(
-        &self,
-        _turn: Turn,
-        new: &NewBatch,
-        text: impl Read + Send + 'static,
-        (format, charset): (Format, Option<String>),
-        compression: Compression,
-    ) -> Result<tessera_writes::Content, Error> {
-        let mut scope = new.scope()?;
-        if format.may_be_obo() {
-            scope.obo_iris = obo_iris::in_force(&self.node).await?;
-        }
-        let (graph, bytes_max) =
-            (scope.default_graph().map(<[u8]>::to_vec), self.node.config.memory().uploads as usize / 2);
-        let pace = Pace::default();
-        let pieces = Pieces::with_charset(
-            Timed(text, pace.clone()),
-            (format, charset),
-            compression,
-            scope,
-            &self.memory,
-        );
-        let (_cancel, room) =
-            (scopeguard::guard(pieces.is_cancelled.clone(), |it| it.store(true, Relaxed)), pieces.room());
-        let read = tokio::task::spawn_blocking(move || {
-            let mut content = tessera_writes::Content::default();
-            for piece in pieces {
-                let chunk = piece?.parse()?;
-                if chunk
-                    .changes()
-                    .any(|(action, its, _)| action != Action::Add || chunk.graph(its) != graph.as_deref())
-                {
-                    return Err(Error::bad_input("a replacement is of one graph, and only adds"));
-                }
-                content.push(chunk);
-                if content.bytes() > bytes_max {
-                    return Err(Error::bad_input(
-                        "nothing was saved: the graph belongs to a source, and this content is too large to be compared with it. \
-                         Send it as a release, with `ingest --replace`, or send only the changes",
-                    ));
-                }
-            }
-            Ok(content)
-        });
-        tokio::select! {
-            content = read => content.map_err(Error::internal)?,
-            error = pace.until_in_the_way(room) => Err(error),
-        }
     }
 
     /// Whether release 0.4 has saved the same file, which must then give the same triples.

@@ -26,6 +26,7 @@ pub(crate) struct Reached {
     graphs: Mutex<GraphPatterns>,
     removed_from: Mutex<GraphPatterns>,
     deleted_rows: Mutex<u64>,
+    clears: Mutex<bool>,
     /// The size of the chunks that delete from every graph, and the first few of them.
     deleting: Mutex<(usize, Vec<Chunk>)>,
 }
@@ -37,6 +38,7 @@ impl Reached {
         for graph in BTreeSet::from_iter(removals.map(|(_, graph, _)| graph)) {
             self.removed_from.lock().add_within(&chunk.graph_iri(graph), GRAPHS_BYTES_MAX);
         }
+        *self.clears.lock() |= chunk.changes().any(|(action, ..)| action == Action::Clear);
         let deletions = chunk.changes().filter(|(action, ..)| *action != Action::Add);
         *self.deleted_rows.lock() += deletions.map(|(.., triples)| triples.len() as u64).sum::<u64>();
         let targets =
@@ -72,6 +74,7 @@ impl Reached {
         let mut reach =
             Box::new(Reach { graphs: std::mem::take(&mut *self.graphs.lock()), ..Reach::default() });
         reach.removes_from = Some(std::mem::take(&mut *self.removed_from.lock()));
+        reach.clears_none = !*self.clears.lock();
         reach.deleted_rows = std::mem::take(&mut *self.deleted_rows.lock());
         let (bytes, chunks) = std::mem::take(&mut *self.deleting.lock());
         if bytes > 0 {

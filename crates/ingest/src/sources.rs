@@ -96,7 +96,8 @@ impl Uploads {
         let view = catalog.clone().with_draft(draft);
         let batch = view.batch(id)?;
         let Some(own) = change_of(id, batch).and_then(|it| it.head()) else { return Ok(()) };
-        if batch.withdrawn.is_some() || view.is_batch_lost(batch) {
+        // The catalog says why a final one cannot be.
+        if batch.withdrawn.is_some() || batch.is_final() || view.is_batch_lost(batch) {
             return Ok(());
         }
         match self.sources(&self.node.consensus.local(), draft).await?.head(&own.graph) {

@@ -1,6 +1,4 @@
-//! The edits that make a graph equal some content: the deletions of what it holds beyond that, and the additions of what it lacks.
-//!
-//! To add the other rows too would keep them in the graph, whatever its source sends later.
+//! A request's rows for one graph, where what is saved depends on all of them.
 
 use hashbrown::HashMap;
 use tessera_rdf::{Action, Chunk};
@@ -11,7 +9,7 @@ use crate::removals::filtered;
 /// What a row takes in the table of one comparison, with the room for that to grow.
 const ROW_BYTES: usize = 64;
 
-/// The rows that a graph is to hold.
+/// Those rows, in memory.
 #[derive(Default)]
 pub struct Content {
     chunks: Vec<Chunk>,
@@ -20,7 +18,7 @@ pub struct Content {
 }
 
 impl Content {
-    /// Takes the next `chunk` of additions.
+    /// Takes the next `chunk`.
     pub fn push(&mut self, chunk: Chunk) {
         let hasher = TripleHasher::new(0, &chunk);
         self.digest = chunk.triples.iter().fold(self.digest, |sum, &it| sum.wrapping_add(hasher.whole(it)));
@@ -38,7 +36,27 @@ impl Content {
         self.bytes
     }
 
-    /// The edits, given the deletions of all that the graph has `held`. With a random `key`, nobody can prepare two rows that have the same hash.
+    /// Only the last row for each triple, so that their order no longer matters. With a random `key`, nobody can prepare two that have the same hash.
+    pub fn last_rows(self, key: u64) -> Vec<Chunk> {
+        let mut later_rows = HashMap::<u128, usize>::new();
+        for chunk in &self.chunks {
+            let hasher = TripleHasher::new(key, chunk);
+            chunk.triples.iter().for_each(|&it| *later_rows.entry(hasher.whole(it)).or_default() += 1);
+        }
+        let cut = |chunk: Chunk| {
+            let hasher = TripleHasher::new(key, &chunk);
+            let is_last = |_, triple| {
+                let count = later_rows.get_mut(&hasher.whole(triple)).expect("it was counted");
+                *count -= 1;
+                *count == 0
+            };
+            filtered(&chunk, is_last).unwrap_or(chunk)
+        };
+        self.chunks.into_iter().map(cut).filter(|chunk| !chunk.is_empty()).collect()
+    }
+
+    /// The edits that make the graph equal its additions, given the deletions of all that the graph has `held`. To add the rows that it has
+    /// already would keep them there, whatever its source sends later. The `key` is random too.
     pub fn edits<E, I: Iterator<Item = Result<Chunk, E>>>(
         self: std::sync::Arc<Self>,
         key: u64,

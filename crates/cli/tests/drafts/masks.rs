@@ -114,3 +114,43 @@ fn a_deletion_without_a_graph_holds_although_the_release_beneath_it_is_withdrawn
     site.update("", "DROP GRAPH :lab");
     assert!(site.fails("withdraw", "wednesday").contains("dropped since"));
 }
+
+#[test]
+fn a_publishers_patch_moves_the_head_beneath_the_corrections() {
+    let site = Site::start(1);
+    let patch = |name: &str, rows: &str| {
+        let row = |it: &str| format!("{} <x:{}> <x:is> <x:here> .\n", &it[..1], &it[1..]);
+        std::fs::write(site.path(name), String::from_iter(rows.split(' ').map(row))).unwrap();
+        site.path(name)
+    };
+    let (send, one) =
+        ("ingest --source x:lab", patch("one.rdfp", "Dben Aben Acy Dcy Dann Dnobody Adee Asecret Azoe"));
+    assert!(site.fails(send, &one).contains("has no release"));
+    site.deliver_people("", "ann ann ben zoe");
+    site.update(
+        "",
+        "DELETE DATA { GRAPH :lab { :secret :is :here } } ; INSERT DATA { GRAPH :lab { :zoe :is :here } }",
+    );
+    let two = patch("two.rdfp", "Dzoe Aeve");
+    for said in [": saved as", "already saved"] {
+        assert_eq!(site.ok(&format!("{send} {one}"), &two).matches(said).count(), 2);
+        assert_eq!(site.in_the_lab(), "ben dee eve zoe");
+    }
+    assert!(site.fails(send, &one).contains("--again"));
+    std::fs::write(site.path("blank.rdfp"), "D _:b <x:is> <x:here> .\n").unwrap();
+    assert!(site.fails(send, &site.path("blank.rdfp")).contains("blank nodes"));
+    let all = patch("all.rdfp", "Dben Ddee Deve Dsecret Dzoe");
+    assert!(site.fails(send, &all).contains("under a tenth"));
+    site.ok(&format!("{send} --force --draft unused"), &all);
+    // A whole release is compared with what the patches have left.
+    assert_eq!(site.deliver_people("", "ann ben cy nobody secret"), "ann ben cy nobody zoe");
+
+    site.ok("admin purge", "");
+    let three = patch("three.rdfp", "Asecret Dcy");
+    (0..2).for_each(|_| drop(site.ok(&format!("{send} --draft night --id three"), &three)));
+    site.ok("draft publish night", "");
+    assert_eq!(site.in_the_lab(), "ann ben nobody zoe");
+    site.ok("withdraw three", "");
+    assert_eq!(site.in_the_lab(), "ann ben cy nobody zoe");
+    site.ok("verify", "");
+}

@@ -408,8 +408,7 @@ fn no_withdrawal_brings_a_blocked_person_back() {
         ("second?draft=d", 409),
         (&clearing, 409),
         (&newest(), 409),
-        ("first", 202),
-        ("second", 202),
+        ("first", 409),
     ] {
         assert_eq!(send("DELETE", id, ""), status, "{id}");
     }

@@ -1,6 +1,7 @@
 //! The leader has the [holders](super::holder) write a release whole, from the chain of differences that ends in it. It reads no chunk itself.
 //!
-//! Invariant: the result is recorded only if it has as many rows as the chain adds, less those that it deletes.
+//! Invariant: the result is recorded only if it has as many rows as the chain adds, less those that it deletes. A publisher's
+//! patch may delete what is not there, so its chain is not held to that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +59,8 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
     let rows: u64 = left.iter().map(Remaining::triples).sum();
     let (added, deleted) =
         surveys.iter().fold((0, 0), |sum, it| (sum.0 + it.additions, sum.1 + it.deletions));
-    if rows + deleted != added {
+    let is_exact = !chain.iter().any(|(_, it)| it.source.is_patch_of_source());
+    if rows > added || (is_exact && rows + deleted != added) {
         return Err(Error::internal(format!("{rows} rows are left of {added}, but {deleted} were deleted")));
     }
     let mut opening = ChunkBuilder::default();

@@ -76,6 +76,7 @@ impl Sweep {
             (BatchKind::Replace, _) => Some(vec![hash_of(batch.source.graph.as_deref())]),
             (BatchKind::Patch, _) if !is_known => None,
             (BatchKind::Patch, None) => return None,
+            (BatchKind::Patch, _) if traces.reach.as_ref().is_some_and(|it| it.clears_none) => return None,
             (BatchKind::Patch, Some(whole)) => {
                 let listed = [&whole.emptied[..], &whole.refilled].concat();
                 (!whole.empties_named && listed.len() < tessera_api::Transfer::GRAPHS_MAX).then_some(listed)

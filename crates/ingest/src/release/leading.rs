@@ -119,7 +119,8 @@ fn chunks_of(head: &[(String, Arc<Batch>)]) -> Vec<Stored> {
     // A difference has lost some of its rows or of its base's, if it was purged in a draft or comes after another base.
     let is_linked = crate::is_linked(head);
     let chunks = head.iter().zip(1..).flat_map(|((_, it), batch)| {
-        let age = Age { batch, is_exact: is_linked && it.purged.is_none() };
+        let age =
+            Age { batch, is_exact: is_linked && it.purged.is_none() && !it.source.is_patch_of_source() };
         it.chunks.iter().filter(|chunk| chunk.triples > 0).map(move |chunk| (*chunk, age))
     });
     chunks.collect()

@@ -109,7 +109,7 @@ impl Uploads {
             meaning.release = Some(Release { graph, masks, purged_in: OnceLock::new() });
         }
         meaning.is_compared = match saved {
-            _ if !new.is_release() => false,
+            _ if !new.is_release() || new.intent.is_patch => false,
             _ if matches!(new.body, Body::Staged(_)) => true,
             Some(saved) => saved.source.delivery.as_ref().is_some_and(|it| it.rows.is_some()),
             None => {

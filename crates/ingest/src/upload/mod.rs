@@ -113,6 +113,7 @@ impl Uploads {
         }
         let mut content = Content::new(new.kind, new.scope()?.default_graph());
         content.has_one_graph |= new.has_one_graph;
+        content.is_patch = new.intent.is_patch;
         let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
         let (id, graph, sender) = (new.id.clone(), new.graph.clone(), new.sender.clone());
         let outcome = match state.unreadable.as_deref() {

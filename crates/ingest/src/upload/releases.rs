@@ -98,8 +98,12 @@ impl Uploads {
                 );
                 let chunks = [self.digest_all(first, &state, AS_IT_IS).await?.1, went, came].concat();
                 new.delivery.rows = Some(rows);
-                new.delivery.difference =
-                    base.map(|(id, _)| Difference { base: id.clone(), came: came_rows, went: went_rows });
+                new.delivery.difference = base.map(|(id, _)| Difference {
+                    base: id.clone(),
+                    came: came_rows,
+                    went: went_rows,
+                    is_patch: false,
+                });
                 let taken =
                     Taken { chunks, content_hash, keyed_hash, triples: comparison.sent().rows, repeats };
                 self.record(new, &opening, taken, state).await?
@@ -264,7 +268,7 @@ impl NewBatch {
     }
 
     /// Whether it may be compared with the `head` of that id. An import and a release of the graph's own are not judged alike.
-    pub(super) fn may_compare_with(&self, id: &str, head: &Batch) -> bool {
+    pub(crate) fn may_compare_with(&self, id: &str, head: &Batch) -> bool {
         head.source.part(id) == self.delivery.part
             && self.intent.knows.as_ref().is_none_or(|knows| knows(&head.source))
     }

@@ -52,7 +52,9 @@ impl Unsaved {
 impl Uploads {
     /// If the batch is a difference: the last sequence on record, once its base has been found to be the head still.
     async fn check_base(&self, Unsaved { state, upload, .. }: &Unsaved) -> Result<Option<u64>, Error> {
-        let Some(difference) = upload.source.difference().filter(|_| state.meaning.is_compared) else {
+        let Some(difference) =
+            upload.source.difference().filter(|_| state.meaning.is_compared || state.content.is_patch)
+        else {
             return Ok(None);
         };
         let catalog = self.node.catalog().await?;

@@ -38,11 +38,12 @@ impl<'a> Digests<'a> {
 
     /// What is hashed before the bytes of a file that is sent with these `imports`.
     fn purpose(&self, imports: &[String]) -> String {
-        let graph = self
-            .upload
-            .graph
-            .iter()
-            .map(|iri| format!("{} <{iri}>", if self.replace { "replace" } else { "add to" }));
+        let verb = match (self.replace, self.upload.is_of_source) {
+            (true, _) => "replace",
+            (_, true) => "patch",
+            _ => "add to",
+        };
+        let graph = self.upload.graph.iter().map(|iri| format!("{verb} <{iri}>"));
         graph.chain(imports.iter().map(|iri| format!(" <{iri}>"))).collect()
     }
 

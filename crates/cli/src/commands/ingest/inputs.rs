@@ -33,6 +33,8 @@ pub(super) struct Upload {
     pub graph: Option<String>,
     /// Whether it is an import that replaces the graph of its own IRI.
     pub is_import: bool,
+    /// Whether it is a patch that makes a release.
+    pub is_of_source: bool,
     /// The graphs that the command's other files replace, if it is what imports them.
     pub imports: Vec<String>,
     /// The imports that have no file here, if it is what imports them.
@@ -104,6 +106,7 @@ pub(super) fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
     for files in if args.replace { vec![files] } else { files.into_iter().map(|it| vec![it]).collect() } {
         let mut upload = Upload {
             is_one_scope: args.one_scope && files.len() > 1,
+            is_of_source: args.source.is_some(),
             id: args.id.clone(),
             imports: imports.clone(),
             missing_imports: missing.iter().map(|(iri, _)| iri.clone()).collect(),

@@ -7,6 +7,7 @@ mod dropped;
 mod ids;
 mod inputs;
 mod parsed;
+mod patches;
 mod refill;
 mod release;
 mod repeat;
@@ -20,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use tessera_client::{Client, Saved};
-use tessera_rdf::{BadLines, Scope, Source};
+use tessera_rdf::{BadLines, Format, Scope, Source};
 
 use self::inputs::Upload;
 use crate::connection::{ReadConnection, destination};
@@ -46,10 +47,10 @@ pub struct Args {
     graph: Option<String>,
     /// The files together are the new release of the source that owns the graph. Each of their imports replaces the graph
     /// of its own IRI, and one that they no longer have is emptied
-    #[arg(long, requires = "graph")]
+    #[arg(long, requires = "graph", group = "makes_release")]
     replace: bool,
     /// Replace even if under a tenth of the graph's triples would be left, or more is lost than `admin expect` allows
-    #[arg(long, requires = "replace")]
+    #[arg(long, requires = "makes_release")]
     force: bool,
     /// Have a blank node's label mean the same node in all files of the release
     #[arg(long, requires = "replace")]
@@ -60,6 +61,9 @@ pub struct Args {
     /// This command sends part I of K of that release, counted from 0. The last to finish saves it
     #[arg(long, value_name = "I/K", requires = "release")]
     part: Option<tessera_api::SenderNumber>,
+    /// The files are the patches of the source that owns this graph. Each makes its next release, and is no edit
+    #[arg(long, value_name = "IRI", group = "makes_release", conflicts_with_all = ["graph", "edit", "skip_bad_lines"])]
+    source: Option<String>,
     /// The files are edits, and so may add to the graph of a source
     #[arg(long, conflicts_with = "replace")]
     edit: bool,
@@ -94,6 +98,8 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.files = args.pipes.inputs(&args.files)?;
+    args.graph = args.source.clone().or(args.graph);
+    let is_patch = |path: &PathBuf| args.patch || Format::of_path(path).is_ok_and(|it| it.0 == Format::Patch);
     let source = Source::open(&args.files, BadLines::Refuse)?;
     let (has_pipe, has_several) = (source.bytes().is_none(), args.files.len() > 1);
     let has_patch = source.without_patches().is_err();
@@ -110,6 +116,10 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         (
             args.patch && (has_several || !has_pipe),
             "--patch is for one pipe alone: a file is a patch if its name ends in .rdfp",
+        ),
+        (
+            args.source.is_some() && !args.files.iter().all(is_patch),
+            "--source is for patches (.rdfp, or a pipe with --patch). Send a whole release with --replace --graph",
         ),
         (args.replace && has_patch, "a patch cannot replace a graph"),
     ];
@@ -132,6 +142,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     } else if !ingest.refill_lost()? {
         match ingest.args.replace {
             true => ingest.save_release()?,
+            false if ingest.args.source.is_some() => {
+                ingest.uploads.iter().try_for_each(|it| ingest.save_patch_of_source(it))?
+            }
             false => in_parallel(&ingest.uploads, jobs, |upload| ingest.save(upload))?,
         }
     }

@@ -29,13 +29,14 @@ impl Ingest {
         Target {
             graph: upload.graph.as_deref(),
             replace: self.args.replace,
+            is_of_source: upload.is_of_source,
             is_edit: self.args.edit,
             again: self.args.again && self.args.replace,
             first: upload
                 .derived_id
                 .get()
                 .map(String::as_str)
-                .filter(|first| *first != id && !self.args.replace),
+                .filter(|first| *first != id && !self.args.replace && !upload.is_of_source),
             imports: &upload.imports,
             is_large: upload.bytes().is_none_or(|bytes| bytes >= LARGE_BYTES),
             ..id.into()

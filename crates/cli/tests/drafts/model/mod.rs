@@ -19,13 +19,15 @@ const GRAPHS: u8 = 2;
 /// Every release has the first term, which is never erased. So none looks like a failed download.
 const TERMS: u8 = 4;
 
-const KINDS: [Kind; 16] = {
+const KINDS: [Kind; 18] = {
     use Kind::*;
     [
         Release,
         Release,
         Release,
         ReleaseAgain,
+        SourcePatch,
+        SourcePatch,
         File,
         File,
         FileAsEdit,
@@ -109,6 +111,17 @@ impl History {
         match kind {
             Kind::Release => release(""),
             Kind::ReleaseAgain => release("--again"),
+            Kind::SourcePatch => {
+                let row = |term| {
+                    format!(
+                        "{} <x:t{term}> <x:is> <x:here> .\n",
+                        if terms.contains(&term) { "A" } else { "D" }
+                    )
+                };
+                let path = self.site.path("night.rdfp");
+                std::fs::write(&path, String::from_iter((1..TERMS).map(row))).unwrap();
+                (format!("ingest --force --source x:g{graph} --id patch-{}", self.writes.len()), path)
+            }
             Kind::File => ingest(""),
             Kind::FileAsEdit => ingest("--edit"),
             Kind::FileAgain => ingest("--edit --again"),
@@ -151,7 +164,9 @@ impl History {
         let recent =
             self.random.choice(self.writes.iter().rev().take(6)).filter(|_| self.random.u8(..3) == 0);
         let mut write = recent.cloned().unwrap_or(new);
-        write.terms.extend(matches!(write.kind, Kind::Release | Kind::ReleaseAgain).then_some(0));
+        write.terms.extend(
+            matches!(write.kind, Kind::Release | Kind::ReleaseAgain | Kind::SourcePatch).then_some(0),
+        );
         // A draft's updates that read are evaluated again, which `mixed_histories` knows of.
         self.send(place.filter(|_| !matches!(write.kind, Kind::DeleteAll | Kind::Move)), write);
     }

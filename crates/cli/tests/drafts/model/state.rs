@@ -16,6 +16,8 @@ pub type Place = Option<&'static str>;
 pub enum Kind {
     Release,
     ReleaseAgain,
+    /// The publisher's patch, which adds its terms and deletes the others but the first.
+    SourcePatch,
     File,
     FileAsEdit,
     FileAgain,
@@ -96,7 +98,7 @@ pub struct Model {
 
 impl Write {
     fn is_release(&self) -> bool {
-        matches!(self.kind, Kind::Release | Kind::ReleaseAgain)
+        matches!(self.kind, Kind::Release | Kind::ReleaseAgain | Kind::SourcePatch)
     }
 
     fn is_file(&self) -> bool {
@@ -114,6 +116,7 @@ impl Write {
     /// Whether `ingest` derives the same id for both.
     fn is_same_file(&self, other: &Self) -> bool {
         (self.graph, &self.terms) == (other.graph, &other.terms)
+            && ![self.kind, other.kind].contains(&Kind::SourcePatch)
             && [Self::is_file, Self::is_release, |it: &Self| it.kind == Kind::Patch]
                 .iter()
                 .any(|is| is(self) && is(other))
@@ -126,7 +129,7 @@ impl<'a> State<'a> {
         let held = batch.held.clone().unwrap_or_else(|| self.rows());
         self.edits.retain(|row, _| !batch.resets || row.0 != graph);
         match kind {
-            Kind::Release | Kind::ReleaseAgain => _ = self.heads.insert(graph, batch),
+            Kind::Release | Kind::ReleaseAgain | Kind::SourcePatch => _ = self.heads.insert(graph, batch),
             Kind::Drop => _ = self.heads.remove(&graph),
             Kind::DeleteEverywhere => {
                 self.edits.extend(
@@ -205,6 +208,7 @@ impl Model {
             Kind::File | Kind::FileAsEdit | Kind::Patch if is_saved && holds => Verdict::Unchanged,
             Kind::File | Kind::FileAsEdit | Kind::Patch if is_saved => Verdict::Refused,
             Kind::File if head.is_some() => Verdict::Refused,
+            Kind::SourcePatch if head.is_none() => Verdict::Refused,
             _ if adds_erased => Verdict::Refused,
             // That depends on whether the draft has the very id that is next.
             _ if place.is_none() && is_in_draft => Verdict::DoneOrRefused,
@@ -352,7 +356,10 @@ impl Model {
         // A cluster may be stricter about these, or refuse them for another cause.
         let is_vague = |it: &Change| {
             matches!(it, Change::Withdrawal(_))
-                || matches!(batch_of(it).sent.kind, Kind::DeleteEverywhere | Kind::File)
+                || matches!(
+                    batch_of(it).sent.kind,
+                    Kind::DeleteEverywhere | Kind::File | Kind::DeleteAll | Kind::Move
+                )
         };
         let has_vague = draft.changes.iter().chain(&self.live[draft.seen..]).any(is_vague)
             || batches(&self.live).any(|it| it.is_final);
