@@ -29,6 +29,12 @@ fn spare_bytes(bytes: u64) -> u64 {
     (bytes / 8).max(1 << 20)
 }
 
+/// An older version keeps the parts of a merge that passes it. So unless a stack has more segments than this, no merge leaves it more than
+/// such a part of the partition: an edit is merged at once, and a night once its changes are no longer kept. See `journal/merging.md`.
+const LOW_SEGMENTS_MAX: usize = 14;
+const LEFT_BEHIND_PART: u64 = 128;
+const LEFT_BEHIND_BYTES_MIN: u64 = 16 << 10;
+
 /// Some consecutive segments of a partition.
 pub struct Merge {
     pub replaced: Vec<FileId>,
@@ -112,7 +118,7 @@ fn affordable(sizes: impl Iterator<Item = u64>, spare: u64, uncollected: u64, is
 
 /// What to merge in a stack, of which each older version has the segments up to one of `ends`.
 ///
-/// Parting the stack at the oldest end first sets the old bulk aside, and the nights are merged past the versions between them, which
+/// In a tall stack, parting it at the oldest end first sets the old bulk aside, and the nights are merged past the versions between them, which
 /// keep their own segments. If the disk `is_short`, each version parts its night from the next, and the stack grows with their number.
 fn next_merge(
     sizes: &[u64],
@@ -121,31 +127,41 @@ fn next_merge(
     is_short: impl Fn() -> bool,
 ) -> Option<Range<usize>> {
     ends.sort_unstable();
-    let range = between_versions(sizes, 0..sizes.len(), &ends, bytes_max)?;
+    let all = sizes.iter().sum::<u64>();
+    let little = (all / LEFT_BEHIND_PART).max(LEFT_BEHIND_BYTES_MIN);
+    // A night that stays apart from the next takes only one place in the stack.
+    let is_night =
+        |it: &Range<usize>| it.len() > 1 && sizes[it.clone()].iter().sum::<u64>() <= (all / 8).min(bytes_max);
+    let night = || ends.windows(2).map(|it| it[0]..it[1]).find(is_night);
+    let thrifty = between_versions(sizes, 0..sizes.len(), &ends, (bytes_max, little)).or_else(night);
+    if thrifty.is_some() || sizes.len() <= LOW_SEGMENTS_MAX {
+        return thrifty;
+    }
+    let limits = (bytes_max, spare_bytes(all));
+    let range = between_versions(sizes, 0..sizes.len(), &ends, limits)?;
     if !ends.iter().any(|end| range.start < *end && *end < range.end) || !is_short() {
         return Some(range);
     }
     ends.reverse();
-    between_versions(sizes, 0..sizes.len(), &ends, bytes_max)
+    between_versions(sizes, 0..sizes.len(), &ends, limits)
 }
 
 /// The same `within` part of the stack.
 ///
-/// A version that has only some of a merge's parts must keep those. At the first of `ends` where they are large, the two sides are
+/// A version that has only some of a merge's parts must keep those. At the first of `ends` where they take more than is `spare`, the two sides are
 /// merged apart, and together only once that version has been dropped.
 fn between_versions(
     sizes: &[u64],
     within: Range<usize>,
     ends: &[usize],
-    bytes_max: u64,
+    (bytes_max, spare): (u64, u64),
 ) -> Option<Range<usize>> {
     let range = worth_merging(sizes, within.clone(), bytes_max)?;
-    let spare = spare_bytes(sizes.iter().sum());
     let keeps_much =
         |end: &&usize| range.contains(end) && sizes[range.start..**end].iter().sum::<u64>() > spare;
     let Some(&end) = ends.iter().find(keeps_much) else { return Some(range) };
     let mut sides = [end..within.end, within.start..end].into_iter();
-    sides.find_map(|side| between_versions(sizes, side, ends, bytes_max))
+    sides.find_map(|side| between_versions(sizes, side, ends, (bytes_max, spare)))
 }
 
 fn worth_merging(sizes: &[u64], within: Range<usize>, bytes_max: u64) -> Option<Range<usize>> {
@@ -163,7 +179,7 @@ fn older_versions_add_little_to_the_disk_and_to_the_stack() {
     const ADDED_BY_A_RUN: [u64; 5] = [9, 2, 1, 1, 1];
     // (closures kept, whether the disk is short, most bytes over those of the latest, most segments in the latest)
     for (kept, is_short, ratio_max, segments_max) in
-        [(3, false, 1.15, 9), (8, false, 1.25, 9), (65, false, 2.1, 11), (65, true, 1.6, 70)]
+        [(3, false, 1.05, 9), (8, false, 1.05, 14), (65, false, 1.6, 14), (65, true, 1.45, 40)]
     {
         let mut sizes = vec![400 << 20, 300 << 20, 200 << 20, 50 << 20, 50 << 20];
         let mut versions = vec![Vec::from_iter(0..sizes.len())];
