@@ -48,7 +48,8 @@ impl SealedChanges {
         let (missing, withdrawn) =
             (live.without(&closure.batches), BTreeSet::from_iter(withdrawn.map(|it| it.sequence)));
         let later = withdrawn.first().map(|first| live.from(*first).without(&missing)).unwrap_or_default();
-        let mut changes = Self { missing, later, withdrawn: Sequences::default(), version };
+        let mut changes = Self { missing, later, ..Self::default() };
+        changes.version = if changes.is_empty() { 0 } else { version };
         if !changes.later.is_empty() {
             withdrawn.into_iter().for_each(|sequence| changes.withdrawn.insert(sequence));
         }
