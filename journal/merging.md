@@ -104,3 +104,32 @@ goes back to the newest end first once old versions take a quarter of what is fr
 
 **Not done.** The closure before a rebuild still stays for a week, and the files of kept closures are not fewer. Both need large steps to be stored as patches, which [every night would pay for](kept-changes.md).
 A cheaper patch would hold ids: the entries that two stacks do not share, which is about a night's segments. Across a rebuild it has to be text.
+
+## Nights whose changes are kept
+Ten nights of patches took the disks to 1.44 of a first load, while the graph grew by 6.5%. On 5 million triples, 219 MB became 328:
+
+| of the 109 MB | |
+|---|--:|
+| the patches' chunks | 16 |
+| the nights' segments, at 4 MB each | 41 |
+| **parts of merges, which the versions that are kept for their changes still hold** | 50 |
+
+Each merge could leave an eighth of its partition behind, and nothing bounded the sum. Now a merge leaves at most a 128th, so edits are merged at once, and nights only when their changes have expired. Each night becomes one segment. Over 14 segments the old rule applies.
+
+| the model in `run/merge/choice.rs` | disk over the latest closure, mean and most: before | now | stack: before | now |
+|---|--:|--:|--:|--:|
+| 3 closures kept | 1.02, 1.12 | 1.00, 1.01 | 4.6, 8 | 5.6, 8 |
+| 8, as with a night a day | 1.08, 1.25 | **1.02, 1.03** | 5.0, 7 | 8.5, 13 |
+| 65 | 1.72, 1.96 | 1.41, 1.56 | 6.3, 10 | 10.4, 14 |
+
+| disks after ten nights over a first load; three nodes, eight partitions, one run each | before | now |
+|---|--:|--:|
+| patches, 4 million triples (175 MB) | 1.36 | **1.25** |
+| dumps with blank nodes, 2 million (93 MB) | 1.53 | **1.33** |
+
+**The price is a taller stack, and it was measured badly.** A night took 5.0 CPU seconds against 5.2, and 6.7 against 6.9. With 11 segments for about 6, a fingerprint took 4.5 s against 4.6, and 400 look-ups 4.6 to 5.6 s against 5.1 to 5.5.
+But that is a test build on a crowded machine, whose overhead would hide a tenth. A release build under a load of queries should be compared.
+
+**Merging the oldest segment early** was tried too, whenever the others were a quarter of it. Each such merge of the whole closure freed 6%, and doubled a part of it for a moment. It was left out.
+The rest cannot be merged away: the dictionary keeps the terms of the rows that went, and the quads keep both their changes. After 30 nights of dumps with blank nodes and such merges, the segments were 114 MB, and those of a fresh load 85.
+That is 1% a night, until a rebuild or a purge. The quads of releases that are final could be dropped in a merge of the oldest segment, if the catalog told it which those are. The terms need a dictionary with holes.

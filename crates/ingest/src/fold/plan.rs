@@ -8,7 +8,7 @@ use tessera_catalog::{Batch, Catalog, Fold};
 use tessera_rdf::{Band, UNNAMED_GRAPH, graph_hash};
 
 /// A chain is rewritten once its deletions, and the rows that they undo, are one for so many of the others. That takes about
-/// 14 nights at 0.75% a night, and keeps a rebuild within 1.25 times a fresh one.
+/// 14 nights at 0.75% a night. See `journal/folding.md`.
 const LIVE_PER_DEAD: u64 = 5;
 /// Fewer dead rows cost less than the records that a rewrite changes.
 const DEAD_ROWS_MIN: u64 = 20_000;
