@@ -31,6 +31,21 @@ pub(crate) fn for_each_live(reader: &mut Reader, predicates: Span, keys: &[Id], 
     });
 }
 
+/// Hands over, in order, all entries that have one of the `predicates` and one of the rising `keys`, each with its key's position.
+pub(crate) fn for_each_under(
+    reader: &mut Reader,
+    predicates: Span,
+    keys: &[Id],
+    mut take: impl FnMut(usize, Entry),
+) {
+    let mut position = 0;
+    reader.for_each_under(predicates, keys, |entry| {
+        let from = if keys[position] > entry.key() { 0 } else { position };
+        position = gallop(from, keys.len(), |it| keys[it] < entry.key());
+        take(position, entry);
+    });
+}
+
 /// The position of the first of `keys`, from `position` on, that has an entry under `predicate`.
 #[inline]
 fn leap(reader: &mut Reader, predicate: Id, keys: &[Id], mut position: usize) -> Option<usize> {

@@ -13,7 +13,7 @@ pub(crate) use self::{
     bloom::BloomFilter,
     hashing::hash_words,
     id_set::IdSet,
-    leapfrog::{for_each_key, for_each_live},
+    leapfrog::{for_each_key, for_each_live, for_each_under},
     sets::{Set, Sets, hash},
     sort::{UNCONSOLIDATED_ENTRIES_MAX, consolidate, sort_by_bits, sort_numbers},
     tallies::Tallies,

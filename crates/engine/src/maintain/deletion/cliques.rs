@@ -5,13 +5,14 @@
 
 use hashbrown::HashSet;
 use tessera_failpoints::planted;
-use tessera_store::{Entry, Flags, Id, Order, Reader, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Span};
 
 use super::{
     leavers,
     retirements::{Retirements, UNSPARED},
 };
 use crate::{
+    algorithms::consolidate,
     dataflow::{Any, Channel, Exchange, Outbox, Port},
     equality::{for_each_live, for_each_value},
     maintain::{Context, Triples, waiting},
@@ -141,15 +142,18 @@ impl Threatened {
             found.clear();
             for terms in values.chunk_by(|a, b| a.partition() == b.partition()) {
                 let stored = before.partition(terms[0].partition()).expect("terms come to their owners");
-                let mut reader = stored.stored_reader(Order::BySubject);
-                found.extend(terms.iter().filter(|&&term| is_clique(term, same_as, &mut reader)));
+                found.extend(among(terms.iter().copied(), same_as, stored));
             }
         }
     }
 }
 
-pub(super) fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
-    by_subject.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live)
+/// Those of the `terms` that are cliques, in order. They must belong to the partition that is `stored`.
+pub(super) fn among(terms: impl Iterator<Item = Id>, same_as: Id, stored: &Partition) -> Vec<Id> {
+    let mut loops = Vec::from_iter(terms.map(|term| Entry::new(same_as, term, term)));
+    consolidate(&mut loops);
+    let found = loops.iter().zip(stored.find_stored(&loops));
+    found.filter(|(_, flags)| flags.is_some_and(Flags::is_live)).map(|(it, _)| it.key()).collect()
 }
 
 /// The port that brings the hubs that were cliques `before`.
@@ -160,9 +164,8 @@ pub(super) fn among_hubs(
 ) -> impl Port<Output = HashSet<Id>> + use<> {
     let mut hubs = Vec::new();
     for stored in before.stored() {
-        let mut reader = stored.stored_reader(Order::BySubject);
         let own = before.layout.hubs.keys().filter(|hub| hub.partition() == stored.index);
-        hubs.extend(own.filter(|&&hub| is_clique(hub, same_as, &mut reader)));
+        hubs.extend(among(own.copied(), same_as, stored));
     }
     exchange.broadcast(HUB_CLIQUES, hubs).map(|hubs| hubs.into_items().into_iter().collect())
 }
@@ -175,16 +178,18 @@ pub(super) fn for_each_with_clique_as_object(
     mut take: impl FnMut(Entry),
 ) {
     for (stored, retired) in before.stored().zip(&retired.partitions) {
-        let mut reader = stored.stored_reader(Order::BySubject);
-        retired.stored_reader(Order::ByObject).for_each(Span::FACTS, |entry| {
-            let was_clique = match entry.key().partition() == stored.index {
-                true => is_clique(entry.key(), same_as, &mut reader),
-                false => hubs.contains(&entry.key()),
-            };
-            if was_clique {
-                take(entry.flipped());
-            }
-        });
+        let (mut reader, mut span, mut entries) =
+            (retired.stored_reader(Order::ByObject), Span::FACTS, Vec::new());
+        while reader.read(&mut span, &mut entries) {
+            let objects = entries.chunk_by(|a, b| a.key() == b.key()).map(|same| same[0].key());
+            let own = among(
+                objects.filter(|it| it.is_resource() && it.partition() == stored.index),
+                same_as,
+                stored,
+            );
+            let was_clique = |it: &&Entry| own.binary_search(&it.key()).is_ok() || hubs.contains(&it.key());
+            entries.iter().filter(was_clique).for_each(|entry| take(entry.flipped()));
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use super::{
     terms::{Aliases, stored_form},
 };
 use crate::{
-    algorithms::{Tallies, for_each_key},
+    algorithms::{Tallies, for_each_under, sort_by_bits},
     dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Error,
     load::assert_triple,
@@ -87,16 +87,13 @@ pub(super) fn reassert(
             for pairs in pairs.chunk_by(|a, b| a.0 == b.0) {
                 let subjects = Vec::from_iter(pairs.iter().map(|it| it.1));
                 let representatives = stored.representatives(&subjects);
-                for_each_key(&mut reader, Span::predicate(pairs[0].0), &subjects, |reader, at, span| {
-                    reader.for_each(span, |entry| {
-                        statistics.work += 1;
-                        let runs =
-                            if representatives[at] == subjects[at] { &mut written } else { &mut of_aliases };
-                        runs.extend(
-                            is_hidden(entry)
-                                .then(|| Entry::new(entry.predicate(), representatives[at], entry.value())),
-                        );
-                    });
+                for_each_under(&mut reader, Span::predicate(pairs[0].0), &subjects, |at, entry| {
+                    statistics.work += 1;
+                    let subject = representatives[at];
+                    let runs = if subject == entry.key() { &mut written } else { &mut of_aliases };
+                    runs.extend(
+                        is_hidden(entry).then(|| Entry::new(entry.predicate(), subject, entry.value())),
+                    );
                 });
             }
         }
@@ -221,12 +218,10 @@ fn aliases_of_predicates(predicates: &Tallies, before: &Store, exchange: &mut Ex
 /// Hands over each alias that `stored` has of one of the sorted `terms`, with that term's position.
 pub(super) fn for_each_alias(stored: &Partition, terms: &[Id], mut take: impl FnMut(usize, Id)) {
     let mut reader = stored.stored_reader(Order::ByObject);
-    for_each_key(&mut reader, Span::predicate(Id::ALIAS_OF), terms, |reader, position, span| {
-        reader.for_each(span, |alias| {
-            if alias.is_live() {
-                take(position, alias.value());
-            }
-        });
+    for_each_under(&mut reader, Span::predicate(Id::ALIAS_OF), terms, |position, alias| {
+        if alias.is_live() {
+            take(position, alias.value());
+        }
     });
 }
 
@@ -243,7 +238,7 @@ pub(super) fn take_pairs(
         (Vec::from(everywhere).into_iter().chain(own), store.execution.budget().sorted_entries.max(2));
     std::iter::from_fn(move || {
         let mut pairs = Vec::from_iter(all.by_ref().take(room));
-        pairs.sort_unstable();
+        sort_by_bits(&mut pairs, |&(first, second)| Entry::new(Id::MIN, first, second).bits());
         pairs.dedup();
         (!pairs.is_empty()).then_some(pairs)
     })

@@ -16,7 +16,7 @@ use super::{
     terms::{Aliases, stored_form},
 };
 use crate::{
-    algorithms::for_each_key,
+    algorithms::for_each_under,
     dataflow::{Address, Any, Arrivals, Channel, Exchange, Outbox, Pile},
     maintain::{Context, Runs},
     operators::Forest,
@@ -183,11 +183,9 @@ fn for_each_asserted(
     keys: &[Id],
     mut take: impl FnMut(usize, Entry),
 ) {
-    for_each_key(&mut stored.stored_reader(order), predicates, keys, |reader, at, span| {
-        reader.for_each(span, |entry| {
-            if entry.flags().has(Flags::ASSERTED) {
-                take(at, if order == Order::BySubject { entry.bare() } else { entry.bare().flipped() });
-            }
-        });
+    for_each_under(&mut stored.stored_reader(order), predicates, keys, |at, entry| {
+        if entry.flags().has(Flags::ASSERTED) {
+            take(at, if order == Order::BySubject { entry.bare() } else { entry.bare().flipped() });
+        }
     });
 }

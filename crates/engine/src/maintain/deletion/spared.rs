@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use hashbrown::HashMap;
 use tessera_store::{Births, Entry, Id, Order, Partition, Reader, SortedRunWriter, Span};
 
-use super::{cliques::is_clique, terms};
+use super::{cliques, terms};
 use crate::{
     dataflow::Exchange,
     maintain::{Context, Triples},
@@ -31,9 +31,8 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
     let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
     // Every partition may ask about a large clique.
     let mut large = HashMap::new();
-    let last_merges = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {
-        let (mut reader, mut last_merge) = (stored.stored_reader(Order::BySubject), last_merges(stored));
-        terms.retain(|&term| is_clique(term, same_as, &mut reader));
+    let last_merges = terms::ask(spared.readers(), before, exchange, |stored, terms| {
+        let mut last_merge = last_merges(stored);
         let answer = |clique: Id| {
             let known = before.is_spread(Order::ByObject, clique).then_some(OF_A_HUB);
             let birth = known.or(large.get(&clique).copied()).unwrap_or_else(|| {
@@ -43,7 +42,7 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
             });
             Entry::new(Id::ALIAS_OF, clique, birth)
         };
-        terms.into_iter().map(answer).collect()
+        cliques::among(terms.into_iter(), same_as, stored).into_iter().map(answer).collect()
     })?;
     let of_hubs = last_merges_of_hubs(&last_merges, before, exchange);
 

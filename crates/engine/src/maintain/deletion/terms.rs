@@ -3,6 +3,7 @@
 use tessera_store::{Entry, Id, Order, Partition, Reader, SortedRun, Span};
 
 use crate::{
+    algorithms::sort_by_bits,
     dataflow::{Address, Any, Channel, Exchange, Outbox},
     load::{ALIASES, Numbered, for_each_numbered, take_aliases},
     maintain::{Context, Triples},
@@ -36,7 +37,7 @@ pub(super) fn ask<'r>(
             let all = entries.iter().copied().flat_map(of);
             terms.extend(all.filter(|term| term.is_resource()));
             if is_last || size_of_val(&terms[..]) >= exchange.budget.wave_bytes {
-                terms.sort_unstable();
+                sort_by_bits(&mut terms, |term| term.bits().into());
                 terms.dedup();
                 terms
                     .drain(..)
@@ -57,7 +58,7 @@ pub(super) fn ask<'r>(
             if messages.len() > 0 && 4 * size_of_val(&asked[..]) < exchange.budget.portion_bytes {
                 continue;
             }
-            asked.sort_by_key(|&(term, _)| term);
+            sort_by_bits(&mut asked, |(term, _)| term.bits().into());
             let mut by_term = asked.chunk_by(|a, b| a.0 == b.0);
             for entry in answer(stored, by_term.clone().map(|same| same[0].0).collect()) {
                 let same = by_term.find(|same| same[0].0 == entry.key()).expect("it was asked about");
