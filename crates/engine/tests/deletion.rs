@@ -199,6 +199,9 @@ fn a_member_stays_only_if_the_input_says_so_whichever_round_the_deletion_resumes
         (format!(":b :match :a . :b :to :match . :Fan owl:onProperty :to ; owl:allValuesFrom [ owl:onProperty rdfs:subPropertyOf ; owl:hasValue {same_as} ] ."), ":b owl:sameAs :a ."),
         // A value's clique rests on the subject's.
         (":of a owl:FunctionalProperty . :a :of :u . :a1 :of :v . :b :of :w . :w :hates :y .".to_owned(), ":b owl:sameAs :a ."),
+        // A rule concludes the leaver, or the input has it as a predicate.
+        (":c a rdfs:Datatype . :p a rdfs:ContainerMembershipProperty .".to_owned(), "rdfs:Literal owl:sameAs rdfs:member ."),
+        (":y :b :z . :z :a :y .".to_owned(), ":b owl:sameAs :a ."),
         // The leaver is a class, and has the only superclass.
         (":b rdfs:subClassOf :B . :y a :a . :z a :b .".to_owned(), ":b owl:sameAs :a ."),
     ] {

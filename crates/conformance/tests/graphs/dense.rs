@@ -97,15 +97,11 @@ pub fn partly_asserted_cliques(seed: u64) -> Case {
         "{ ?x :mark ?x } => { :next :is :functional }",
         "{ ?x = ?x } => { ?x :mark :clique }",
         "{ :0 :on ?x } => { ?x :next :1 }",
-        "{ ?x :on ?y ; :mark ?z ; :key ?k } => { ?x (<urn:tessera:helper:all> ?y ?z) ?k } .
-         { ?x (<urn:tessera:helper:all> ?y ?z) ?k } => { ?y :saw ?x . ?z :saw ?k }",
     ];
     let counts = [("next", 4), ("key", 5), ("match", 3), ("mark", 4), ("on", 6), ("=", 5)];
     let literal =
         |predicate: &str, rng: &mut Rng| (rng.u8(..8) == 0 && predicate != "on").then(|| "\"a\"".to_owned());
     let (mut case, mut rng) = (case(seed, &rules, &counts, literal), Rng::with_seed(!seed));
-    // With the last rule, every clique is dissolved.
-    case.rules.retain(|rule| !rule.contains("helper") || seed.is_multiple_of(4));
     case.rules.iter_mut().for_each(|rule| *rule = rule.replace(":same", SAME_AS));
     let schema = [
         ["<d:key>", "<d:is>", "<d:inverse>"],
@@ -129,6 +125,21 @@ pub fn check_flips(case: &Case) -> Result<(), String> {
 #[test]
 fn only_what_is_asserted_keeps_a_member_in_its_clique() {
     check_cases(partly_asserted_cliques, 0..40, check_flips);
+}
+
+/// A tuple that was made before a merge has its columns rewritten, and is made again after the split.
+#[test]
+fn no_tuple_keeps_a_column_from_a_clique_that_has_split() {
+    let case = |seed| {
+        let all = "?x (<urn:tessera:helper:all> ?y ?z) ?k";
+        let rules = format!(
+            "{PREFIXES} {{ ?x :on ?y, ?z, ?k }} => {{ {all} }} . {{ {all} }} => {{ ?y :saw ?x . ?z :saw ?k }} ."
+        );
+        let on = (0..4).map(|it| [format!("<d:{it}>"), "<d:on>".to_owned(), format!("<d:own{it}>")]);
+        let links = (0..3).map(|it| [format!("<d:{it}>"), SAME_AS.to_owned(), format!("<d:{}>", it + 1)]);
+        Case { seed, rules: vec![rules, "equality".to_owned()], increments: vec![on.chain(links).collect()] }
+    };
+    check_cases(case, 0..8, |case| check_nights(case, 8, |history, _, _| history.flip_some(40)));
 }
 
 #[test]
