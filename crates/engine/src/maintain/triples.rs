@@ -1,8 +1,8 @@
 //! Sets of triples that a deletion works on: those that a round has retired, its suspects, those that it spares.
 
-use std::sync::Arc;
+use std::{rc::Rc, sync::Arc};
 
-use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, SortedRunWriter, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, Segment, SortedRun, SortedRunWriter, Span};
 
 use super::context::Context;
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     dataflow::{Arrivals, Exchange},
     execution::Execution,
     operators::{Candidates, Waiting},
+    plan::Plan,
     state::{Cardinalities, SPILLED_BYTES_MIN, Store, keep_briefly, made_in},
 };
 
@@ -57,6 +58,29 @@ impl Triples {
     /// The live entries that are stored for the triples that wait at each partition.
     pub(super) fn live(waiting: impl IntoIterator<Item = Waiting>, worker: &mut Context) -> Self {
         Self::stored(waiting, worker, |entry| entry.is_live().then_some(entry))
+    }
+
+    /// The same triples, and beside them their entries by object for the predicates that early `plans` read in that order.
+    pub fn with_twins(&self, plans: &[Rc<Plan>], store: &Store) -> Self {
+        let triggers =
+            plans.iter().flat_map(|plan| &plan.trigger).filter(|it| it.probe.order == Order::ByObject);
+        let (mut all, triggers) = (self.share(), Vec::from_iter(triggers));
+        let is_read = |predicate: Id| {
+            triggers.iter().any(|it| {
+                it.predicates.as_ref().is_none_or(|listed| listed.binary_search(&predicate).is_ok())
+            })
+        };
+        for (partition, mut reader) in all.partitions.iter_mut().zip(self.readers()) {
+            let (mut twins, mut unread) = (Runs::new(store), Span::ALL);
+            while let Some(predicate) = reader.next_predicate(&mut unread) {
+                if is_read(predicate) {
+                    reader.for_each(Span::predicate(predicate), |entry| twins.extend([entry.flipped()]));
+                }
+            }
+            let segment = |by_object| Arc::new(Segment { by_object, ..Segment::default() });
+            partition.segments.extend(twins.finish().into_iter().map(segment));
+        }
+        all
     }
 
     /// The same triples, to be looked up anew.
@@ -159,7 +183,7 @@ impl<'a> Runs<'a> {
 
     pub fn extend(&mut self, triples: impl IntoIterator<Item = Entry>) {
         for triple in triples {
-            self.unsorted.push(triple.bare());
+            self.unsorted.push(triple);
             if self.unsorted.len() >= self.room {
                 self.sort();
             }

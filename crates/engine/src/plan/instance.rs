@@ -68,7 +68,7 @@ pub(super) struct DeltaRule {
     pub sizes: Vec<u64>,
     /// Whether the plan has to start with the delta.
     pub starts_with_delta: bool,
-    /// Whether it runs before the given triples have been filed, and so must read them by subject.
+    /// Whether it runs before the given triples have been filed, and so reads them in both orders where they were decided.
     pub is_early: bool,
     /// Whether it doubles the paths of a transitive predicate.
     pub doubles: bool,

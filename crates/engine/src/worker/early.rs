@@ -38,6 +38,7 @@ impl Worker<'_> {
             for (place, run) in insertion.copies.take().into_iter().flatten().enumerate() {
                 new.push(place, run, worker.store);
             }
+            let new = new.with_twins(&plans, worker.store);
             let of_round = mem::take(worker.statistics);
             let candidates = worker.run(&plans, Some(&new), None, &mut SentFilter::default(), work_max);
             let statistics = mem::replace(worker.statistics, of_round);

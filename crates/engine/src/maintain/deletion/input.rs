@@ -80,7 +80,7 @@ pub(super) fn reassert(
         let is_hidden = |entry: Entry| entry.flags().has(Flags::ASSERTED | Flags::RETIRED);
         since.stored_reader(Order::BySubject).for_each(Span::FACTS, |entry| {
             statistics.work += 1;
-            written.extend(is_hidden(entry).then_some(entry));
+            written.extend(is_hidden(entry).then_some(entry.bare()));
         });
         for pairs in arrivals.iter_mut().flat_map(|it| take_pairs(it, stored, &everywhere, store)) {
             let mut reader = stored.stored_reader(Order::BySubject);
@@ -98,7 +98,7 @@ pub(super) fn reassert(
             }
         }
         if gained.is_none() {
-            written.extend(since.quads().within(Span::ALL).map(|quad| quad.triple));
+            written.extend(since.quads().within(Span::ALL).map(|quad| quad.triple.bare()));
         }
         triples.push(written.finish());
         implied.push(of_aliases.finish());

@@ -238,7 +238,12 @@ impl<'a> Deletion<'a> {
             let (Some(plans), limit) = (plans, self.forecast.work_max(worker.store.execution)) else {
                 return;
             };
-            match worker.join_within(limit, &plans, retired, Some(&self.before)) {
+            match worker.join_within(
+                limit,
+                &plans,
+                &retired.with_twins(&plans, worker.store),
+                Some(&self.before),
+            ) {
                 Some(candidates) => self.early = Some(Early { plans, candidates }),
                 None => self.forecast.lower(),
             }

@@ -74,11 +74,11 @@ pub(super) fn choose(
         } else {
             MARGINS[usize::from(estimates.len() <= 2)]
         };
-        let orders = if delta_rule.seeks_reasons || delta_rule.is_early {
-            vec![Order::BySubject]
-        } else {
-            start_orders(instance, template.data[atom])
-        };
+        let mut orders = start_orders(instance, template.data[atom]);
+        // An early join has its triples where they were decided, so it gains by their objects only if it wants few of those.
+        if delta_rule.seeks_reasons || (delta_rule.is_early && orders.len() > 1) {
+            orders = vec![Order::BySubject];
+        }
         for order in orders {
             let mut found = Search::start(task, estimates, planner, (atom, order)).finish();
             found.cost *= margin;
