@@ -35,9 +35,11 @@ A reason is free text, so no search can tell whether it names an erased person. 
 | | outcome |
 |---|---|
 | a row that says "no edit" | It needs a fifth cause in the stamps, and a band in every replay. |
-| **withdraw the batch** | Nothing new in the engine. A batch that also edits a graph without a source is refused. After a purge it is allowed too: the added rows go, and the hashed masks end. |
+| **withdraw the batch** | Nothing new in the engine. A batch that also edits a graph without a source is refused. |
+| the same, even after a purge (984c7148) | The added rows went, and the hashed masks ended. But protection and confinement judge a withdrawal by rows that the purge has erased, so it passed both. And a salvage took a purged batch that is withdrawn for a fork. An independent test found both, and it was taken out. |
 
 ## What is left
+- A purged correction cannot be retired. The opposite edit undoes it, but is a correction too.
 - A purge leaves masks only as hashes, so nothing can be looked up for them. A new value beside one that the same correction adds counts as a conflict, which errs towards telling. A correction that only deletes is never in conflict again.
 - Once old releases are folded into one and the closure is rebuilt, all their values look as new as that release. An agreed deletion from several values may then be listed as a conflict. No draft is stopped by it, since its base has it too.
 - The masks of a `PUT` or `COPY` that release 0.5 saved name no rows, and are not listed.

@@ -194,12 +194,12 @@ paths:
     delete:
       x-confined: [graphs, datasets]
       summary: Retire a correction
-      description: It withdraws the batch, and outside a draft does so even after a purge. What a purge has erased beneath it comes back with the next release.
+      description: It withdraws the batch.
       security: [token: [write]]
       responses:
         "202": { $ref: "#/components/responses/Withdrawal" }
         "404": { $ref: "#/components/responses/Problem", description: The batch is no correction. }
-        "409": { $ref: "#/components/responses/Problem", description: It also edits a graph that has no source. }
+        "409": { $ref: "#/components/responses/Problem", description: "It also edits a graph that has no source, or a purge has made it final." }
         default: { $ref: "#/components/responses/Problem" }
   /holdings:
     parameters: [$ref: "#/components/parameters/Draft"]

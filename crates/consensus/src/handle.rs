@@ -55,8 +55,9 @@ impl Consensus {
             Command::Inputs(InputCommand::SaveBatches { pack, batches, .. }) => {
                 self.confirm_group(pack.label.id, batches).await?
             }
-            Command::Inputs(InputCommand::Withdraw { .. } | InputCommand::Retire { .. })
-            | Command::Runs(RunCommand::SetRules { .. }) => self.confirm_history(None).await?,
+            Command::Inputs(InputCommand::Withdraw { .. }) | Command::Runs(RunCommand::SetRules { .. }) => {
+                self.confirm_history(None).await?
+            }
             Command::Drafts(DraftCommand::SaveInDraft { .. })
             | Command::Drafts(DraftCommand::WithdrawInDraft { .. })
             | Command::Drafts(DraftCommand::SetRulesInDraft { .. })

@@ -100,7 +100,7 @@ impl Ordering {
             C::Drafts(
                 D::StartDraftRun { rebase: true, .. } | D::CatchUpDraft { .. } | D::CreateDraft { .. },
             ) => (Line::Clients, true),
-            C::Inputs(I::Withdraw { .. } | I::Retire { .. } | I::Purge { .. } | I::Restore { .. })
+            C::Inputs(I::Withdraw { .. } | I::Purge { .. } | I::Restore { .. })
             | C::Drafts(
                 D::WithdrawInDraft { .. }
                 | D::SetRulesInDraft { .. }

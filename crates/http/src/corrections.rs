@@ -108,7 +108,7 @@ async fn list(
     Ok(Json(page))
 }
 
-/// It is a withdrawal, but only of a correction, and also after a purge.
+/// It is a withdrawal, but only of a correction.
 async fn retire(
     StoredId(id): StoredId,
     Extension(uploads): Extension<Arc<Uploads>>,
@@ -123,7 +123,11 @@ async fn retire(
     if batch.is_in_draft() || batch.version > catalog.latest().version {
         return Err(Problem::conflict(format!("no version has batch {shown} yet: withdraw it")));
     }
-    if batch.withdrawn.is_none() {
+    if batch.withdrawn.is_none() && batch.purged.is_some() {
+        return Err(Problem::conflict(format!(
+            "a purge has made batch {shown} final. Send the opposite edit, or end all corrections of its graph with `ingest --replace --again`"
+        )));
+    } else if batch.withdrawn.is_none() {
         let (reader, sources) = (reads.versions.open(None).await?, uploads.sources(&catalog, None).await?);
         let graphs = match batch.band(&id) {
             Band::Edit if !batch.source.traces.is_plain && !batch.is_erasure(&id) => {
@@ -131,9 +135,7 @@ async fn retire(
             }
             _ => Default::default(),
         };
-        let has_masks =
-            batch.source.traces.masks.iter().any(|it| sources.is_correction(batch.sequence, it.graph));
-        if !has_masks && graphs.iter().all(|it| sources.head(it).is_none()) {
+        if graphs.iter().all(|it| sources.head(it).is_none()) {
             return Err(Problem::not_found(format!(
                 "batch {shown} is no correction; see `tessera corrections`"
             )));
@@ -148,7 +150,9 @@ async fn retire(
     if let Some(draft) = draft.0 {
         return withdraw_in_draft(node, draft, id.clone(), Vec::new()).await;
     }
-    match node.propose_for_batches(InputCommand::Retire { batch: id.clone() }.into()).await? {
+    let command =
+        InputCommand::Withdraw { batch: id.clone(), along: Vec::new(), if_match: None, if_after: None };
+    match node.propose_for_batches(command.into()).await? {
         Outcome::Version(version) => Ok((StatusCode::ACCEPTED, Json(Withdrawal { version }))),
         other => Err(Problem::internal(format!("retiring a correction yielded {other:?}"))),
     }

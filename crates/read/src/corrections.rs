@@ -51,6 +51,7 @@ fn may_edit((id, batch): &Record, graphs: &BTreeSet<String>) -> bool {
     let reach = batch.source.traces.reach.as_ref().filter(|it| it.everywhere.is_none());
     batch.band(id) == Band::Edit
         && !batch.source.traces.is_plain
+        && !batch.is_erasure(id)
         && !graphs.is_empty()
         && reach.is_none_or(|it| it.graphs.0.iter().any(covers))
 }

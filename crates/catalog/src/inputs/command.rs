@@ -39,8 +39,6 @@ pub enum InputCommand {
     /// It is refused if a batch or withdrawal is on record that version `if_match` lacks, or a batch after the sequence `if_after`.
     /// The batches `along` go with it, or none does.
     Withdraw { batch: String, along: Vec<String>, if_match: Option<u64>, if_after: Option<u64> },
-    /// Withdraws a correction, even if a purge has rewritten it. What it has masked then comes back with the next release.
-    Retire { batch: String },
     /// Makes a release the base of its source. Yields the next [`Outcome::Version`], as does the following.
     Fold(crate::Fold),
     /// Takes the rows out of covered releases, unless a version needs any of them.
@@ -107,7 +105,6 @@ impl InputCommand {
                 | Self::SaveBatches { .. }
                 | Self::RefillBatch { .. }
                 | Self::Withdraw { .. }
-                | Self::Retire { .. }
                 | Self::Purge { .. }
                 | Self::Fold(_)
                 | Self::Collect { .. }
@@ -131,7 +128,6 @@ impl Catalog {
             C::RefillBatch { job, batch, old, new, rows_hash, is_relabelled } => {
                 self.refill_batch(*job, batch, (old, new), (*rows_hash, *is_relabelled))?
             }
-            C::Retire { batch } => return self.retire(batch).map(Outcome::Version),
             C::Withdraw { batch, along, if_match, if_after } => {
                 self.check_none_after(*if_after)?;
                 let version = self.withdraw(batch, *if_match)?;

@@ -209,12 +209,12 @@ fn its_drafts_undo_no_later_live_change() {
             new.tessera(&["restore", &place, "--last-seen", "99"]);
             cluster = new;
         }
-        refused(&cluster, &["draft", "publish", "overtaken"], 2, "it empties <x:c>");
+        refused(&cluster, &["draft", "publish", "overtaken"], 2, "<x:c>");
         for (draft, why) in [
-            ("drop", "it empties <x:a>"),
-            ("clear", "it empties <x:b>"),
+            ("drop", "<x:a>"),
+            ("clear", "<x:b>"),
             ("rules", "its rules"),
-            ("stub", "under a tenth"),
+            ("stub", "<x:d>"),
             ("notes", "another effect"),
         ] {
             match is_overtaken {

@@ -109,7 +109,7 @@ fn a_masked_row_that_is_back_in_a_changed_structure_is_a_conflict() {
 }
 
 #[test]
-fn a_reason_comes_through_a_backup_and_goes_with_a_purge_after_which_its_correction_can_still_be_retired() {
+fn a_reason_comes_through_a_backup_and_goes_with_a_purge_which_makes_its_correction_final() {
     let (old, site, reason) = (Site::start(1), Site::start(1), "Åse Lindqvist's letter: 100% sure");
     old.hand_in("", ":ann :age 7 .");
     old.tessera(&["update", "--id", "age", "--reason", reason, &format!("{}{FIX}", crate::PREFIXES)]);
@@ -135,12 +135,5 @@ fn a_reason_comes_through_a_backup_and_goes_with_a_purge_after_which_its_correct
     assert_eq!(site.corrections("")[0]["purged_masks"], 1);
     site.hand_in("", ":ann :age 71 .");
     assert_eq!(site.states(""), "age conflict, more applies");
-    for _ in 0..2 {
-        site.ok("corrections retire age", "");
-    }
-    site.hand_in("", ":ann :age 7 .");
-    for step in ["verify", "run --rebuild", "admin purge"] {
-        site.ok(step, "");
-        assert_eq!([site.states(""), site.select("", ":ann :age ?x")], ["more applies", "7"]);
-    }
+    assert!(site.fails("corrections retire age", "").contains("final"));
 }

@@ -287,16 +287,7 @@ impl Catalog {
         })
     }
 
-    pub(crate) fn retire(&mut self, id: &str) -> Result<u64, Refusal> {
-        self.leave_out(id, None, false)
-    }
-
     pub(crate) fn withdraw(&mut self, id: &str, if_match: Option<u64>) -> Result<u64, Refusal> {
-        self.leave_out(id, if_match, true)
-    }
-
-    /// With `must_restore`, it is refused if a purge has erased what the batch took the place of.
-    fn leave_out(&mut self, id: &str, if_match: Option<u64>, must_restore: bool) -> Result<u64, Refusal> {
         let batch = self.batch(id)?;
         if let Some(version) = batch.withdrawn {
             self.give_up_if_lost(id);
@@ -307,7 +298,7 @@ impl Catalog {
         let is_published = batch.version <= self.latest().version;
         match (batch.is_final() && !planted("withdrawn-base"), self.is_batch_lost(batch), &self.inputs.purge)
         {
-            (true, false, _) if must_restore => return Err(batch.refusal_to_withdraw(id)),
+            (true, false, _) => return Err(batch.refusal_to_withdraw(id)),
             (true, true, Some(_)) => return Err(Refusal::PurgeNeeds(id.to_owned())),
             (false, true, Some(_)) if is_published => return Err(Refusal::PurgeNeeds(id.to_owned())),
             _ if is_published => self.check_no_purge()?,
