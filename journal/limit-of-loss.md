@@ -24,6 +24,7 @@ The loss is net, so a file of the right shape from the wrong hospital passes. Sm
 
 At 8 million triples and a difference of 80,000 rows, the test added about 0.2 CPU seconds to a publication.
 Releases that no version has yet are counted from their chunks. So is the head under `--again`, which costs a whole pass anyway.
+Stored rows are counted, so under `--again` repeated lines can hide a loss.
 The closure's counts include the corrections, which is near enough for a limit.
 
 ## Age

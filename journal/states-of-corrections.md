@@ -19,7 +19,7 @@ Three nodes with one worker each, in a test build on a busy machine. Each correc
 | 0.5 million | 2,000 | 0.33 to 0.40 | 0.33 to 0.34 |
 | 8 million | 2,000 | 0.42 to 0.46 | 0.38 to 0.43 |
 
-That is 0.2 ms for a correction. Comparing the larger night with its head took 6.2 s.
+That is 0.2 ms for a correction. Comparing the larger night with its head took 6.2 s. A try with 20,000 corrections had not saved them and run within 100 s, and was stopped.
 
 ## What is a conflict?
 The design said: the masked row has left the head, which has another value for that subject and predicate. That is wrong for properties with several values. If a curator deletes one of three diagnoses and the source follows, the other two would stop the night.
@@ -42,5 +42,6 @@ A reason is free text, so no search can tell whether it names an erased person. 
 - A purged correction cannot be retired. The opposite edit undoes it, but is a correction too.
 - A purge leaves masks only as hashes, so nothing can be looked up for them. A new value beside one that the same correction adds counts as a conflict, which errs towards telling. A correction that only deletes is never in conflict again.
 - Once old releases are folded into one and the closure is rebuilt, all their values look as new as that release. An agreed deletion from several values may then be listed as a conflict. No draft is stopped by it, since its base has it too.
+- A corrected structure of blank nodes that misses a release comes back under new labels, uncorrected, and that is no conflict.
 - The masks of a `PUT` or `COPY` that release 0.5 saved name no rows, and are not listed.
 - Listing reads one chunk for each correction.
