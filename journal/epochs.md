@@ -31,6 +31,7 @@ A thousand machines that each go at 5% an hour have `m` = 72 s. With `c` = 5 s (
 
 - A node that owns nothing is no member. It is in no exchange, but stays a home. So **relieving a slow node copies no file**, and is undone for the same small price.
 - A home that is down keeps its place until it is gone. Meanwhile a *stand-in* takes the new segments, and old ones are not copied. A node that returns fetches what it has missed.
+- A node that is up, but whose disk or links are at fault, gives up its homes unless there is a spare copy. That does copy its files.
 - Publication still needs every partition whole on enough machines that are up. So with two copies, a node that is still down at the fixpoint does cost a copy of its files.
 - With four partitions a worker, whoever inherits one has five. So 1.25 is the floor for a night that is bound by its workers.
 
@@ -47,6 +48,8 @@ Suppose that a share `x` of a night passes at a third of the speed before the mo
 - **What the host steals counted as a shortage.** On 48 real machines it was 0% while a node was idle, and 20 to 40% while it was busy. So a relieved node "recovered", got work, and was relieved again: 76 attempts in seven minutes, without any fault.
   No test on one machine could show that. Now steal does not count, a recovery ends no attempt, and a long run heeds only limits, and otherwise goes by its own rounds.
 - The budget counted only the work that a move threw away at full speed, and so let those 76 through. It now counts all the time since the last checkpoint.
+- One node that had to give up its homes made the attempt place *all* partitions anew. So when 48 machines were started together, seven that were seconds late lost all of theirs. Now only that node's partitions move,
+  and a new leader waits up to five seconds if four nodes or more are absent.
 - A look-up that was passed on fell back to the slow node after a short wait. That gave it most work when it was furthest behind, and 832 reads were refused. Now a second node is asked.
 - A neighbour of low priority fills an idle core, but gives way. So a node that seems crowded spins for 50 ms, to see what it would get.
 
@@ -68,7 +71,7 @@ For whoever builds it: timely cannot change its workers, so each epoch is a new 
 `run_in_turn` and the router leak their connections after an error, and sorting and merging do not read the flag that unwinds. The hard part is to agree who is still in the old computation.
 
 ## Rounds in slices
-**Only loading is cut:** portions halve, down to an eighth, whenever an attempt fails without having saved a step. So a round that is longer than the time between crashes still hardly ends. The rest of this section is the plan.
+**Only loading is cut:** portions halve, down to an eighth, whenever an attempt fails without having saved a step. Eight saved steps undo that. So a round that is longer than the time between crashes still hardly ends. The rest of this section is the plan.
 
 `slices` is 1 at first, so **a night without faults does no more than now**. It doubles, up to 64, whenever an epoch ends by a failure without having saved a step. It halves after eight saved steps in a row, and the next run starts with it. No clock is involved.
 A slice ends like a round, with a checkpoint, and the header says which phase and slice comes next. Reports and the promise still count whole rounds. A thin round is never cut.

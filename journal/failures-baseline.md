@@ -3,16 +3,16 @@
 `python3 -m benchmarks.failures` measures what [epochs](epochs.md) and [their companions](costs-that-grow.md) are to mend. [The benchmarks' page](../benchmarks/README.md#a-night-under-failures) has its scenes.
 
 ## How it measures, and why
-- Each scene has a new cluster and the same night, so a ratio compares like with like. The calm night is timed once in each turn, and its noise is in every ratio.
-- Crashes come twice in the time of a calm run, and not at a fixed interval, so a quicker binary does not escape them. A night's rounds are mostly shorter than that, and a rebuild's longest is not. Hence the two scenes.
-- A slow node has a quota of 3.3 ms in each 10. Stopping it with signals would need no root, but would also delay a node that is nearly idle.
+- Each scene has a new cluster and the same night, so a ratio compares like with like. The calm night is the median of three.
+- Crashes come twice in the time of a calm run, and not at a fixed interval, so a quicker binary does not escape them. A night's rounds are mostly shorter than that. So a rebuild is struck twice in its longest round.
+- A slow node has a quota of 3.3 ms in each 10. Stopping it with signals would need no root, but would also delay a node that is nearly idle. A node can read its quota, so `--slow-by neighbours` is the harder test.
 - Requests come at their own moments, whatever has become of earlier ones. Up to 10,000 may be open, and further ones count as refused.
 - **A mistake:** at first the overload lasted until the night had ended. On a crowded machine, 0.5 had not published 6,000 triples after about a minute and a half of it. So every fault now ends after ten calm nights.
 
 It checks each look-up, the inference of each update that waits, that no acknowledged update is lost, and the generator's answers at the end. It does not check the order of versions, which `faults/` does, and its checks have not been tried on a planted bug.
-It has no scene for 200 nodes that are short of CPU, for a failing leader, or for an archive.
+It has no scene for a failing leader, or for an archive.
 
-## Figures
+## Figures before any cure
 All are *measured*, with `--triples 5M`, so a night has a million triples. Builds with the `fast` profile took turns, three each, on a quiet machine of 32 cores. Four groups of scenes ran side by side, on seven to ten cores each and **one disk**.
 No check of the scenes that ended found a wrong answer or a lost update. Nothing between the two commits was meant to change these figures.
 
@@ -37,10 +37,24 @@ No check of the scenes that ended found a wrong answer or a lost update. Nothing
 
 No slow node ever ended an attempt: the night was over before any verdict.
 
-## What to mend in the benchmark first
-- **`overload` did not end within the 88 s that its group had, in any of the six turns.** We do not know whether the cluster or the clients were to blame. `pair` came after it, and so did not run.
-  Both have ended only on 60,000 triples and a crowded machine, with 0.5, once in their present form. The pair cost a rebuild and 12 s. Under overload 41% of the capacity was answered, and the night outlasted the fault.
-- **`rebuild` is on an edge, and the second column is no gain.** It got nowhere in the two turns whose calm rebuild was quick, so that crashes came every 1.4 s. At 1.7 s and more it ended. Crashes should come at half of the calm run's *longest round*.
-- **`saves` does not show the fault of 0.5,** which needs a night to be its run's third changeset. So it cannot show a cure either. It should keep sending files during a run.
-- The calm time varies by half, so take the median of several. The join on 32 partitions costs only a few ticks of the clock, so repeat it.
-- The default sizes, 12 million triples and 64 nodes, have not been run.
+The second column of `rebuild` is no gain: crashes then came twice in a calm run, which was on the edge of its longest round. `saves` sent only one night, and so could not show the fault of 0.5. Both have been mended since.
+`overload` did not end within the 88 s that its group had, and `pair` came after it.
+
+## With relief and stand-ins
+The same machine and sizes, three turns each. Each turn had only one calm night, so a ratio under 1 is noise. A fault ended after five calm nights, so 5 means "at least".
+
+| | fdc0b3c5 | with relief | target |
+|---|---|---|--:|
+| the calm night, s | 1.16 to 1.86, median 1.67 | 1.35 to 2.2, median 1.55 | no slower |
+| `slow`, by a quota | 4.8, 5.2, 5.3 | 1.0, 1.0, 0.7 | 1.5 |
+| its reads refused | 402, 431, 173 | 0 | 0 |
+| `moving`, by a quota | 4.5, 5.1, 5.1 | 1.2, 1.1, 0.8 | 2 |
+| `slow`, by neighbours | 5.1, 5.0, 5.2 | 1.0, **1.7, 1.8** | 1.5 |
+| its reads refused | | 0, **92**, 0 | 0 |
+| `moving`, by neighbours | 3.6, 3.5, 5.1 | 0.9, **2.2, 2.2** | 2 |
+| `crashes` | 2.5, 1.1, 8.4 | **4.4**, 1.8, 1.1 | 3 |
+| `stops` | 0.8, 1.3, 2.2 | 0.9, 0.8, 0.6 | about 1 |
+| `rebuild` | 1.3, 6.8, 6.5 | **5.9, 6.9, 5.9** | 3 |
+
+`rebuild` ends only after its crashes do. It needs [rounds in slices](epochs.md#rounds-in-slices).
+The second column is from before [the mistakes](epochs.md#mistakes) about steal and the budget were mended. `crowded` has not been run to its end with 200 nodes, nor have the default sizes.

@@ -147,6 +147,35 @@ fn a_stand_in_gets_old_segments_only_if_the_home_stays_away() {
 }
 
 #[test]
+fn nodes_that_are_late_keep_their_homes_when_another_gives_way() {
+    let mut catalog = cluster(48, &[]);
+    let (before, unfit) = (homes(&catalog), NodeId(1));
+    let is_apart = |node: &NodeId| !before.homes.iter().any(|it| it.contains(node) && it.contains(&unfit));
+    let late = BTreeSet::from_iter(catalog.usable_nodes().into_iter().filter(is_apart).take(7));
+    let nodes = &(&catalog.usable_nodes() - &late) - &[unfit].into();
+    let crew = Crew { unfit: [unfit].into(), ..nodes.into() };
+    catalog.apply(&policy::next_attempt(&catalog, Live, &crew, 0).unwrap()).unwrap();
+    for (before, after) in before.homes.iter().zip(homes(&catalog).homes) {
+        assert_eq!((*before == after, after.contains(&unfit)), (!before.contains(&unfit), false));
+    }
+}
+
+#[test]
+fn a_new_leader_waits_briefly_for_many_nodes_but_not_for_a_few() {
+    for (late, first_start_s) in [(3, 0), (7, 5)] {
+        let (catalog, began) = (cluster(48, &[]), Instant::now());
+        let mut coordinator = Coordinator::new(Live, 0, None, began);
+        let starts = |seconds: &u64| {
+            coordinator.answering(catalog.usable_nodes().into_iter().skip(late).collect());
+            let now = began + Duration::from_secs(*seconds);
+            let observed = Observation { now, at_ms: 0, slow: BTreeSet::new(), straggler: None };
+            matches!(coordinator.next(&catalog, &observed), Step::Propose(_))
+        };
+        assert_eq!((0..10).find(starts), Some(first_start_s), "{late}");
+    }
+}
+
+#[test]
 fn a_large_cluster_publishes_without_copying_while_one_is_down_and_rebuilds_for_no_two() {
     let named = [SettingCommand::SetCopies { batch: None, segment: Some(2), at_ms: 0 }];
     for (machines, settings, copies) in [(63, &[][..], 2), (64, &[], 3), (64, &named, 2)] {
@@ -224,10 +253,15 @@ fn a_long_run_heeds_only_limits_and_no_run_is_ended_for_a_node_that_has_recovere
 }
 
 #[test]
-fn portions_are_halved_by_each_attempt_that_saves_none() {
+fn portions_are_halved_by_each_attempt_that_saves_none_until_one_saves_many() {
     let (mut catalog, now) = (cluster(4, &[]), Instant::now());
-    let first_portion = |_| {
+    let first_portion = |steps: u32| {
         start(&mut catalog, &[]);
+        for round in 0..steps {
+            let attempt = catalog.attempt(Live).unwrap().id;
+            let checkpoint = Checkpoint { number: round, round, ..Checkpoint::default() };
+            catalog.apply(&RunCommand::Checkpoint { term: 0, attempt, checkpoint }.into()).unwrap();
+        }
         let mut coordinator = Coordinator::new(Live, 0, None, now).with_portions_of(4_000_000);
         coordinator.next(&catalog, &Observation { now, at_ms: 0, slow: BTreeSet::new(), straggler: None });
         let share = coordinator.tracker().unwrap().share(&catalog, NodeId(0), Portion::default());
@@ -236,5 +270,5 @@ fn portions_are_halved_by_each_attempt_that_saves_none() {
         let Some(Share::Chunks { loaded, .. }) = share else { panic!("no share") };
         loaded.unwrap().chunks
     };
-    assert_eq!([(); 5].map(first_portion), [16, 8, 4, 2, 2]);
+    assert_eq!([0, 0, 0, 0, 0, 8].map(first_portion), [16, 8, 4, 2, 2, 16]);
 }

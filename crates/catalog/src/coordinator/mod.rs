@@ -35,6 +35,10 @@ use crate::{Catalog, Command, Guard, Health, NodeId, Run, RunCommand, RunState, 
 /// recomputing the closure without them.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// If so many nodes are absent this soon after an election, the whole cluster is probably starting, and they are about to report in.
+const LATECOMERS_MIN: usize = 4;
+const LATECOMERS_PATIENCE: Duration = Duration::from_secs(5);
+
 /// If the run has a checkpoint to lose, the wait is as long as its rounds took, within these bounds. To give up sooner could cost
 /// more than the wait, and to wait longer would cost more than doing them again.
 const CHECKPOINT_PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(600));
@@ -236,6 +240,12 @@ impl Coordinator {
         observed: &Observation,
     ) -> Option<Command> {
         let present = answering & &catalog.usable_nodes();
+        let is_late = |node: &&NodeId| !present.contains(node) && policy::is_staying(catalog, **node);
+        if observed.now < self.elected_at + LATECOMERS_PATIENCE
+            && catalog.members.nodes().keys().filter(is_late).count() >= LATECOMERS_MIN
+        {
+            return None;
+        }
         let are_enough = |nodes: &BTreeSet<_>| catalog.keeps_partition(nodes.iter().copied());
         let quick = &present - &observed.slow;
         let fit = if are_enough(&quick) { quick } else { present.clone() };

@@ -19,7 +19,6 @@ use super::step::LOOK_EVERY;
 use super::weighing::{UnsavedWork, others_have_room, saved_bytes};
 use super::{Fault, Observation, Portion, Saved, Share, Step, Straggler, pace, runaway};
 use crate::policy::Effort;
-use crate::runs::loading::Portions;
 use crate::{
     Attempt, Catalog, Changeset, Checkpoint, Command, Holder, JobId, Loaded, NodeId, Refusal, RunCommand,
     Slot, planted,
@@ -46,7 +45,7 @@ pub struct AttemptTracker {
     waiting: BTreeMap<u32, BTreeMap<NodeId, Saved>>,
     /// By the number of the changeset, and how many of its chunks came before in this attempt.
     portions: BTreeMap<(u32, Option<u32>), SharedOut>,
-    cut: Portions,
+    portion_triples: u64,
     pace: Pace,
     /// The member that `pace` has just found to hold up the others.
     overloaded: Option<NodeId>,
@@ -109,7 +108,7 @@ impl AttemptTracker {
             waiting: BTreeMap::new(),
             unsaved: UnsavedWork::new(catalog, slot, now, at_ms),
             portions: BTreeMap::new(),
-            cut: pace::portions(catalog, slot, portion_triples),
+            portion_triples,
             pace: Pace::default(),
             overloaded: None,
             relief: Relief::new(now),
@@ -182,8 +181,9 @@ impl AttemptTracker {
                 self.failed(member, Fault::NeedsRebuild);
                 return None;
             }
+            let cut = pace::portions(catalog, self.slot, self.portion_triples);
             // Only the members know the chunks of sealed batches.
-            let after = before.and_a_portion(&chunks, self.cut).filter(|_| sealed.is_empty());
+            let after = before.and_a_portion(&chunks, cut).filter(|_| sealed.is_empty());
             let chunks = &chunks[before.chunks as usize..after.map_or(chunks.len(), |it| it.chunks as usize)];
             let shares = share_out(catalog, &self.members, before.chunks, chunks);
             let (fingerprint, starts) = (fingerprint(&shares), batches.iter().map(start).collect());

@@ -25,7 +25,7 @@ pub fn chunk_holders(
 }
 
 /// A node that is merely down is staying, as it will probably be back.
-pub(super) fn is_staying(catalog: &Catalog, node: NodeId) -> bool {
+pub(crate) fn is_staying(catalog: &Catalog, node: NodeId) -> bool {
     catalog.members.nodes()[&node].health != Health::Gone && !catalog.members.nodes()[&node].draining
 }
 

@@ -15,6 +15,7 @@ mod speeds;
 mod voters;
 
 pub use copysets::chunk_holders;
+pub(crate) use copysets::is_staying;
 pub(crate) use keepers::keepers;
 pub use keepers::{Crew, is_due_to_fetch};
 pub use patience::{SILENCE_MAX, is_given_up};

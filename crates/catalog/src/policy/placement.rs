@@ -25,7 +25,12 @@ pub fn next_attempt(catalog: &Catalog, slot: Slot, crew: &Crew, at_ms: u64) -> O
     };
     let placement = match closure.map(|it| (it, &catalog.runs.layouts()[&it.layout])) {
         Some((_, current)) if current.homes.iter().all(can_stay) => Placement::clone(current),
-        Some((closure, _)) => place_with_the_files(catalog, closure, &crew.nodes)?,
+        // One node that must give way is no reason to take the partitions of all those that are absent for the moment.
+        Some((closure, current)) => {
+            let others = place_with_the_files(catalog, closure, &crew.nodes)?.homes;
+            let choose = |(homes, other)| if can_stay(homes) { Vec::clone(homes) } else { other };
+            Placement { homes: current.homes.iter().zip(others).map(choose).collect() }
+        }
         None => place(catalog, None, &crew.nodes)?,
     };
     let keepers = Some(keepers(catalog, closure, &placement, crew)).filter(|it| *it != placement);

@@ -117,7 +117,7 @@ impl Catalog {
         self.run_mut(slot).closure = Some(Arc::new(closure));
         self.run_mut(slot).round = Some(checkpoint.round);
         self.run_mut(slot).loading = loading.map(Arc::new);
-        self.attempt_mut(slot).checkpoints += 1;
+        self.count_checkpoint(slot);
         self.attempt_mut(slot).changesets_taken = checkpoint.changesets_taken;
         replaced.iter().for_each(|(partition, ids)| self.drop_unused_segments(layout, *partition, ids));
         self.report_mut(slot).add_checkpoint(checkpoint);

@@ -14,6 +14,8 @@ const FREE_MOVES: u32 = 2;
 const AGE_OVER_COST: u64 = 4;
 /// Portions get at most eight times smaller.
 const HALVINGS_MAX: u32 = 3;
+/// They have their usual size again once an attempt has saved so many steps, and is not loading.
+const STEPS_TO_FORGET: u32 = 8;
 
 /// Of one run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,14 @@ impl Catalog {
         (lost.moves, lost.moved_ms) = (lost.moves + 1, lost.moved_ms + cost.as_millis() as u64);
         self.end_attempt(slot, reason);
         Ok(())
+    }
+
+    /// Takes note that the open attempt has saved a step.
+    pub(crate) fn count_checkpoint(&mut self, slot: Slot) {
+        self.attempt_mut(slot).checkpoints += 1;
+        if self.attempt_mut(slot).checkpoints >= STEPS_TO_FORGET && self.run_mut(slot).loading.is_none() {
+            self.run_mut(slot).lost.fruitless = 0;
+        }
     }
 
     /// Ends the open attempt because of its machines.
