@@ -102,7 +102,10 @@ async fn restart(world: World, node: NodeId) {
 /// Slowness that moves on before any attempt could end, for as long as there are clients.
 pub async fn relieve_in_turn(world: World, turns_max: usize) {
     while world.has_clients() {
-        let node = world.pick(world.catalog().members.nodes().keys().copied());
+        // At its quickest, it strikes whichever node has just been given work.
+        let member = world.catalog().attempt(crate::Slot::Live).map(|attempt| attempt.members[0]);
+        let any = || world.pick(world.catalog().members.nodes().keys().copied());
+        let node = member.filter(|_| turns_max == 1).or_else(any);
         world
             .apply(
                 MemberCommand::Relieve {
