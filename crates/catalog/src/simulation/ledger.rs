@@ -174,11 +174,11 @@ pub fn check_command(state: &State, before: &Catalog, now: &Catalog) -> Result<(
     })
 }
 
-/// Whether a batch that was lost has just been withdrawn, which gives up its chunks.
+/// Whether a batch that was lost has just been withdrawn, perhaps once more, which gives up its chunks.
 pub fn is_given_up(before: &Catalog, old: &crate::Batch, new: &crate::Batch) -> bool {
     let is_away =
         |it: &crate::Chunk| !before.files.recorded()[&it.file].holders.iter().any(|node| before.is_up(*node));
-    old.withdrawn.is_none()
+    (old.withdrawn.is_none() || (new.is_given_up() && !old.is_given_up()))
         && new.withdrawn.is_some()
         && new.chunks.is_empty()
         && old.chunks.iter().any(is_away)
