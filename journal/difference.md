@@ -94,7 +94,7 @@ For two releases of 12 billion rows that is under one in 10^15, even if every ro
 
 ## Speed
 The steps are those of `benchmarks/dumps.py`: four nodes of two workers and 3 GiB, and 20 million triples in 16 `.nt.zst` files. The unit is 0.5's plain first load.
-Both shapes ran at once on six cores of a machine with a load of 150 to 260, so these are rough. Each column is one run of the profile `fast`, at 4c4083a0.
+Both shapes ran at once on six cores of a machine with a load of 150 to 260, so these are rough. Each column is one run of the profile `fast`, at 4c4083a0. Only the two rows that say so have the smaller pieces, from a second run.
 
 | | IRIs | blank nodes | must |
 |---|--:|--:|--:|
@@ -102,6 +102,8 @@ Both shapes ran at once on six cores of a machine with a load of 150 to 260, so 
 | the first release | 34.6 | 40.7 | |
 | the cheapest night; the dearest | 19.4; 24.8 | 24.2; 33.3 | |
 | the same over the lesser unit | 0.63; **0.81** | 0.76; **1.04** | 0.5; 0.7 |
+| with pieces of 2 MiB, as it is now: the cheapest night; the median; the dearest, which was the tenth | 16.4; 17.8; 21.9 | 20.0; 22.8; 28.7 | |
+| the same over the lesser unit | 0.53; 0.58; **0.71** | 0.63; 0.71; **0.90** | 0.5; 0.7 |
 | ns for each delivered triple in night 1: the upload; the run | 770; 180 | 1,050; 190 | |
 | bytes written for each triple in night 1, mostly scratch | 44 | 72 | |
 | disks after night 10 over the first load's | 1.42 | 1.44 | 1.5 |
@@ -120,7 +122,8 @@ A night of 10 million triples has 6.7 million entries for 20 million rows of bot
 | sort and pair | 3 |
 
 No other symbol has over 2.5%. **The comparison itself is no longer the bottleneck; the page faults come first.** There were 700,000 in a night, which is as much memory as the text has bytes.
-With `MIMALLOC_PURGE_DELAY=10000`, one node's uploads of 4 million triples had a fifth of the faults and took 2.4 s for 3.3, at 180 MB more. Smaller pieces of text should give some of that without the memory, since a compared file is not stored in its pieces.
+With `MIMALLOC_PURGE_DELAY=10000`, one node's uploads of 4 million triples had a fifth of the faults and took 2.4 s for 3.3, at 180 MB more. A compared file is not stored in its pieces, so it is now cut into 2 MiB for 32.
+That halves the faults without the memory, and saves about 15% of a night. The faults that are left were not traced. Nothing was measured on a quiet machine.
 
 ## What is left
 - **A structure that spans chunks must fit in memory,** at 256 bytes a row. A larger one is right, but is replaced each night, and the log counts it as `oversized`. So is a very regular one whose tied nodes are not symmetric, uncounted.

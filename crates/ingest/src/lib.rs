@@ -80,6 +80,8 @@ pub const ENDING_DIGITS: usize = 16;
 const MEMORY_BYTES_MIN: usize = 32 << 20;
 /// One upload at a time for each such part of the node's memory, within these bounds. Further ones wait.
 const MEMORY_PER_UPLOAD_BYTES: usize = 32 << 20;
+/// Of a file that is compared with a head, and so is not stored in its pieces. Larger ones each take new pages from the kernel.
+const COMPARED_PIECE_BYTES: usize = 2 << 20;
 const UPLOADS_MIN: usize = 4;
 const UPLOADS_MAX: usize = 64;
 
@@ -271,13 +273,19 @@ impl Uploads {
             new.kind = BatchKind::Patch;
         }
         let pace = Pace::default();
-        let pieces = Pieces::with_charset(
+        let mut pieces = Pieces::with_charset(
             Timed(text, pace.clone()),
             (format, charset),
             compression,
             scope,
             &self.memory,
         );
+        if matches!(new.body, Body::File(_))
+            && !new.intent.resets
+            && self.head_of(&self.node.consensus.local(), None, new.graph.as_deref()).await?.is_some()
+        {
+            pieces = pieces.with_piece_bytes(COMPARED_PIECE_BYTES);
+        }
         self.save_pieces(turn, new, pieces, pace).await
     }
 
