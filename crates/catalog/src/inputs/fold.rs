@@ -136,6 +136,10 @@ impl Catalog {
             )?;
         }
         for (id, _) in covered {
+            // The first versions of the base had that release too, and it is not among the rows that were read.
+            if rewritten.is_some() && self.batch(id)?.withdrawn > Some(record.version) {
+                return Err(Refusal::Superseded);
+            }
             self.record_to_fold(id).folded_mut().covered_in.get_or_insert(record.version);
         }
         self.record_to_fold(&base.0).folded_mut();
