@@ -1,6 +1,6 @@
 # A plan for a night at half the CPU
 
-**A proposal. Only the benchmark is built.** A figure is marked *measured*, *read* (from the code at 08768416) or *guess*. The arguments for exactness are on paper, and no test has met them.
+**A proposal, of which some sections now say what was built.** A figure is marked *measured*, *read* (from the code at 08768416) or *guess*. The arguments for exactness are on paper, and no test has met them.
 Paths are under `crates/`, less `src/`.
 
 ## The problem
@@ -58,49 +58,15 @@ CPU moves by a fifth on a shared machine, and counts do not. The engine counts e
 With change 8 and the first step of 5 it gained 13% on one node, and 6% on four.
 
 ## 2. Let only the leavers leave a clique
-**Today** (*read*). A lost link or key, or any suspect `r sameAs r`, retires that triple. `Dissolved::extend` then retires all that mentions `r`. *Measured:* that is 764,000 of the reference night's 1.04 million retirements, and 98% of those of `xrefs`.
-
-Testing only whether a clique stays whole would gain little, since [real cliques are trees](deletion-costs.md#tried-or-considered-and-not-kept). The members that stay must keep their facts when others go.
-
-**Mechanism.** Retire `r sameAs r` as now. In `extend`, which runs after the lost triples are filed:
-1. The owner of `r` lists its aliases. Their owners send it the *grounds* of each member: entries that still have `ASSERTED`, in the terms in which they were written, under `owl:sameAs` or under a key whose declaration is asserted in just those terms.
-2. It unites members that a link joins, or that have the same written value of one key. The *stayers* are the part with `r`. All others are *leavers*, also if some rule might still make them equal.
-3. For each leaver, retire its `ALIAS_OF` entry, and the stored form of each asserted triple that was written with it. These go as `UNSPARED`, and are doubtful. The ordinary rounds find what followed from them.
-4. `reassert` loads those written triples again, and adds `r sameAs r` if `r` still has an alias. Merging then brings back any leaver that has another reason.
-
-Dissolve as now if more than half of the members leave, if the grounds outgrow the budget, or if a member is a rule's constant or is used as a predicate. Do so at first for hubs too.
-
-**Why it stays exact.** It is the same as two things that are done today: deleting every asserted triple that mentions a leaver, and adding those back. A term gets into a conclusion only from a premise or a constant, so after the first nothing rests on a leaver.
-The stayers are equal by the new input alone, without any derived triple or any equality. So the clique cannot hold itself up. Missing a ground costs only time.
-
-**Traps.**
-- Mentions of a dissolved clique are not searched for, since nothing can derive them. Those of a clique that stays *must* be.
-- `find_among` must still take back a spared triple that is no younger than the last merge, as `before` has it.
-- `follow` adds cliques whose `r sameAs r` is retired only as a mention. That must now be done expressly. The helper fact `equal_iris` must go if fewer than two IRIs stay.
-- The outcome must depend only on `before` and the first round, so that `resume` finds the same leavers. Do not take the night's additions for grounds.
-- `find_written_terms` tries each retired predicate of `r` under all its aliases. For a giant clique that may be what is left.
-
-**Steps.** First compute the parts, and only count the facts that would be spared; stop if that is under half. Then links, then keys, then hubs. Plant three bugs: a derived link as a ground, a leaver's triples by object forgotten, and no `r sameAs r` afterwards.
-The random histories need cliques of which a part is asserted and a part rests on the clique itself, with a resumption in each round. [Histories alone missed](sparing.md#how-it-is-checked) most such faults before, so write the cases too.
-
-**Gain by itself:** 10 to 12% on generated data and 25% on `xrefs` (*guess*; the *measured* bounds are 16% and 26%). It adds three exchanges to a round that threatens a clique. Count `retired` and `merged`, in `engine/tests/clique_costs.rs`.
+Built: see [leavers](leavers.md).
 
 ## 3. Three exchanges in a thin round of deletion
-**Today.** The tail has 39 rounds of eight exchanges (*measured*). *Read:* the join for suspects takes one, and one more for each hop. `Suspects::among` takes one to count them, the two searches two each, and `amend` one. Trace one round before starting.
-
-| step | mechanism | why it stays exact | fewer in a night (*guess*) |
-|---|---|---|--:|
-| a | One search in place of two. `divide` has that test already, but it takes a search for 128 units and ignores that an exchange is dearer between machines. Set it by the last round's rows. | The second search covers the first. | 78 |
-| b | Keep the plans of the last round, and do not count the suspects. The counts and `any_asserted` travel with the search's first exchange. If they show a predicate that has no plan, plan and search again for those suspects. | A suspect counts as having no reason only after all its plans have run. | 39 |
-| c | Start the next join from the retirements where they were decided, with kept plans whose triggers are by subject. The ports of `Pass::finish` share that join's first exchange. | That join reads only `before`, which never changes. The search reads the present store, and comes after the exchange. | 39 to 78 |
-| d | In a thin round of additions, join the new entries at once, and send `insert`'s ports along. If the votes show a twin, a link, a hub or a change to a table, join the delta again. | Deriving early is sound, and the second join makes it complete. | 40 |
-
-Steps a to c give 0.64 to 0.71 of the exchanges, so **the target needs d as well,** or fewer exchanges for merging cliques again. With c, the round ends after the shared join, and its suspects are only in memory. That is safe, since `resume` finds all suspects again.
-The deletion ends when the shared exchange shows no retirement, and the last `find_among` must still come after that. Every choice must rest on a vote or on replicated data; the tally stops a worker that goes its own way.
-
-**Gain by itself:** under 5% of the CPU on one machine, and about 10 s of 114 on 48 (*guess*). Step a costs rows on a flood, so watch `rows_shipped`. Assert the counts in `engine/tests/deletion_costs.rs`.
+Built, in another way: see [joining early](joining-early.md). That also has the tables of change 9.
 
 ## 4. The schema first
+**Not built.** Its premise is wrong: `subClassOf` is data to the rules, and no worker has it in a table. It has 1.6 million pairs at 30 million triples, and grows with the graph.
+Settling it first would put its 25 rounds, and those that bring pairs back, before all others. *Measured:* of the types that are retired without a search, 37 to 45% come back on generated nights, and 9% on `taxa`. A moved class would gain nothing, since its types come back by an edge that is added later.
+
 **Today** (*read*). A pair of a transitive predicate is never spared, nor is a type that a chain passed along. So a lost edge retires every pair through it, and each pair retires a type of every instance.
 *Measured:* 336 edges cause 1.47 million of night 1's 2.08 million retirements, and 42% of those come back. Without the edges, three runs took 29%, 0% and 13% less.
 
@@ -115,6 +81,9 @@ It must join `spared`, so that `find_among` sees it: under a clique's name it ma
 **Gain by itself:** only what comes back can be saved. So it is about 12% of the worst night's run and 5% on average (*guess*), and not 29%. Count the retired facts that come back.
 
 ## 5. Counts of derivations for `rdf:type`
+**Counting was bounded, and not built.** It could spare only the searching and rederiving by domains and ranges. *Measured,* after changes 2 and 3: those are 13 to 22% of all searching and rederiving on generated nights, 32% on `xrefs`, and under 3% on `cohort` and `signal`.
+All searching and rederiving is 19% of the worker on generated nights, and 24% on `xrefs`. So counts could gain 4% and 8% of the worker, before their own cost. `python3 -m benchmarks.differential` repeats the comparison with the peer.
+
 [Exact counts lost](reasons.md#the-other-design-counts-of-derivations), since each derivation must arrive exactly once. But differential dataflow, which counts, deletes in a quarter of our CPU.
 *Measured:* all searching and rederiving is 13% of the reference night, so counts cannot gain more there. On `cohort` it is half of the workers' time: 7.8 million seeks for 36,000 suspects, probably one for each subproperty.
 
@@ -127,6 +96,9 @@ It must join `spared`, so that `find_among` sees it: under a clique's name it ma
 Before building 2, count the searches that it would spare after 1. Keep it only if a night gains 5% and a first run loses nothing. We expect it to fail that test (*guess*).
 
 ## 6. Sets of classes
+**The bound is *measured*, and it is worth building.** Without the rule that passes types along, the engine's nights under `rdfs` took 0.50 and 0.74 of the CPU on 30 million generated triples, and 0.70 and 0.59 on `taxa`.
+Their work was 0.28 to 0.49. First runs took 0.94 and 0.84, with parsing. Each ran once, side by side on a busy machine, in one process without upload or checkpoints.
+
 *Measured:* naming a subject's set of classes divides the records by 1.95 on generated data, 2.46 on `taxa`, 1.42 on `cohort` and 1.21 on `xrefs`. The first two have 21,000 and 64,000 distinct sets. A first run should gain 1.2 to 1.3 times (*guess*).
 
 A set that also held the direct types would need a birth and flags for each member. So **keep the direct types as entries, and make only the chain's output implicit**: `s a d` holds if `s` has a direct type below `d`. The `DIRECT` flag draws that line already.
