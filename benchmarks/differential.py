@@ -63,7 +63,7 @@ def prepare(graph: Path, into: Path, nights: int) -> list[Path]:
             times.update(filter(wanted.__contains__, text))
 
     steps = [into / str(night) for night in range(nights + 1)]
-    for step, files, lines in zip(steps, added, deleted):
+    for step, files, lines in zip(steps, added, deleted, strict=True):
         step.mkdir(parents=True)
         for file in files:
             (step / file.name).symlink_to(file.resolve())
@@ -76,7 +76,7 @@ def turn(steps: list[Path], rules: list[str], options: argparse.Namespace) -> It
     theirs = output(options.peer, options.set, str(options.workers), *steps).splitlines()
     with ExitStack() as stack:
         cluster = Cluster(options.binary, options, stack, *rules)
-        for night, (step, peer) in enumerate(zip(steps, map(json.loads, theirs))):
+        for night, (step, peer) in enumerate(zip(steps, map(json.loads, theirs), strict=True)):
             own = cluster.publish(sorted(step.iterdir()))
             count = cluster.client(0, "query", "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }", "--format", "csv").split()[1]
             if int(count) != peer["facts"]:
