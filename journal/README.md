@@ -206,17 +206,29 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [What a preview shows](previews.md)
 
 ## A night that costs what has changed
+- [Where the time goes, on 48 machines](where-the-time-goes.md)
 - [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)
 - [The difference of two releases](difference.md)
-- [How edits are to outlive a release](edits-over-releases.md)
+- [How edits outlive a release](edits-over-releases.md)
+- [The states of corrections](states-of-corrections.md)
+- [A publication overwrites no change that its draft has not seen](drafts-three-ways.md)
+- [How much a release may lose](limit-of-loss.md)
+- [Folding releases](folding.md)
 - [One model of all writes](model-of-writes.md)
 - [A plan for a night at half the CPU](half-a-night.md)
+- [Look-ups in batches, and mapped files](mapped-files.md)
+- [Only the leavers leave a clique](leavers.md)
+- [Fewer exchanges in thin rounds](joining-early.md)
 - [One checkpoint, for cheap thin rounds and for moving work](one-checkpoint.md)
 - [A night under failures: the baseline](failures-baseline.md)
-- [Epochs: moving work without ending the attempt](epochs.md)
+- [Epochs: moving work cheaply](epochs.md)
 - [Costs that grow with the cluster, and overload](costs-that-grow.md)
+- [A spare copy in large clusters](spare-copy.md)
+- [A query on thousands of partitions](many-partitions.md)
+- [Twice as many reads as the nodes can answer](overload.md)
 
 ## The code
+- [One chain of commits](one-chain-of-commits.md)
 - [The catalog in six parts](catalog-in-parts.md)
 - [Stamped chunks, one owner of the formats, and one sorter](stamps-formats-and-one-sorter.md)
 - [One frozen state machine, and no more](one-frozen-state-machine.md)
@@ -229,6 +241,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A quicker loop](quick-loop.md)
 
 ## Trying to break it
+- [An independent test of differences, corrections and folds](independent-test-of-differences-and-corrections.md)
 - [An independent test of erasure and the archive](an-independent-test-of-erasure-and-the-archive.md)
 - [An independent test of loading and reading](independent-test-of-loading-and-reading.md)
 - [The promises of 0.4, checked](promises-of-0.4.md)
