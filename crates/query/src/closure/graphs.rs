@@ -20,6 +20,8 @@ use crate::request::stride::Stride;
 use crate::{Closure, Error, Pattern, Reply, Request, View};
 
 const FETCH_QUADS_MAX: usize = 1 << 17;
+/// Each takes some hundred bytes, between its request and its reply.
+const STANDINGS_AT_ONCE: usize = 1 << 14;
 /// The most named graphs that a query may go through.
 const LISTED_MAX: usize = 100_000;
 
@@ -62,11 +64,13 @@ impl Closure {
         let (names, mut graphs) =
             (self.names(View::Asserted, named.clone().collect())?, vec![Vec::new(); triples.len()]);
         self.check_held(named.map(|graph| names.one(graph).len()).sum())?;
-        let wanted = found.iter().map(|&(_, triple, graph)| (triple, WhichGraphs::One(graph)));
-        for (at, graph, standing) in self.standings(wanted)? {
-            let graph = (graph != Id::UNNAMED_GRAPH).then(|| names.iri(graph));
-            let since = standing.added_since.or(standing.supplied_since).unwrap_or(0);
-            graphs[found[at].0].push(Holding { graph, since });
+        for found in found.chunks(STANDINGS_AT_ONCE) {
+            let wanted = found.iter().map(|&(_, triple, graph)| (triple, WhichGraphs::One(graph)));
+            for (at, graph, standing) in self.standings(wanted)? {
+                let graph = (graph != Id::UNNAMED_GRAPH).then(|| names.iri(graph));
+                let since = standing.added_since.or(standing.supplied_since).unwrap_or(0);
+                graphs[found[at].0].push(Holding { graph, since });
+            }
         }
         graphs.iter_mut().for_each(|graphs| graphs.sort());
         Ok(graphs)
