@@ -771,10 +771,11 @@ fn patches_wait_once_a_deletion_has_thrown_work_away() {
         {
             catalog.apply(command).unwrap();
         }
-        assert_eq!(
-            catalog.attempt(Slot::Live).unwrap().changesets,
-            [Changeset { batches: vec!["a".into()], ..Changeset::default() }]
-        );
+        let [Changeset { batches, forgotten, sealed }] = &catalog.attempt(Slot::Live).unwrap().changesets[..]
+        else {
+            panic!("a rebuild has one changeset")
+        };
+        assert!(*batches == ["a"] && forgotten.is_empty() && sealed.is_empty());
         assert_eq!(
             catalog.apply(&RunCommand::TurnToRebuild { term: 0, attempt: ATTEMPT }.into()),
             Err(Refusal::Superseded)
