@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, Mutex};
 
-use tessera_query::{Closure, Error, Estimate, Reply, Request, ServiceCall, Shards, Upstream, View};
+use tessera_query::{
+    Aliases, CliqueRanges, Closure, Error, Estimate, Reply, Request, ServiceCall, Shards, Upstream, View,
+};
 use tessera_rdf::{Format, parse_document};
 use tessera_store::Id;
 
@@ -39,6 +41,10 @@ impl Shards for Endpoint {
 impl Upstream for Endpoint {
     fn hub_sizes(&self) -> BTreeMap<Id, u64> {
         BTreeMap::new()
+    }
+
+    fn aliases(&self) -> (Aliases, CliqueRanges) {
+        CLOSURE.aliases_and_ranges().unwrap().clone()
     }
 
     fn named_graphs(&self) -> Vec<Id> {

@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(init: xxhash_rust::use_real_hashes(), |query: &str| 
     let is_determined = !UNDETERMINED.split(' ').any(|word| query.to_uppercase().contains(word));
     for damages in [false, true] {
         let state_bytes = 64 << (query.len() % 8);
-        let thresholds = Thresholds { trial_work: 0, state_bytes, reply_bytes: query.len() % 50, share_bytes: 64 };
+        let thresholds = Thresholds { trial_work: 0, state_bytes, reply_bytes: query.len() % 50, share_bytes: 64, task_rows: query.len() % 3 * 50, tasks_min: 2 };
         let nodes = Nodes { thresholds, damages, stage: Arc::default(), files: Arc::default() };
         match tessera_fuzz::ask(&nodes.reader(), query) {
             Ok(found) => assert!(!is_determined || sorted(&found) == sorted(&expected), "{found}\n{expected}"),
