@@ -337,3 +337,18 @@ fn a_thin_round_deletes_in_three_exchanges_and_adds_in_one() {
     }
     assert_eq!(fingerprint(closure), whole);
 }
+
+/// The last suspect has too many possible reasons for a first search, and has lost them all. Or else one that is younger is left.
+#[test]
+fn a_suspect_that_a_thin_round_leaves_undecided_is_settled() {
+    for younger in ["", ":t0 a :K . :t20 :to :last ."] {
+        let path = |name| (0..12).map(move |step| format!(":{name}{step} :to :{name}{}", step + 1));
+        let longer = (12..20).map(|step| format!(":t{step} :to :t{}", step + 1));
+        let sides = (0..12 * 600).map(|it| format!(":s{} :to :n{it} . :source :to :n{it}", it / 600));
+        let ways = (0..4).map(|it| format!(":s11 :to :way{it} . :way{it} :to :last"));
+        let staying = path('s').chain(path('t')).chain(longer).chain(sides).chain(ways).map(|it| (it, false));
+        let schema = format!(":K owl:onProperty :to ; owl:allValuesFrom :K . :source a :K . {younger}");
+        let outcome = delete_among(&owl_horst(), &schema, staying.chain([(":s0 a :K".to_owned(), true)]));
+        assert!(!outcome.gave_way && outcome.statistics.retired == 13 + 4 + 1, "{:?}", outcome.statistics);
+    }
+}
