@@ -52,4 +52,5 @@ First runs, which these changes hardly touch, were up to a fifth cheaper in that
 ## How it is checked
 The random histories now join early from their first rounds, with thin rounds of a few triples. Six bugs were planted, and tried on the written cases and on 40 histories of cliques.
 Those caught three: early results kept after a merge, a join that was not made up for, and tables that kept retired triples.
-They did not catch undecided suspects forgotten at the end, an unmarked cut, or a rule with two deltas taken as done. The other histories were not tried on these.
+A case that was written afterwards catches two more: undecided suspects forgotten at the end, and an unmarked cut.
+**No test is known to catch the sixth,** a rule with two deltas that is taken as done. The other histories were not tried on it.
