@@ -53,7 +53,7 @@ impl History {
     }
 
     fn rows_after(&self, changes: &[Change], update: &Update) -> Rows {
-        let quads = replay(changes).0;
+        let quads = replay(changes);
         update.rows(&quads, &self.closure(&quads))
     }
 
@@ -74,9 +74,9 @@ impl History {
 
     /// Gives the new nodes the labels that they have got. Only a release may have an old one, and only of the graph that it replaces.
     fn labelled(&mut self, rows: &Rows, before: &[Change], draft: Option<&str>) -> Rows {
-        let (stored, mut replaced, mut labels) = (self.stored(draft), replay(before).0, BTreeMap::new());
+        let (stored, mut replaced, mut labels) = (self.stored(draft), replay(before), BTreeMap::new());
         // That is what a draft's release will replace in the end.
-        replaced.extend(replay(&self.live).0);
+        replaced.extend(replay(&self.live));
         replaced.retain(|it| Some(&it[3]) == rows.cleared.as_ref());
         for new in rows.added.iter().filter(|it| it[2].starts_with(NEW)) {
             let label =
@@ -170,14 +170,8 @@ impl History {
             self.versions.insert(version, self.live.len());
         }
         if published.is_none() {
-            let has_shared = |change: &Change| matches!(change, Change::Batch(id, ..) if answer.text.contains(&format!("replacement {id} has kept")));
             let is_stale = (first..=self.live.len()).any(|count| self.is_stale(&self.live[..count], &own));
-            assert!(
-                is_stale
-                    || crate::histories::is_unseen(&answer.text)
-                    || own.iter().any(|it| has_shared(it) && self.is_named_elsewhere(it)),
-                "a sound draft is refused"
-            );
+            assert!(is_stale || crate::histories::is_unseen(&answer.text), "a sound draft is refused");
         }
         self.verdicts[usize::from(published.is_none())] +=
             usize::from(own.iter().any(|it| matches!(it, Change::Batch(_, _, Some(_)))));
@@ -187,24 +181,12 @@ impl History {
         }
     }
 
-    /// Whether a live batch has put a blank node of this `release` into another graph.
-    fn is_named_elsewhere(&self, release: &Change) -> bool {
-        let Change::Batch(_, Rows { cleared: Some(graph), added, .. }, _) = release else { return false };
-        let live = self
-            .live
-            .iter()
-            .filter_map(|it| if let Change::Batch(_, rows, _) = it { Some(rows) } else { None });
-        let elsewhere = live.flat_map(|it| &it.added).filter(|it| it[3] != *graph).cloned().collect();
-        !blank_nodes(added).is_disjoint(&blank_nodes(&elsewhere))
-    }
-
     fn check(&self, draft: Option<&str>) {
-        let (mut quads, has_joined) = replay(&self.seen_from(draft));
+        let mut quads = replay(&self.seen_from(draft));
         assert_eq!(self.stored(draft), quads);
         if let Some(name) = draft {
             return assert_eq!(self.site.lines(&format!("export --draft {name}")), self.closure(&quads));
         }
-        assert!(!has_joined, "a release shares a blank node with another graph");
         assert_eq!(self.site.lines("export"), self.closure(&quads));
         quads.retain(|it| it[3] != "x:g1");
         assert_eq!(self.site.lines("export --dataset part"), self.closure(&quads));
@@ -226,7 +208,7 @@ impl History {
 }
 
 #[test]
-fn a_draft_is_published_as_it_was_shown_exactly_if_its_updates_and_blank_nodes_still_fit() {
+fn a_draft_is_published_as_it_was_shown_exactly_if_its_updates_still_fit() {
     let mut verdicts = [0; 2];
     for seed in seeds() {
         println!("seed {seed}");

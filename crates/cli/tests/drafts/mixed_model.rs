@@ -141,9 +141,9 @@ pub fn blank_nodes(quads: &Quads) -> BTreeSet<&String> {
     quads.iter().flatten().filter(|term| term.starts_with("_:")).collect()
 }
 
-/// The quads that some changes leave, and whether a release has come with a blank node that another graph then had.
-pub fn replay(changes: &[Change]) -> (Quads, bool) {
-    let (mut quads, mut has_joined) = (Quads::new(), false);
+/// The quads that some changes leave.
+pub fn replay(changes: &[Change]) -> Quads {
+    let mut quads = Quads::new();
     for change in changes {
         if let Change::Batch(id, Rows { cleared, deleted, added }, _) = change
             && !is_withdrawn(changes, id)
@@ -151,9 +151,8 @@ pub fn replay(changes: &[Change]) -> (Quads, bool) {
             quads.retain(|it| {
                 Some(&it[3]) != cleared.as_ref() && deleted.iter().all(|gone| gone[..3] != it[..3])
             });
-            has_joined |= cleared.is_some() && !blank_nodes(added).is_disjoint(&blank_nodes(&quads));
             quads.extend(added.iter().cloned());
         }
     }
-    (quads, has_joined)
+    quads
 }
