@@ -111,14 +111,17 @@ impl Versions {
         sequence: u64,
     ) -> Option<Effect> {
         let counted = async {
-            let refilled = self.refilled_by(record).await?;
-            reader.run(move |closure| closure.effect_of(sequence, &refilled)).await
+            let cleared = self.cleared_by(record).await?;
+            reader.run(move |closure| closure.effect_of(sequence, &cleared)).await
         };
         counted.await.inspect_err(|error| tracing::warn!(%error, "cannot count what an update did")).ok()
     }
 
-    /// The graphs that a patch clears and then adds to, as terms. `None` is the unnamed one.
-    async fn refilled_by(&self, batch: &tessera_catalog::Batch) -> Result<Vec<Option<Vec<u8>>>, Error> {
+    /// The graphs that a patch clears, as terms, and whether it then adds to each. `None` is the unnamed one.
+    async fn cleared_by(
+        &self,
+        batch: &tessera_catalog::Batch,
+    ) -> Result<Vec<(Option<Vec<u8>>, bool)>, Error> {
         let mut graphs = BTreeMap::new();
         for chunk in batch.chunks.iter().filter(|_| batch.source.kind == BatchKind::Patch) {
             let note = move |chunk: Chunk| {
@@ -136,7 +139,7 @@ impl Versions {
             };
             graphs = with_chunk(&self.node, *chunk, note).await?;
         }
-        Ok(graphs.into_iter().filter_map(|(graph, is_refilled)| is_refilled.then_some(graph)).collect())
+        Ok(Vec::from_iter(graphs))
     }
 }
 

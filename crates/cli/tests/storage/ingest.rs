@@ -216,7 +216,12 @@ fn an_import_takes_nothing_that_was_added_to_its_graph() {
     assert_eq!((scene.release("main", "", " --force"), &*published(&scene.0)), (0, "mine old"));
     assert_eq!(scene.release("upper", "", " --force"), 0);
     scene.write("upper.nt", &here("new"));
-    assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (0, "new"));
+    // The addition outlives both releases, but no longer stops one.
+    assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (0, "mine new"));
+    // So does a deletion.
+    scene.put("/batches/no-new?graph=e:upper.nt", "application/rdf-patch", &format!("D {}", here("new")));
+    scene.write("upper.nt", &(here("new") + &here("newer")));
+    assert_eq!((scene.release("main", &text, ""), &*published(&scene.0)), (0, "mine newer"));
 }
 
 #[test]

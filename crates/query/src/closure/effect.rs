@@ -17,18 +17,22 @@ const DELETED_AT_ONCE: usize = 1 << 17;
 impl Closure {
     /// What the batch with this `sequence` number did. No purge may have rewritten it.
     ///
-    /// It has cleared the `refilled` graphs and then added to them, which leaves no quad for a triple that they had already.
-    pub fn effect_of(&self, sequence: u64, refilled: &[Option<Vec<u8>>]) -> Result<Effect> {
-        let named =
-            self.keys(View::Asserted, &Vec::from_iter(refilled.iter().flatten().map(Vec::as_slice)))?;
-        let unnamed = refilled.contains(&None).then_some(Id::UNNAMED_GRAPH);
-        let refilled = GraphFilter::among(named.into_iter().flatten().chain(unnamed));
+    /// For each graph that it has `cleared`, it is said whether it then added to it, which leaves no quad for a triple that it had already.
+    pub fn effect_of(&self, sequence: u64, cleared: &[(Option<Vec<u8>>, bool)]) -> Result<Effect> {
+        let filter = |only_refilled: bool| -> Result<GraphFilter> {
+            let graphs = || cleared.iter().filter(|it| it.1 || !only_refilled).map(|it| it.0.as_deref());
+            let named = self.keys(View::Asserted, &Vec::from_iter(graphs().flatten()))?;
+            let unnamed = graphs().any(|it| it.is_none()).then_some(Id::UNNAMED_GRAPH);
+            Ok(GraphFilter::among(named.into_iter().flatten().chain(unnamed)))
+        };
+        let (cleared, refilled) = (filter(false)?, filter(true)?);
         let (mut effect, deleted_max) = (Effect::default(), DELETED_AT_ONCE / self.layout().partitions);
         let mut pages = Pages::of(&self.all_partitions(), Span::ALL.start);
         while pages.remain() {
             let mut to_delete = Vec::new();
             let request = |&from: &Entry, _| {
-                Request::Effect(EffectRequest { sequence, from, deleted_max, refilled: refilled.clone() })
+                let (cleared, refilled) = (cleared.clone(), refilled.clone());
+                Request::Effect(EffectRequest { sequence, from, deleted_max, cleared, refilled })
             };
             pages.fetch(self, request, |_, reply| {
                 let page = expect_reply!(reply, Reply::Effect(page) => page);

@@ -185,7 +185,7 @@ impl EffectRequest {
             }
             let mut earlier =
                 all.history(Span::triple(triple)).filter(|it| it.stamp.sequence() < self.sequence).peekable();
-            let mut is_added_anywhere = false;
+            let (mut is_added_anywhere, mut is_meant) = (false, false);
             while let Some(change) = changes.next_if(|it| it.triple == triple) {
                 let is_added =
                     |quad: Quad| quad.graph == change.graph && quad.stamp.change() == Change::Added;
@@ -194,6 +194,9 @@ impl EffectRequest {
                 page.added += u64::from(is_held && !was_held);
                 page.deleted += u64::from(was_held && !is_held);
                 is_added_anywhere |= is_held;
+                // A clearing also stamps triples that the graph did not hold, to begin or end their masks.
+                let is_cleared = change.stamp.cause() == Cause::Reset || self.cleared.contains(change.graph);
+                is_meant |= was_held || !is_cleared;
             }
             if !is_added_anywhere && !matches!(&self.refilled, GraphFilter::Among(none) if none.is_empty()) {
                 let so_far =
@@ -204,7 +207,7 @@ impl EffectRequest {
                     is_added_anywhere |= is_last && quad.stamp.change() == Change::Added;
                 }
             }
-            page.to_delete.extend((!is_added_anywhere).then_some(triple));
+            page.to_delete.extend((is_meant && !is_added_anywhere).then_some(triple));
             page.work += 1;
         }
         page

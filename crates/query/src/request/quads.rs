@@ -100,6 +100,7 @@ pub struct EffectRequest {
     pub(crate) sequence: u64,
     pub(crate) from: Entry,
     pub(crate) deleted_max: usize,
+    pub(crate) cleared: GraphFilter,
     /// The batch has added all that these graphs hold after it.
     pub(crate) refilled: GraphFilter,
 }
