@@ -117,10 +117,13 @@ fn nights_go_on_after_the_purge_that_they_wait_for_has_stopped_but_not_for_an_ea
         site.run(false);
         cancel_a_purge(site);
         let release = rows(4000);
-        let send =
-            |night| site.put_batch(0, &format!("{night}?graph=x:lab&replace=true&again=true"), &release);
+        let send = |night| site.put_batch(0, &format!("{night}?graph=x:lab"), &release);
         let mut night = 0;
+        // Superseded releases go by themselves, but only a purge frees withdrawn files.
         while send(night).status == 201 {
+            if night > 0 {
+                site.tessera(&["withdraw", &(night - 1).to_string()]);
+            }
             site.run(false);
             night += 1;
         }
