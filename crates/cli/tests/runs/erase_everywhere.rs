@@ -223,7 +223,13 @@ fn a_purge_keeps_a_drafts_deletion_of_a_triple_that_another_graph_has() {
     cluster.tessera(&["update", "--draft", "d", "DELETE DATA { GRAPH <x:own> { <x:s> <x:p> 1 } }"]);
     cluster.tessera(&["admin", "purge"]);
     save(&cluster, "second?graph=x:own", "<x:s> <x:p> 1 .");
-    cluster.tessera(&["draft", "publish", "d"]);
+    let refusal = cluster.command(&["draft", "publish", "d"]).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&refusal.stderr).contains("has not seen a live edit of <x:s>"),
+        "{refusal:?}"
+    );
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["draft", "publish", "d", "--if-match", &cluster.status(0)["version"].to_string()]);
     assert!(!cluster.tessera(&["query", "SELECT ?g { GRAPH ?g { ?s ?p ?o } }"]).contains("x:own"));
 }
 

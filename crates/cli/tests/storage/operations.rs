@@ -179,9 +179,10 @@ fn the_example_alerts_name_metrics_that_exist() {
     let names: Vec<_> = words.filter(|word| word.starts_with("tessera_")).collect();
     assert!(!names.is_empty());
     for name in names {
-        // That one has a sample only while a batch is lost.
-        let line =
-            if name == "tessera_lost_batch" { format!("\n# TYPE {name} ") } else { format!("\n{name} ") };
+        // These have a sample for each batch, source or draft that they are about.
+        let is_series =
+            ["tessera_lost_batch", "tessera_source_overdue", "tessera_refused_draft"].contains(&name);
+        let line = if is_series { format!("\n# TYPE {name} ") } else { format!("\n{name} ") };
         assert!(metrics.contains(&line), "{name}");
     }
 }
