@@ -101,10 +101,10 @@ fn the_gate_judges_the_closure_that_has_caught_up() {
         let (site, _) = Site::with_a_large_draft(&[]);
         site.ok("admin shapes", &site.file("shapes.ttl", shapes));
         site.update("", "INSERT DATA { :old :donor :a, :b }");
-        site.update("--draft night --no-wait", "INSERT DATA { :new :donor :a . :old :donor :b }");
+        site.update("--draft night --no-wait", "INSERT DATA { :new :donor :a . :old :donor :c }");
         let (ended, _) = site.publish_around("", || drop(site.update("", live)));
         assert!(String::from_utf8_lossy(&ended.stderr).contains("lacks: 1"), "{live}: {ended:?}");
-        assert_eq!(site.lines("diff --draft night").len(), 51 + usize::from(live.starts_with("DELETE")));
+        assert_eq!(site.lines("diff --draft night").len(), 52);
     }
 }
 

@@ -249,9 +249,10 @@ fn a_lost_pack_names_its_batches_and_a_resend_or_a_backup_refills_them() {
     let (before, job) = (exported(&cluster), id_of(&files(&cluster, volume::MAGIC)[0]).job);
     let pack = files(&cluster, Chunk::MAGIC).into_iter().filter(|path| id_of(path).job == job);
     pack.for_each(|path| fs::remove_file(path).unwrap());
-    wait_until("its batches count as lost", || metric(&cluster, 0, "lost_batches") == 8);
+    // The record of a release counts as two, so the first volume has seven.
+    wait_until("its batches count as lost", || metric(&cluster, 0, "lost_batches") == 7);
     assert_eq!((cluster.get(0, "/batches/b1").status, put(&cluster, 1, 1).status), (410, 200));
-    assert!(cluster.tessera(&["restore", &backup]).contains("refilled 7 of 7"));
+    assert!(cluster.tessera(&["restore", &backup]).contains("refilled 6 of 6"));
     cluster.tessera(&["run", "--rebuild"]);
     assert_eq!(exported(&cluster), before);
     await_sealing(&cluster);
