@@ -66,7 +66,7 @@ It now cuts the next 16 lines before it takes the last 16. The rows of a patch w
 So patches gain, and cutting ahead gains nothing that we could show. Whole uploads of N-Triples took as long as before. The limit of 115 ns is not met by anything here: the rival that gave it checks less, and compares without bounds.
 
 ## On a quiet machine
-Release builds of e34fc626, and of the same with all of this entry and nothing else (c55d43f0), three turns each, on 32 cores that ran these five clusters side by side. Nights 1 to 3 delete one triple in 800, and all answers were right.
+Release builds of e34fc626, and of the same with all of this entry and nothing else, three turns each, on 32 cores that ran these five clusters side by side. Nights 1 to 3 delete one triple in 800, and all answers were right.
 The generated graph has 40 million triples and another seed than the profiles, and the shapes 12 million. Nothing was tuned on `taxa`.
 
 | CPU until idle | three nights before, s | after, over before | a first run, over before |

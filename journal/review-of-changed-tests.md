@@ -1,0 +1,21 @@
+# A review of the tests that differences and corrections changed
+
+Somebody who wrote none of them read the changes to existing tests from 3f7a689b to 15f8f2df, and ran nothing. None hides a loss or a wrong closure. Eleven were justified and as strict as before.
+Two expect what the product should not do, and are [known issues](../docs/known-issues.md) now: the needless refusals of drafts, and what `verify` excuses after an edit that names no graph.
+
+## Weaker than before, and not yet mended
+| test | what it would miss | to make it strict |
+|---|---|---|
+| `proof/tests/audit/graphs.rs` | A stale closure, whenever such an edit precedes any release. | Excuse only missing rows of releases within that edit's reach. |
+| `drafts histories` | That every draft is refused. | Publish with `--if-match`, allow only conflicts of heads, and count the publications. |
+| `mixed_histories`, `datasets::histories` | False conflicts with blank nodes, datasets or kills. | Allow a conflict only if a live change has touched one of the draft's graphs. Bound the retries. |
+| `runs graphs`, `is_withdrawn_by`, `forked_histories` | A refused withdrawal of any batch. | Demand 409, and a superseded release. |
+| `fourth_release`, the draft `stub` | The check for a tenth on drafts of 0.4. | Publish again with `--if-match`. |
+| the deleted `a_release_that_cannot_read_its_graph…` | New labels in place of a 503. | Port it, with the head's holders down. |
+| `the_example_alerts_name_metrics_that_exist` | Two series without samples. | Assert one of each. |
+| the catalog's `zones` and `placement` | An uneven placement with three copies on 200 machines. | Add that case. |
+
+## Other gaps that the authors reported
+- Seeds 264 and 356 of the catalog's simulation with folds break "progress". They are not diagnosed. The suite has seeds 0 to 150.
+- No test catches three planted bugs: a fold during a load, a rule that is being removed as a clique's ground, and a rule with two deltas that is taken as done.
+- `faults/` has no scenario with differences or folds. Cluster tests with failpoints cover them.
