@@ -12,6 +12,9 @@ A generated night had 540 exchanges: eight in each of the deletion's 40 thin rou
 
 One mechanism carries all of these: a *rider* is a port that travels with whichever exchange comes next. A wrong guess costs only the join that was missing.
 
+**A wrong closure, found only by all the long seeds.** The review of spared triples moved before a round's filing, to save exchanges. In the first round it could then retire a triple that the input was losing,
+with its old flag, over the entry that had dropped the flag. So a deleted triple stayed, if a rule that derived it was removed in the same night and it mentioned a clique. One history in some hundreds showed it, and not one of every seventh.
+
 ## One search in place of two was a wrong guess
 [The plan](half-a-night.md) would search for all reasons at once in a thin round. But a round with 50 suspects shipped 950 rows that way, and a round with 400 shipped 130 in two searches. The tail has 2,000 suspects a round, and grows with the graph.
 

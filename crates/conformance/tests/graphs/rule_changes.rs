@@ -105,6 +105,12 @@ fn the_lower_layer_follows_its_rules() {
     check_cases(under_owl_el_and_owl_rl, 0..2, check_changing_rules);
 }
 
+/// In this history a removed rule derives a triple of a clique, which the input loses in the same night.
+#[test]
+fn a_lost_triple_that_a_removed_rule_derives_is_no_longer_asserted() {
+    check_the_lower_layer(10_160..10_161);
+}
+
 #[test]
 fn the_upper_layer_follows_its_rules() {
     check_the_upper_layer(0..70);

@@ -200,7 +200,7 @@ impl<'a> Deletion<'a> {
         mut retirements: Option<Retirements>,
         worker: &mut Context,
     ) -> Result<Triples, Error> {
-        // This takes three exchanges. So it is done only in rounds 2, 4, 16, 64 and so on, and in the last.
+        // This takes three exchanges. So it is done only in rounds 1, 2, 4, 16, 64 and so on, and in the last.
         let round = worker.store.generation - self.before.store.generation;
         if round == 2 || (round.is_power_of_two() && round.ilog2().is_multiple_of(2)) {
             retirements = self.review_spared(retirements, worker);
@@ -222,9 +222,14 @@ impl<'a> Deletion<'a> {
     ) -> Option<Retirements> {
         let found = self.spared.take().and_then(|it| spared::find_among(&it, &self.before.store, worker));
         let Some(found) = found else { return retirements };
-        let mut retirements = retirements.unwrap_or_else(|| Retirements::none(worker.store));
-        retirements.add([found]);
-        Some(retirements)
+        // Of two entries for one triple the later counts, and these still have the flag of a triple that is being lost.
+        let mut all = Retirements::none(worker.store);
+        all.add([found]);
+        if let Some(retirements) = retirements {
+            all.all.extend([retirements.all]);
+            all.doubtful.extend([retirements.doubtful]);
+        }
+        Some(all)
     }
 
     fn file(&mut self, retirements: Option<Retirements>, worker: &mut Context) -> Result<(), Error> {
