@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Change, Quad, QuadRun, block::QuadUnpacker, format_9, graph_bit};
+use super::{Change, Quad, QuadRun, Stamp, block::QuadUnpacker, format_9, graph_bit};
 use crate::{
     Entry, Flags, Id, Segment, SortedRun, Span, blocks::ReadAhead, gallop, sorted_run::Lender, table::Finger,
 };
@@ -252,7 +252,7 @@ impl QuadCursor<'_> {
         (self.next_block, self.passed, self.probes) = (block + 1, 0, 0);
         self.quads.clear();
         if self.wanted.is_some_and(|(_, bits)| bits & self.run.graph_bits.at(block) == 0)
-            || self.times.is_some_and(|times| times.first().is_none_or(|&it| it > self.run.latest.at(block)))
+            || self.times.is_some_and(|times| are_all_later(times, self.run.latest.at(block)))
         {
             return;
         }
@@ -279,4 +279,21 @@ impl QuadCursor<'_> {
             self.quads.clear();
         }
     }
+}
+
+/// Whether the sorted `times` are of later batches than a block's `latest`. Bare sequence numbers sort before all times with a cause,
+/// so only their batches can be compared. No closure has both kinds, since an upgrade rebuilds it from the batches.
+fn are_all_later(times: &[u64], latest: u64) -> bool {
+    let sequence = |time| Stamp::new(time, Change::Added).sequence();
+    times.first().is_none_or(|&first| sequence(first) > sequence(latest))
+}
+
+#[test]
+fn blocks_of_earlier_batches_are_passed_over() {
+    let with_cause = |sequence| Stamp::of_batch(sequence, super::Cause::Supply, true).time();
+    let latest = [6, 7, with_cause(6), with_cause(7), with_cause(9)];
+    assert_eq!(
+        latest.map(|it| are_all_later(&Stamp::times_of(&[7, 8]), it)),
+        [true, false, true, false, false]
+    );
 }
