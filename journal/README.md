@@ -207,6 +207,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 
 ## A night that costs what has changed
 - [Where the time goes, on 48 machines](where-the-time-goes.md)
+- [The first measurement of 0.6](first-measurement-of-0.6.md)
 - [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)
 - [The difference of two releases](difference.md)
 - [How edits outlive a release](edits-over-releases.md)
