@@ -5,7 +5,7 @@ use std::process::{Output, Stdio};
 use fastrand::Rng;
 use tessera_testkit::cluster::{Cluster, Signal, wait_until};
 
-use crate::datasets::changes::{Change, GRAPHS, Row, random_rows, replay};
+use crate::datasets::changes::{Change, GRAPHS, Row, is_replaced, random_rows, replay};
 use crate::histories::{patch, seeds};
 use crate::{Site, TESSERA};
 
@@ -52,7 +52,7 @@ fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_ow
             for _ in 0..count {
                 step += 1;
                 changes.push(match random.choice(&*changes).filter(|_| random.u8(..8) == 0) {
-                    Some(Change::Batch(id, _)) => Change::Withdrawal(id.clone()),
+                    Some(Change::Batch(id, _)) if !is_replaced(changes, id) => Change::Withdrawal(id.clone()),
                     _ => Change::Batch(
                         format!("batch-{step}"),
                         random_rows(&mut random, step, &GRAPHS[..3], &replay(changes, "*")),
@@ -82,7 +82,9 @@ fn a_draft_that_has_caught_up_is_the_closure_of_the_live_changes_and_then_its_ow
         // What it has stored of each batch shows only when batches are withdrawn.
         for number in [0, 12, 16, 9, 3, 19, 7] {
             let id = format!("batch-{number}");
-            if all.iter().any(|change| matches!(change, Change::Batch(other, _) if *other == id)) {
+            if is_replaced(&all, &id) {
+                assert!(site.fails("withdraw", &id).contains("only the latest release"));
+            } else if all.iter().any(|change| matches!(change, Change::Batch(other, _) if *other == id)) {
                 site.ok("withdraw", &id);
                 site.ok("run", "");
                 all.push(Change::Withdrawal(id));

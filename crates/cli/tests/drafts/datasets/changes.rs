@@ -46,6 +46,22 @@ pub fn replay(changes: &[Change], patterns: &str) -> Quads {
     quads
 }
 
+/// Whether a batch is a release that a later one has replaced, which cannot be withdrawn.
+pub fn is_replaced(changes: &[Change], id: &str) -> bool {
+    let is_withdrawn = |id| changes.iter().any(|it| matches!(it, Change::Withdrawal(other) if other == id));
+    let releases = changes.iter().filter_map(|change| match change {
+        Change::Batch(id, rows) if !is_withdrawn(id) => match &rows[..] {
+            [Row::Clear(graph), rest @ ..] => {
+                rest.iter().all(|row| matches!(row, Row::Add(_, its) if its == graph)).then_some((id, graph))
+            }
+            _ => None,
+        },
+        _ => None,
+    });
+    let mut from_it = releases.skip_while(|(other, _)| *other != id);
+    from_it.next().is_some_and(|(_, graph)| from_it.any(|(_, other)| other == graph))
+}
+
 /// An addition, a replacement or a patch of some of these `graphs`, which may delete what is `held`.
 pub fn random_rows(random: &mut Rng, step: usize, graphs: &[&'static str], held: &Quads) -> Vec<Row> {
     let (kind, first) = (random.u8(..4), graphs[random.usize(..graphs.len())]);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::changes::{Change, GRAPHS, random_rows, replay};
+use super::changes::{Change, GRAPHS, is_replaced, random_rows, replay};
 use crate::Site;
 use crate::histories::{patch, seeds};
 
@@ -54,7 +54,9 @@ impl History {
                 self.purged = live.len();
                 self.publish(&["admin", "purge"]);
             }
-            3..6 if let Some(Change::Batch(id, _)) = random.choice(&live[self.purged..]) => {
+            3..6 if let Some(Change::Batch(id, _)) = random.choice(&live[self.purged..])
+                && !is_replaced(live, id) =>
+            {
                 live.push(Change::Withdrawal(id.clone()));
                 site.save(live.last().unwrap(), "");
             }
