@@ -194,7 +194,8 @@ fn a_deletion_that_a_rollback_has_made_reach_a_protected_graph_stays() {
     let writer = Holder::new(&cluster, "write");
     writer.expect(&[
         ("PUT /batches/first?graph=x:g", TURTLE, "<x:old> <x:p> 1 .", 201),
-        ("PUT /batches/second?graph=x:g&replace=true", TURTLE, "<x:new> <x:p> 1 .", 201),
+        // Not a release: beside a source, an update deletes only from the graphs that hold the triple then.
+        ("PUT /batches/second?graph=x:g", PATCH, "D <x:old> <x:p> 1 .", 201),
     ]);
     cluster.tessera(&["admin", "protect", "x:g"]);
     let deletion = writer.update("DELETE DATA { <x:old> <x:p> 1 }").json()["batch"].clone();

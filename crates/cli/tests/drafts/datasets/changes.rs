@@ -27,6 +27,18 @@ pub enum Change {
     Withdrawal(String),
 }
 
+impl Change {
+    /// Names each graph in its deletions from every graph. In a draft those would miss the graphs that have gained the triple meanwhile.
+    pub fn naming_graphs(self) -> Self {
+        let Self::Batch(id, rows) = self else { return self };
+        let named = rows.into_iter().flat_map(|row| match row {
+            Row::DeleteEverywhere(triple) => GRAPHS.map(|graph| Row::Delete(triple.clone(), graph)).to_vec(),
+            row => vec![row],
+        });
+        Self::Batch(id, named.collect())
+    }
+}
+
 /// What some changes leave in the graphs of these patterns, which have spaces between them.
 pub fn replay(changes: &[Change], patterns: &str) -> Quads {
     let is_withdrawn = |id| changes.iter().any(|it| matches!(it, Change::Withdrawal(other) if other == id));

@@ -61,6 +61,7 @@ impl History {
                 site.save(live.last().unwrap(), "");
             }
             6..9 => {
+                let batch = batch.naming_graphs();
                 site.save(&batch, "--draft edit");
                 site.ok("run --draft edit", "");
                 drafted.push(batch);
