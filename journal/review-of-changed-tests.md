@@ -19,3 +19,11 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 - Seeds 264 and 356 of the catalog's simulation with folds break "progress". They are not diagnosed. The suite has seeds 0 to 150.
 - No test catches three planted bugs: a fold during a load, a rule that is being removed as a clique's ground, and a rule with two deltas that is taken as done.
 - `faults/` has no scenario with differences or folds. Cluster tests with failpoints cover them.
+
+## Changed after that review, and not yet checked by another
+| test | what failed | change |
+|---|---|---|
+| `catching_up`, `datasets::histories` | They withdrew releases that later ones had replaced, which is now refused. | They pass over those. The first asserts the refusal. |
+| `datasets::histories` | Beside a source, a `DELETE` that names no graph is saved for the graphs that then hold the triple. A draft with one was rightly refused, and under `--force` left the triple in two graphs that had gained it since. | Its drafts name each graph. `drafts::model` has the other kind. |
+| `guards`, a deletion after a rollback | For the same reason the deletion no longer reached the graph, and withdrawing it changed no row. | The rollback is of a patch, so the deletion reaches the graph again. |
+| `folds`, the size of the archive | It failed in two runs of eight. It set the archive, with four to six volumes of 40 KB, against a backup of 107 KB that has none. The archive kept its own limit of 2.5 times. | It counts rows on both sides. The factor stays 3, so it allows more than it did. |

@@ -39,3 +39,32 @@ These machines are slower than their processors, and differ by the minute. The s
 | After a restart of all nodes in a run, seven that were seconds late lost all their partitions. | | See [epochs](epochs.md). |
 
 So the nights as patches gave no clean figures, and that trial was ended.
+
+## Nights of dumps with blank nodes
+### At 12 billion no night was finished
+This was a `fast` build of 4c4083a0, with the mended rule for slow nodes.
+
+- **The first release** was staged in about 160 s on a typical machine, and saved after 12 minutes. Each sender offered five files at once to a node of one core, and 166 were refused or timed out, and sent again. A sender now offers one file for three workers.
+- **Loading** took about 630 s. **The first round of rules had not ended after 13 minutes,** and I cancelled it. 43% of the profile was `Join::match_slice`, and most of the rest decoded and sorted shipped rows.
+  That round grows linearly from 3 to 24 million triples on one machine, and takes 10 s at 1.2 billion. The cause is not known.
+- **The next release, without a run, took 855 s.** The target is 600 for the whole night, and the limit about 125: 250 million rows a core at 500 ns. Of 12,117,126,067 rows, 180,945,638 came and 103,095,151 went.
+
+| phase | s | half; 90%; last | node % | other % | stolen % | idle % | GB sent; read; written | the last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| staging | 326 | 165; 208; 326 | 68 | | | 19 | 11.4 written | 2.0 times the CPU for the same files |
+| comparing | 529 | 229; 338; 447 | 25 | 13 | 9 | 52 | 3.8; 12.1; 8.0 | 201 s of its time were stolen |
+
+### At 1.2 billion, at 15f8f2df
+The same 48 machines, with a release build. **Nights 1 and 2 took 107 and 103 s, and the limit is about 13,** counted as above. The first run took 154 s. All 19 answers after it were right, and all 21 after night 2. This is night 2:
+
+| phase | s | half; 90%; last | reasoner % | node % | other % | stolen % | disk % | idle % | MiB sent; read; written | the last, over the median |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| staging, and then comparing | 91 | 15; 18; 91 | 0 | 71 | 6 | 3 | 1 | 17 | 1; 35; 861 | the sender that waits for the comparison |
+| loading: 1 round, 14 exchanges | 4 | 1; 1; 2 | 33 | 6 | 12 | 6 | 0 | 43 | 17; 82; 2 | 0.6 times the work, at 0.26 of the speed |
+| deleting: 3 rounds, 28 exchanges | 3 | 1; 1; 1 | 23 | 6 | 14 | 5 | 0 | 52 | 14; 6; 17 | 0.5 times the work, at 0.23 |
+| adding: 7 rounds, 43 exchanges | 3 | 1; 1; 2 | 18 | 6 | 12 | 5 | 0 | 59 | 13; 4; 14 | 0.6 times the work, at 0.19 |
+| afterwards | 14 | 4; 4; 14 | 0 | 10 | 8 | 5 | 1 | 76 | 20; 53; 37 | the leader, with 14 times the CPU |
+
+The shares of the first row are of staging alone, and those of deleting and adding are of their heavy rounds.
+
+**Comparing is about 70 of the 103 s, and the run only 11.** With ten times the rows it takes 7.5 times as long, and there the machines are idle for half of it. So comparing comes next: first its waits, and then the 36 to 45 bytes that staging writes for each row.
