@@ -26,4 +26,6 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 | `catching_up`, `datasets::histories` | They withdrew releases that later ones had replaced, which is now refused. | They pass over those. The first asserts the refusal. |
 | `datasets::histories` | Beside a source, a `DELETE` that names no graph is saved for the graphs that then hold the triple. A draft with one was rightly refused, and under `--force` left the triple in two graphs that had gained it since. | Its drafts name each graph. `drafts::model` has the other kind. |
 | `guards`, a deletion after a rollback | For the same reason the deletion no longer reached the graph, and withdrawing it changed no row. | The rollback is of a patch, so the deletion reaches the graph again. |
-| `folds`, the size of the archive | It failed in two runs of eight. It set the archive, with four to six volumes of 40 KB, against a backup of 107 KB that has none. The archive kept its own limit of 2.5 times. | It counts rows on both sides. The factor stays 3, so it allows more than it did. |
+
+`folds` failed in about one run of four, on the size of the archive. I first blamed the test, took the archive's files of 40 KB for volumes, and counted rows alone. It failed as often: those files are rows.
+The fault was the product's. Old backups could take 2.5 times the *files* of the newest ones, and a pack that is half dead counted whole. The limit is now of the chunks in use, and the test is as it was.

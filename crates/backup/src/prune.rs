@@ -11,7 +11,7 @@ use tessera_rdf::Chunk;
 use crate::calls::Calls;
 use crate::manifest::{Index, Page};
 use crate::store::{drafted_name, has_checksum, is_checksum};
-use crate::{Archive, Place};
+use crate::{Archive, Place, StoredChunk};
 
 const READS_AT_ONCE: usize = 8;
 const SMALL_PAGE_RECORDS: u64 = 512;
@@ -26,8 +26,11 @@ pub(crate) struct Garbage {
     chunks: HashSet<String>,
     /// The pages whose chunks have been spared.
     pages_read: HashSet<String>,
-    /// The size of those chunks.
+    /// The size of those chunks' files.
     spared_bytes: u64,
+    /// The checksums of those chunks, and their own size. A pack may have others besides.
+    used: HashSet<String>,
+    used_bytes: u64,
 }
 
 impl Garbage {
@@ -84,7 +87,7 @@ impl Archive {
     }
 
     /// All of a cluster's archive but what those of the last `keep` backups have that are from after the `purge`. The `passing` ones do not count.
-    /// Those from before a fold stay only as far as all take at most two and a half times what those since the last fold do.
+    /// Those from before a fold stay only as far as all take at most two and a half times what those since the last fold use.
     ///
     /// If one of those cannot be read, any file may be its, so only manifests go. But if the purge `must_erase`, such a backup goes too.
     pub(crate) fn garbage_of_archive(
@@ -111,7 +114,7 @@ impl Archive {
                 if let Some(now) = collections_in(&alike[0])
                     && collections.replace(now).is_some_and(|later| later != now)
                 {
-                    bytes_max = bytes_max.min(garbage.spared_bytes / 2 * 5);
+                    bytes_max = bytes_max.min(garbage.used_bytes / 2 * 5);
                     before_fold = Some((garbage.clone(), alike[0].0));
                 }
                 let is_purged = |it: &Index| it.purge != purge && it.purge.version <= purge.version;
@@ -173,24 +176,30 @@ impl Archive {
             .flat_map(|index| &index.pages)
             .filter(|page| !garbage.pages_read.contains(&page.checksum));
         let new = BTreeMap::from_iter(new.map(|page| (&page.checksum, page.clone())));
-        self.read_pages(&Vec::from_iter(new.into_values()), |page, files| {
+        self.read_pages(&Vec::from_iter(new.into_values()), |page, chunks| {
             garbage.pages.remove(&page.checksum);
-            garbage.pages_read.extend(files.is_some().then(|| page.checksum.clone()));
-            let spared = files.iter().flatten().filter(|(name, _)| garbage.chunks.remove(*name));
-            garbage.spared_bytes += spared.map(|(_, bytes)| bytes).sum::<u64>();
+            garbage.pages_read.extend(chunks.is_some().then(|| page.checksum.clone()));
+            for StoredChunk { checksum, bytes, part } in chunks.into_iter().flatten() {
+                if garbage.chunks.remove(&checksum) {
+                    garbage.spared_bytes += bytes;
+                }
+                let (own, own_bytes) =
+                    part.map_or((checksum, bytes), |it| (it.checksum, it.range.end - it.range.start));
+                if garbage.used.insert(own) {
+                    garbage.used_bytes += own_bytes;
+                }
+            }
         })
     }
 
-    /// Gives `take` the names and sizes of the files that each page names, or `None` if it is missing or damaged.
+    /// Gives `take` the chunks that each page names, or `None` if it is missing or damaged.
     fn read_pages(
         &self,
         pages: &[Page],
-        mut take: impl FnMut(&Page, Option<BTreeMap<String, u64>>),
+        mut take: impl FnMut(&Page, Option<Vec<StoredChunk>>),
     ) -> anyhow::Result<()> {
-        let read = |page: &Page| {
-            let chunks = self.page_if_sound(page)?.map(|it| it.chunks.into_values().flatten());
-            Ok(chunks.map(|all| all.map(|chunk| (chunk.checksum, chunk.bytes)).collect()))
-        };
+        let read =
+            |page: &Page| Ok(self.page_if_sound(page)?.map(|it| it.chunks.into_values().flatten().collect()));
         // The page of a volume takes megabytes.
         let is_small =
             |page: &Page| page.through.sequence.saturating_sub(page.after.sequence) <= SMALL_PAGE_RECORDS;
@@ -198,7 +207,7 @@ impl Archive {
             .chunk_by(|one, next| is_small(one) && is_small(next))
             .flat_map(|it| it.chunks(READS_AT_ONCE))
         {
-            side_by_side(some, read)?.into_iter().for_each(|(page, files)| take(page, files));
+            side_by_side(some, read)?.into_iter().for_each(|(page, chunks)| take(page, chunks));
         }
         Ok(())
     }
@@ -222,12 +231,14 @@ impl Archive {
         rotten: &HashSet<String>,
     ) -> anyhow::Result<HashSet<String>> {
         let (sizes, mut unsound) = (self.chunk_sizes()?, HashSet::new());
-        self.read_pages(&index.pages, |page, mut files| {
-            files.iter_mut().for_each(|it| {
-                it.retain(|name, bytes| sizes.get(name) != Some(bytes) || rotten.contains(name))
+        self.read_pages(&index.pages, |page, mut chunks| {
+            chunks.iter_mut().for_each(|all| {
+                all.retain(|it| sizes.get(&it.checksum) != Some(&it.bytes) || rotten.contains(&it.checksum))
             });
-            if files.as_ref().is_none_or(|bad| !bad.is_empty()) {
-                unsound.extend(files.unwrap_or_default().into_keys().chain([page.checksum.clone()]));
+            if chunks.as_ref().is_none_or(|bad| !bad.is_empty()) {
+                unsound.extend(
+                    chunks.into_iter().flatten().map(|it| it.checksum).chain([page.checksum.clone()]),
+                );
             }
         })?;
         Ok(unsound)

@@ -63,10 +63,8 @@ fn wait_for_stored(cluster: &Cluster, nights: &[usize]) {
     wait_until(&format!("only the nights {nights:?} are stored"), || stored(cluster).iter().eq(nights));
 }
 
-/// Of rows alone. An archive has the files of volumes too, which outweigh the rows here.
 fn bytes_in(folder: impl AsRef<std::path::Path>) -> u64 {
-    let contents = files(folder).into_iter().filter_map(|it| fs::read(it).ok());
-    contents.filter(|it| it.starts_with(tessera_rdf::Chunk::MAGIC)).map(|it| it.len() as u64).sum()
+    files(folder).iter().filter_map(|it| it.metadata().ok()).map(|it| it.len()).sum()
 }
 
 fn rows_loaded_by_a_rebuild(cluster: &Cluster) -> u64 {
