@@ -29,3 +29,5 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 
 `folds` failed in about one run of four, on the size of the archive. I first blamed the test, took the archive's files of 40 KB for volumes, and counted rows alone. It failed as often: those files are rows.
 The fault was the product's. Old backups could take 2.5 times the *files* of the newest ones, and a pack that is half dead counted whole. The limit is now of the chunks in use, and the test is as it was.
+
+`busy::a_new_leader_takes_the_attempt_over_wherever_the_last_has_stopped` failed once, while other tests had the first claim on the cores. The lead passed to another node before the first had reached its failpoint, and that node published. Why the lead passed is not known, and the test is unchanged.
