@@ -122,6 +122,9 @@ impl Setting {
             pairs_per_triple_max: [0, 1, usual.pairs_per_triple_max][placement as usize / 20 % 3],
             short_list_max: [0, 0, 1, usual.short_list_max][placement as usize / 60 % 4],
             schema_triples_min: [1, 4, u64::MAX, u64::MAX][placement as usize % 4],
+            rounds_before_joining_early: [0, 0, 2][placement as usize / 240 % 3],
+            // With these, a few triples make a thin round, and also enough suspects for a first search.
+            round_cost_triples: [tuning.round_cost_triples, 2, 16][placement as usize / 720 % 3],
             ..tuning
         };
         Self {

@@ -11,7 +11,7 @@ use std::{
 
 use tessera_store::{Blocks, Entry};
 
-use super::message::{Address, Channel, Item, Message, MessageBody, Payload};
+use super::message::{Address, CHANNEL_BITS, Channel, Item, Message, MessageBody, Payload};
 use crate::algorithms::{UNCONSOLIDATED_ENTRIES_MAX, consolidate};
 
 /// A file of messages takes no more once it has this size, and a quarter of the memory for them.
@@ -118,6 +118,16 @@ impl Inbox {
     pub(super) fn arrivals<P>(&mut self, channel: Channel<P>) -> Arrivals<P> {
         let by_address = self.by_channel.remove(&channel.id).unwrap_or_default();
         Arrivals { by_address, partitions: self.partitions.clone(), payload: PhantomData }
+    }
+
+    /// Takes out the messages of the rider with this `number`, and the next so many `sums`.
+    pub(super) fn take_rider(&mut self, number: u32, sums: usize) -> Self {
+        let own = self.by_channel.extract_if(.., |id, _| id >> CHANNEL_BITS == number);
+        Self {
+            by_channel: own.map(|(id, messages)| (id % (1 << CHANNEL_BITS), messages)).collect(),
+            sums: Vec::from_iter(self.sums.by_ref().take(sums)).into_iter(),
+            partitions: self.partitions.clone(),
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {

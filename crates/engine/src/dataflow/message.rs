@@ -19,6 +19,9 @@ thread_local! {
     static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
 }
 
+/// A channel's id has so many bits. Those above number the [rider](super::Rider) that a message belongs to.
+pub(super) const CHANNEL_BITS: u32 = 29;
+
 /// Names one kind of message, and fixes the type of its payload. Each step declares those that it uses.
 pub(crate) struct Channel<T> {
     pub(super) id: u32,
@@ -27,7 +30,10 @@ pub(crate) struct Channel<T> {
 
 impl<T> Channel<T> {
     pub const fn new(name: &str) -> Self {
-        Self { id: xxhash_rust::const_xxh32::xxh32(name.as_bytes(), 0), payload: PhantomData }
+        Self {
+            id: xxhash_rust::const_xxh32::xxh32(name.as_bytes(), 0) % (1 << CHANNEL_BITS),
+            payload: PhantomData,
+        }
     }
 }
 

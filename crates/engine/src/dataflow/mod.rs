@@ -20,6 +20,7 @@ mod operators;
 mod outbox;
 mod pile;
 mod port;
+mod riders;
 mod router;
 mod tally;
 mod transport;
@@ -42,6 +43,7 @@ use self::{
     abandon::ABANDON_CHECK,
     inbox::{Inbox, SpillBuffer},
     message::{Message, MessageBody, Recipient},
+    riders::Riders,
     tally::{Tally, Votes},
     transport::{Envelope, Transport},
 };
@@ -54,6 +56,7 @@ pub(crate) use self::{
     outbox::Outbox,
     pile::Pile,
     port::{Any, Port, Sum},
+    riders::Rider,
     router::route,
     transport::Packet,
     tuples::TupleOutbox,
@@ -98,6 +101,7 @@ pub(crate) struct Exchange<'a> {
     open: [(Inbox, Tally); 2],
     /// For the sums of this exchange.
     votes: Votes,
+    riders: Riders,
     /// The partitions that this worker owns.
     partitions: Rc<[usize]>,
     pub traffic: Traffic,
@@ -124,6 +128,7 @@ impl<'a> Exchange<'a> {
             buffer: SpillBuffer::new(&execution.tuning.scratch, budget.inbox_bytes),
             open: [(Inbox::default(), tally), Default::default()],
             votes: Votes::default(),
+            riders: Riders::default(),
             partitions: execution.partitions_of(index).collect(),
             traffic: Traffic::default(),
         }
@@ -180,6 +185,7 @@ impl<'a> Exchange<'a> {
         let Votes(sums) =
             sums.unwrap_or_else(|mismatch| panic!("the frontier passed {step}, but {mismatch}"));
         (inbox.sums, inbox.partitions) = (sums.into_iter(), self.partitions.clone());
+        self.riders.hand_out(&mut inbox);
         inbox
     }
 
@@ -204,7 +210,7 @@ impl<'a> Exchange<'a> {
         self.traffic.bytes_shipped += (body.bytes() * other_processes) as u64;
         self.outbound_bytes += body.bytes() * other_processes;
         self.wave_bytes += body.bytes() * recipients;
-        wave.push(Message { channel: channel.id, address, items, body });
+        wave.push(Message { channel: channel.id | self.riders.tag, address, items, body });
         if self.wave_bytes >= self.budget.wave_bytes {
             let next = self.outward.time() + 1;
             assert_eq!(next >> WAVE_BITS, self.number, "too many waves in one exchange");

@@ -6,6 +6,7 @@
 //! | [`all_gather`](Exchange::all_gather) | the items of all workers |
 //! | [`ask`](Exchange::ask) | an answer to each of its questions, from the partition that knows |
 //! | [`complete`](Exchange::complete) | what some [`Port`]s bring: several shuffles and sums for the price of one trip |
+//! | [`send_ahead`](Exchange::send_ahead), [`collect`](Exchange::collect) | the same, by the trip of whichever operator comes next |
 
 use super::{Address, Any, Channel, Exchange, Item, Port};
 

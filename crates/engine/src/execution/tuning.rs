@@ -38,6 +38,8 @@ pub struct Tuning {
     pub round_cost_triples: u64,
     /// A rule that joins terms in pairs waits for the others, which may merge them, if it would make more pairs than this for each triple.
     pub pairs_per_triple_max: u64,
+    /// After so many rounds of deleting or of adding, the joins of thin rounds begin to start early, which saves them an exchange.
+    pub rounds_before_joining_early: u64,
     /// After so many nearly empty rounds of one changeset, workers begin to run ahead.
     pub rounds_before_running_ahead: u64,
     /// How many cells of partial matches, of 16 bytes each, the workers of a process may ship before the join pauses, however small the closure.
@@ -96,6 +98,7 @@ impl Default for Tuning {
             merge_fan_in: 6,
             rounds_before_doubling: 4,
             pairs_per_triple_max: 4,
+            rounds_before_joining_early: 4,
             rounds_before_running_ahead: 64,
             join_cells_min: 1 << 20,
             join_cells_per_triple: 1.0,

@@ -8,7 +8,7 @@ use super::{allowance::Allowance, triples::Triples};
 use crate::{
     dataflow::{Any, Exchange},
     execution::{Error, Host, Statistics},
-    operators::{Candidates, Derivations, Doubling, JoinInput, SentFilter, join},
+    operators::{Candidates, Derivations, Doubling, Filing, JoinInput, SentFilter, join},
     plan::{Joins, Plan, Planner, Program, Task, questions_for},
     state::{Broadcast, Degrees, Purpose, Replicated, Store},
 };
@@ -34,7 +34,12 @@ pub(crate) struct Context<'c, 'a> {
     pub allowance: &'c mut Allowance,
 }
 
-impl Context<'_, '_> {
+impl<'a> Context<'_, 'a> {
+    pub fn filing(&mut self) -> Filing<'_, 'a, 'a> {
+        let Self { store, replicated, exchange, statistics, .. } = self;
+        Filing { store, replicated, exchange, statistics }
+    }
+
     /// Fails if some worker's allowance is not enough to retire `triples`, of which each has its own. Takes an exchange.
     pub fn afford(&mut self, triples: u64) -> Result<(), Error> {
         let is_exhausted = !self.allowance.spend_on_retiring(triples);
@@ -80,14 +85,25 @@ impl Context<'_, '_> {
         given: &Triples,
         earlier: Option<&Earlier>,
     ) -> Result<Candidates, Error> {
+        self.join_within(u64::MAX, plans, given, earlier).ok_or(Error::NeedsRebuild)
+    }
+
+    /// The same, but it also gives up after so much work.
+    pub(super) fn join_within(
+        &mut self,
+        limit: u64,
+        plans: &[Rc<Plan>],
+        given: &Triples,
+        earlier: Option<&Earlier>,
+    ) -> Option<Candidates> {
         let Statistics { work, derived, shipped, .. } = *self.statistics;
-        let work_max = work.saturating_add(self.allowance.for_join(plans.len(), given.own_len()));
+        let work_max = work.saturating_add(limit.min(self.allowance.for_join(plans.len(), given.own_len())));
         // The filter is new, since a suspect that was spared has to be sent again when it loses another reason.
         let candidates = self.run(plans, Some(given), earlier, &mut SentFilter::default(), work_max);
         let now = &self.statistics;
         self.allowance
             .spend(now.work - work + now.shipped - shipped + (now.derived - derived) / DERIVED_PER_WORK);
-        candidates.ok_or(Error::NeedsRebuild)
+        candidates
     }
 
     /// Runs `plans`, unless some worker reaches its `work_max`. Every candidate goes straight to the partition that decides on it,

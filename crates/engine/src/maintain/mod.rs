@@ -7,6 +7,7 @@
 mod allowance;
 mod context;
 mod deletion;
+mod early;
 mod triples;
 mod upper;
 
@@ -14,9 +15,11 @@ pub(crate) use self::{
     allowance::{Allowance, InputSize},
     context::Context,
     deletion::{Deletion, Retirements},
+    early::{Early, Forecast},
+    triples::Triples,
     upper::Upper,
 };
 use self::{
     context::Earlier,
-    triples::{Triples, for_each_portion},
+    triples::{for_each_portion, waiting},
 };

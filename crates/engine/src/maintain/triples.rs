@@ -7,7 +7,7 @@ use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, SortedR
 use super::context::Context;
 use crate::{
     dataflow::{Arrivals, Exchange},
-    operators::Waiting,
+    operators::{Candidates, Waiting},
     state::{Cardinalities, SPILLED_BYTES_MIN, Store, keep_briefly, made_in},
 };
 
@@ -40,12 +40,11 @@ impl Triples {
 
     /// What `keep` makes of the entries that are stored for the triples that wait at each partition.
     pub(super) fn stored(
-        mut arrivals: Arrivals<Vec<Entry>>,
+        waiting: impl IntoIterator<Item = Waiting>,
         worker: &mut Context,
         keep: impl Fn(Entry) -> Option<Entry>,
     ) -> Self {
         let mut triples = Self::none(worker.store);
-        let waiting = arrivals.by_partition().map(|(_, messages)| Waiting::from(messages));
         for_each_portion(waiting, worker, |place, entries, store| {
             let kept = Vec::from_iter(find(&entries, &store.partitions[place].stored).filter_map(&keep));
             triples.push(place, SortedRun::of_sorted(&kept), store);
@@ -54,8 +53,21 @@ impl Triples {
     }
 
     /// The live entries that are stored for the triples that wait at each partition.
-    pub(super) fn live(arrivals: Arrivals<Vec<Entry>>, worker: &mut Context) -> Self {
-        Self::stored(arrivals, worker, |entry| entry.is_live().then_some(entry))
+    pub(super) fn live(waiting: impl IntoIterator<Item = Waiting>, worker: &mut Context) -> Self {
+        Self::stored(waiting, worker, |entry| entry.is_live().then_some(entry))
+    }
+
+    /// The same triples, to be looked up anew.
+    pub(super) fn to_candidates(&self, worker: &mut Context) -> Candidates {
+        let mut candidates = Candidates::none(worker.store);
+        for (waiting, mut reader) in candidates.by_partition.iter_mut().zip(self.readers()) {
+            let (mut span, mut entries, mut kept) = (Span::ALL, Vec::new(), Vec::new());
+            while reader.read(&mut span, &mut entries) {
+                kept.push(worker.exchange.keep(Vec::from_iter(entries.iter().map(|it| it.bare()))));
+            }
+            *waiting = kept.into();
+        }
+        candidates
     }
 
     /// The same triples, not counted. They share their runs.
@@ -64,7 +76,7 @@ impl Triples {
     }
 
     /// Adds entries by subject to the partition at `place`.
-    pub(super) fn push(&mut self, place: usize, run: SortedRun, store: &Store) {
+    pub fn push(&mut self, place: usize, run: SortedRun, store: &Store) {
         if !run.is_empty() {
             let segment = Segment { by_subject: keep_briefly(run, store.execution), ..Segment::default() };
             self.partitions[place].segments.push(Arc::new(segment));
@@ -123,6 +135,11 @@ impl Triples {
     pub(super) fn readers(&self) -> impl Iterator<Item = Reader<'_>> {
         self.partitions.iter().map(|partition| partition.stored_reader(Order::BySubject))
     }
+}
+
+/// The triples that an exchange has brought to each of the worker's partitions.
+pub(super) fn waiting(mut arrivals: Arrivals<Vec<Entry>>) -> Vec<Waiting> {
+    arrivals.by_partition().map(|(_, messages)| messages.into()).collect()
 }
 
 /// Hands over the triples that wait at each of the worker's partitions, in sorted portions that fit the memory.

@@ -6,6 +6,8 @@
 //!
 //! This usually takes one pass, which ends in an exchange. It takes more, each with its own segment, if the candidates
 //! are too many to be sorted at once, were withheld, or must be passed on because a subject has just become a hub.
+//!
+//! A pass [rides](Rider) on the next exchange, so the caller may begin a join between sending the first pass and filing it.
 
 use std::{hint::select_unpredictable, mem};
 
@@ -14,12 +16,12 @@ use tessera_store::{Entry, Flags, Id, Reader, Segment, SortedRun, Span, Strip, T
 use super::{
     candidates::{CANDIDATES, Candidates, Waiting},
     changes::{drop_lower_facts, keep_changes},
-    components::{FoundLinks, Links},
+    components::{FoundLinks, Links, SentLinks},
 };
 use crate::{
-    dataflow::{Any, Arrivals, Channel, Exchange, TupleOutbox},
+    dataflow::{Any, Arrivals, Channel, Exchange, Port, Rider, TupleOutbox},
     execution::Statistics,
-    state::{HUBS, Hub, Replicated, Store, Update, hubs},
+    state::{HUBS, Hub, Replicated, SentCounts, Store, Update, hubs},
 };
 
 const UPDATES: Channel<Vec<Update>> = Channel::new("broadcast tables");
@@ -31,79 +33,167 @@ const BY_SUBJECT: Channel<Tuples> = Channel::new("entries by subject");
 pub(crate) struct Inserted {
     /// Whether any worker changed anything.
     pub changed: bool,
+    /// Whether the first pass was the only one, and declared no hub.
+    pub was_simple: bool,
     /// The new triples that make two terms equal.
     pub links: Links<Id>,
 }
 
-/// Adds to the delta what is new among the `candidates`. The triples of `same_as` come back as links.
-pub(crate) fn insert(
-    mut candidates: Candidates,
+/// The parts of a worker that a pass needs.
+pub(crate) struct Filing<'p, 's, 'e> {
+    pub store: &'p mut Store<'s>,
+    pub replicated: &'p mut Replicated,
+    pub exchange: &'p mut Exchange<'e>,
+    pub statistics: &'p mut Statistics,
+}
+
+/// Candidates whose first pass has been sent.
+pub(crate) struct Insertion {
+    candidates: Candidates,
     same_as: Option<Id>,
-    store: &mut Store,
-    replicated: &mut Replicated,
-    exchange: &mut Exchange,
-    statistics: &mut Statistics,
-) -> Inserted {
-    // What was withheld is released in the second pass, when the first has declared its hub subjects.
-    let mut released = Waiting::default();
-    let mut inserted = Inserted { changed: false, links: Links::default() };
-    loop {
-        let mut pass = Pass::new(&inserted.links, same_as, store, replicated, exchange, statistics);
-        pass.release(released);
-        released = mem::take(&mut candidates.withheld);
-        let lists = candidates.by_partition.iter_mut().enumerate();
-        let added: Vec<SortedRun> = lists.map(|(place, waiting)| pass.decide(waiting, place)).collect();
-        let any_left = candidates.by_partition.iter().chain([&released]).any(|waiting| !waiting.is_empty());
-        pass.is_pending |= any_left;
-
-        let outcome = pass.finish(added, &mut inserted.links);
-        candidates.append(outcome.passed_on);
-        inserted.changed |= outcome.changed;
-        if !outcome.is_pending {
-            return inserted;
-        }
-    }
+    links: Links<Id>,
+    first: SentPass,
+    /// The entries of that pass, at the partitions that decided on them, unless they are more than were wanted.
+    pub copies: Option<Vec<SortedRun>>,
 }
 
-/// Changes the flags of stored entries, by adding what `change` makes of them to the delta. `readers` has those entries for
-/// each of the worker's partitions, which must be the one that decides on them. Returns whether any worker `is_exhausted`,
-/// and then stops early.
-pub(crate) fn amend(
-    (readers, mut change): (Vec<Reader>, impl FnMut(Entry) -> Entry),
-    is_exhausted: bool,
-    store: &mut Store,
-    replicated: &mut Replicated,
-    exchange: &mut Exchange,
-    statistics: &mut Statistics,
-) -> bool {
-    let mut unread = Vec::from_iter(readers.into_iter().map(|reader| (reader, Span::ALL)));
-    let (room, mut links) = (exchange.budget.sorted_entries, Links::default());
-    loop {
-        let mut pass = Pass::new(&links, None, store, replicated, exchange, statistics);
-        pass.is_exhausted = is_exhausted;
-        let (mut added, mut read) = (Vec::new(), Vec::new());
-        for (place, (reader, span)) in unread.iter_mut().enumerate() {
-            let mut entries = Vec::new();
-            while !is_exhausted && entries.len() <= room / 2 && reader.read(span, &mut read) {
-                entries.extend(read.iter().copied().map(&mut change));
+impl Filing<'_, '_, '_> {
+    /// Adds to the delta what is new among the `candidates`. The triples of `same_as` come back as links.
+    pub fn insert(&mut self, candidates: Candidates, same_as: Option<Id>) -> Inserted {
+        let insertion = self.begin_inserting(candidates, same_as, 0);
+        self.finish_inserting(insertion)
+    }
+
+    /// The first half of [`Filing::insert`]. The store has none of the new entries until the second.
+    pub fn begin_inserting(
+        &mut self,
+        mut candidates: Candidates,
+        same_as: Option<Id>,
+        copies_max: usize,
+    ) -> Insertion {
+        let (mut links, mut copies, mut room) = (Links::default(), Some(Vec::new()), copies_max);
+        let first = self.send(&mut links, same_as, |pass| {
+            pass.decide_some(&mut candidates, |entries| {
+                match (&mut copies, room.checked_sub(entries.len())) {
+                    (Some(copies), Some(left)) => {
+                        copies.push(SortedRun::of_tuples(entries));
+                        room = left;
+                    }
+                    _ => copies = None,
+                }
+            })
+        });
+        Insertion { candidates, same_as, links, first, copies }
+    }
+
+    pub fn finish_inserting(&mut self, insertion: Insertion) -> Inserted {
+        let Insertion { mut candidates, same_as, mut links, first, .. } = insertion;
+        let mut outcome = self.file(first, &mut links);
+        let (mut changed, was_simple) = (outcome.changed, !outcome.is_pending && !outcome.has_hubs);
+        while outcome.is_pending {
+            // What was withheld is released only now, when the first pass has declared its hub subjects.
+            candidates.append(outcome.passed_on);
+            let sent = self.send(&mut links, same_as, |pass| {
+                pass.release(mem::take(&mut candidates.withheld));
+                pass.decide_some(&mut candidates, |_| {})
+            });
+            outcome = self.file(sent, &mut links);
+            changed |= outcome.changed;
+        }
+        Inserted { changed, was_simple, links }
+    }
+
+    /// Sends a pass that changes the flags of stored entries, by adding what `change` makes of them to the delta. `unread` has
+    /// those entries for each of the worker's partitions, which must be the one that decides on them.
+    pub fn amend_some(
+        &mut self,
+        unread: &mut [(Reader, Span)],
+        mut change: impl FnMut(Entry) -> Entry,
+        is_exhausted: bool,
+    ) -> SentPass {
+        let room = self.exchange.budget.sorted_entries;
+        self.send(&mut Links::default(), None, |pass| {
+            pass.is_exhausted = is_exhausted;
+            let (mut added, mut read) = (Vec::new(), Vec::new());
+            for (place, (reader, span)) in unread.iter_mut().enumerate() {
+                let mut entries = Vec::new();
+                while !is_exhausted && entries.len() <= room / 2 && reader.read(span, &mut read) {
+                    entries.extend(read.iter().copied().map(&mut change));
+                }
+                pass.is_pending |= !span.is_empty();
+                added.push(pass.add(Tuples::union(vec![entries[..].into()]), place));
             }
-            pass.is_pending |= !span.is_empty();
-            added.push(pass.add(Tuples::union(vec![entries[..].into()]), place));
-        }
-        let outcome = pass.finish(added, &mut links);
-        if !outcome.is_pending || outcome.is_exhausted {
-            return outcome.is_exhausted;
-        }
+            added
+        })
+    }
+
+    /// `fill` returns the entries that stay in each of the worker's partitions.
+    fn send(
+        &mut self,
+        links: &mut Links<Id>,
+        same_as: Option<Id>,
+        fill: impl FnOnce(&mut Pass) -> Vec<SortedRun>,
+    ) -> SentPass {
+        let (Self { store, replicated, exchange, statistics }, mut added) = (self, Vec::new());
+        let rider = exchange.send_ahead(|exchange| {
+            let mut pass = Pass {
+                by_object: TupleOutbox::new(BY_OBJECT, exchange),
+                by_subject: TupleOutbox::new(BY_SUBJECT, exchange),
+                passed_on: TupleOutbox::new(CANDIDATES, exchange),
+                updates: Vec::new(),
+                hubs: Vec::new(),
+                links: links.find_more(exchange),
+                changed: false,
+                is_pending: false,
+                is_exhausted: false,
+                same_as,
+                store,
+                replicated,
+                exchange,
+                statistics,
+            };
+            added = fill(&mut pass);
+            pass.into_port(links)
+        });
+        SentPass { added, rider }
+    }
+
+    /// Files the entries that a pass has added here, with those that the other workers have sent.
+    pub fn file(&mut self, sent: SentPass, links: &mut Links<Id>) -> PassOutcome {
+        let (entries, news, (changed, is_pending, is_exhausted)) = self.exchange.collect(sent.rider);
+        let ((by_object, amended, passed_on), (hubs, updates, counts, new_links)) = (entries, news);
+        let (hubs, is_pending) =
+            (hubs.into_items(), self.replicated.cardinalities.receive(counts) || is_pending);
+        let has_hubs = !hubs.is_empty();
+        hubs::receive(hubs, self.store);
+        links.receive(new_links);
+        self.statistics.work += self.replicated.broadcast.receive(updates.into_items());
+        make_segments(sent.added, [by_object, amended], !is_pending, self.store, self.statistics);
+        PassOutcome { passed_on, changed, has_hubs, is_pending, is_exhausted }
     }
 }
 
-/// What all workers together made of a [`Pass`].
-struct PassOutcome {
+/// What a pass brings: entries and candidates, news for all workers, and their votes.
+type Brought = (
+    (Arrivals<Tuples>, Arrivals<Tuples>, Candidates),
+    (Arrivals<Vec<Hub>>, Arrivals<Vec<Update>>, SentCounts, SentLinks<Id>),
+    (bool, bool, bool),
+);
+
+/// A pass that is yet to be [filed](Filing::file).
+pub(crate) struct SentPass {
+    added: Vec<SortedRun>,
+    rider: Rider<Brought>,
+}
+
+/// What all workers together made of a pass.
+pub(crate) struct PassOutcome {
     /// The candidates that they have handed to this one.
     passed_on: Candidates,
     changed: bool,
-    is_pending: bool,
-    is_exhausted: bool,
+    has_hubs: bool,
+    pub is_pending: bool,
+    pub is_exhausted: bool,
 }
 
 struct Pass<'p, 's, 'e> {
@@ -124,31 +214,17 @@ struct Pass<'p, 's, 'e> {
     statistics: &'p mut Statistics,
 }
 
-impl<'p, 's, 'e> Pass<'p, 's, 'e> {
-    fn new(
-        links: &Links<Id>,
-        same_as: Option<Id>,
-        store: &'p mut Store<'s>,
-        replicated: &'p mut Replicated,
-        exchange: &'p mut Exchange<'e>,
-        statistics: &'p mut Statistics,
-    ) -> Self {
-        Self {
-            by_object: TupleOutbox::new(BY_OBJECT, exchange),
-            by_subject: TupleOutbox::new(BY_SUBJECT, exchange),
-            passed_on: TupleOutbox::new(CANDIDATES, exchange),
-            updates: Vec::new(),
-            hubs: Vec::new(),
-            links: links.find_more(exchange),
-            changed: false,
-            is_pending: false,
-            is_exhausted: false,
-            same_as,
-            store,
-            replicated,
-            exchange,
-            statistics,
-        }
+impl Pass<'_, '_, '_> {
+    /// Adds a portion of each partition's `candidates`, and lets the caller `see` the entries that come of it.
+    fn decide_some(&mut self, candidates: &mut Candidates, mut see: impl FnMut(&Tuples)) -> Vec<SortedRun> {
+        self.is_pending |= !candidates.withheld.is_empty();
+        let add = |(place, waiting): (usize, &mut Waiting)| {
+            let entries = (!waiting.is_empty()).then(|| self.decide(waiting, place));
+            self.is_pending |= !waiting.is_empty();
+            see(entries.as_ref().unwrap_or(&Tuples::default()));
+            entries.map(|entries| self.add(entries, place)).unwrap_or_default()
+        };
+        candidates.by_partition.iter_mut().enumerate().map(add).collect()
     }
 
     /// Sends the candidates that this worker withheld.
@@ -164,10 +240,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
     }
 
     /// Returns the entries that a portion of the `waiting` candidates adds to the partition at `place`.
-    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> SortedRun {
-        if waiting.is_empty() {
-            return SortedRun::default();
-        }
+    fn decide(&mut self, waiting: &mut Waiting, place: usize) -> Tuples {
         let index = self.store.partitions[place].stored.index;
         let mut entries = waiting.take_tuples(self.exchange, &mut self.statistics.work);
         hubs::declare_subjects(&entries, self.store, &mut self.hubs);
@@ -186,7 +259,7 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         drop_lower_facts(&mut entries, &self.store.partitions[place], &self.replicated.cardinalities);
         keep_changes(&mut entries, &self.store.partitions[place], self.statistics);
         hubs::declare_objects(&entries, self.store, &mut self.hubs);
-        self.add(entries, place)
+        entries
     }
 
     /// Tells all who need to know of new `entries` by subject, and returns those that stay in the partition at `place`.
@@ -232,26 +305,17 @@ impl<'p, 's, 'e> Pass<'p, 's, 'e> {
         entries.retain(|base| !is_own(base), stays);
     }
 
-    /// Trades with the other workers, and files the entries that were `added` here with those that come.
-    fn finish(mut self, added: Vec<SortedRun>, links: &mut Links<Id>) -> PassOutcome {
-        let (exchange, Replicated { cardinalities, broadcast }) = (self.exchange, self.replicated);
+    fn into_port(mut self, links: &mut Links<Id>) -> impl Port<Output = Brought> + use<> {
+        let exchange = self.exchange;
         self.passed_on.flush(exchange);
-        let entries = (self.by_object, self.by_subject, Candidates::port());
         let news = (
             exchange.broadcast(HUBS, self.hubs),
             exchange.broadcast(UPDATES, self.updates),
-            cardinalities.send(exchange),
-            links.send(self.links, exchange),
+            self.replicated.cardinalities.send(exchange),
+            links.post(self.links, exchange),
         );
         let votes = (Any(self.changed), Any(self.is_pending), Any(self.is_exhausted));
-        let (entries, news, (changed, is_pending, is_exhausted)) = exchange.complete((entries, news, votes));
-
-        let ((by_object, amended, passed_on), (hubs, updates, counts_are_pending, ())) = (entries, news);
-        hubs::receive(hubs.into_items(), self.store);
-        self.statistics.work += broadcast.receive(updates.into_items());
-        let is_pending = is_pending || counts_are_pending;
-        file(added, [by_object, amended], !is_pending, self.store, self.statistics);
-        PassOutcome { passed_on, changed, is_pending, is_exhausted }
+        ((self.by_object, self.by_subject, Candidates::port()), news, votes)
     }
 }
 
@@ -262,7 +326,7 @@ pub(crate) fn link(entry: Entry) -> Option<(Id, Id)> {
 }
 
 /// Makes segments of a pass's entries.
-fn file(
+fn make_segments(
     added: Vec<SortedRun>,
     [mut twins, mut amendments]: [Arrivals<Tuples>; 2],
     is_last: bool,

@@ -18,7 +18,7 @@ pub(crate) use self::{candidates::PRODUCTS, join::ROWS};
 pub(crate) use self::{
     candidates::{CANDIDATES, CandidateOutbox, Candidates, Derivations, Portion, SentFilter, Waiting},
     components::{Forest, Known, Link, Links, Roots, StoredVertex, Vertex, union_find},
-    insert::{Inserted, amend, insert, link},
+    insert::{Filing, Inserted, link},
     join::{Doubling, JoinInput, Neighbours, RunAhead, fetch_texts, join, within_limits},
     members::{MemberCount, Members},
 };

@@ -68,6 +68,8 @@ pub(super) struct DeltaRule {
     pub sizes: Vec<u64>,
     /// Whether the plan has to start with the delta.
     pub starts_with_delta: bool,
+    /// Whether it runs before the given triples have been filed, and so must read them by subject.
+    pub is_early: bool,
     /// Whether it doubles the paths of a transitive predicate.
     pub doubles: bool,
     /// Whether it asks which of the given triples follow. They are then read by subject.
@@ -81,7 +83,7 @@ pub(super) struct DeltaRule {
 impl DeltaRule {
     /// Whether the two are the same join, perhaps over other triples.
     pub fn is_same_join(&self, other: &Self) -> bool {
-        (self.delta, self.doubles) == (other.delta, other.doubles)
+        (self.delta, self.doubles, self.is_early) == (other.delta, other.doubles, other.is_early)
     }
 }
 

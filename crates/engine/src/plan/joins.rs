@@ -5,7 +5,11 @@ use std::{ops::Range, rc::Rc};
 use hashbrown::HashMap;
 use tessera_store::{Id, Span};
 
-use super::instance::{DeltaRule, Instance, Strategy};
+use super::{
+    instance::{DeltaRule, Instance, Strategy},
+    steps::Plan,
+    template::Shape,
+};
 use crate::state::{Age, Cardinalities, Count};
 
 /// Instances, each with the atoms that can trigger it. A round, a [deletion](super::deletion) and the [upper layer](super::upper)
@@ -84,6 +88,13 @@ impl Joins {
         };
         self.triggered_by(given.within(Span::ALL).map(|(predicate, _)| predicate)).filter_map(task).collect()
     }
+
+    /// The same for triples that are yet to be filed and counted, and are `expected` to have these counts.
+    pub fn early_tasks(&self, cardinalities: &Cardinalities, expected: &Cardinalities) -> Vec<Task<'_>> {
+        let mut tasks = self.tasks(cardinalities, expected);
+        tasks.iter_mut().for_each(|task| task.delta_rule.is_early = true);
+        tasks
+    }
 }
 
 impl<'j> Task<'j> {
@@ -121,6 +132,21 @@ impl<'j> Task<'j> {
     /// How many of them it is for.
     pub fn new_triples(&self) -> u64 {
         self.delta_rule.delta.map_or_else(|| self.triples(), |atom| self.delta_rule.sizes[atom])
+    }
+
+    /// Whether one of these early `plans` starts from the same atom.
+    pub fn is_among(&self, plans: &[Rc<Plan>]) -> bool {
+        let known = self.instance.plans.borrow();
+        let early = known.iter().find(|(it, _)| it.is_early && it.delta == self.delta_rule.delta);
+        early.is_some_and(|(_, own)| plans.iter().any(|plan| Rc::ptr_eq(plan, own)))
+    }
+
+    /// Whether an early plan would find all its matches, though the store lacks the delta of these `counts`.
+    pub fn can_be_early(&self, counts: &Cardinalities) -> bool {
+        let (template, trigger) = (&self.instance.template, self.delta_rule.delta);
+        let is_stored = |atom| Some(atom) == trigger || self.instance.count(atom, counts).delta == 0;
+        let lists_all_matches = !matches!(template.shape, Shape::SharedKey { .. } | Shape::Star { .. });
+        lists_all_matches && template.tail.is_empty() && (0..template.data.len()).all(is_stored)
     }
 
     pub(super) fn double_if_transitive(&mut self) {

@@ -25,6 +25,8 @@ const BROADCAST_TRIPLES_MAX: f64 = (1 << 20) as f64;
 /// A deletion fetches tables twice, for the closure before it and after. So it wants the hubs' triples only if it has a row for
 /// every so many of them.
 const TRIPLES_PER_ROW_MAX: f64 = 4.0;
+/// An early join wants all triples of a predicate if so many such tables take no longer to fetch than an empty round.
+const TINY_TABLES_PER_ROUND: u64 = 8;
 /// A look-up that may be under more predicates than this wants no broadcast tables.
 const BROADCAST_PREDICATES_MAX: usize = 16;
 
@@ -95,6 +97,8 @@ impl Planner<'_> {
                     instance.predicates[atom].as_deref().filter(|it| it.len() <= BROADCAST_PREDICATES_MAX);
                 let triples = delta_rule.sizes[atom] as f64;
                 let is_small = triples <= BROADCAST_TRIPLES_MAX;
+                let is_tiny = delta_rule.sizes[atom] * TINY_TABLES_PER_ROUND
+                    <= self.execution.tuning.round_cost_triples;
                 let is_cheap = triples * workers
                     <= BROADCAST_TRIPLES_MAX.max(self.cardinalities.total.all() as f64 / 2.0);
                 let has_few_rows = stage.rows * TRIPLES_PER_ROW_MAX < triples.min(BROADCAST_TRIPLES_MAX);
@@ -104,7 +108,11 @@ impl Planner<'_> {
                     Order::ByObject if is_small && stage.rows * partitions > 8.0 * triples * workers => {
                         Keys::Hubs
                     }
-                    _ if has_few_rows && delta_rule.ages.contains(&Age::Given) => continue,
+                    // Rounds are thin and many, and each would take an exchange for these rows.
+                    _ if is_tiny && delta_rule.is_early && stage.shipments > 0.0 => Keys::All,
+                    _ if has_few_rows && !delta_rule.is_early && delta_rule.ages.contains(&Age::Given) => {
+                        continue;
+                    }
                     Order::BySubject => Keys::Hubs,
                     Order::ByObject => Keys::HubSubjects,
                 };

@@ -65,6 +65,8 @@ pub(crate) struct Trigger {
 
 /// Marks a conclusion that follows from triples which are all asserted, or older than the trigger's.
 pub(crate) const OLDER: Flags = Flags::AMENDS;
+/// Marks a given triple for which a look-up has [tried few](Probe::tries_few) of its matches. It is no conclusion.
+pub(crate) const CUT_SHORT: Flags = Flags::ASSERTED;
 
 /// How many of a trigger's entries the steps are carried out for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

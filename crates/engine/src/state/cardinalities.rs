@@ -12,7 +12,7 @@ use tessera_store::{Id, Partition, Span};
 
 use crate::{
     algorithms::Tallies,
-    dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, Pile, Port},
+    dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, Pile, Port, Rider},
 };
 
 /// With more counts than this for each worker to take in, the predicates' owners first add them up.
@@ -22,6 +22,8 @@ const ALL: Range<Id> = Id::MIN..Id::MAX;
 
 /// Counts go straight to everyone. If they are many, they go to the predicates' owners, who add them up and pass them on.
 const COUNTS: Channel<Vec<(Id, Count)>> = Channel::new("counts");
+
+pub(crate) type SentCounts = (Arrivals<Vec<(Id, Count)>>, bool);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Count {
@@ -86,16 +88,15 @@ impl Cardinalities {
         generation: u64,
         exchange: &mut Exchange,
     ) -> Self {
-        Self::of_beside((), partitions, generation, exchange).0
+        Self::send_ahead(partitions, generation, exchange).collect(exchange)
     }
 
-    /// The same, with what a `port` brings in the same exchange.
-    pub fn of_beside<'p, P: Port>(
-        port: P,
+    /// The same, but the counts ride on the next exchange.
+    pub fn send_ahead<'p>(
         partitions: impl IntoIterator<Item = &'p Partition>,
         generation: u64,
         exchange: &mut Exchange,
-    ) -> (Self, P::Output) {
+    ) -> Counting {
         let mut cardinalities = Self::default();
         for segment in partitions.into_iter().flat_map(|partition| &partition.segments) {
             for (predicate, entries) in segment.by_subject.predicate_sizes() {
@@ -103,20 +104,12 @@ impl Cardinalities {
                 (if segment.generation < generation { old } else { delta }).add(predicate, entries);
             }
         }
-        let counts = cardinalities.send(exchange);
-        let (mut is_pending, brought) = exchange.complete((counts, port));
-        while is_pending {
-            let counts = cardinalities.send(exchange);
-            is_pending = exchange.complete(counts);
-        }
-        (cardinalities, brought)
+        Counting { rider: exchange.send_ahead(|exchange| cardinalities.send(exchange)), cardinalities }
     }
 
     /// The counts of the delta alone.
     pub fn of_delta(&self) -> Self {
-        let by_predicate =
-            Counts { delta: self.by_predicate.delta.within(ALL).collect(), ..Counts::default() };
-        Self { by_predicate, total: Count { old: 0, ..self.total }, ..Self::default() }
+        self.by_predicate.delta.within(ALL).collect()
     }
 
     pub fn get(&self, predicate: Id) -> Count {
@@ -150,9 +143,8 @@ impl Cardinalities {
         self.counted.delta.add(predicate, entries as u64);
     }
 
-    /// Sends what this worker has counted. The port takes in the counts of all workers, and brings whether they need a further
-    /// exchange to reach everyone.
-    pub fn send(&mut self, exchange: &mut Exchange) -> impl Port<Output = bool> + use<'_> {
+    /// Sends what this worker has counted. The port brings what all are to [receive](Self::receive).
+    pub fn send(&mut self, exchange: &mut Exchange) -> impl Port<Output = SentCounts> + use<> {
         let (counted, partitions) = (mem::take(&mut self.counted), exchange.execution.owners.len());
         let are_many =
             counted.within(ALL).nth(DIRECT_COUNTS_MAX / exchange.execution.owning_workers()).is_some();
@@ -164,10 +156,11 @@ impl Cardinalities {
                 false => outbox.push_to_everyone(exchange, count),
             }
         }
-        (outbox.map(|counts| self.receive(counts)), Any(are_many)).map(|((), is_pending)| is_pending)
+        (outbox, Any(are_many))
     }
 
-    fn receive(&mut self, mut counts: Arrivals<Vec<(Id, Count)>>) {
+    /// Returns whether the counts need a further exchange to reach everyone.
+    pub fn receive(&mut self, (mut counts, is_pending): SentCounts) -> bool {
         for (predicate, more) in Pile::from(counts.take(Address::Everyone)).into_items() {
             self.arguments.extend(predicate.helper_argument().map(|(_, argument)| (argument, 1)));
             self.by_predicate.add(predicate, more);
@@ -176,5 +169,35 @@ impl Cardinalities {
         for (predicate, more) in counts.into_pile().into_items() {
             self.added_up.add(predicate, more);
         }
+        is_pending
+    }
+}
+
+/// A delta with so many triples under each predicate.
+impl FromIterator<(Id, u64)> for Cardinalities {
+    fn from_iter<I: IntoIterator<Item = (Id, u64)>>(counts: I) -> Self {
+        let mut all = Self::default();
+        for (predicate, delta) in counts {
+            all.by_predicate.delta.add(predicate, delta);
+            all.total.delta += delta;
+        }
+        all
+    }
+}
+
+/// Counts that are on their way.
+pub(crate) struct Counting {
+    cardinalities: Cardinalities,
+    rider: Rider<SentCounts>,
+}
+
+impl Counting {
+    pub fn collect(mut self, exchange: &mut Exchange) -> Cardinalities {
+        let mut counts = exchange.collect(self.rider);
+        while self.cardinalities.receive(counts) {
+            let port = self.cardinalities.send(exchange);
+            counts = exchange.complete(port);
+        }
+        self.cardinalities
     }
 }

@@ -15,7 +15,7 @@ mod store;
 
 pub(crate) use self::{
     broadcast::{Broadcast, Keys, Purpose, Selection, Update},
-    cardinalities::{Cardinalities, Count},
+    cardinalities::{Cardinalities, Count, SentCounts},
     degrees::{Degrees, Question},
     hubs::{HUBS, Hub},
     made_terms::SPILLED_BYTES_MIN,

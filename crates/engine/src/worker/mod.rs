@@ -8,6 +8,7 @@
 //! Each decision here rests on data that is the same on all workers, so all take the same path.
 
 mod deleting;
+mod early;
 mod launch;
 mod rule_change;
 mod solo;
@@ -28,7 +29,7 @@ use crate::{
     dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
     load::{Loaded, load, number},
-    maintain::{Allowance, Context, InputSize, Upper},
+    maintain::{Allowance, Context, Forecast, InputSize, Upper},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::Program,
     state::{Degrees, Replicated, Store},
@@ -194,7 +195,7 @@ impl<'a> Worker<'a> {
             Some(from) => self.resume_deletion(from)?,
             None if self.execution.start.fixpoint => return Ok(()),
             None if self.upper.is_under_way() => return self.follow_with_upper_layer(),
-            None => self.apply_rules(),
+            None => self.apply_rules(None),
         };
         self.derive(candidates)
     }
@@ -202,9 +203,11 @@ impl<'a> Worker<'a> {
     /// Rounds that add triples, until the fixpoint.
     fn derive(&mut self, mut candidates: Candidates) -> Result<(), Error> {
         self.timed(UPKEEP, Self::change_rules);
+        let mut forecast = Forecast::new(self.execution);
         loop {
             self.begin_delta();
-            let inserted = self.timed(INSERT, |it| it.insert(candidates));
+            let (inserted, early) = self.insert_and_join(candidates, &mut forecast);
+            let joined = self.replicated.cardinalities.total.delta;
             let changed = inserted.changed | self.timed(EQUALITY, |it| it.equate(inserted));
             self.timed(INSERT, Self::index_ranges);
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
@@ -213,7 +216,11 @@ impl<'a> Worker<'a> {
                 return self.follow_with_upper_layer();
             }
             self.end_round(changed)?;
-            candidates = self.apply_rules();
+            forecast.note(&self.replicated.cardinalities);
+            // Merging terms adds to the delta.
+            let early = early.filter(|_| joined == self.replicated.cardinalities.total.delta);
+            early.iter().for_each(|(_, statistics)| self.statistics.add(statistics));
+            candidates = self.apply_rules(early.map(|it| it.0));
         }
     }
 

@@ -7,8 +7,8 @@ use tessera_store::{Id, Span};
 use super::{JOIN, UPKEEP, Worker};
 use crate::{
     equality::{self, equivalence},
-    maintain::Context,
-    operators::{Candidates, Derivations, Inserted, JoinInput, Links, RunAhead, insert, join, range_index},
+    maintain::{Context, Early},
+    operators::{Candidates, Derivations, Filing, Inserted, JoinInput, Links, RunAhead, join, range_index},
     plan::{Plan, Planner},
     state::{Age, Purpose, Replicated},
 };
@@ -20,14 +20,22 @@ impl Worker<'_> {
         self.program.set_closed(equivalences.filter(|it| closed.contains(it)).collect());
     }
 
-    /// Returns the candidates that the rules derive from the delta.
-    pub(super) fn apply_rules(&mut self) -> Candidates {
+    /// Returns the candidates that the rules derive from the delta, of which an `early` join may have found some.
+    pub(super) fn apply_rules(&mut self, early: Option<Early>) -> Candidates {
         let tuning = &self.execution.tuning;
         let (doubles, runs_ahead) =
             (self.doubling.is_due(tuning), self.run_ahead.advance(&self.replicated.cardinalities, tuning));
         self.choose_joins();
-        let plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, it));
-        self.timed(JOIN, |worker| worker.join(&plans, runs_ahead))
+        let early = early.filter(|_| !runs_ahead);
+        let done = early.as_ref().map_or(&[][..], |it| &it.plans);
+        let plans = self.lend(UPKEEP, |it| plan(doubles, runs_ahead, done, it));
+        let candidates = match early {
+            Some(early) if plans.is_empty() => early.candidates,
+            Some(early) => self.timed(JOIN, |worker| worker.join(&plans, false)).with(early.candidates),
+            None => self.timed(JOIN, |worker| worker.join(&plans, runs_ahead)),
+        };
+        self.program.settle_joined();
+        candidates
     }
 
     fn join(&mut self, plans: &[Rc<Plan>], runs_ahead: bool) -> Candidates {
@@ -44,25 +52,17 @@ impl Worker<'_> {
         if runs_ahead {
             shared.neighbours.withdraw(store);
         }
-        self.program.settle_joined();
         candidates.expect("its work has no limit")
     }
 
     pub(super) fn insert(&mut self, candidates: Candidates) -> Inserted {
-        let same_as = self.program.constants.same_as();
-        insert(
-            candidates,
-            same_as,
-            &mut self.store,
-            &mut self.replicated,
-            &mut self.exchange,
-            &mut self.statistics,
-        )
+        let Self { program, store, replicated, exchange, statistics, .. } = self;
+        Filing { store, replicated, exchange, statistics }.insert(candidates, program.constants.same_as())
     }
 
     /// Merges the terms that the delta makes equal, and then closes the symmetric and transitive predicates.
     /// Returns whether the closing added anything.
-    pub(super) fn equate(&mut self, Inserted { mut links, changed }: Inserted) -> bool {
+    pub(super) fn equate(&mut self, Inserted { mut links, changed, .. }: Inserted) -> bool {
         self.update_program();
         let equating = self.equating();
         let Self { execution, program, store, replicated, exchange, statistics, .. } = self;
@@ -177,8 +177,8 @@ impl Worker<'_> {
     }
 }
 
-/// Makes the plans for a round, and fetches the broadcast tables that they need.
-fn plan(doubles: bool, runs_ahead: bool, worker: &mut Context) -> Vec<Rc<Plan>> {
+/// Makes the plans for a round, less those that the `early` ones have done, and fetches the broadcast tables that they need.
+fn plan(doubles: bool, runs_ahead: bool, early: &[Rc<Plan>], worker: &mut Context) -> Vec<Rc<Plan>> {
     let (program, Replicated { cardinalities, broadcast }) = (worker.program, &mut *worker.replicated);
     // A rule without its schema's table looks up the predicate of every triple. So the frequent predicates are like hubs.
     if program.without_schema().next().is_some() {
@@ -186,7 +186,9 @@ fn plan(doubles: bool, runs_ahead: bool, worker: &mut Context) -> Vec<Rc<Plan>> 
         let frequent = cardinalities.within(Span::FACTS).filter(|(_, count)| count.all() >= triples_min);
         broadcast.treat_as_hubs(frequent.map(|(predicate, _)| predicate));
     }
-    let plans = worker.plan_tasks(program.tasks(&worker.replicated.cardinalities, doubles), None);
+    let mut tasks = program.tasks(cardinalities, doubles);
+    tasks.retain(|task| !(task.is_among(early) && task.can_be_early(cardinalities)));
+    let plans = worker.plan_tasks(tasks, None);
     if runs_ahead && worker.exchange.is_distributed() {
         let Replicated { cardinalities, broadcast } = worker.replicated;
         let wanted = RunAhead::wanted_tables(&plans, cardinalities);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::{HashMap, HashSet};
 use tessera_failpoints::planted;
-use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, Span};
+use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, SortedRunWriter, Span};
 
 use super::{
     retirements::{Retirements, UNSPARED},
@@ -21,7 +21,7 @@ use super::{
 use crate::{
     dataflow::{Any, Channel, Exchange, Outbox, Port},
     equality::{for_each_live, for_each_value},
-    maintain::{Context, Triples},
+    maintain::{Context, Triples, waiting},
     state::Store,
 };
 
@@ -59,7 +59,7 @@ impl Dissolved {
         let has_constant = Any(cliques.iter().any(|&it| worker.program.constants.contains(it)));
         let outbox = send_mentions(cliques, before, worker);
         let (mentions, has_constant) = worker.exchange.complete((outbox, has_constant));
-        let mentions = Triples::live(mentions, worker);
+        let mentions = Triples::live(waiting(mentions), worker);
         // Otherwise no rule can derive them from what is left, since a term gets into a conclusion from a premise.
         retirements.doubtful.extend(has_constant.then(|| mentions.share()));
         retirements.all = mentions;
@@ -172,8 +172,9 @@ fn send_mentions(mut terms: Vec<Id>, before: &Store, worker: &mut Context) -> Ou
     outbox
 }
 
-/// Those of the `spared` triples that are no younger than a clique among their terms `before` the deletion, if any are.
-pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context) -> Option<Retirements> {
+/// Those of the `spared` triples that are no younger than a clique among their terms `before` the deletion.
+/// `None` only if no worker has any.
+pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context) -> Option<Triples> {
     worker.has_aliases().then_some(())?;
     let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
     // Every partition may ask about a large clique.
@@ -194,8 +195,9 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
     })?;
     let of_hubs = last_merges_of_hubs(&last_merges, before, exchange);
 
-    let mut outbox = Outbox::new(UNSPARED, exchange);
-    for (spared, last_merges) in spared.partitions.iter().zip(last_merges) {
+    let mut unspared = Triples::none(worker.store);
+    for (place, (spared, last_merges)) in spared.partitions.iter().zip(last_merges).enumerate() {
+        let mut writer = SortedRunWriter::new(None);
         let mut readers = [(); 3].map(|()| last_merges.stored_reader(Order::BySubject));
         let mut births = Births::new(spared, Order::BySubject);
         spared.stored_reader(Order::BySubject).for_each(Span::ALL, |triple| {
@@ -206,14 +208,12 @@ pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context)
                     .is_some_and(|it| it.key() == term && (it.value() != OF_A_HUB || of_hubs[&term] >= birth))
             };
             if terms::of(triple).into_iter().zip(&mut readers).any(is_merged_since) {
-                outbox.push(exchange, spared.index, triple.bare());
+                writer.push(triple.bare());
             }
         });
+        unspared.push(place, writer.finish(), worker.store);
     }
-    let (any, unspared) = exchange.complete((Any(outbox.is_used()), outbox));
-    let mut retirements = Retirements::none(worker.store);
-    retirements.receive(unspared, worker);
-    any.then_some(retirements)
+    Some(Triples::live(unspared.to_candidates(worker).by_partition, worker))
 }
 
 /// For a clique, gives the birth of the youngest alias that is `stored` here, and how many aliases those are.

@@ -18,7 +18,7 @@ use crate::{
     dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Error,
     load::{Numbered, assert_triple, for_each_numbered},
-    maintain::{Context, Triples},
+    maintain::{Context, Triples, waiting},
     operators::{CandidateOutbox, Candidates},
     state::{SPILLED_BYTES_MIN, Store, keep_briefly},
 };
@@ -50,8 +50,8 @@ pub(super) fn retract(
         columns.iter().for_each(|&column| reader.for_each(Span::predicate(column), &mut send));
     }
     let (lost, unspared) = worker.exchange.complete((as_written, as_stored));
-    retirements.receive(unspared, worker);
-    retirements.add([Triples::stored(lost, worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
+    retirements.add([Triples::live(waiting(unspared), worker)]);
+    retirements.add([Triples::stored(waiting(lost), worker, |entry| Some(entry.without(Flags::ASSERTED)))]);
 }
 
 /// The candidates for the asserted triples that the `retired` ones, which have these `predicates`,

@@ -15,6 +15,7 @@
 mod cliques;
 mod input;
 mod retirements;
+mod search;
 mod support;
 mod terms;
 
@@ -25,14 +26,15 @@ use tessera_store::{Id, SortedRun, Span};
 
 use self::{
     cliques::Dissolved,
-    support::{Reasons, Support, Suspects},
+    search::Reasons,
+    support::{Support, Suspects},
 };
 pub(crate) use self::{retirements::Retirements, support::unsupported};
 use crate::{
     algorithms::Tallies,
-    dataflow::Sum,
+    dataflow::{Any, Sum},
     execution::Error,
-    maintain::{Allowance, Context, Earlier, InputSize, Triples},
+    maintain::{Allowance, Context, Earlier, Early, Forecast, InputSize, Triples},
     operators::Candidates,
     plan::Joins,
     state::Broadcast,
@@ -45,6 +47,9 @@ type Next = Result<Option<Retirements>, Error>;
 pub(crate) struct Deletion<'a> {
     before: Earlier<'a>,
     overdeleting: Joins,
+    forecast: Forecast,
+    /// The join that has been run for the last round's retirements while they were filed.
+    early: Option<Early>,
     support: Support,
     /// The suspects that stay unless they turn out to have a clique among their terms.
     /// `None` only if no worker has any, and then on all.
@@ -73,7 +78,9 @@ impl<'a> Deletion<'a> {
         Self {
             before: Earlier { store: worker.store.as_of(from), broadcast },
             overdeleting: Joins::overdeleting(worker.program),
-            support: Support::default(),
+            forecast: Forecast::new(worker.store.execution),
+            early: None,
+            support: Support::new(worker.store.execution),
             spared: None,
             predicates: Tallies::default(),
             are_few_lost: worker.allowance.clone().spend_on_retiring(lost_triples),
@@ -111,7 +118,7 @@ impl<'a> Deletion<'a> {
         let plans =
             worker.plan_tasks(joins.tasks_for_all(&worker.replicated.cardinalities), Some(&mut self.before));
         let derived = worker.join(&plans, &Triples::none(worker.store), Some(&self.before))?;
-        self.judge(derived, retirements, worker)
+        self.judge(derived, true, retirements, worker)
     }
 
     /// All that it has retired, in this execution and in earlier ones.
@@ -130,49 +137,107 @@ impl<'a> Deletion<'a> {
     pub fn consequences(&mut self, retired: &Triples, worker: &mut Context) -> Next {
         worker.allowance.spend_on_round();
         self.predicates.extend(retired.counts.within(Span::ALL).map(|(it, count)| (it, count.all())));
-        let plans = worker.plan(&self.overdeleting, retired, Some(&mut self.before));
-        let derived = worker.join(&plans, retired, Some(&self.before))?;
+        self.forecast.note(&retired.counts);
+        let mut tasks = self.overdeleting.tasks(&worker.replicated.cardinalities, &retired.counts);
+        tasks.retain(|task| !self.early.as_ref().is_some_and(|early| task.is_among(&early.plans)));
+        let mut derived =
+            self.early.take().map_or_else(|| Candidates::nowhere(worker.store), |it| it.candidates);
+        if !tasks.is_empty() {
+            let plans = worker.plan_tasks(tasks, Some(&mut self.before));
+            derived.append(worker.join(&plans, retired, Some(&self.before))?);
+        }
         let retirements = self.dissolved.extend(retired, &self.before.store, worker);
-        self.judge(derived, retirements, worker)
+        let is_thorough = self.support.begin_round(worker);
+        self.judge(derived, is_thorough, retirements, worker)
     }
 
-    /// Adds to the `retirements` those of the `derived` triples that are live and cannot be spared.
-    fn judge(&mut self, derived: Candidates, retirements: Option<Retirements>, worker: &mut Context) -> Next {
+    /// Adds to the `retirements` those of the `derived` triples that are live and cannot be spared. If it `is_thorough`, it leaves
+    /// no suspect undecided, nor any from earlier rounds.
+    fn judge(
+        &mut self,
+        mut derived: Candidates,
+        is_thorough: bool,
+        retirements: Option<Retirements>,
+        worker: &mut Context,
+    ) -> Next {
+        if is_thorough && let Some(undecided) = self.support.take_undecided(worker) {
+            derived.append(undecided);
+        }
         if derived.are_nowhere {
             return Ok(retirements);
         }
         let mut retirements = retirements.unwrap_or_else(|| Retirements::none(worker.store));
-        let mut gone = Triples::since(self.before.store.generation + 1, worker.store);
+        let mut gone = self.retired(worker);
         gone.extend([retirements.all.share()]);
         let Suspects { asserted, derived, hopeless } =
             Suspects::among(derived, (&self.before.store, &gone), worker);
-        let any_derived = !derived.is_empty();
-        let Reasons { older, younger, none } = self.support.divide(derived, worker)?;
-        for spared in asserted.into_iter().chain(any_derived.then_some(older)) {
-            self.spared.get_or_insert_with(|| Triples::none(worker.store)).extend([spared]);
+        retirements.add([hopeless]);
+        let any_asserted = worker.exchange.send_ahead(|_| Any(asserted.own_len() > 0));
+        if let Some(Reasons { older, younger, none }) = self.support.divide(derived, is_thorough, worker)? {
+            self.spare(older, worker);
+            self.unsupported.extend([none.share()]);
+            retirements.all.extend([none]);
+            retirements.add([younger]);
         }
-        self.unsupported.extend([none.share()]);
-        retirements.all.extend([none]);
-        retirements.add([hopeless, younger]);
+        if worker.exchange.collect(any_asserted) {
+            self.spare(asserted, worker);
+        }
         Ok(Some(retirements))
     }
 
-    /// Makes the round's delta of the `retirements`, and returns it.
+    fn spare(&mut self, suspects: Triples, worker: &Context) {
+        self.spared.get_or_insert_with(|| Triples::none(worker.store)).extend([suspects]);
+    }
+
+    /// Makes the round's delta of the `retirements`, and returns it. If that is empty, no suspect is left.
     pub fn retire(
+        &mut self,
+        mut retirements: Option<Retirements>,
+        worker: &mut Context,
+    ) -> Result<Triples, Error> {
+        // This takes three exchanges. So it is done only in rounds 2, 4, 16, 64 and so on, and in the last.
+        let round = worker.store.generation - self.before.store.generation;
+        if round == 2 || (round.is_power_of_two() && round.ilog2().is_multiple_of(2)) {
+            retirements = self.review_spared(retirements, worker);
+        }
+        self.file(retirements, worker)?;
+        if worker.replicated.cardinalities.total.delta == 0 {
+            let undecided = self.judge(Candidates::nowhere(worker.store), true, None, worker)?;
+            let last = self.review_spared(undecided, worker);
+            self.file(last, worker)?;
+        }
+        Ok(Triples::delta(worker))
+    }
+
+    /// Adds to the `retirements` the triples that were spared, but may stand for the reason of a clique.
+    fn review_spared(
         &mut self,
         retirements: Option<Retirements>,
         worker: &mut Context,
-    ) -> Result<Triples, Error> {
-        self.doubtful.extend(retirements.map(|it| it.file(worker)).transpose()?);
-        // This takes up to three exchanges. So it is done only in rounds 1, 2, 4, 8 and so on, and in the last.
-        let is_last = worker.replicated.cardinalities.total.delta == 0;
-        let is_due = is_last || (worker.store.generation - self.before.store.generation).is_power_of_two();
-        if let Some(spared) = self.spared.take_if(|_| is_due)
-            && let Some(more) = cliques::find_among(&spared, &self.before.store, worker)
-        {
-            self.doubtful.extend([more.file(worker)?]);
-        }
-        Ok(Triples::delta(worker))
+    ) -> Option<Retirements> {
+        let found = self.spared.take().and_then(|it| cliques::find_among(&it, &self.before.store, worker));
+        let Some(found) = found else { return retirements };
+        let mut retirements = retirements.unwrap_or_else(|| Retirements::none(worker.store));
+        retirements.add([found]);
+        Some(retirements)
+    }
+
+    fn file(&mut self, retirements: Option<Retirements>, worker: &mut Context) -> Result<(), Error> {
+        let Some(retirements) = retirements else { return Ok(()) };
+        let plans = self.forecast.expected().map(|expected| {
+            let tasks = self.overdeleting.early_tasks(&worker.replicated.cardinalities, &expected);
+            worker.plan_tasks(tasks, Some(&mut self.before))
+        });
+        self.early = None;
+        let doubtful = retirements.file(worker, |retired, worker| {
+            let (Some(plans), limit) = (plans, Forecast::work_max(worker.store.execution)) else { return };
+            match worker.join_within(limit, &plans, retired, Some(&self.before)) {
+                Some(candidates) => self.early = Some(Early { plans, candidates }),
+                None => self.forecast.lower(),
+            }
+        })?;
+        self.doubtful.extend([doubtful]);
+        Ok(())
     }
 
     /// The candidates that bring back what still holds, and what the changeset adds. By now the worker's program must be that of

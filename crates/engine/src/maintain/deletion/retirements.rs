@@ -1,12 +1,12 @@
 //! What a round is going to retire.
 
-use tessera_store::{Entry, Flags};
+use tessera_store::{Entry, Flags, Span};
 
 use crate::{
-    dataflow::{Arrivals, Channel},
+    dataflow::Channel,
     execution::Error,
     maintain::{Context, Triples},
-    operators::amend,
+    operators::Links,
     state::Store,
 };
 
@@ -35,16 +35,16 @@ impl Retirements {
         }
     }
 
-    /// Adds the `unspared` triples that an exchange brought.
-    pub(super) fn receive(&mut self, unspared: Arrivals<Vec<Entry>>, worker: &mut Context) {
-        self.add([Triples::live(unspared, worker)]);
-    }
-
     /// Adds them to the delta, unless they are more than the allowance is enough for. Returns the doubtful ones.
-    pub(super) fn file(self, worker: &mut Context) -> Result<Triples, Error> {
+    /// What runs `meanwhile` gets them all, and its first exchange carries them.
+    pub(super) fn file(
+        self,
+        worker: &mut Context,
+        meanwhile: impl FnOnce(&Triples, &mut Context),
+    ) -> Result<Triples, Error> {
         let is_exhausted = !worker.allowance.spend_on_retiring(self.all.own_len());
         let mut retired = 0;
-        let retire = |entry: Entry| {
+        let mut retire = |entry: Entry| {
             retired += u64::from(entry.is_live() && entry.predicate().is_resource());
             // A lost triple is retired already if another stands for it, in the terms that represent its cliques.
             if entry.is_live() {
@@ -53,18 +53,19 @@ impl Retirements {
                 entry.without(Flags::AMENDS)
             }
         };
-        let Context { store, replicated, exchange, statistics, .. } = worker;
-        if amend(
-            (self.all.readers().collect(), retire),
-            is_exhausted,
-            store,
-            replicated,
-            exchange,
-            statistics,
-        ) {
-            return Err(Error::NeedsRebuild);
+        let mut unread = Vec::from_iter(self.all.readers().map(|reader| (reader, Span::ALL)));
+        let mut sent = worker.filing().amend_some(&mut unread, &mut retire, is_exhausted);
+        meanwhile(&self.all, worker);
+        loop {
+            let outcome = worker.filing().file(sent, &mut Links::default());
+            if outcome.is_exhausted {
+                return Err(Error::NeedsRebuild);
+            } else if !outcome.is_pending {
+                break;
+            }
+            sent = worker.filing().amend_some(&mut unread, &mut retire, false);
         }
-        statistics.retired += retired;
+        worker.statistics.retired += retired;
         Ok(self.doubtful)
     }
 }

@@ -6,36 +6,39 @@
 //!
 //! The same search finds the younger reasons. A triple that has none either is not searched for again after the retiring,
 //! since no reason is added until then.
+//!
+//! Few of the suspects that a [`Search`] leaves undecided are lost. So in thin rounds they stay for the time being, and are
+//! suspects again in a later round, which is *thorough*. The time until that doubles for as long as none of them is lost.
 
-use std::{collections::BTreeSet, mem, rc::Rc};
+use std::{collections::BTreeSet, mem};
 
 use tessera_failpoints::planted;
-use tessera_store::{Births, Entry, Flags, Order, SortedRun, SortedRunWriter};
+use tessera_store::{Births, Entry, Flags, Order, SortedRunWriter};
 
+use super::search::{Reasons, Search};
 use crate::{
-    dataflow::Any,
-    execution::Error,
-    maintain::{Context, Triples, for_each_portion},
+    dataflow::{Any, Rider},
+    execution::{Error, Execution},
+    maintain::{Context, Forecast, Triples, for_each_portion},
     operators::Candidates,
-    plan::{Joins, OLDER},
+    plan::Joins,
     state::{Broadcast, Cardinalities, DIRECT, Purpose, Replicated, Store},
 };
 
-/// Finding all reasons for a suspect takes about as long as deriving this many triples, since each reads another block.
-const SEARCH_COST: u64 = 128;
+/// A suspect stays undecided for at most so many rounds.
+const UNDECIDED_ROUNDS_MAX: u32 = 16;
 
 /// The live triples that were derived from retired ones, in three kinds.
 pub(super) struct Suspects {
-    /// Unless no worker has any.
-    pub asserted: Option<Triples>,
-    /// Those that stay if they have an older reason, with their births. They are counted.
+    pub asserted: Triples,
+    /// Those that stay if they have an older reason, with their births.
     pub derived: Triples,
     /// Those that are retired in any case.
     pub hopeless: Triples,
 }
 
 impl Suspects {
-    /// The live triples are those of the closure `before` that are not `gone`. Takes an exchange.
+    /// The live triples are those of the closure `before` that are not `gone`.
     pub fn among(candidates: Candidates, (before, gone): (&Store, &Triples), worker: &mut Context) -> Self {
         let program = worker.program;
         let [mut asserted, mut derived, mut hopeless] = [(); 3].map(|()| Triples::none(worker.store));
@@ -75,44 +78,94 @@ impl Suspects {
             let all = [&mut asserted, &mut derived, &mut hopeless].into_iter().zip(writers);
             all.for_each(|(triples, writer)| triples.push(place, writer.finish(), store));
         });
-        let any_asserted;
-        (derived.counts, any_asserted) =
-            Cardinalities::of_beside(Any(asserted.own_len() > 0), &derived.partitions, 0, worker.exchange);
-        Self { asserted: any_asserted.then_some(asserted), derived, hopeless }
+        Self { asserted, derived, hopeless }
     }
 }
 
 /// The search for older reasons.
-#[derive(Default)]
 pub(super) struct Support {
     /// Made when they are first needed, and again when the schema has lost an asserted triple.
     joins: Option<Joins>,
     /// The templates that some search has not covered, by their positions.
     pub left_out: BTreeSet<usize>,
-}
-
-/// Suspects, by the best reason that was found for them.
-pub(super) struct Reasons {
-    pub older: Triples,
-    pub younger: Triples,
-    pub none: Triples,
+    forecast: Forecast,
+    /// `None` only if no worker has any, and then on all.
+    undecided: Option<Triples>,
+    /// How many rounds there are to be from one thorough one to the next, and how many have been since the last.
+    interval: u32,
+    rounds: u32,
+    /// Whether the last thorough round has lost a suspect that was undecided.
+    has_lost: Option<Rider<bool>>,
 }
 
 impl Support {
-    pub fn divide(&mut self, suspects: Triples, worker: &mut Context) -> Result<Reasons, Error> {
-        if suspects.is_empty() {
-            return Ok(Reasons { older: suspects.share(), younger: suspects.share(), none: suspects });
+    pub fn new(execution: &Execution) -> Self {
+        let (joins, left_out, undecided, has_lost) = Default::default();
+        Self {
+            joins,
+            left_out,
+            forecast: Forecast::new(execution),
+            undecided,
+            interval: 1,
+            rounds: 0,
+            has_lost,
         }
+    }
+
+    /// Begins a round, and returns whether it is thorough.
+    pub fn begin_round(&mut self, worker: &mut Context) -> bool {
+        if let Some(has_lost) = self.has_lost.take().map(|it| worker.exchange.collect(it)) {
+            self.interval = if has_lost { 1 } else { UNDECIDED_ROUNDS_MAX.min(2 * self.interval) };
+        }
+        self.rounds += 1;
+        self.rounds >= self.interval || self.forecast.expected().is_none()
+    }
+
+    /// The suspects that earlier rounds have left undecided, if there may be any.
+    pub fn take_undecided(&mut self, worker: &mut Context) -> Option<Candidates> {
+        Some(self.undecided.take()?.to_candidates(worker))
+    }
+
+    /// Unless it `is_thorough`, it may keep some of the `suspects` as undecided. `None` if no worker has a suspect. Takes an exchange.
+    pub fn divide(
+        &mut self,
+        suspects: Triples,
+        is_thorough: bool,
+        worker: &mut Context,
+    ) -> Result<Option<Reasons>, Error> {
+        let counting = Cardinalities::send_ahead(&suspects.partitions, 0, worker.exchange);
+        let mut search = Search::new(suspects, worker.store);
+        if let Some(expected) = self.forecast.expected()
+            && !search.start_early(self.joins(worker), &expected, worker)
+        {
+            self.forecast.lower();
+        }
+        let counts = counting.collect(worker.exchange);
+        self.forecast.note(&counts);
+        if counts.total.all() == 0 {
+            return Ok(None);
+        }
+        search.start(self.joins(worker), &counts, worker)?;
+        match search.take_undecided(worker.store) {
+            None => {}
+            Some(undecided) if is_thorough || self.forecast.expected().is_none() => {
+                let has_lost = Any(search.try_all(undecided, worker)?);
+                (self.rounds, self.has_lost) = (0, Some(worker.exchange.send_ahead(|_| has_lost)));
+            }
+            Some(undecided) => {
+                self.undecided.get_or_insert_with(|| Triples::none(worker.store)).extend([undecided])
+            }
+        }
+        Ok(Some(search.into_reasons(worker.store)))
+    }
+
+    fn joins(&mut self, worker: &mut Context) -> &Joins {
         let (Replicated { cardinalities, broadcast, .. }, schema) =
             (&mut *worker.replicated, worker.program.whole_schema());
         broadcast.fetch(schema.clone(), Purpose::Schema, worker.store, cardinalities, worker.exchange);
         let changed = mem::take(&mut broadcast.changed);
         self.joins.take_if(|_| !schema.is_disjoint(&changed));
-        let joins = self
-            .joins
-            .get_or_insert_with(|| Joins::supporting(worker.program, broadcast, &mut self.left_out));
-
-        divide(suspects, joins, worker)
+        self.joins.get_or_insert_with(|| Joins::supporting(worker.program, broadcast, &mut self.left_out))
     }
 }
 
@@ -124,56 +177,13 @@ pub(crate) fn unsupported(
 ) -> Result<Triples, Error> {
     let (all, none) = (worker.store.as_of(worker.store.generation), Triples::none(worker.store));
     let suspects = Suspects::among(candidates, (&all, &none), worker).derived;
+    let counts = Cardinalities::of(&suspects.partitions, 0, worker.exchange);
     let own = mem::replace(&mut worker.replicated.broadcast, Broadcast::with_births(worker.store.execution));
     worker.store.seeks_reasons = true;
-    let divided = divide(suspects, joins, worker);
+    let mut search = Search::new(suspects, worker.store);
+    let searched = search.start(joins, &counts, worker).and_then(|()| {
+        search.take_undecided(worker.store).map(|undecided| search.try_all(undecided, worker)).transpose()
+    });
     (worker.replicated.broadcast, worker.store.seeks_reasons) = (own, false);
-    divided.map(|reasons| reasons.none)
-}
-
-fn divide(mut suspects: Triples, joins: &Joins, worker: &mut Context) -> Result<Reasons, Error> {
-    // Most suspects have many reasons, and one is enough. But reasons in other partitions are all tried at once. So if the
-    // suspects are worth further exchanges, a first join tries one reason for each, and a second tries all for those that
-    // are left.
-    let (mut first, mut second) = (worker.plan(joins, &suspects, None), Vec::new());
-    let round_cost = worker.store.execution.tuning.round_cost_triples;
-    if suspects.len() * SEARCH_COST > round_cost * worker.store.execution.owning_workers() as u64 {
-        for plan in &mut first {
-            second.extend(plan.with_first_matches().map(|quick| mem::replace(plan, Rc::new(quick))));
-        }
-    }
-    // Of the plans that are not repeated, the first join has found the younger reasons.
-    let [mut older, mut with_younger] = [(); 2].map(|()| Triples::none(worker.store));
-    for plans in [first, second].iter().filter(|plans| !plans.is_empty()) {
-        let derived = worker.join(plans, &suspects, None)?;
-        let mut with_older = Triples::none(worker.store);
-        for_each_portion(derived.by_partition, worker, |place, mut entries, store| {
-            let younger = Vec::from_iter(entries.extract_if(.., |it| !it.flags().has(OLDER)));
-            with_older.push(place, SortedRun::of_sorted(&entries), store);
-            with_younger.push(place, SortedRun::of_sorted(&younger), store);
-        });
-        older.extend([take_out(&mut suspects, &with_older, worker.store)]);
-    }
-    Ok(Reasons { older, younger: take_out(&mut suspects, &with_younger, worker.store), none: suspects })
-}
-
-/// Takes out the `suspects` that are among those `found`. All keep their births.
-fn take_out(suspects: &mut Triples, found: &Triples, store: &Store) -> Triples {
-    let mut taken = Triples::none(store);
-    for (place, found) in found.partitions.iter().enumerate().filter(|(_, it)| !it.segments.is_empty()) {
-        let mut found = found.stored_reader(Order::BySubject);
-        for segment in mem::take(&mut suspects.partitions[place].segments) {
-            let mut writers = [(); 2].map(|()| SortedRunWriter::new(None));
-            segment.by_subject.for_each_block_with_births(|entries, births| {
-                let mut is_found = vec![false; entries.len()];
-                found.get_each(entries, |at, _| is_found[at] = true);
-                for ((&entry, &birth), is_found) in entries.iter().zip(births).zip(is_found) {
-                    writers[usize::from(is_found)].push_born(entry, birth as u32);
-                }
-            });
-            let both = [&mut *suspects, &mut taken].into_iter().zip(writers);
-            both.for_each(|(triples, writer)| triples.push(place, writer.finish(), store));
-        }
-    }
-    taken
+    searched.map(|_| Triples { counts, ..search.into_reasons(worker.store).none })
 }

@@ -39,7 +39,7 @@ use crate::{
     dataflow::Any,
     execution::{Error, Execution, UpperPhase, UpperPosition, UpperProgress},
     maintain::{Context, Triples},
-    operators::{CandidateOutbox, Candidates, SentFilter, insert},
+    operators::{CandidateOutbox, Candidates, SentFilter},
     plan::{Clause, Component, Joins, Start, UpperProgram},
     state::{Broadcast, OwnedPartition},
 };
@@ -310,12 +310,11 @@ impl State {
 
     /// Makes a new delta of the `candidates`. Returns whether it has anything.
     fn file(&mut self, candidates: Candidates, worker: &mut Context) -> bool {
-        let Context { store, replicated, exchange, statistics, .. } = worker;
-        store.merge_segments();
-        store.generation += 1;
-        replicated.cardinalities.begin_round();
-        let changed = insert(candidates, None, store, replicated, exchange, statistics).changed;
-        self.touched.extend(replicated.cardinalities.in_delta().map(|it| (it, 1)));
+        worker.store.merge_segments();
+        worker.store.generation += 1;
+        worker.replicated.cardinalities.begin_round();
+        let changed = worker.filing().insert(candidates, None).changed;
+        self.touched.extend(worker.replicated.cardinalities.in_delta().map(|it| (it, 1)));
         changed
     }
 

@@ -72,6 +72,11 @@ impl Candidates {
         Self { by_partition, withheld: Waiting::default(), members: Members::default(), are_nowhere: false }
     }
 
+    /// The same, where all workers know that none has any.
+    pub fn nowhere(store: &Store) -> Self {
+        Self { are_nowhere: true, ..Self::none(store) }
+    }
+
     pub fn with(mut self, other: Self) -> Self {
         self.append(other);
         self

@@ -7,7 +7,7 @@ use std::hash::Hash;
 
 use tessera_store::Id;
 
-use crate::dataflow::{Address, Any, Channel, Exchange, Item, Outbox, Port, Sum};
+use crate::dataflow::{Address, Any, Arrivals, Channel, Exchange, Item, Outbox, Port, Sum};
 
 /// A vertex with more links than this from one worker would flood its owner.
 const DEGREE_MAX: usize = 1024;
@@ -29,6 +29,7 @@ impl Vertex for Id {
 }
 
 pub(crate) type Link<V> = (V, V);
+pub(crate) type SentLinks<V> = (Arrivals<Vec<Link<V>>>, u64, bool);
 
 /// The links that one worker has found for the next exchange.
 pub(crate) struct FoundLinks<V> {
@@ -89,6 +90,11 @@ impl<V: Vertex> Links<V> {
         found: FoundLinks<V>,
         exchange: &mut Exchange,
     ) -> impl Port<Output = ()> + use<'_, V> {
+        self.post(found, exchange).map(|sent| self.receive(sent))
+    }
+
+    /// The same, but the port only brings what is to be [received](Self::receive).
+    pub fn post(&mut self, found: FoundLinks<V>, exchange: &mut Exchange) -> (Outbox<Link<V>>, Sum, Any) {
         let links = without_hubs(found.links);
         let (count, dropped) = (Sum(links.len() as u64), Any(found.has_dropped));
         self.sent += links.len();
@@ -102,12 +108,14 @@ impl<V: Vertex> Links<V> {
                 outbox.push_to_everyone(exchange, (a, b));
             }
         }
-        (outbox, count, dropped).map(|(mut arrivals, count, dropped)| {
-            self.shared.extend(arrivals.take_items(Address::Everyone));
-            self.around.extend(arrivals.into_items());
-            self.total += count;
-            self.some_were_dropped |= dropped;
-        })
+        (outbox, count, dropped)
+    }
+
+    pub fn receive(&mut self, (mut arrivals, count, dropped): SentLinks<V>) {
+        self.shared.extend(arrivals.take_items(Address::Everyone));
+        self.around.extend(arrivals.into_items());
+        self.total += count;
+        self.some_were_dropped |= dropped;
     }
 
     /// Trades the links that each worker has `found`, and with them whatever the `other` port brings.

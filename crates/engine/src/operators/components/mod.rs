@@ -11,7 +11,7 @@ use indexmap::IndexSet;
 use petgraph::unionfind::UnionFind;
 
 pub(crate) use self::{
-    links::{FoundLinks, Known, Link, Links, Vertex},
+    links::{FoundLinks, Known, Link, Links, SentLinks, Vertex},
     roots::{Roots, StoredVertex},
 };
 use crate::{algorithms::hash_words, dataflow::Exchange};

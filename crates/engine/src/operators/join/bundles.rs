@@ -1,14 +1,14 @@
 //! Lets matches that differ only in one column of the rule's table share their look-ups and their rows, up to the look-up that the
 //! table ties to that column.
 
-use tessera_store::Id;
+use tessera_store::{Entry, Id};
 
 use super::{
     lookup::Lookup,
     partial::{PartialMatch, Reached, bind},
     sink::Sink,
 };
-use crate::plan::{Index, Operator, Probe, Side};
+use crate::plan::{CUT_SHORT, Index, Operator, Probe, Side, Step, Take};
 
 const BUNDLE: Side = Side::Object;
 
@@ -61,7 +61,21 @@ impl<'a> PartialMatch<'a> {
         }
     }
 
-    /// Carries out [`Take::Paired`](crate::plan::Take::Paired), in time that follows the shorter of the matches and the pairs.
+    /// Marks the given triple that the match at `position` has started from, or all those of its bundle.
+    pub(super) fn mark_as_cut_short(&mut self, position: usize, sink: &mut impl Sink) {
+        let given = &self.plan.trigger.as_ref().expect("it starts from the given triples").probe;
+        let [predicate, subject, object] = given.registers.map(|it| self.registers[it]);
+        let predicate = given.kind.stored(predicate).expect("it is stored");
+        let pairs = |step: &Step| matches!(step.operator, Operator::Lookup(_, Take::Paired { .. }));
+        let is_bundled = self.plan.steps[position..].iter().any(pairs);
+        for &object in
+            if is_bundled { self.head.sets[BUNDLE as usize].members() } else { std::slice::from_ref(&object) }
+        {
+            sink.derive(self.plan.rules[0], Entry::new(predicate, subject, object).with(CUT_SHORT));
+        }
+    }
+
+    /// Carries out [`Take::Paired`], in time that follows the shorter of the matches and the pairs.
     pub(super) fn take_paired(
         &mut self,
         position: usize,

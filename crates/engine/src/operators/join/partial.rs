@@ -54,6 +54,9 @@ pub(super) fn until_enough(
     furthest
 }
 
+/// A look-up that [tries few](Probe::tries_few) of its matches tries all if they are no more than this.
+const FEW_MATCHES: usize = 2;
+
 /// With how many of its `matches` a look-up goes on if it [tries few](Probe::tries_few). A failure has all of them tried later, so a
 /// long list is worth more tries.
 fn tries_among(matches: usize) -> usize {
@@ -329,16 +332,20 @@ impl<'a> PartialMatch<'a> {
         sink: &mut S,
         go_on: &mut impl FnMut(&mut Self, &mut S) -> Reached,
     ) -> Reached {
+        let is_cut_short = probe.tries_few && (lookup.matches().len() > FEW_MATCHES || lookup.has_more());
+        if is_cut_short {
+            self.mark_as_cut_short(position, sink);
+        }
         let step = &self.plan.steps[position];
         let try_match = |&entry: &Entry| bind(probe, entry, &mut self.registers).then(|| go_on(self, sink));
         let matches = lookup.matches().iter();
-        let tries = if probe.tries_few { tries_among(matches.len()) } else { usize::MAX };
+        let tries = if is_cut_short { tries_among(matches.len()) } else { usize::MAX };
         match take {
             Take::Each | Take::Thinned(_) => {
                 until_enough(step, position, matches.filter_map(try_match).take(tries))
             }
             &Take::Older(birth) => {
-                let mut wants_younger = true;
+                let mut wants_younger = !is_cut_short;
                 let try_match = |&entry: &Entry| {
                     let go_on = |this: &mut Self| go_on(this, sink);
                     self.take_by_age(position, (probe, entry, birth), lookup, &mut wants_younger, go_on)

@@ -208,11 +208,10 @@ pub(super) fn bundle(plan: &mut Plan, instance: &Instance) -> Option<(Register, 
 }
 
 impl Plan {
-    /// A quicker plan that may miss matches: each look-up but the last goes on only with its first match, or with a few more if it
-    /// has many. `None` if there is no such look-up. Also `None` if the plan has an intersection, since most of what that proposes fails.
+    /// A quicker plan that may miss matches, and then [says so](crate::plan::CUT_SHORT): each look-up but the last goes on with only a few
+    /// of many. `None` if there is no such look-up. Also `None` if the plan has an intersection, since most of what that proposes fails.
     pub fn with_first_matches(&self) -> Option<Self> {
-        let mut plan = self.clone();
-        plan.trigger.iter_mut().for_each(|trigger| trigger.takes_younger = false);
+        let mut plan = matches!(self.head, Head::Triples(_)).then(|| self.clone())?;
         let intersects = plan.steps.iter().any(|step| matches!(step.operator, Operator::Intersect(_)));
         let probes = plan.steps.iter_mut().filter_map(|step| match &mut step.operator {
             Operator::Lookup(probe, _) => Some(probe),

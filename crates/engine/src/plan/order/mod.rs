@@ -74,7 +74,7 @@ pub(super) fn choose(
         } else {
             MARGINS[usize::from(estimates.len() <= 2)]
         };
-        let orders = if delta_rule.seeks_reasons {
+        let orders = if delta_rule.seeks_reasons || delta_rule.is_early {
             vec![Order::BySubject]
         } else {
             start_orders(instance, template.data[atom])

@@ -1,0 +1,73 @@
+//! Joining early: in a long tail of thin rounds, a join starts before the workers know what it has to start from.
+//!
+//! All workers must have the same plans, and choose them by the counts of the triples to start from. Those counts take an exchange.
+//! But a thin round mostly has the predicates of the last few. So the joins for those predicates run at once, from where the triples
+//! were decided, and the counts [ride](crate::dataflow::Rider) on their first exchange.
+//!
+//! Nothing rests on the guess. When the counts have come, each join that they call for is run, unless it was run early.
+
+use std::{collections::VecDeque, rc::Rc};
+
+use tessera_store::{Id, Span};
+
+use crate::{execution::Execution, operators::Candidates, plan::Plan, state::Cardinalities};
+
+/// The predicates of so many rounds are expected again.
+const REMEMBERED_ROUNDS: usize = 3;
+/// An early join was planned for few triples. So it is given up after this much work for each that a thin round may have.
+const WORK_PER_TRIPLE_MAX: u64 = 32;
+
+/// What the last rounds say of the next. It is the same on every worker.
+pub(crate) struct Forecast {
+    /// The counts of the last rounds, if they were thin. The latest is last.
+    recent: VecDeque<Vec<(Id, u64)>>,
+    rounds_to_wait: u64,
+    /// A thin round has no more triples than this.
+    triples_max: u64,
+}
+
+impl Forecast {
+    pub fn new(execution: &Execution) -> Self {
+        Self {
+            recent: VecDeque::new(),
+            rounds_to_wait: execution.tuning.rounds_before_joining_early,
+            triples_max: execution.tuning.round_cost_triples * execution.owning_workers() as u64,
+        }
+    }
+
+    /// The work after which a worker gives up an early join.
+    pub fn work_max(execution: &Execution) -> u64 {
+        WORK_PER_TRIPLE_MAX * execution.tuning.round_cost_triples
+    }
+
+    /// Takes in a round, whose triples are the delta of these `counts`.
+    pub fn note(&mut self, counts: &Cardinalities) {
+        self.rounds_to_wait = self.rounds_to_wait.saturating_sub(1);
+        if counts.total.delta > self.triples_max {
+            return self.recent.clear();
+        } else if self.recent.len() == REMEMBERED_ROUNDS {
+            self.recent.pop_front();
+        }
+        self.recent
+            .push_back(Vec::from_iter(counts.of_delta().within(Span::ALL).map(|(it, n)| (it, n.delta))));
+    }
+
+    /// The counts to plan an early join for, if there is to be one.
+    pub fn expected(&self) -> Option<Cardinalities> {
+        let latest = self.recent.back().filter(|it| self.rounds_to_wait == 0 && !it.is_empty())?;
+        let earlier = self.recent.iter().rev().skip(1).flatten().map(|&(predicate, _)| (predicate, 1));
+        Some(latest.iter().copied().chain(earlier).collect())
+    }
+
+    /// An early join was given up, so only rounds that are far thinner get another.
+    pub fn lower(&mut self) {
+        self.triples_max = self.recent.back().into_iter().flatten().map(|it| it.1).sum::<u64>() / 2;
+        self.recent.clear();
+    }
+}
+
+/// An early join that has been run to its end.
+pub(crate) struct Early {
+    pub plans: Vec<Rc<Plan>>,
+    pub candidates: Candidates,
+}
