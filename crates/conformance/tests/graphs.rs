@@ -330,6 +330,7 @@ fn withdrawing_a_batch_leaves_what_the_others_assert() {
 fn thousands_more() {
     check_cases(Case::random_wide, 1000..1150, check_history);
     check_cases(Case::random_cliques, 1000..1200, check_history);
+    check_cases(dense::partly_asserted_cliques, 1000..1400, dense::check_flips);
     check_cases(Case::random_literal_predicates, 1000..1020, check_history);
     check_cases(tangled, 10_000..11_500, check_history);
     check_cases(varied, 10_000..10_600, check_history);

@@ -31,6 +31,17 @@ fn delete(staying: &str, deleted: &str) -> Result<Statistics, Error> {
     Ok(statistics)
 }
 
+/// Deletes a text from the `closure`, and also finishes that from each checkpoint. The outcome must be the closure of the `rest`.
+fn assert_exact_from_each_round(closure: StoredClosure, deleted: &str, rest: &[Chunk]) {
+    let (input, mut checkpoints) = (Mutex::new(Some(deletion_of(deleted))), Vec::new());
+    let keep = |_, _: &[Statistics], checkpoint: &StoredClosure| checkpoints.push(checkpoint.clone());
+    closure.extend(&owl_horst(), 3, Tuning::default(), || Ok(input.lock().unwrap().take()), keep).unwrap();
+    for (round, checkpoint) in checkpoints.into_iter().enumerate() {
+        let (closure, _) = extend(checkpoint, Chunk::default()).unwrap();
+        assert_exact(&closure, rest, &format!("{deleted}, from round {round}"));
+    }
+}
+
 #[test]
 fn nothing_holds_itself_up() {
     let key = ":key a owl:InverseFunctionalProperty . :a :key 1 ; :likes :x, :y, :z .";
@@ -136,15 +147,7 @@ fn a_clique_splits_whichever_round_the_deletion_ends_or_resumes_in() {
             let deleted = format!("{} {others}", [":b :p0 :k .", ":k :p0 :b ."][steps % 2]);
             let (closure, _) =
                 extend(StoredClosure::empty(5), turtle([staying.clone(), deleted.clone()])).unwrap();
-            let (input, mut checkpoints) = (Mutex::new(Some(deletion_of(&deleted))), Vec::new());
-            let keep = |_, _: &[Statistics], checkpoint: &StoredClosure| checkpoints.push(checkpoint.clone());
-            closure
-                .extend(&owl_horst(), 3, Tuning::default(), || Ok(input.lock().unwrap().take()), keep)
-                .unwrap();
-            for checkpoint in checkpoints {
-                let (closure, _) = extend(checkpoint, Chunk::default()).unwrap();
-                assert_exact(&closure, &[turtle([staying.clone()])], &format!("{steps} steps, {deleted}"));
-            }
+            assert_exact_from_each_round(closure, &deleted, &[turtle([staying.clone()])]);
         }
     }
 }
@@ -174,6 +177,40 @@ fn a_triple_about_a_clique_is_spared_only_if_it_is_younger_than_the_clique() {
     }
 }
 
+/// `:a` represents its clique, since it has the most aliases when the others come.
+#[test]
+fn a_member_stays_only_if_the_input_says_so_whichever_round_the_deletion_resumes_in() {
+    let first =
+        ":a owl:sameAs :a1, :a2 ; :likes :x . :likes rdfs:domain :Fan . :hates owl:inverseOf :hatedBy .";
+    let (key, same_as) = (":key a owl:InverseFunctionalProperty .", "<http://www.w3.org/2002/07/owl#sameAs>");
+    let circle = format!(":K owl:onProperty {same_as} ; owl:hasValue :c . :b a :K .");
+    // (what stays beside `first`, what is deleted)
+    for (staying, deleted) in [
+        (":b :hates :y . :z :hates :b . :b :hates :b, :a1 .".to_owned(), ":b owl:sameAs :a1 ."),
+        // A part leaves together, and another stays by its key.
+        (format!("{key} :b owl:sameAs :c . :c :hates :y . :d :key 1 . :a2 :key 1 ."), ":c owl:sameAs :a ."),
+        (format!("{key} :b :key 1 . :a :key 1 . :c :hates :y ."), ":a owl:sameAs :a1, :a2 . :c :key 1 ."),
+        // It leaves, and comes back for a reason that is no ground.
+        (format!("{circle} :c owl:sameAs :a . :b :hates :y ."), ":b owl:sameAs :a ."),
+        // The link to `:c` is derived, and only while `:b` is `:a`.
+        (format!("{key} :b :code 1 . :c :key 1 . :c :hates :y . :K owl:onProperty :key ; owl:hasValue 1 . :Fan rdfs:subClassOf :K ."), ":a :likes :x ."),
+        // The key is declared only by what the clique says.
+        (":b :key 1 . :a :key 1 . :b :to :key . :Fan owl:onProperty :to ; owl:allValuesFrom owl:InverseFunctionalProperty .".to_owned(), ":b owl:sameAs :a ."),
+        (format!(":b :match :a . :b :to :match . :Fan owl:onProperty :to ; owl:allValuesFrom [ owl:onProperty rdfs:subPropertyOf ; owl:hasValue {same_as} ] ."), ":b owl:sameAs :a ."),
+        // A value's clique rests on the subject's.
+        (":of a owl:FunctionalProperty . :a :of :u . :a1 :of :v . :b :of :w . :w :hates :y .".to_owned(), ":b owl:sameAs :a ."),
+        // The leaver is a class, and has the only superclass.
+        (":b rdfs:subClassOf :B . :y a :a . :z a :b .".to_owned(), ":b owl:sameAs :a ."),
+    ] {
+        let (closure, _) = extend(StoredClosure::empty(5), turtle([first.to_owned()])).unwrap();
+        let (closure, _) = extend(closure, turtle([staying.clone(), deleted.to_owned()])).unwrap();
+        let (all, gone) = (turtle([first.to_owned(), staying.clone()]), turtle([deleted.to_owned()]));
+        let mut rest = ChunkBuilder::default();
+        all.iter().filter(|&it| gone.iter().all(|other| other != it)).for_each(|it| rest.push(Action::Add, None, it));
+        assert_exact_from_each_round(closure, deleted, &[rest.finish()]);
+    }
+}
+
 /// It would take 400 rounds, and give way to a rebuild.
 #[test]
 fn cliques_that_depend_on_each_other_are_dissolved_at_once() {
@@ -194,7 +231,7 @@ fn the_work_follows_what_is_deleted() {
         .filter(|&link| link != 9000)
         .map(|link| format!(":m{link} owl:sameAs :m{} .\n", link + 1));
     let statistics = delete(&String::from_iter(links), ":m9000 owl:sameAs :m9001 .").unwrap();
-    assert!(statistics.merged == 19_999 && statistics.work < 100 * 20_000, "{statistics:?}");
+    assert!(statistics.merged < 12_000 && statistics.work < 100 * 20_000, "{statistics:?}");
 }
 
 /// It would take a round for each step of the path.

@@ -176,6 +176,25 @@ fn a_hub_with_an_alias_does_not_take_its_class_with_it() {
     assert!(!outcome.gave_way && outcome.statistics.retired == 2, "{:?}", outcome.statistics);
 }
 
+/// Each clique has 3,000 members with a label each, and one of them loses its bond.
+#[test]
+fn a_member_that_leaves_a_clique_takes_only_its_own_triples() {
+    let schema = ":match rdfs:subPropertyOf owl:sameAs . :label rdfs:subPropertyOf :name .
+                  :key a owl:InverseFunctionalProperty . :topic a owl:FunctionalProperty .";
+    // The last has so many triples that it is a hub.
+    for (bond, uses) in
+        [("@ = :m0", 0), (":m0 :match @", 0), ("@ :key 1", 0), (":page :topic @", 0), ("@ = :m0", 40_000)]
+    {
+        let bonds = (0..3000).map(|it| (bond.replace('@', &format!(":m{it}")), it == 2500));
+        let labels = (0..3000)
+            .map(|it| format!(":m{it} :label {it}"))
+            .chain((0..uses).map(|it| format!(":t{it} :of :m0")));
+        let Outcome { gave_way, statistics, .. } =
+            delete_among(&owl_horst(), schema, bonds.chain(labels.map(|it| (it, false))));
+        assert!(!gave_way && statistics.retired < 8 && statistics.merged == 0, "{bond}: {statistics:?}");
+    }
+}
+
 /// The class has all instances as their hub, and 20,000 superclasses that no row needs to know.
 #[test]
 fn one_triple_does_not_fetch_what_hubs_have() {
@@ -281,4 +300,33 @@ fn one_triple_takes_few_exchanges() {
     let (retired, exchanges): (Vec<u64>, Vec<u64>) = rounds.into_iter().unzip();
     assert_eq!(retired, [1, 1, 0]);
     assert!(exchanges.iter().sum::<u64>() <= 26, "{exchanges:?}");
+}
+
+/// A path of 40 steps is cut at its start, and mended again. Each step also leads to 300 nodes that have nine other reasons.
+#[test]
+fn a_thin_round_deletes_in_three_exchanges_and_adds_in_one() {
+    let rules = RuleSet::parse(&owl_horst()).unwrap();
+    let others = (0..9).map(|it| format!(":source{it} a :K ."));
+    let path = (0..40).map(|step| format!(":s{step} :to :s{} .", step + 1));
+    let sides = (0..40 * 300).map(|it| {
+        let sources = String::from_iter((0..9).map(|source| format!(":source{source} :to :n{it} .")));
+        format!(":s{} :to :n{it} . {sources}", it / 300)
+    });
+    let schema = ":K owl:onProperty :to ; owl:allValuesFrom :K . :K rdfs:subClassOf :L .".to_owned();
+    let (start, rest) =
+        (turtle(":s0 a :K ."), turtle(&String::from_iter(others.chain(path).chain(sides).chain([schema]))));
+    let mut patch = ChunkBuilder::default();
+    start.iter().for_each(|triple| patch.push(Action::Delete, None, triple));
+    let mut closure = extend(&rules, StoredClosure::empty(4), vec![start.clone(), rest]).0.unwrap();
+    let whole = fingerprint(closure.clone());
+
+    let tuning = Tuning { round_cost_triples: 4000, deletion_work_max: f64::INFINITY, ..Tuning::default() };
+    for (change, usual) in [(patch.finish(), 3), (start, 1)] {
+        let (change, mut exchanges) = (Mutex::new(Some(change)), Vec::new());
+        let report = |_, workers: &[Statistics], _: &StoredClosure| exchanges.push(workers[0].exchanges);
+        closure =
+            closure.extend(&rules, 2, tuning.clone(), || Ok(change.lock().unwrap().take()), report).unwrap();
+        assert!(exchanges.iter().filter(|&&it| it <= usual).count() >= 30, "{exchanges:?}");
+    }
+    assert_eq!(fingerprint(closure), whole);
 }

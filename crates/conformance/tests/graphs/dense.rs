@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tessera_conformance::{Case, check_cases};
 use tessera_rules::SAME_AS;
 
-use super::check_history;
+use super::{check_history, check_nights};
 
 const PREFIXES: &str = "@prefix : <d:> . @prefix math: <http://www.w3.org/2000/10/swap/math#> . \
     @prefix string: <http://www.w3.org/2000/10/swap/string#> .";
@@ -79,6 +79,56 @@ fn keyed_cliques(seed: u64) -> Case {
     ];
     let counts = [("next", 5), ("key", 4), ("mark", 4), ("to", 9), ("on", 6), ("=", 2)];
     case(seed, &rules, &counts, |_, _| None)
+}
+
+/// Asserted links and keys hold a part of each clique together, and the clique's own triples give reasons for the rest.
+pub fn partly_asserted_cliques(seed: u64) -> Case {
+    let rules = [
+        "{ ?p :is :inverse . ?x ?p ?k . ?y ?p ?k } => { ?x = ?y }",
+        "{ ?p :is :functional . ?x ?p ?y , ?z } => { ?y = ?z }",
+        "{ ?p :under ?q . ?x ?p ?y } => { ?x ?q ?y }",
+        "{ ?x :key ?k . ?y :key ?k } => { ?x = ?y }",
+        "{ ?x :match ?y } => { ?y = ?x }",
+        "{ ?x :on ?y ; :mark ?z } => { ?y :key ?z }",
+        "{ ?x :on ?y ; :mark ?y } => { ?x = ?y }",
+        "{ ?x :on ?y ; :key ?z } => { ?y :match ?z }",
+        "{ ?x :mark ?k . ?x :on ?y } => { ?y :mark ?k }",
+        "{ ?x :on ?x } => { :key :is :inverse . :match :under :same }",
+        "{ ?x :mark ?x } => { :next :is :functional }",
+        "{ ?x = ?x } => { ?x :mark :clique }",
+        "{ :0 :on ?x } => { ?x :next :1 }",
+        "{ ?x :on ?y ; :mark ?z ; :key ?k } => { ?x (<urn:tessera:helper:all> ?y ?z) ?k } .
+         { ?x (<urn:tessera:helper:all> ?y ?z) ?k } => { ?y :saw ?x . ?z :saw ?k }",
+    ];
+    let counts = [("next", 4), ("key", 5), ("match", 3), ("mark", 4), ("on", 6), ("=", 5)];
+    let literal =
+        |predicate: &str, rng: &mut Rng| (rng.u8(..8) == 0 && predicate != "on").then(|| "\"a\"".to_owned());
+    let (mut case, mut rng) = (case(seed, &rules, &counts, literal), Rng::with_seed(!seed));
+    // With the last rule, every clique is dissolved.
+    case.rules.retain(|rule| !rule.contains("helper") || seed.is_multiple_of(4));
+    case.rules.iter_mut().for_each(|rule| *rule = rule.replace(":same", SAME_AS));
+    let schema = [
+        ["<d:key>", "<d:is>", "<d:inverse>"],
+        ["<d:next>", "<d:is>", "<d:functional>"],
+        ["<d:match>", "<d:under>", SAME_AS],
+        ["<d:next>", "<d:under>", "<d:match>"],
+    ];
+    case.increments[0].extend(schema.into_iter().filter(|_| rng.bool()).map(|it| it.map(String::from)));
+    case
+}
+
+/// Each night after the first takes away some triples, and brings others back.
+pub fn check_flips(case: &Case) -> Result<(), String> {
+    check_nights(
+        case,
+        8,
+        |history, night, _| if night == 0 { _ = history.add_all() } else { history.flip_some(12) },
+    )
+}
+
+#[test]
+fn only_what_is_asserted_keeps_a_member_in_its_clique() {
+    check_cases(partly_asserted_cliques, 0..40, check_flips);
 }
 
 #[test]

@@ -21,5 +21,5 @@ pub(crate) use self::{
 };
 use self::{
     context::Earlier,
-    triples::{for_each_portion, waiting},
+    triples::{Runs, for_each_portion, waiting},
 };

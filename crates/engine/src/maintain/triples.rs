@@ -6,7 +6,9 @@ use tessera_store::{Entry, Order, Partition, Reader, Segment, SortedRun, SortedR
 
 use super::context::Context;
 use crate::{
+    algorithms::consolidate,
     dataflow::{Arrivals, Exchange},
+    execution::Execution,
     operators::{Candidates, Waiting},
     state::{Cardinalities, SPILLED_BYTES_MIN, Store, keep_briefly, made_in},
 };
@@ -134,6 +136,45 @@ impl Triples {
     /// A reader by subject for each partition.
     pub(super) fn readers(&self) -> impl Iterator<Item = Reader<'_>> {
         self.partitions.iter().map(|partition| partition.stored_reader(Order::BySubject))
+    }
+}
+
+/// Sorts triples that come in any order into runs, with no more of them in memory than the budget allows.
+pub(super) struct Runs<'a> {
+    execution: &'a Execution,
+    room: usize,
+    unsorted: Vec<Entry>,
+    sorted: Vec<SortedRun>,
+}
+
+impl<'a> Runs<'a> {
+    pub fn new(&Store { execution, .. }: &Store<'a>) -> Self {
+        Self {
+            execution,
+            room: execution.budget().sorted_entries / 4,
+            unsorted: Vec::new(),
+            sorted: Vec::new(),
+        }
+    }
+
+    pub fn extend(&mut self, triples: impl IntoIterator<Item = Entry>) {
+        for triple in triples {
+            self.unsorted.push(triple.bare());
+            if self.unsorted.len() >= self.room {
+                self.sort();
+            }
+        }
+    }
+
+    fn sort(&mut self) {
+        consolidate(&mut self.unsorted);
+        self.sorted.push(keep_briefly(SortedRun::of_sorted(&self.unsorted), self.execution));
+        self.unsorted.clear();
+    }
+
+    pub fn finish(mut self) -> Vec<SortedRun> {
+        self.sort();
+        self.sorted
     }
 }
 

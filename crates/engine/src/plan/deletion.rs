@@ -3,16 +3,50 @@
 
 use std::{collections::BTreeSet, ops::Range, rc::Rc};
 
-use tessera_store::Id;
+use hashbrown::HashMap;
+use tessera_store::{Id, Order};
 
 use super::{
     instance::{Instance, Strategy},
     joins::Joins,
-    program::Program,
+    program::{Program, with_sources},
     table::{self, Row},
     template::{Atom, Condition, Shape, Template},
 };
 use crate::state::Broadcast;
+
+/// The predicates whose asserted triples make terms equal whatever a deletion retires: by rules that stay, with asserted schema.
+pub(crate) struct Grounds {
+    /// The two ends of each triple are equal.
+    pub links: BTreeSet<Id>,
+    /// The values of each key are equal, in this order.
+    pub functionals: BTreeSet<(Id, Order)>,
+}
+
+impl Grounds {
+    /// The `schema` must have its births.
+    pub fn of(program: &Program, schema: &Broadcast) -> Self {
+        let (mut sources, mut functionals) = (HashMap::<Id, Vec<Id>>::new(), BTreeSet::new());
+        for (template, rows) in program.tables().filter(|it| !it.0.mentions_an_alias(&program.constants)) {
+            let (copy, functional) = (template.copy(), template.functional());
+            let is_certain = |row: &&Row| {
+                !program.removed.contains(&table::rule_of(row)) && table::is_asserted(&template, row, schema)
+            };
+            for row in rows.iter().filter(|_| copy.is_some() || functional.is_some()).filter(is_certain) {
+                copy.inspect(|&[from, to]| sources.entry(row[to]).or_default().push(row[from]));
+                functionals.extend(functional.map(|(predicate, order)| (row[predicate], order)));
+            }
+        }
+        Self { links: with_sources(program.constants.same_as(), sources), functionals }
+    }
+
+    /// Each predicate, with the order whose keys are the terms that it makes equal.
+    pub fn about_members(&self) -> impl Iterator<Item = (Id, Order)> {
+        let other = |order| if order == Order::BySubject { Order::ByObject } else { Order::BySubject };
+        let functionals = self.functionals.iter().map(move |&(predicate, order)| (predicate, other(order)));
+        self.links.iter().map(|&predicate| (predicate, Order::BySubject)).chain(functionals)
+    }
+}
 
 impl Joins {
     /// The joins that find what the rules have derived from the given triples.

@@ -28,6 +28,7 @@ mod upper;
 pub(crate) use self::{
     change::RuleChange,
     constants::Constants,
+    deletion::Grounds,
     joins::{Joins, Task},
     planner::{Planner, questions_for},
     program::{Equivalence, Functional, Program},

@@ -1,50 +1,46 @@
-//! What a deletion does to cliques. A retired `r sameAs r` dissolves the clique of `r`: all triples that mention `r` are
-//! retired.
+//! What a deletion does to cliques. A retired `r sameAs r` *threatens* the clique of `r`.
 //!
-//! A stored triple that mentions a clique stands for many triples, and those may be the very reason for the clique. With
-//! an inverse functional `p`, for example, `a p v` and `b p v` make `a` and `b` equal, and are then stored as one. And if
-//! a merge has rewritten a triple, its birth no longer says when it was first derived.
-//!
-//! So a suspect that mentions a clique is spared only if it was born after the clique's last merge. Only the owner of the
-//! clique knows when that was. So the spared triples are remembered until the owners of their terms have been asked.
+//! Mostly only its [`leavers`] then go. It is *dissolved* if they are most of it, or if a member may have got into a conclusion other
+//! than from the ends of a triple: all triples that mention `r` are then retired.
 
-use std::collections::BTreeSet;
-
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashSet;
 use tessera_failpoints::planted;
-use tessera_store::{Births, Entry, Flags, Id, Order, Partition, Reader, SortedRunWriter, Span};
+use tessera_store::{Entry, Flags, Id, Order, Reader, Span};
 
 use super::{
+    leavers,
     retirements::{Retirements, UNSPARED},
-    terms,
 };
 use crate::{
     dataflow::{Any, Channel, Exchange, Outbox, Port},
     equality::{for_each_live, for_each_value},
     maintain::{Context, Triples, waiting},
-    state::Store,
+    operators::Candidates,
+    plan::Grounds,
+    state::{DIRECT, Purpose, Replicated, Store},
 };
 
+const WIDELY_KNOWN: Channel<Vec<Id>> = Channel::new("dissolved cliques that all must know");
+const MENTIONS: Channel<Vec<Entry>> = Channel::new("mentions of dissolved cliques");
 const HUB_CLIQUES: Channel<Vec<Id>> = Channel::new("hubs that were cliques");
 
 /// Each step along functional predicates takes an exchange. After so many they are left to the rounds, which have a limit.
 const FOLLOWED_STEPS_MAX: usize = 512;
-/// What the owner of a hub answers in place of its last merge, since its aliases lie everywhere.
-const OF_A_HUB: Id = Id::from_bits(u32::MAX as u64);
-/// The last merge of a clique with so many aliases is remembered while the owner answers.
-const LARGE_CLIQUE_ALIASES: usize = 64;
 
-/// The cliques that a deletion has dissolved.
+/// The cliques that a deletion has threatened.
 #[derive(Default)]
-pub(super) struct Dissolved {
+pub(super) struct Threatened {
     /// The representatives that this worker owns.
     representatives: HashSet<Id>,
+    /// Those of them that keep an alias.
+    kept: Vec<Id>,
     followed_steps: usize,
+    /// Found when they are first needed. By then the input has lost all that it is going to.
+    grounds: Option<Grounds>,
 }
 
-impl Dissolved {
-    /// All that the closure `before` said of the cliques whose `r sameAs r` is among the `retired`, and that is still live.
-    /// `None` if no worker has retired a `sameAs` triple.
+impl Threatened {
+    /// What has to go of the cliques whose `r sameAs r` is among the `retired`. `None` if no worker has retired a `sameAs` triple.
     pub fn extend(&mut self, retired: &Triples, before: &Store, worker: &mut Context) -> Option<Retirements> {
         let mut retirements = Retirements::none(worker.store);
         let same_as = worker.program.constants.same_as().filter(|&it| retired.counts.get(it).all() > 0);
@@ -55,19 +51,70 @@ impl Dissolved {
                 found.extend((entry.key() == entry.value()).then_some(entry.key()));
             });
         }
-        let cliques = self.follow(found, same_as, before, worker);
-        let has_constant = Any(cliques.iter().any(|&it| worker.program.constants.contains(it)));
-        let outbox = send_mentions(cliques, before, worker);
-        let (mentions, has_constant) = worker.exchange.complete((outbox, has_constant));
+        let mut cliques = self.follow(found, same_as, before, worker);
+        let grounds = self.grounds.get_or_insert_with(|| {
+            let (Replicated { cardinalities, broadcast }, schema) =
+                (&mut *worker.replicated, worker.program.whole_schema());
+            broadcast.fetch(schema, Purpose::Schema, worker.store, cardinalities, worker.exchange);
+            Grounds::of(worker.program, broadcast)
+        });
+        let (program, cardinalities) = (worker.program, &worker.replicated.cardinalities);
+        // No rule derives the columns of a tuple, nor that two IRIs are equal, so those could not be told from a stayer's.
+        let goes_whole = worker.store.execution.rules.equal_iris().is_some()
+            || program.tuple_columns().any(|it| cardinalities.get(it).all() > 0);
+        let has_constant = Any(cliques.iter().any(|&it| program.constants.contains(it)));
+        let must_go = |&mut it: &mut Id| {
+            goes_whole || program.constants.contains(it) || cardinalities.is_in_a_predicate(it)
+        };
+        let mut dissolved = Vec::from_iter(cliques.extract_if(.., must_go));
+        let mut division = leavers::divide(&cliques, grounds, before, worker);
+        dissolved.append(&mut division.dissolved);
+        self.kept.append(&mut division.kept);
+
+        // The triples of these may lie in any partition.
+        let is_widely_known = |&mut term: &mut Id| {
+            worker.replicated.cardinalities.is_in_a_predicate(term)
+                || before.is_spread(Order::BySubject, term)
+                || before.is_spread(Order::ByObject, term)
+        };
+        let votes = (has_constant, Any(!dissolved.is_empty()), Any(!division.shrunk.is_empty()));
+        let widely_known = worker.exchange.broadcast(WIDELY_KNOWN, dissolved.extract_if(.., is_widely_known));
+        let (widely_known, leavers, (has_constant, any_dissolved, any_shrunk)) =
+            worker.exchange.complete((widely_known, division.leavers, votes));
+        (any_dissolved || any_shrunk).then_some(())?;
+
+        let mut of_leavers = match any_shrunk {
+            true => leavers::send_triples(leavers, worker),
+            false => Outbox::new(UNSPARED, worker.exchange),
+        };
+        // It is not retired yet if the clique was found along a functional predicate.
+        for clique in division.shrunk {
+            of_leavers.push(worker.exchange, clique.partition(), Entry::new(same_as, clique, clique));
+        }
+        let mentions = send_mentions(&dissolved, widely_known.into_items(), before, worker.exchange);
+        let (of_leavers, mentions) = worker.exchange.complete((of_leavers, mentions));
         let mentions = Triples::live(waiting(mentions), worker);
         // Otherwise no rule can derive them from what is left, since a term gets into a conclusion from a premise.
         retirements.doubtful.extend(has_constant.then(|| mentions.share()));
         retirements.all = mentions;
+        retirements.add([Triples::live(waiting(of_leavers), worker)]);
         Some(retirements)
     }
 
+    /// The candidates that bring back `r sameAs r` for the cliques that are left. No rule would, if they rest on a key.
+    pub fn restore(self, worker: &mut Context) -> Candidates {
+        let mut candidates = Candidates::none(worker.store);
+        let Some(same_as) = worker.program.constants.same_as() else { return candidates };
+        for (waiting, stored) in candidates.by_partition.iter_mut().zip(worker.store.stored()) {
+            let own = self.kept.iter().filter(|clique| clique.partition() == stored.index);
+            let own = Vec::from_iter(own.map(|&clique| Entry::new(same_as, clique, clique).with(DIRECT)));
+            *waiting = Vec::from_iter((!own.is_empty()).then(|| worker.exchange.keep(own))).into();
+        }
+        candidates
+    }
+
     /// Those of the `found` cliques that are new, and the cliques that are their values under functional predicates, and so on.
-    /// The rules would dissolve those too, but in two rounds for each step.
+    /// The rules would threaten those too, but in two rounds for each step.
     fn follow(&mut self, mut found: Vec<Id>, same_as: Id, before: &Store, worker: &mut Context) -> Vec<Id> {
         let (mut functionals, mut all) = (worker.program.functionals(), Vec::new());
         functionals.retain(|it| worker.replicated.cardinalities.get(it.predicate).all() > 0);
@@ -101,7 +148,7 @@ impl Dissolved {
     }
 }
 
-fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
+pub(super) fn is_clique(term: Id, same_as: Id, by_subject: &mut Reader) -> bool {
     by_subject.get(Entry::new(same_as, term, term)).is_some_and(Entry::is_live)
 }
 
@@ -141,19 +188,15 @@ pub(super) fn for_each_with_clique_as_object(
     }
 }
 
-/// Sends the triples that mention one of the `terms`, of which each worker has its own, to the partitions that decide on them.
-fn send_mentions(mut terms: Vec<Id>, before: &Store, worker: &mut Context) -> Outbox<Entry> {
-    let Context { replicated, exchange, .. } = worker;
-    // The triples of these may lie in any partition.
-    let is_widely_known = |&mut term: &mut Id| {
-        replicated.cardinalities.is_in_a_predicate(term)
-            || before.is_spread(Order::BySubject, term)
-            || before.is_spread(Order::ByObject, term)
-    };
-    let mut widely_known = exchange.all_gather(terms.extract_if(.., is_widely_known));
+/// Sends the triples that mention one of this worker's `terms`, or one that is `widely_known`, to the partitions that decide on them.
+fn send_mentions(
+    terms: &[Id],
+    mut widely_known: Vec<Id>,
+    before: &Store,
+    exchange: &mut Exchange,
+) -> Outbox<Entry> {
     widely_known.sort_unstable();
-
-    let mut outbox = Outbox::new(UNSPARED, exchange);
+    let mut outbox = Outbox::new(MENTIONS, exchange);
     let mut retire = |entry: Entry| outbox.push(exchange, before.layout.decider(entry), entry.bare());
     for stored in before.stored() {
         let own = terms.iter().filter(|term| term.partition() == stored.index);
@@ -170,83 +213,4 @@ fn send_mentions(mut terms: Vec<Id>, before: &Store, worker: &mut Context) -> Ou
         }
     }
     outbox
-}
-
-/// Those of the `spared` triples that are no younger than a clique among their terms `before` the deletion.
-/// `None` only if no worker has any.
-pub(super) fn find_among(spared: &Triples, before: &Store, worker: &mut Context) -> Option<Triples> {
-    worker.has_aliases().then_some(())?;
-    let (same_as, exchange) = (worker.program.constants.same_as()?, &mut *worker.exchange);
-    // Every partition may ask about a large clique.
-    let mut large = HashMap::new();
-    let last_merges = terms::ask(spared.readers(), before, exchange, |stored, mut terms| {
-        let (mut reader, mut last_merge) = (stored.stored_reader(Order::BySubject), last_merges(stored));
-        terms.retain(|&term| is_clique(term, same_as, &mut reader));
-        let answer = |clique: Id| {
-            let known = before.is_spread(Order::ByObject, clique).then_some(OF_A_HUB);
-            let birth = known.or(large.get(&clique).copied()).unwrap_or_else(|| {
-                let (birth, aliases) = last_merge(clique);
-                large.extend((aliases >= LARGE_CLIQUE_ALIASES).then_some((clique, birth)));
-                birth
-            });
-            Entry::new(Id::ALIAS_OF, clique, birth)
-        };
-        terms.into_iter().map(answer).collect()
-    })?;
-    let of_hubs = last_merges_of_hubs(&last_merges, before, exchange);
-
-    let mut unspared = Triples::none(worker.store);
-    for (place, (spared, last_merges)) in spared.partitions.iter().zip(last_merges).enumerate() {
-        let mut writer = SortedRunWriter::new(None);
-        let mut readers = [(); 3].map(|()| last_merges.stored_reader(Order::BySubject));
-        let mut births = Births::new(spared, Order::BySubject);
-        spared.stored_reader(Order::BySubject).for_each(Span::ALL, |triple| {
-            let birth = Id::from_bits(births.get(triple).unwrap_or(0).into());
-            let is_merged_since = |(term, reader): (Id, &mut Reader)| {
-                let first = reader.first_from(Entry::new(Id::ALIAS_OF, term, birth));
-                first
-                    .is_some_and(|it| it.key() == term && (it.value() != OF_A_HUB || of_hubs[&term] >= birth))
-            };
-            if terms::of(triple).into_iter().zip(&mut readers).any(is_merged_since) {
-                writer.push(triple.bare());
-            }
-        });
-        unspared.push(place, writer.finish(), worker.store);
-    }
-    Some(Triples::live(unspared.to_candidates(worker).by_partition, worker))
-}
-
-/// For a clique, gives the birth of the youngest alias that is `stored` here, and how many aliases those are.
-fn last_merges(stored: &Partition) -> impl FnMut(Id) -> (Id, usize) {
-    let (mut reader, mut births) =
-        (stored.stored_reader(Order::ByObject), Births::new(stored, Order::ByObject));
-    move |clique| {
-        let (mut last, mut aliases) = (0, 0);
-        reader.for_each(Span::key(Id::ALIAS_OF, clique), |it| {
-            (last, aliases) = (last.max(births.get(it).unwrap_or(0)), aliases + 1);
-        });
-        (Id::from_bits(last.into()), aliases)
-    }
-}
-
-/// The last merges of the cliques for which some worker has got [`OF_A_HUB`] among its `answers`.
-fn last_merges_of_hubs(answers: &[Partition], store: &Store, exchange: &mut Exchange) -> HashMap<Id, Id> {
-    let (mut hubs, mut last) = (BTreeSet::new(), HashMap::new());
-    for answers in answers {
-        let mut reader = answers.stored_reader(Order::BySubject);
-        reader.for_each(Span::ALL, |it| hubs.extend((it.value() == OF_A_HUB).then_some(it.key())));
-    }
-    if !store.layout.hubs.is_empty() {
-        hubs = exchange.all_gather(hubs).into_iter().collect();
-    }
-    let raise = |last: &mut HashMap<Id, Id>, (hub, birth): (Id, Id)| {
-        last.entry(hub).and_modify(|it| *it = birth.max(*it)).or_insert(birth);
-    };
-    if !hubs.is_empty() {
-        for mut last_merge in store.stored().map(last_merges) {
-            hubs.iter().for_each(|&hub| raise(&mut last, (hub, last_merge(hub).0)));
-        }
-        exchange.all_gather(last.clone()).into_iter().for_each(|it| raise(&mut last, it));
-    }
-    last
 }

@@ -4,23 +4,26 @@
 //! representatives in place of the aliases, as a live triple. When a deletion retires the live one, the written one has
 //! to be loaded again. So if a retired triple has a clique among its terms, the input is searched under its subject and
 //! predicate, and under their aliases.
+//!
+//! The aliases that stay in a large clique mostly say the same. So what they have written is put in the terms of the clique where
+//! it is found, and the repeats are dropped there.
 
 use hashbrown::HashSet;
-use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, SortedRunWriter, Span};
+use tessera_store::{Entry, Flags, Id, Order, Partition, Reader, SortedRun, Span};
 
 use super::{
     cliques,
     retirements::{LOST, Retirements, UNSPARED},
-    terms,
+    terms::{Aliases, stored_form},
 };
 use crate::{
     algorithms::{Tallies, for_each_key},
     dataflow::{Address, Any, Arrivals, Channel, Delivery, Exchange, Outbox},
     execution::Error,
-    load::{Numbered, assert_triple, for_each_numbered},
-    maintain::{Context, Triples, waiting},
+    load::assert_triple,
+    maintain::{Context, Runs, Triples, waiting},
     operators::{CandidateOutbox, Candidates},
-    state::{SPILLED_BYTES_MIN, Store, keep_briefly},
+    state::{DIRECT, Store, keep_briefly},
 };
 
 /// Subjects whose aliases are wanted, each with a predicate.
@@ -37,14 +40,15 @@ pub(super) fn retract(
 ) {
     let [mut as_written, mut as_stored] = [LOST, UNSPARED].map(|it| Outbox::new(it, worker.exchange));
     let (lost, layout) = (Vec::from_iter(lost.iter().map(std::slice::from_ref)), worker.store.layout.clone());
-    with_representatives(&lost, worker, |[subject, predicate, object], exchange| {
-        let written = Entry::new(predicate.0, subject.0, object.0);
-        let stored = Entry::new(predicate.1, subject.1, object.1);
-        as_written.push(exchange, layout.decider(written), written);
-        if stored != written {
-            as_stored.push(exchange, layout.decider(stored), stored);
-        }
-    });
+    if let Some(aliases) = Aliases::among(lost.iter().map(|&runs| Reader::new(runs)), worker) {
+        aliases.for_each(&lost, worker.exchange, |triple @ [subject, predicate, object], exchange| {
+            let (written, stored) = (Entry::new(predicate.0, subject.0, object.0), stored_form(triple));
+            as_written.push(exchange, layout.decider(written), written);
+            if stored != written {
+                as_stored.push(exchange, layout.decider(stored), stored);
+            }
+        });
+    }
     for mut reader in worker.store.stored().map(|stored| stored.stored_reader(Order::BySubject)) {
         let mut send = |it: Entry| as_written.push(worker.exchange, layout.decider(it), it.bare());
         columns.iter().for_each(|&column| reader.for_each(Span::predicate(column), &mut send));
@@ -70,40 +74,38 @@ pub(super) fn reassert(
         .transpose()?;
     let everywhere = arrivals.as_mut().map_or(Vec::new(), |it| it.take_items(Address::Everyone));
     let Context { store, exchange, statistics, .. } = worker;
-    let of_partition = |(stored, since): (&Partition, &Partition)| {
-        let bytes = stored.segments.iter().map(|segment| segment.by_subject.len()).sum::<u64>();
-        let room_bytes = SPILLED_BYTES_MIN.max(exchange.budget.sorted_entries as u64);
-        let writer =
-            || SortedRunWriter::new((bytes > room_bytes).then_some(&*store.execution.tuning.scratch));
-        let mut hidden = |partition: &Partition, spans: &mut dyn Iterator<Item = Span>| {
-            let (mut reader, mut entries) = (partition.stored_reader(Order::BySubject), Vec::new());
-            let mut written = writer();
-            for mut span in spans {
-                while reader.read(&mut span, &mut entries) {
-                    statistics.work += entries.len() as u64;
-                    let hidden = entries.iter().filter(|it| it.flags().has(Flags::ASSERTED | Flags::RETIRED));
-                    hidden.for_each(|entry| written.push(entry.bare()));
-                }
-            }
-            written.finish()
-        };
-        let mut runs = vec![hidden(since, &mut [Span::FACTS].into_iter())];
+    let (mut triples, mut implied) = (Vec::new(), Vec::new());
+    for (stored, since) in store.stored().zip(&retired.partitions) {
+        let [mut written, mut of_aliases] = [(); 2].map(|()| Runs::new(store));
+        let is_hidden = |entry: Entry| entry.flags().has(Flags::ASSERTED | Flags::RETIRED);
+        since.stored_reader(Order::BySubject).for_each(Span::FACTS, |entry| {
+            statistics.work += 1;
+            written.extend(is_hidden(entry).then_some(entry));
+        });
         for pairs in arrivals.iter_mut().flat_map(|it| take_pairs(it, stored, &everywhere, store)) {
-            runs.push(hidden(
-                stored,
-                &mut pairs.into_iter().map(|(predicate, key)| Span::key(predicate, key)),
-            ));
+            let mut reader = stored.stored_reader(Order::BySubject);
+            for pairs in pairs.chunk_by(|a, b| a.0 == b.0) {
+                let subjects = Vec::from_iter(pairs.iter().map(|it| it.1));
+                let representatives = stored.representatives(&subjects);
+                for_each_key(&mut reader, Span::predicate(pairs[0].0), &subjects, |reader, at, span| {
+                    reader.for_each(span, |entry| {
+                        statistics.work += 1;
+                        let runs =
+                            if representatives[at] == subjects[at] { &mut written } else { &mut of_aliases };
+                        runs.extend(
+                            is_hidden(entry)
+                                .then(|| Entry::new(entry.predicate(), representatives[at], entry.value())),
+                        );
+                    });
+                });
+            }
         }
         if gained.is_none() {
-            let mut added = writer();
-            let (mut quads, mut last) = (since.quads(), None);
-            let triples = quads.within(Span::ALL).map(|quad| quad.triple);
-            triples.filter(|&it| last.replace(it) != Some(it)).for_each(|it| added.push(it));
-            runs.push(added.finish());
+            written.extend(since.quads().within(Span::ALL).map(|quad| quad.triple));
         }
-        runs
-    };
-    let mut triples = Vec::from_iter(store.stored().zip(&retired.partitions).map(of_partition));
+        triples.push(written.finish());
+        implied.push(of_aliases.finish());
+    }
     if let Some(gained) = &mut gained {
         gained.sift(exchange, &mut statistics.work, |place, tuples| {
             let mut written = tuples.clone();
@@ -112,12 +114,16 @@ pub(super) fn reassert(
             tuples.retain(|_| true, |it| it.is_live() && it.flags().has(Flags::ASSERTED));
         });
     }
-    let (triples, layout) = (Vec::from_iter(triples.iter().map(|runs| &runs[..])), store.layout.clone());
-    let mut outbox = CandidateOutbox::new(&layout, exchange);
-    let may_be_any =
-        with_representatives(&triples, worker, |it, exchange| assert_triple(it, &mut outbox, exchange));
-    let gained = gained.unwrap_or_else(|| Candidates::none(worker.store));
-    Ok(if may_be_any { gained.with(outbox.deliver(worker.exchange)) } else { gained })
+    let (layout, gained) = (store.layout.clone(), gained.unwrap_or_else(|| Candidates::none(store)));
+    let all =
+        triples.iter().zip(&implied).map(|(written, implied)| Reader::new(written.iter().chain(implied)));
+    let Some(aliases) = Aliases::among(all, worker) else { return Ok(gained) };
+    let mut outbox = CandidateOutbox::new(&layout, worker.exchange);
+    aliases.for_each(&triples, worker.exchange, |it, exchange| assert_triple(it, &mut outbox, exchange));
+    aliases.for_each(&implied, worker.exchange, |it, exchange| {
+        outbox.push(exchange, stored_form(it).with(DIRECT))
+    });
+    Ok(gained.with(outbox.deliver(worker.exchange)))
 }
 
 /// Sends the predicate and the subject of each retired triple that mentions a clique, under all their aliases, to the partitions
@@ -213,7 +219,7 @@ fn aliases_of_predicates(predicates: &Tallies, before: &Store, exchange: &mut Ex
 }
 
 /// Hands over each alias that `stored` has of one of the sorted `terms`, with that term's position.
-fn for_each_alias(stored: &Partition, terms: &[Id], mut take: impl FnMut(usize, Id)) {
+pub(super) fn for_each_alias(stored: &Partition, terms: &[Id], mut take: impl FnMut(usize, Id)) {
     let mut reader = stored.stored_reader(Order::ByObject);
     for_each_key(&mut reader, Span::predicate(Id::ALIAS_OF), terms, |reader, position, span| {
         reader.for_each(span, |alias| {
@@ -226,7 +232,7 @@ fn for_each_alias(stored: &Partition, terms: &[Id], mut take: impl FnMut(usize, 
 
 /// Takes out the pairs for one partition and those for all, in sorted portions that fit the memory. A pair may be in
 /// several.
-fn take_pairs(
+pub(super) fn take_pairs(
     arrivals: &mut Arrivals<Vec<(Id, Id)>>,
     stored: &Partition,
     everywhere: &[(Id, Id)],
@@ -241,31 +247,4 @@ fn take_pairs(
         pairs.dedup();
         (!pairs.is_empty()).then_some(pairs)
     })
-}
-
-/// Hands over the `triples` of each of this worker's partitions, with their terms' representatives.
-/// Returns false only if no worker had any, and then on all.
-fn with_representatives(
-    triples: &[&[SortedRun]],
-    worker: &mut Context,
-    mut take: impl FnMut([Numbered; 3], &mut Exchange),
-) -> bool {
-    let (readers, has_aliases) = (triples.iter().map(|&runs| Reader::new(runs)), worker.has_aliases());
-    let ask = || {
-        terms::ask(readers, worker.store, worker.exchange, |stored, terms| {
-            let pairs = terms.iter().zip(stored.representatives(&terms));
-            pairs
-                .filter(|(term, other)| *term != other)
-                .map(|(&term, other)| Entry::new(Id::ALIAS_OF, term, other))
-                .collect()
-        })
-    };
-    let aliases = if has_aliases { ask() } else { Some(Triples::none(worker.store).partitions) };
-    let Some(aliases) = aliases else { return false };
-    for (runs, aliases) in triples.iter().zip(&aliases) {
-        for_each_numbered(aliases, worker.exchange, &mut take, |take| {
-            runs.iter().for_each(|run| Reader::new([run]).for_each(Span::ALL, &mut *take));
-        });
-    }
-    true
 }

@@ -2,7 +2,8 @@
 //!
 //! 1. The changeset's first round retires the triples that lost their last graph, and judges all that removed rules derive.
 //! 2. Each further round joins what the last one retired with the closure as it was before the changeset. What that derives is
-//!    *suspect*, and is retired too, unless it is asserted or has older [`support`]. [`cliques`] need more care.
+//!    *suspect*, and is retired too, unless it is asserted or has older [`support`]. [`cliques`] need more care, and so
+//!    do the [`spared`] triples that mention one.
 //! 3. When nothing more is retired, all that is left is true. The candidates are then the retired triples that follow from
 //!    it in one step, the [`input`] that stood behind retired triples, and what the changeset adds. Ordinary rounds do the rest.
 //!
@@ -14,8 +15,10 @@
 
 mod cliques;
 mod input;
+mod leavers;
 mod retirements;
 mod search;
+mod spared;
 mod support;
 mod terms;
 
@@ -25,7 +28,7 @@ use tessera_failpoints::planted;
 use tessera_store::{Id, SortedRun, Span};
 
 use self::{
-    cliques::Dissolved,
+    cliques::Threatened,
     search::Reasons,
     support::{Support, Suspects},
 };
@@ -58,7 +61,7 @@ pub(crate) struct Deletion<'a> {
     predicates: Tallies,
     /// Whether one worker's allowance would be enough for all the lost triples.
     are_few_lost: bool,
-    dissolved: Dissolved,
+    threatened: Threatened,
     /// The retired triples that may follow from what stays: by any rule, and only by those that the support has left out.
     doubtful: Triples,
     unsupported: Triples,
@@ -84,7 +87,7 @@ impl<'a> Deletion<'a> {
             spared: None,
             predicates: Tallies::default(),
             are_few_lost: worker.allowance.clone().spend_on_retiring(lost_triples),
-            dissolved: Dissolved::default(),
+            threatened: Threatened::default(),
             doubtful: Triples::since(from + 1, worker.store),
             unsupported: Triples::none(worker.store),
         }
@@ -146,7 +149,7 @@ impl<'a> Deletion<'a> {
             let plans = worker.plan_tasks(tasks, Some(&mut self.before));
             derived.append(worker.join(&plans, retired, Some(&self.before))?);
         }
-        let retirements = self.dissolved.extend(retired, &self.before.store, worker);
+        let retirements = self.threatened.extend(retired, &self.before.store, worker);
         let is_thorough = self.support.begin_round(worker);
         self.judge(derived, is_thorough, retirements, worker)
     }
@@ -215,7 +218,7 @@ impl<'a> Deletion<'a> {
         retirements: Option<Retirements>,
         worker: &mut Context,
     ) -> Option<Retirements> {
-        let found = self.spared.take().and_then(|it| cliques::find_among(&it, &self.before.store, worker));
+        let found = self.spared.take().and_then(|it| spared::find_among(&it, &self.before.store, worker));
         let Some(found) = found else { return retirements };
         let mut retirements = retirements.unwrap_or_else(|| Retirements::none(worker.store));
         retirements.add([found]);
@@ -244,7 +247,7 @@ impl<'a> Deletion<'a> {
     /// what is left.
     pub fn rederive(self, gained: Option<Candidates>, worker: &mut Context) -> Result<Candidates, Error> {
         let (retired, mut candidates) = (self.retired(worker), Candidates::none(worker.store));
-        let Self { doubtful, unsupported: mut both, support, before, predicates, .. } = self;
+        let Self { doubtful, unsupported: mut both, support, before, predicates, threatened, .. } = self;
         let doubtful = doubtful.compacted(worker.store);
         both.extend([doubtful.share()]);
         worker.allowance.top_up();
@@ -263,6 +266,7 @@ impl<'a> Deletion<'a> {
             let mut found = retired.find_tuples(tuples, |entries| retired.find_stored(entries)).into_iter();
             tuples.retain(|_| true, |_| found.next().flatten().is_some());
         });
+        candidates.append(threatened.restore(worker));
         Ok(input::reassert((&retired, &predicates), &before.store, gained, worker)?.with(candidates))
     }
 }

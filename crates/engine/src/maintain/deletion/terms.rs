@@ -1,10 +1,11 @@
 //! For the terms of some triples, asks their owners which cliques they are in.
 
-use tessera_store::{Entry, Id, Order, Partition, Reader, Span};
+use tessera_store::{Entry, Id, Order, Partition, Reader, SortedRun, Span};
 
 use crate::{
     dataflow::{Address, Any, Channel, Exchange, Outbox},
-    load::{ALIASES, take_aliases},
+    load::{ALIASES, Numbered, for_each_numbered, take_aliases},
+    maintain::{Context, Triples},
     state::Store,
 };
 
@@ -67,4 +68,41 @@ pub(super) fn ask<'r>(
     }
     let mut answers = exchange.complete(answers);
     Some(store.stored().map(|stored| take_aliases(&mut answers, stored.index, store.execution)).collect())
+}
+
+/// For each of a worker's partitions, the representatives of the aliases in some triples.
+pub(super) struct Aliases(Vec<Partition>);
+
+impl Aliases {
+    /// For the `triples` of each partition. `None` only if no worker has any, and then on all.
+    pub fn among<'r>(triples: impl Iterator<Item = Reader<'r>>, worker: &mut Context) -> Option<Self> {
+        if !worker.has_aliases() {
+            return Some(Self(Triples::none(worker.store).partitions));
+        }
+        let answer = |stored: &Partition, terms: Vec<Id>| {
+            let pairs =
+                terms.iter().zip(stored.representatives(&terms)).filter(|(term, other)| *term != other);
+            pairs.map(|(&term, other)| Entry::new(Id::ALIAS_OF, term, other)).collect()
+        };
+        ask(triples, worker.store, worker.exchange, answer).map(Self)
+    }
+
+    /// Hands over some of those `triples`, with their terms' representatives.
+    pub fn for_each(
+        &self,
+        triples: &[impl AsRef<[SortedRun]>],
+        exchange: &mut Exchange,
+        mut take: impl FnMut([Numbered; 3], &mut Exchange),
+    ) {
+        for (runs, aliases) in triples.iter().zip(&self.0) {
+            for_each_numbered(aliases, exchange, &mut take, |take| {
+                runs.as_ref().iter().for_each(|run| Reader::new([run]).for_each(Span::ALL, &mut *take));
+            });
+        }
+    }
+}
+
+/// The triple in the terms that represent its cliques.
+pub(super) fn stored_form([subject, predicate, object]: [Numbered; 3]) -> Entry {
+    Entry::new(predicate.1, subject.1, object.1)
 }

@@ -109,6 +109,12 @@ impl<V: Vertex> Forest<V> {
         self.sets.union(a, b);
     }
 
+    pub fn are_joined(&mut self, a: V, b: V) -> bool {
+        let [a, b] =
+            [a, b].map(|it| self.vertices.get_index_of(&it).map(|position| self.sets.find_mut(position)));
+        a.is_some() && a == b
+    }
+
     /// How many vertices it has.
     pub fn len(&self) -> usize {
         self.vertices.len()

@@ -17,12 +17,14 @@ use std::{collections::BTreeSet, mem, rc::Rc};
 use tessera_rules::{LoweredRule, RuleSet};
 use tessera_store::Id;
 
+pub(super) use self::shapes::with_sources;
 pub(crate) use self::shapes::{Equivalence, Functional};
 use self::{shapes::Shapes, waiting::Waiting};
 use super::{
     constants::Constants,
     instance::Instance,
     joins::{Joins, Task},
+    steps::Operator,
     table::{self, Row, Table},
     template::{RangeIndex, Shape, Template, templates},
 };
@@ -238,6 +240,17 @@ impl Program {
         states
             .filter(|state| state.schema_use != SchemaUse::Table)
             .map(|state| state.template.rules[0].position)
+    }
+
+    /// The predicates under which the rules store the columns of tuples.
+    pub fn tuple_columns(&self) -> impl Iterator<Item = Id> {
+        self.states.iter().map(|it| &it.written).flat_map(|template| {
+            let columns = template.tail.iter().flatten().flat_map(|operator| match operator {
+                Operator::MakeTuple { columns, .. } => &columns[..],
+                _ => &[],
+            });
+            columns.flat_map(|it| template.constant_rows(&self.constants).map(|row| row[it.predicate]))
+        })
     }
 
     /// The range indexes that the rules can use.

@@ -44,7 +44,7 @@ pub(super) struct Shapes {
 }
 
 /// `target`, its `sources`, theirs, and so on.
-fn with_sources(target: Option<Id>, mut sources: HashMap<Id, Vec<Id>>) -> BTreeSet<Id> {
+pub(in crate::plan) fn with_sources(target: Option<Id>, mut sources: HashMap<Id, Vec<Id>>) -> BTreeSet<Id> {
     let (mut found, mut waiting) = (BTreeSet::from_iter(target), Vec::from_iter(target));
     while let Some(predicate) = waiting.pop() {
         waiting.extend(sources.remove(&predicate).into_iter().flatten().filter(|&it| found.insert(it)));
