@@ -14,8 +14,8 @@ use crate::{execution::Execution, operators::Candidates, plan::Plan, state::Card
 
 /// The predicates of so many rounds are expected again.
 const REMEMBERED_ROUNDS: usize = 3;
-/// An early join was planned for few triples. So it is given up after this much work for each that a thin round may have.
-const WORK_PER_TRIPLE_MAX: u64 = 32;
+/// An early join was planned for few triples. So it is given up after this much work for each that a worker was expected to have.
+const WORK_PER_TRIPLE_MAX: u64 = 64;
 
 /// What the last rounds say of the next. It is the same on every worker.
 pub(crate) struct Forecast {
@@ -27,17 +27,25 @@ pub(crate) struct Forecast {
 }
 
 impl Forecast {
-    pub fn new(execution: &Execution) -> Self {
+    /// A thin round takes no longer than so many `empty_rounds`.
+    pub fn new(empty_rounds: u64, execution: &Execution) -> Self {
         Self {
             recent: VecDeque::new(),
             rounds_to_wait: execution.tuning.rounds_before_joining_early,
-            triples_max: execution.tuning.round_cost_triples * execution.owning_workers() as u64,
+            triples_max: empty_rounds
+                * execution.tuning.round_cost_triples
+                * execution.owning_workers() as u64,
         }
     }
 
     /// The work after which a worker gives up an early join.
-    pub fn work_max(execution: &Execution) -> u64 {
-        WORK_PER_TRIPLE_MAX * execution.tuning.round_cost_triples
+    pub fn work_max(&self, execution: &Execution) -> u64 {
+        let expected = self.latest_triples() / execution.owning_workers() as u64;
+        WORK_PER_TRIPLE_MAX * expected.max(execution.tuning.round_cost_triples / 2)
+    }
+
+    fn latest_triples(&self) -> u64 {
+        self.recent.back().into_iter().flatten().map(|it| it.1).sum()
     }
 
     /// Takes in a round, whose triples are the delta of these `counts`.
@@ -61,7 +69,7 @@ impl Forecast {
 
     /// An early join was given up, so only rounds that are far thinner get another.
     pub fn lower(&mut self) {
-        self.triples_max = self.recent.back().into_iter().flatten().map(|it| it.1).sum::<u64>() / 2;
+        self.triples_max = self.latest_triples() / 2;
         self.recent.clear();
     }
 }

@@ -29,7 +29,7 @@ impl Worker<'_> {
         });
         let Some(plans) = plans else { return (self.timed(INSERT, |it| it.insert(candidates)), None) };
 
-        let (same_as, limit) = (self.program.constants.same_as(), Forecast::work_max(self.execution));
+        let (same_as, limit) = (self.program.constants.same_as(), forecast.work_max(self.execution));
         let mut insertion =
             self.lend(INSERT, |it| it.filing().begin_inserting(candidates, same_as, limit as usize));
         let joined = self.lend(JOIN, |worker: &mut Context| {

@@ -203,7 +203,7 @@ impl<'a> Worker<'a> {
     /// Rounds that add triples, until the fixpoint.
     fn derive(&mut self, mut candidates: Candidates) -> Result<(), Error> {
         self.timed(UPKEEP, Self::change_rules);
-        let mut forecast = Forecast::new(self.execution);
+        let mut forecast = Forecast::new(1, self.execution);
         loop {
             self.begin_delta();
             let (inserted, early) = self.insert_and_join(candidates, &mut forecast);

@@ -81,7 +81,7 @@ impl<'a> Deletion<'a> {
         Self {
             before: Earlier { store: worker.store.as_of(from), broadcast },
             overdeleting: Joins::overdeleting(worker.program),
-            forecast: Forecast::new(worker.store.execution),
+            forecast: Forecast::new(1, worker.store.execution),
             early: None,
             support: Support::new(worker.store.execution),
             spared: None,
@@ -233,7 +233,9 @@ impl<'a> Deletion<'a> {
         });
         self.early = None;
         let doubtful = retirements.file(worker, |retired, worker| {
-            let (Some(plans), limit) = (plans, Forecast::work_max(worker.store.execution)) else { return };
+            let (Some(plans), limit) = (plans, self.forecast.work_max(worker.store.execution)) else {
+                return;
+            };
             match worker.join_within(limit, &plans, retired, Some(&self.before)) {
                 Some(candidates) => self.early = Some(Early { plans, candidates }),
                 None => self.forecast.lower(),

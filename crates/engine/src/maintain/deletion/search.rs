@@ -10,7 +10,7 @@ use tessera_store::{Order, SortedRun, SortedRunWriter};
 
 use crate::{
     execution::Error,
-    maintain::{Context, Forecast, Triples, for_each_portion},
+    maintain::{Context, Triples, for_each_portion},
     operators::Candidates,
     plan::{CUT_SHORT, Joins, OLDER, Plan},
     state::{Cardinalities, Store},
@@ -46,9 +46,15 @@ impl Search {
     }
 
     /// Runs the part of the first join that the `expected` counts call for. Returns false if that was given up.
-    pub fn start_early(&mut self, joins: &Joins, expected: &Cardinalities, worker: &mut Context) -> bool {
+    pub fn start_early(
+        &mut self,
+        joins: &Joins,
+        expected: &Cardinalities,
+        work_max: u64,
+        worker: &mut Context,
+    ) -> bool {
         let plans = worker.plan_tasks(joins.early_tasks(&worker.replicated.cardinalities, expected), None);
-        self.try_first(plans, expected, Forecast::work_max(worker.store.execution), worker).is_some()
+        self.try_first(plans, expected, work_max, worker).is_some()
     }
 
     /// Runs what is left of the first join, now that the suspects are known to have these `counts`.

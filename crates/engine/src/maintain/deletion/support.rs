@@ -25,6 +25,8 @@ use crate::{
     state::{Broadcast, Cardinalities, DIRECT, Purpose, Replicated, Store},
 };
 
+/// A search reads its suspects by subject in any case, and so starts early even if they are as many as this many empty rounds take.
+const THIN_SEARCH_ROUNDS: u64 = 16;
 /// A suspect stays undecided for at most so many rounds.
 const UNDECIDED_ROUNDS_MAX: u32 = 16;
 
@@ -104,7 +106,7 @@ impl Support {
         Self {
             joins,
             left_out,
-            forecast: Forecast::new(execution),
+            forecast: Forecast::new(THIN_SEARCH_ROUNDS, execution),
             undecided,
             interval: 1,
             rounds: 0,
@@ -135,8 +137,9 @@ impl Support {
     ) -> Result<Option<Reasons>, Error> {
         let counting = Cardinalities::send_ahead(&suspects.partitions, 0, worker.exchange);
         let mut search = Search::new(suspects, worker.store);
+        let work_max = self.forecast.work_max(worker.store.execution);
         if let Some(expected) = self.forecast.expected()
-            && !search.start_early(self.joins(worker), &expected, worker)
+            && !search.start_early(self.joins(worker), &expected, work_max, worker)
         {
             self.forecast.lower();
         }
