@@ -4,8 +4,8 @@
 //! giant class. A table is fetched when a plan first wants it. From then on `insert` sends every change to it, so it is always as
 //! fresh as the partitions, and the same on every worker.
 //!
-//! A table only saves messages: without it, rows are shipped to the triples. So a worker may send only so many triples. Beyond that
-//! it tells all workers to drop the table, or one hub's part of it.
+//! A table only saves messages: without it, rows are shipped to the triples. So a worker may send only so many triples, beyond those
+//! that it has removed. Then it tells all workers to drop the table, or one hub's part of it.
 
 use std::{collections::BTreeSet, mem};
 
@@ -94,7 +94,7 @@ impl Broadcast {
         Self { allowances, ..Self::default() }
     }
 
-    /// Tables that know their triples' births. Until those are [forgotten](Self::forget_births), all changes must be retirements.
+    /// Tables that know their triples' births. All their changes must be retirements.
     pub fn with_births(execution: &Execution) -> Self {
         Self { births: Some(HashMap::new()), ..Self::new(execution) }
     }
@@ -103,10 +103,6 @@ impl Broadcast {
     #[inline]
     pub fn birth(&self, entry: Entry, order: Order) -> Option<u32> {
         self.births.as_ref().expect("births were asked for").get(&by_subject(entry, order)).copied()
-    }
-
-    pub fn forget_births(&mut self) {
-        self.births = None;
     }
 
     /// The tables that may answer look-ups under `predicate`, for [`Broadcast::get`].
@@ -276,7 +272,11 @@ impl Broadcast {
             };
             held.sort_unstable();
             for changes in held.chunk_by(|a, b| !is_by_key || a.key() == b.key()) {
-                if self.afford(number, is_by_key.then(|| changes[0].key()), changes.len(), updates) {
+                let key = is_by_key.then(|| changes[0].key());
+                let removed =
+                    changes.iter().filter(|it| it.flags().has(Flags::RETIRED | Flags::AMENDS)).count();
+                *self.allowance(number, key) += removed;
+                if self.afford(number, key, changes.len() - removed, updates) {
                     updates.extend(changes.iter().map(|&entry| Update::Change {
                         table: number as u32,
                         entry,
@@ -287,13 +287,16 @@ impl Broadcast {
         }
     }
 
-    /// Whether `count` triples may be sent for a table, or for one `key` of it. If not, that is dropped.
-    fn afford(&mut self, table: usize, key: Option<Id>, count: usize, updates: &mut Vec<Update>) -> bool {
+    fn allowance(&mut self, table: usize, key: Option<Id>) -> &mut usize {
         let BroadcastTable { selection, purpose, .. } = self.tables[table];
         let is_about_hub =
             selection.order == Order::BySubject && key.is_some_and(|key| !self.hub_subjects.contains(key));
-        let allowance =
-            &mut self.allowances[if is_about_hub { Purpose::AboutHubs } else { purpose } as usize];
+        &mut self.allowances[if is_about_hub { Purpose::AboutHubs } else { purpose } as usize]
+    }
+
+    /// Whether `count` triples may be sent for a table, or for one `key` of it. If not, that is dropped.
+    fn afford(&mut self, table: usize, key: Option<Id>, count: usize, updates: &mut Vec<Update>) -> bool {
+        let allowance = self.allowance(table, key);
         // A large table may not use it up, since the small ones are the most worth having.
         let is_affordable = count <= *allowance / 2;
         if is_affordable {

@@ -48,6 +48,7 @@ impl Worker<'_> {
             self.end_round(true)?;
             next = self.lend(JOIN, |it| deletion.consequences(&retired, it))?;
         }
+        self.lend(UPKEEP, |it| deletion.return_tables(it));
         self.timed(UPKEEP, Self::forget_retired)?;
         self.lend(JOIN, |it| deletion.rederive(gained, it))
     }
@@ -56,14 +57,13 @@ impl Worker<'_> {
     /// cliques that were dissolved.
     fn forget_retired(&mut self) -> Result<(), Error> {
         (self.store.deleted_from, self.sent) = (self.store.deleting_from.take(), Default::default());
-        self.replicated.broadcast.forget_births();
         self.store.merge_retirements();
         let Self { program, store, exchange, statistics, .. } = self;
         // A deletion makes no term an alias.
         if program.constants.any_is_alias() || self.pending.is_some() {
             drop(number(&mut program.constants, || Ok(None), store, exchange, &mut statistics.work)?);
         }
-        self.program.forget_schema();
+        self.program.forget_removed();
         self.update_program();
         self.keep_closed(self.program.closed().to_vec());
         Ok(())

@@ -25,7 +25,7 @@ mod terms;
 use std::mem;
 
 use tessera_failpoints::planted;
-use tessera_store::{Id, SortedRun, Span};
+use tessera_store::{Id, SortedRun, Span, Tuples};
 
 use self::{
     cliques::Threatened,
@@ -243,6 +243,27 @@ impl<'a> Deletion<'a> {
         })?;
         self.doubtful.extend([doubtful]);
         Ok(())
+    }
+
+    /// Gives the worker back the broadcast tables that it had before, less the retired triples. So the rules' tables need to be made anew
+    /// only if their schema has changed. Takes an exchange if any of those triples may be in a table.
+    pub fn return_tables(&mut self, worker: &mut Context) {
+        let (mut broadcast, retired) = (mem::take(&mut self.before.broadcast), self.retired(worker));
+        let predicates = self.predicates.within(Id::MIN..Id::MAX).map(|it| it.0);
+        let predicates = Vec::from_iter(predicates.filter(|&it| !broadcast.tables_of(it).is_empty()));
+        let (mut updates, mut entries) = (Vec::new(), Vec::new());
+        for mut reader in retired.readers() {
+            for &predicate in &predicates {
+                let mut span = Span::predicate(predicate);
+                while reader.read(&mut span, &mut entries) {
+                    broadcast.send_changes(predicate, Tuples::from(&entries[..]).strips(), &mut updates);
+                }
+            }
+        }
+        if !predicates.is_empty() {
+            worker.statistics.work += broadcast.receive(worker.exchange.all_gather(updates));
+        }
+        worker.replicated.broadcast = broadcast;
     }
 
     /// The candidates that bring back what still holds, and what the changeset adds. By now the worker's program must be that of

@@ -69,7 +69,7 @@ struct TemplateState {
 #[derive(Default)]
 pub(crate) struct Program {
     pub constants: Constants,
-    /// The positions of the rules that are being removed. They keep their rows until the schema is [forgotten](Self::forget_schema).
+    /// The positions of the rules that are being removed. They keep their rows until they are [forgotten](Self::forget_removed).
     pub removed: BTreeSet<usize>,
     without_rows: BTreeSet<usize>,
     states: Vec<TemplateState>,
@@ -186,10 +186,10 @@ impl Program {
         }
     }
 
-    /// Has the next [update](Program::update) make every table anew, because the broadcast tables have been replaced.
-    pub fn forget_schema(&mut self) {
+    /// Has the next [update](Program::update) take away the rows of the rules that are being removed.
+    pub fn forget_removed(&mut self) {
+        self.constants.changed |= !self.removed.is_empty();
         self.without_rows.append(&mut self.removed);
-        self.constants.changed = true;
     }
 
     /// Lets the next execution spend as much on the tables as this one could.
