@@ -217,13 +217,16 @@ fn a_thousandth_of_the_gene_ontology() {
     assert_at_most(0.3, &delete(&RuleFile::resolve("owl-el").unwrap(), input, one_in_a_thousand));
 }
 
-/// One link gives 2,000 things 300 classes each, and one clique has 600,000 triples. Both would go in one round.
+/// One link gives 2,000 things 300 classes each, and the members of one clique have 600,000 triples. Nearly all would go in one round.
 #[test]
 fn a_deletion_gives_way_before_it_retires_most_of_the_closure() {
     let things = (0..2000).map(|it| format!(":t{it} a :Kind"));
     let classes = things.chain((0..300).map(|it| format!(":Link rdfs:subClassOf :C{it}")));
-    let clique = (0..600_000).map(|it| format!(":m{} :has {it}", it % 2));
-    let cases = [(Vec::from_iter(classes), ":Kind rdfs:subClassOf :Link"), (clique.collect(), ":m0 = :m1")];
+    let clique = (0..600_000).map(|it| format!(":m{} :has {it}", it % 8));
+    let cases = [
+        (Vec::from_iter(classes), ":Kind rdfs:subClassOf :Link"),
+        (clique.collect(), ":m0 = :m1, :m2, :m3, :m4, :m5, :m6, :m7"),
+    ];
     for (staying, deleted) in cases {
         let statements = staying.into_iter().map(|it| (it, false)).chain([(deleted.to_owned(), true)]);
         let outcome = delete_among(&owl_horst(), "", statements);

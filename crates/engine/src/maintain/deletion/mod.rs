@@ -149,7 +149,9 @@ impl<'a> Deletion<'a> {
             let plans = worker.plan_tasks(tasks, Some(&mut self.before));
             derived.append(worker.join(&plans, retired, Some(&self.before))?);
         }
+        let work = worker.statistics.work;
         let retirements = self.threatened.extend(retired, &self.before.store, worker);
+        worker.allowance.spend(worker.statistics.work - work);
         let is_thorough = self.support.begin_round(worker);
         self.judge(derived, is_thorough, retirements, worker)
     }
