@@ -176,22 +176,26 @@ fn a_hub_with_an_alias_does_not_take_its_class_with_it() {
     assert!(!outcome.gave_way && outcome.statistics.retired == 2, "{:?}", outcome.statistics);
 }
 
-/// Each clique has 3,000 members with a label each, and one of them loses its bond.
+/// Each clique has 3,000 members with a label each, and one of them loses its bond. That one is a blank node, and so is not the representative.
 #[test]
 fn a_member_that_leaves_a_clique_takes_only_its_own_triples() {
     let schema = ":match rdfs:subPropertyOf owl:sameAs . :label rdfs:subPropertyOf :name .
                   :key a owl:InverseFunctionalProperty . :topic a owl:FunctionalProperty .";
+    let member = |it| if it == 2500 { "_:leaver".to_owned() } else { format!(":m{it}") };
     // The last has so many triples that it is a hub.
     for (bond, uses) in
         [("@ = :m0", 0), (":m0 :match @", 0), ("@ :key 1", 0), (":page :topic @", 0), ("@ = :m0", 40_000)]
     {
-        let bonds = (0..3000).map(|it| (bond.replace('@', &format!(":m{it}")), it == 2500));
+        let bonds = (0..3000).map(|it| (bond.replace('@', &member(it)), it == 2500));
         let labels = (0..3000)
-            .map(|it| format!(":m{it} :label {it}"))
+            .map(|it| format!("{} :label {it}", member(it)))
             .chain((0..uses).map(|it| format!(":t{it} :of :m0")));
         let Outcome { gave_way, statistics, .. } =
             delete_among(&owl_horst(), schema, bonds.chain(labels.map(|it| (it, false))));
-        assert!(!gave_way && statistics.retired < 8 && statistics.merged == 0, "{bond}: {statistics:?}");
+        assert!(
+            !gave_way && (3..8).contains(&statistics.retired) && statistics.merged == 0,
+            "{bond}: {statistics:?}"
+        );
     }
 }
 

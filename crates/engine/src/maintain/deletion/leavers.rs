@@ -54,7 +54,7 @@ pub(super) fn divide(cliques: &[Id], grounds: &Grounds, before: &Store, worker: 
     let Context { store, exchange, statistics, .. } = worker;
     let (dissolved, shrunk, kept) = Default::default();
     let mut division = Division { dissolved, shrunk, kept, leavers: Outbox::new(LEAVERS, exchange) };
-    let Some((mut members, mut aliases)) = list_members(cliques, before, exchange) else { return division };
+    let Some([mut members, mut aliases]) = list_members(cliques, before, exchange) else { return division };
 
     let (mut outbox, everywhere) = (Outbox::new(GROUNDS, exchange), members.take_items(Address::Everyone));
     for stored in store.stored() {
@@ -98,7 +98,7 @@ fn list_members(
     cliques: &[Id],
     before: &Store,
     exchange: &mut Exchange,
-) -> Option<(Arrivals<Vec<Member>>, Arrivals<Vec<Member>>)> {
+) -> Option<[Arrivals<Vec<Member>>; 2]> {
     let hubs =
         exchange.broadcast(HUBS, cliques.iter().copied().filter(|&it| before.is_spread(Order::ByObject, it)));
     let (hubs, any) = exchange.complete((hubs, Any(!cliques.is_empty())));
@@ -116,7 +116,7 @@ fn list_members(
             aliases.push(exchange, terms[at].partition(), (alias, terms[at]));
         });
     }
-    Some(exchange.complete((members, aliases)))
+    Some(exchange.complete((members, aliases)).into())
 }
 
 /// Joins the terms that the `triples` make equal.
