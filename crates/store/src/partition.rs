@@ -6,11 +6,7 @@ use tessera_rdf::{Kind, Terms, packing::PackedTerms, prefetch};
 
 use crate::{
     Dictionary, DistinctTerms, Entry, Flags, Id, Order, QuadReader, Reader, Segment, Span, Strip, TermList,
-    Tuples, WORD_BITS,
-    dictionary::WantedTerm,
-    id::TERMS_MAX,
-    sort_words,
-    sorted_run::{Cursor, Scan},
+    Tuples, WORD_BITS, dictionary::WantedTerm, gallop, id::TERMS_MAX, sort_words, sorted_run::Scan,
 };
 
 /// The wanted terms are compared in the order of the stored ones, so each is brought into the core's cache so many terms before its turn.
@@ -174,7 +170,9 @@ impl Partition {
         let hashes = Vec::from_iter(groups.iter().map(|group| Id::from_bits(group[0].hash().into())));
         let mut candidates = Vec::new();
         for index in self.segments.iter().map(|it| &it.dictionary.index).filter(|index| !index.is_empty()) {
-            Cursor::for_each_under(index, Id::MIN, &hashes, |number, entry| {
+            let mut number = 0;
+            Reader::new([index]).for_each_under(Span::predicate(Id::MIN), &hashes, |entry| {
+                number = gallop(number, hashes.len(), |it| hashes[it] < entry.key());
                 // The position of the only term with this hash, or else the number of the group, after all positions.
                 let wanted = if let [only] = groups[number] { only.position() } else { ids.len() + number };
                 candidates.push((entry.value().bits() as u32, wanted));
@@ -226,28 +224,29 @@ impl Partition {
     /// The representative of each of `ids`, which must belong to this partition. Most terms are their own.
     pub fn representatives(&self, ids: &[Id]) -> Vec<Id> {
         let mut representatives = ids.to_vec();
-        let (mut reader, mut entries) = (self.stored_reader(Order::BySubject), Vec::new());
-        if reader.first_from(Span::predicate(Id::ALIAS_OF).start).is_none() {
+        let runs = self
+            .segments
+            .iter()
+            .map(|it| &it.by_subject)
+            .filter(|it| it.last_predicate() >= Some(Id::ALIAS_OF));
+        if ids.is_empty() || runs.clone().next().is_none() {
             return representatives;
         }
         const POSITION_BITS: u32 = WORD_BITS - Id::BITS;
+        let (mut reader, id_of) = (Reader::new(runs), |word: u64| Id::from_bits(word >> POSITION_BITS));
         for some in representatives.chunks_mut(1 << POSITION_BITS) {
-            let mut rising =
-                Vec::from_iter(some.iter().zip(0..).map(|(id, at)| id.bits() << POSITION_BITS | at));
+            // No literal is an alias.
+            let resources = some.iter().zip(0..).filter(|(id, _)| id.is_resource());
+            let mut rising = Vec::from_iter(resources.map(|(id, at)| id.bits() << POSITION_BITS | at));
             sort_words(&mut rising, &mut vec![0; some.len()]);
-            let mut next_alias = Entry::default();
-            for same in rising.chunk_by(|a, b| (a ^ b) >> POSITION_BITS == 0) {
-                let mut span = Span::key(Id::ALIAS_OF, Id::from_bits(same[0] >> POSITION_BITS));
-                if next_alias < span.start {
-                    next_alias = reader.first_from(span.start).unwrap_or(Entry::END);
+            let (mut keys, mut rest) = (Vec::from_iter(rising.iter().copied().map(id_of)), &rising[..]);
+            keys.dedup();
+            reader.for_each_under(Span::predicate(Id::ALIAS_OF), &keys, |alias| {
+                rest = &rest[gallop(0, rest.len(), |it| id_of(rest[it]) < alias.key())..];
+                for word in rest.iter().take_while(|&&word| alias.is_live() && id_of(word) == alias.key()) {
+                    some[(word % (1 << POSITION_BITS)) as usize] = alias.value();
                 }
-                while next_alias < span.end && reader.read(&mut span, &mut entries) {
-                    if let Some(alias) = entries.iter().find(|entry| entry.is_live()) {
-                        same.iter()
-                            .for_each(|word| some[(word % (1 << POSITION_BITS)) as usize] = alias.value());
-                    }
-                }
-            }
+            });
         }
         representatives
     }

@@ -5,6 +5,9 @@ use fearless_simd::{prelude::*, u64x8};
 use super::{Column, FLAG_BITS, GROUP_ROWS, id_of, lanes, number_of};
 use crate::{Entry, Id};
 
+/// With more keys than this, it is quicker to search them for each row than to compare each with all rows.
+const COMPARED_KEYS_MAX: usize = 64;
+
 /// The rows beyond a block's last entry mean nothing.
 #[derive(Debug, Default)]
 pub(crate) struct EntryGroup {
@@ -15,9 +18,29 @@ pub(crate) struct EntryGroup {
 
 impl EntryGroup {
     #[inline(always)]
-    pub fn unpack<S: Simd>(&mut self, simd: S, bytes: &[u8], [keys, values]: &[Column; 2], group: usize) {
+    pub fn unpack_keys<S: Simd>(&mut self, simd: S, bytes: &[u8], keys: &Column, group: usize) {
         lanes::store(keys.group(simd, bytes, group), &mut self.keys);
+    }
+
+    #[inline(always)]
+    pub fn unpack_values<S: Simd>(&mut self, simd: S, bytes: &[u8], values: &Column, group: usize) {
         lanes::store(values.group(simd, bytes, group), &mut self.values);
+    }
+
+    /// A bit for each row that has one of the rising `wanted` keys.
+    #[inline(always)]
+    pub fn rows_under<S: Simd>(&self, simd: S, wanted: &[Id]) -> u64 {
+        let (keys, mut rows) = (lanes::load(simd, &self.keys), 0);
+        if wanted.len() > COMPARED_KEYS_MAX {
+            let is_wanted = |&key: &u64| wanted.binary_search(&id_of(key)).is_ok();
+            return self.keys.iter().rfold(0, |rows, key| rows << 1 | u64::from(is_wanted(key)));
+        }
+        for &key in wanted {
+            for (place, keys) in keys.iter().enumerate() {
+                rows |= keys.simd_eq(number_of(key)).to_bitmask() << (place * lanes::LANES);
+            }
+        }
+        rows
     }
 
     #[inline(always)]

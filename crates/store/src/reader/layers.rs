@@ -29,6 +29,11 @@ impl Reader<'_> {
         self
     }
 
+    /// Whether it shows any fact of the upper layer.
+    pub fn has_upper_facts(&self) -> bool {
+        self.upper.is_some()
+    }
+
     #[inline]
     pub(super) fn shows_both(&self, start: Entry) -> bool {
         self.upper.is_some() && start < Span::UPPER_LAYER.start
@@ -38,12 +43,17 @@ impl Reader<'_> {
         self.upper.as_mut().expect("it shows both layers")
     }
 
-    pub(super) fn read_both(&mut self, span: &mut Span, entries: &mut Vec<Entry>) -> bool {
+    pub(super) fn read_both(
+        &mut self,
+        span: &mut Span,
+        entries: &mut Vec<Entry>,
+        read: impl Fn(&mut Self, &mut Span, &mut Vec<Entry>) -> bool,
+    ) -> bool {
         span.end = span.end.min(Span::LOWER_LAYER.end);
         let (mut above, mut upper) = (Span { start: raised(span.start), end: Entry::END }, Vec::new());
-        self.read_stored(span, entries);
+        read(self, span, entries);
         above.end = raised(span.start);
-        if self.upper().read_stored(&mut above, &mut upper) {
+        if read(self.upper(), &mut above, &mut upper) {
             if !above.is_empty() {
                 span.start = lowered(above.start);
                 entries.retain(|&entry| entry < span.start);

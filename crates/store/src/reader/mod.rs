@@ -12,6 +12,8 @@ use crate::{
 
 /// How many blocks of each run one [`Reader::read`] takes at most.
 const BLOCKS_PER_READ: usize = 8;
+/// [`Reader::read_under`] takes so many times more, since it seldom wants all of a block.
+const BATCH_READS: usize = 4;
 /// So many triples are looked for in one run after another. They stay in the core's own cache meanwhile.
 const WANTED_MAX: usize = 1 << 11;
 /// Fewer entries are quicker to sort.
@@ -70,9 +72,47 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn read(&mut self, span: &mut Span, entries: &mut Vec<Entry>) -> bool {
         if self.shows_both(span.start) {
-            self.read_both(span, entries)
+            self.read_both(span, entries, Self::read_stored)
         } else {
             self.read_stored(span, entries)
+        }
+    }
+
+    /// The same for only the entries that have one of the rising `keys`, under any predicate. It takes about as long as the shorter of
+    /// the two lists, and is several times quicker than a read for each key.
+    pub fn read_under(&mut self, span: &mut Span, keys: &[Id], entries: &mut Vec<Entry>) -> bool {
+        let read = |reader: &mut Self, span: &mut Span, entries: &mut Vec<Entry>| {
+            entries.clear();
+            while entries.is_empty() && !keys.is_empty() && !span.is_empty() {
+                let (mut part, blocks_max, mut sources) = (*span, BATCH_READS * reader.blocks_per_read, 0);
+                let due = Vec::from_iter(
+                    reader.cursors.iter_mut().map(|it| it.blocks_under(&mut part, keys, blocks_max)),
+                );
+                for (cursor, due) in reader.cursors.iter_mut().zip(due) {
+                    let start = entries.len();
+                    cursor.append_under(&due, (part, keys), entries);
+                    sources += usize::from(entries.len() > start);
+                }
+                span.start = part.end;
+                if sources > 1 {
+                    keep_newest(entries);
+                }
+            }
+            span.start = if keys.is_empty() { span.end } else { span.start };
+            !entries.is_empty()
+        };
+        if self.shows_both(span.start) {
+            self.read_both(span, entries, read)
+        } else {
+            read(self, span, entries)
+        }
+    }
+
+    /// Hands over those entries in order.
+    pub fn for_each_under(&mut self, mut span: Span, keys: &[Id], mut take: impl FnMut(Entry)) {
+        let mut entries = Vec::new();
+        while self.read_under(&mut span, keys, &mut entries) {
+            entries.iter().copied().for_each(&mut take);
         }
     }
 

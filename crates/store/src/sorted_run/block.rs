@@ -26,7 +26,6 @@ pub(super) const BLOCK_ENTRIES: usize = ROWS_MAX;
 const HITS_MAX: usize = 64;
 /// To find so many births one by one takes about as long as to unpack all those of a block.
 const SINGLE_BIRTHS_MAX: usize = 8;
-const SCANNED_AT_ONCE: usize = 16;
 /// Names the optional column of births.
 pub(super) const BIRTHS: u8 = 1;
 
@@ -147,7 +146,10 @@ impl<'a> Block<'a> {
     #[inline(never)]
     fn unpack(&mut self, group: usize) {
         self.group = Some(group);
-        dispatch!(level(), simd => self.unpacked.unpack(simd, &self.bytes, &self.columns, group));
+        dispatch!(level(), simd => {
+            self.unpacked.unpack_keys(simd, &self.bytes, &self.columns[0], group);
+            self.unpacked.unpack_values(simd, &self.bytes, &self.columns[1], group);
+        });
     }
 
     /// Appends the entries from `from` on.
@@ -181,23 +183,32 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Calls `found` with each entry that has one of the rising `wanted` keys, and with that key's position.
-    pub fn scan_for(&self, wanted: &[Id], room: &mut [Vec<u64>; 2], mut found: impl FnMut(usize, Entry)) {
-        self.unpack_columns(room);
-        let [keys, values] = room;
-        keys.extend([u64::MAX; SCANNED_AT_ONCE]);
-        let (keys, mut row) = (&keys[..], 0);
-        dispatch!(level(), simd => for (place, &id) in wanted.iter().enumerate() {
-            let key = number_of(id);
-            while keys[row + SCANNED_AT_ONCE - 1] < key {
-                row += SCANNED_AT_ONCE;
+    /// Appends the entries that have one of the rising `keys`. It unpacks only the groups that may have one.
+    pub fn append_under(&mut self, mut keys: &[Id], all: &mut Vec<Entry>) {
+        if let Some(records) = self.records {
+            let entries = (0..self.entries).map(|index| records.entry(&self.bytes, index));
+            return all.extend(entries.filter(|entry| keys.binary_search(&entry.key()).is_ok()));
+        }
+        let (bytes, mut group) = (&self.bytes[..], 0);
+        dispatch!(level(), simd => while group * GROUP_ROWS < self.entries {
+            keys = &keys[gallop(0, keys.len(), |it| number_of(keys[it]) < self.first_keys[group])..];
+            let Some(&key) = keys.first() else { break };
+            group = group.max(count_below(simd, &self.first_keys, number_of(key)).saturating_sub(1));
+            // A key may go on into the next group.
+            let last = self.first_keys.get(group + 1).copied().unwrap_or(u64::MAX);
+            let own = &keys[..gallop(1, keys.len(), |it| number_of(keys[it]) <= last)];
+            self.unpacked.unpack_keys(simd, bytes, &self.columns[0], group);
+            let present = (1 << GROUP_ROWS.min(self.entries - group * GROUP_ROWS)) - 1;
+            let mut rows = self.unpacked.rows_under(simd, own) & present;
+            self.group = (rows != 0).then_some(group);
+            if rows != 0 {
+                self.unpacked.unpack_values(simd, bytes, &self.columns[1], group);
             }
-            row += count_below(simd, keys[row..].first_chunk().expect("the keys are padded"), key);
-            while keys[row] == key {
-                let bare = Entry::new(self.predicate, id, Id::MIN);
-                found(place, Entry::from_bits(bare.bits() | u128::from(values[row])));
-                row += 1;
+            while rows != 0 {
+                all.push(self.unpacked.entry(self.predicate, rows.trailing_zeros() as usize));
+                rows &= rows - 1;
             }
+            group += 1;
         });
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use tessera_store::{Entry, Id, Span};
 
 use super::lookup::Site;
-use crate::{algorithms::for_each_key, plan::Probe};
+use crate::plan::Probe;
 
 #[derive(Default)]
 pub(super) struct Prefetched {
@@ -44,27 +44,24 @@ impl Prefetched {
         let (mut entries, mut buffer, mut count) =
             (self.entries.take().unwrap_or_default(), Vec::new(), keys.len());
         entries.clear();
-        for_each_key(
-            &mut site.reader(probe.order, probe.age),
-            probe.kind.span(),
-            keys,
-            |reader, position, mut span| {
-                let mut has_enough = false;
-                while position < count && !has_enough && reader.read(&mut span, &mut buffer) {
-                    for &entry in buffer.iter().filter(|entry| entry.is_live()) {
-                        entries.push(entry);
-                        has_enough = probe.one_is_enough.is_some_and(|flags| entry.flags().has(flags));
-                        if has_enough {
-                            break;
-                        }
-                    }
-                    while entries.len() > room {
-                        count /= 2;
-                        entries.retain(|entry| entry.key() < keys[count]);
+        let (mut reader, mut left) = (site.reader(probe.order, probe.age), probe.kind.span());
+        // One entry has been enough for the predicate and key that end here.
+        let mut enough_before = Entry::default();
+        while reader.read_under(&mut left, &keys[..count], &mut buffer) {
+            for &entry in &buffer {
+                if entry.is_live() && entry >= enough_before {
+                    entries.push(entry);
+                    if probe.one_is_enough.is_some_and(|flags| entry.flags().has(flags)) {
+                        enough_before = Span::key(entry.predicate(), entry.key()).end;
                     }
                 }
-            },
-        );
+            }
+            left.start = left.start.max(enough_before);
+            while entries.len() > room {
+                count /= 2;
+                entries.retain(|entry| entry.key() < keys[count]);
+            }
+        }
         site.count(entries.len());
         entries.sort_unstable_by_key(|entry| (entry.key(), entry.value()));
         (self.read, self.width) = (first..first + count.max(1), 2 * count.max(1));

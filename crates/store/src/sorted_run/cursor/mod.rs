@@ -1,35 +1,16 @@
 //! Finds entries in a sorted run, unpacking as little as it can.
 
-use std::ops::Range;
+mod batch;
 
+pub(crate) use self::batch::Hit;
 use super::{
     SortedRun,
-    block::{BLOCK_ENTRIES, Block, BlockHeader, Listing, gallop},
+    block::{BLOCK_ENTRIES, Block, BlockHeader},
 };
-use crate::{Entry, Flags, Id, Span, blocks::ReadAhead};
+use crate::{Entry, Flags, Span, blocks::ReadAhead};
 
 /// Fewer entries than this are not worth counting without reading them.
 const FEW_ENTRIES: usize = 128;
-/// To unpack all of a block's keys costs as much as to search it for so many.
-const KEYS_PER_BLOCK_MIN: usize = 8;
-
-/// A batch prefetches each block so many blocks before its turn.
-const BLOCKS_AHEAD: usize = 4;
-
-/// An entry that a batch has found.
-pub(crate) struct Hit<'h, 'a> {
-    pub stored: Entry,
-    /// Its block and its row, if the run stores births.
-    place: Option<(&'h mut Block<'a>, usize)>,
-}
-
-impl Hit<'_, '_> {
-    /// As [`Cursor::stored_birth`].
-    #[inline]
-    pub fn stored_birth(self) -> Option<u32> {
-        self.place.map(|(block, row)| block.birth(row))
-    }
-}
 
 /// A place in a run. Moving a little way forward is cheapest, so sort the keys before looking them up.
 #[derive(Debug)]
@@ -146,97 +127,6 @@ impl<'a> Cursor<'a> {
         self.get(target)
     }
 
-    /// Calls `found` with the position of each of the sorted `wanted` whose triple the run has. It lists their blocks first, so that
-    /// memory and disk can bring the next while it searches one.
-    pub fn find_batch(&mut self, wanted: &[Entry], mut found: impl FnMut(usize, Hit)) {
-        let (run, needed, due) = (self.run, self.needed, self.blocks_for(wanted));
-        due.iter().take(BLOCKS_AHEAD).skip(1).for_each(|it| run.blocks.prefetch(it.0.place, &mut self.ahead));
-        for (turn, (listing, positions)) in due.iter().enumerate() {
-            due.get(turn + BLOCKS_AHEAD).inspect(|it| run.blocks.prefetch(it.0.place, &mut self.ahead));
-            if self.blocks_begun != listing.place.index + 1 || self.block.entries == 0 {
-                self.block.open_listed(run, *listing, &mut self.ahead);
-                self.blocks_begun = listing.place.index + 1;
-            }
-            run.blocks.announce(due[turn + 1..].iter().map(|it| it.0.place.index), &mut self.ahead);
-            self.block.find_each(&wanted[positions.clone()], &mut |block, position, row| {
-                let stored = block.entry(row);
-                if passes(stored.flags(), needed) {
-                    found(
-                        positions.start + position,
-                        Hit { stored, place: run.has_births.then_some((block, row)) },
-                    );
-                }
-            });
-        }
-        if !due.is_empty() {
-            // The next seek searches anew, but need not open that block again.
-            (self.block_end, self.floor, self.head) =
-                (self.start_of(self.blocks_begun), Entry::END, Entry::END);
-            self.index = self.block.entries;
-        }
-    }
-
-    /// The blocks that may have some of the sorted `wanted`, each with the positions of those.
-    fn blocks_for(&mut self, wanted: &[Entry]) -> Vec<(Listing, Range<usize>)> {
-        let (firsts, mut due, mut begun, mut end) = (&self.run.firsts, Vec::new(), 0, 0);
-        while let Some(&target) = wanted.get(end) {
-            begun = firsts.partition_point_with(&mut self.block.firsts, begun, |first| first <= target);
-            let (start, next) = (end, self.start_of(begun));
-            end = gallop(start + 1, wanted.len(), |it| wanted[it] < next);
-            let Some(index) = begun.checked_sub(1) else { continue };
-            let (first, header) = (self.start_of(index), self.header(index));
-            if !header.ends_before(first, target) && passes(header.possible_flags, self.needed) {
-                let own = match header.ends_before(first, wanted[end - 1]) {
-                    true => gallop(start + 1, end, |it| !header.ends_before(first, wanted[it])),
-                    false => end,
-                };
-                let place = self.run.blocks.place_of(index, &mut self.ahead);
-                due.push((Listing { first, entries: header.entries, place }, start..own));
-            }
-        }
-        due
-    }
-
-    /// Calls `found` with each entry of a `run` that has the `predicate` and one of the rising `keys`, and with that key's position.
-    pub fn for_each_under(
-        run: &'a SortedRun,
-        predicate: Id,
-        keys: &[Id],
-        mut found: impl FnMut(usize, Entry),
-    ) {
-        let (mut cursor, span_of) =
-            (Self::new(run, Flags::NONE), |position: usize| Span::key(predicate, keys[position]));
-        let (mut next, mut entries, mut room) = (0, Vec::new(), Default::default());
-        while next < keys.len() {
-            cursor.announce((next..keys.len()).map(|it| span_of(it).start));
-            cursor.seek(span_of(next).start);
-            cursor.read_until(span_of(next).end, &mut entries);
-            entries.drain(..).for_each(|entry| found(next, entry));
-            next = gallop(next + 1, keys.len(), |it| span_of(it).end <= cursor.head);
-            let is_in_block = |it: usize| it < keys.len() && span_of(it).end <= cursor.block_end;
-            if cursor.index < cursor.block.entries && is_in_block(next + KEYS_PER_BLOCK_MIN - 1) {
-                let (start, end) = (next, gallop(next, keys.len(), is_in_block));
-                cursor
-                    .block
-                    .scan_for(&keys[start..end], &mut room, |place, entry| found(start + place, entry));
-                next = end;
-            }
-        }
-    }
-
-    /// Says which rising `targets` come next, so that a disk can fetch their blocks together.
-    #[inline]
-    pub fn announce(&mut self, targets: impl Iterator<Item = Entry>) {
-        let (run, mut begun, (mut firsts, mut headers)) = (self.run, self.blocks_begun, Default::default());
-        let block_of = |target: Entry| {
-            begun = run.firsts.partition_point_with(&mut firsts, begun, |first| first <= target.bare());
-            let (block, first) = (begun.checked_sub(1)?, run.firsts.at_with(&mut firsts, begun - 1));
-            (first <= target && !run.headers.at(&mut headers, block).ends_before(first, target))
-                .then_some(block)
-        };
-        run.blocks.announce(targets.filter_map(block_of), &mut self.ahead);
-    }
-
     /// What the run stores as the birth of the entry that [`Cursor::get`] has just found, if it stores births.
     #[inline]
     pub fn stored_birth(&mut self) -> Option<u32> {
@@ -304,27 +194,4 @@ impl<'a> Cursor<'a> {
 #[inline(always)]
 fn passes(flags: Flags, needed: Flags) -> bool {
     flags.has(if flags.is_live() { needed } else { needed.without(Flags::MARKED) })
-}
-
-#[test]
-fn the_entries_under_many_keys_are_found_however_close_those_lie() {
-    let (mut random, id) = (fastrand::Rng::with_seed(7), Id::from_bits);
-    for (keys_max, wanted) in
-        [(10, 5), (300, 200), (5_000, 20), (5_000, 200), (5_000, 9_000), (1 << 32, 9_000)]
-    {
-        let entry = |_| Entry::new(id(random.u64(1..4)), id(random.u64(..keys_max)), id(random.u64(..9_999)));
-        let entries = std::collections::BTreeSet::from_iter((0..20_000).map(entry));
-        let mut keys = Vec::from_iter((0..wanted).map(|_| id(random.u64(..keys_max))));
-        keys.extend(entries.iter().step_by(BLOCK_ENTRIES).map(|entry| entry.key()));
-        keys.sort_unstable();
-        keys.dedup();
-        let run: SortedRun = entries.iter().copied().collect();
-        for predicate in (0..5).map(id) {
-            let mut found = Vec::new();
-            Cursor::for_each_under(&run, predicate, &keys, |position, entry| found.push((position, entry)));
-            let own = entries.iter().filter(|entry| entry.predicate() == predicate);
-            let expected = own.filter_map(|&entry| Some((keys.binary_search(&entry.key()).ok()?, entry)));
-            assert_eq!(found, Vec::from_iter(expected), "{wanted} of {keys_max} keys");
-        }
-    }
 }
