@@ -241,16 +241,15 @@ pub fn in_parallel<T: Send>(
     work: impl Fn(usize) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     let (next, results) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
-    std::thread::scope(|scope| {
-        for _ in 0..threads.max(1).min(partitions.len()) {
-            scope.spawn(|| {
-                while let Some(&partition) = partitions.get(next.fetch_add(1, Ordering::Relaxed)) {
-                    let result =
-                        work(partition).inspect_err(|_| next.store(partitions.len(), Ordering::Relaxed));
-                    results.lock().push(result);
-                }
-            });
+    let take_turns = || {
+        while let Some(&partition) = partitions.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let result = work(partition).inspect_err(|_| next.store(partitions.len(), Ordering::Relaxed));
+            results.lock().push(result);
         }
+    };
+    std::thread::scope(|scope| {
+        (1..threads.min(partitions.len())).for_each(|_| _ = scope.spawn(take_turns));
+        take_turns();
     });
     results.into_inner().into_iter().collect()
 }

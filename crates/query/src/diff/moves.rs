@@ -4,9 +4,7 @@
 //! [`Id::ALIAS_OF`], so the segments that the versions do not share list them all. The terms with the same two representatives
 //! make a [`Part`]. Every clique of either version is a union of parts, and only the part that has not moved is not listed.
 
-use std::collections::BTreeMap;
-
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tessera_store::{Id, Span};
 
@@ -35,13 +33,15 @@ pub(crate) struct ChangedClique {
     pub size: u64,
     /// Those of them that have moved.
     pub moved: Vec<Id>,
+    /// The size of the largest clique that one of them is in, in the other version.
+    pub size_there: u64,
 }
 
 pub(crate) struct Moves<'a> {
     closures: [&'a Closure; 2],
     parts: HashMap<Id, Part>,
     /// Those of each version, by their representatives.
-    pub cliques: [BTreeMap<Id, ChangedClique>; 2],
+    pub cliques: [HashMap<Id, ChangedClique>; 2],
     /// How many terms each partition of the version to start from has, if any term has moved.
     term_counts: Vec<u32>,
 }
@@ -85,19 +85,25 @@ impl<'a> Moves<'a> {
                 cliques.entry(representative).or_default().moved.push(term);
             }
         }
-        let representatives = self.cliques.iter().flat_map(BTreeMap::keys).copied();
-        let staying = Vec::from_iter(representatives.filter(|&it| !self.has_moved(it)));
+        let representatives = self.cliques.iter().flat_map(HashMap::keys).copied();
+        let mut staying = Vec::from_iter(representatives.filter(|&it| !self.has_moved(it)));
+        staying.sort_unstable();
+        staying.dedup();
         let old = Vec::from_iter(staying.iter().copied().filter(|&it| self.was_known(it)));
         let sizes = earlier.counted_sizes(&old)?;
-        for representative in staying {
+        for &representative in &staying {
             let left = self.cliques[FROM].entry(representative).or_default().moved.len() as u64;
             let stayed = sizes.get(&representative).map_or(1, |size| size - left);
             self.cliques.iter_mut().for_each(|it| it.entry(representative).or_default().size = stayed);
         }
-        self.cliques
-            .iter_mut()
-            .flat_map(BTreeMap::values_mut)
-            .for_each(|it| it.size += it.moved.len() as u64);
+        self.cliques.iter_mut().flat_map(HashMap::values_mut).for_each(|it| it.size += it.moved.len() as u64);
+        let stayed = staying.into_iter().map(|it| [it; 2]);
+        for part in HashSet::<Part>::from_iter(self.parts.values().copied().chain(stayed)) {
+            let [before, after] = [FROM, TO].map(|side| self.cliques[side][&part[side]].size);
+            for (side, size) in [(FROM, after), (TO, before)] {
+                self.cliques[side].entry(part[side]).and_modify(|it| it.size_there = it.size_there.max(size));
+            }
+        }
         Ok(())
     }
 
@@ -113,13 +119,6 @@ impl<'a> Moves<'a> {
     /// The part of a `member` of the clique of `representative`.
     pub fn part_of(&self, member: Id, representative: Id) -> Part {
         self.parts.get(&member).copied().unwrap_or([representative; 2])
-    }
-
-    /// The size of the largest clique that a member of a changed one is in, in the other version.
-    pub fn size_there(&self, side: usize, representative: Id) -> u64 {
-        let members = self.cliques[side][&representative].moved.iter().chain([&representative]);
-        let others = members.map(|&member| self.part_of(member, representative)[1 - side]);
-        others.map(|other| self.cliques[1 - side][&other].size).max().unwrap_or(1)
     }
 
     /// For each of some changed cliques of one version, the part that has its canonical member.

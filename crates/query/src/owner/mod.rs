@@ -22,6 +22,7 @@ use tessera_store::{Entry, Flags, Id, Layout, Order, Partition, Reader, Segment,
 pub use self::cliques::AliasCounts;
 use self::cliques::{CliqueCounter, texts};
 use crate::request::SIZES_LOOKED_UP_MAX;
+use crate::request::counts::PREDICATES_MAX;
 use crate::request::pattern::{route, span, visible};
 use crate::{Pattern, Reply, Request, View};
 
@@ -90,10 +91,9 @@ pub fn answer(
         }
         Request::ScanKeys(view, order, span, keys) => scan_keys(partition.reader(*order), *view, *span, keys),
         &Request::Differing(_, view, span) => differing(partition, other, view, span),
+        &Request::ChangedPredicates(_, span) => predicates(unshared(partition, other), span),
         Request::Compare(_, span) => compare(partition, other, *span),
-        &Request::Predicates(span) => Reply::Predicates(
-            partition.reader(Order::BySubject).predicates(span).take(SCAN_ENTRIES_MAX).collect(),
-        ),
+        &Request::Predicates(span) => predicates(partition.reader(Order::BySubject), span),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Sample(stride) => {
             let has_lines = |predicate| predicate < visible().end.predicate() || predicate == Id::ALIAS_OF;
@@ -144,6 +144,10 @@ pub fn answer(
     })
 }
 
+fn predicates(mut reader: Reader, span: Span) -> Reply {
+    Reply::Predicates(reader.predicates(span).take(PREDICATES_MAX).collect())
+}
+
 fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: usize) -> Reply {
     let mut readers = [Order::BySubject, Order::ByObject].map(|order| partition.reader(order));
     let (mut values, mut entries) = (Vec::new(), Vec::new());
@@ -162,20 +166,8 @@ fn values(layout: &Layout, partition: &Partition, patterns: &[Pattern], limit: u
 /// The answer to [`Request::ScanKeys`]. It goes through one predicate after another, and so reads no block twice.
 fn scan_keys(mut reader: Reader, view: View, mut rest: Span, keys: &[Id]) -> Reply {
     let (mut page, mut entries) = (Vec::new(), Vec::new());
-    while page.len() < SMALL_PAGE_ENTRIES_MAX {
-        let Some(next) = reader.first_from(rest.start).filter(|&next| next < rest.end) else {
-            return Reply::Scan(page, Span { start: rest.end, ..rest });
-        };
-        let Some(&key) = keys.get(keys.partition_point(|&key| key < next.key())) else {
-            rest.start = Span::predicate(next.predicate()).end;
-            continue;
-        };
-        let mut of_key = Span::key(next.predicate(), key);
-        of_key.start = of_key.start.max(rest.start);
-        while page.len() < SMALL_PAGE_ENTRIES_MAX && reader.read(&mut of_key, &mut entries) {
-            page.extend(entries.iter().filter(|&&entry| view.shows(entry)));
-        }
-        rest.start = if page.len() < SMALL_PAGE_ENTRIES_MAX { of_key.end } else { of_key.start };
+    while page.len() < SMALL_PAGE_ENTRIES_MAX && reader.read_under(&mut rest, keys, &mut entries) {
+        page.extend(entries.iter().filter(|&&entry| view.shows(entry)));
     }
     Reply::Scan(page, rest)
 }
@@ -189,20 +181,22 @@ fn segments_to_compare<'a>(
     ([ours, theirs], ours.iter().zip(theirs).take_while(|(one, other)| Arc::ptr_eq(one, other)).count())
 }
 
-/// Readers of the segments that only one of two versions has, and of each version. Also says whether `there` has all those of `here`.
-fn readers_to_compare<'a>(here: &'a Partition, there: Option<&'a Partition>) -> ([Reader<'a>; 3], bool) {
+/// A reader by subject of some stacks of segments.
+fn reader_of<'a>(stacks: &[&'a [Arc<Segment>]]) -> Reader<'a> {
+    Reader::new(stacks.iter().copied().flatten().map(|segment| &segment.by_subject)).with_upper_facts()
+}
+
+/// A reader of the segments that only one of two versions has.
+fn unshared<'a>(here: &'a Partition, there: Option<&'a Partition>) -> Reader<'a> {
     let ([ours, theirs], shared) = segments_to_compare(here, there);
     // Both sides count: a merge forgets a triple that came and went within the segments that it replaces.
-    let readers = [[&ours[shared..], &theirs[shared..]], [ours, &[]], [theirs, &[]]].map(|stacks| {
-        Reader::new(stacks.into_iter().flatten().map(|segment| segment.run(Order::BySubject)))
-            .with_upper_facts()
-    });
-    (readers, shared == ours.len())
+    reader_of(&[&ours[shared..], &theirs[shared..]])
 }
 
 /// The answer to [`Request::Differing`].
 fn differing(here: &Partition, there: Option<&Partition>, view: View, mut span: Span) -> Reply {
-    let ([mut unshared, mut ours, mut theirs], _) = readers_to_compare(here, there);
+    let (mut unshared, (stacks, _)) = (unshared(here, there), segments_to_compare(here, there));
+    let [mut ours, mut theirs] = stacks.map(|stack| reader_of(&[stack]));
     let shows = |reader: &mut Reader, entry| reader.get(entry).is_some_and(|it| view.shows(it));
     let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
     while examined < SMALL_PAGE_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
@@ -214,21 +208,31 @@ fn differing(here: &Partition, there: Option<&Partition>, view: View, mut span: 
 
 /// The answer to [`Request::Compare`].
 fn compare(here: &Partition, there: Option<&Partition>, mut span: Span) -> Reply {
-    // If all are theirs, what `unshared` shows as live is live in the other version, which spares most look-ups after a night.
-    let ([mut unshared, mut ours, mut theirs], are_all_theirs) = readers_to_compare(here, there);
+    let (mut unshared, (stacks, shared)) = (unshared(here, there), segments_to_compare(here, there));
+    let are_all_theirs = shared == stacks[0].len();
+    // An entry says whether its triple was live in the segments before it, so the large old ones need not be read. But it does not
+    // say so of the other layer.
+    let has_layers = stacks.iter().any(|stack| reader_of(&[stack]).has_upper_facts());
+    let stacks = stacks.map(|stack| &stack[if has_layers { 0 } else { shared }..]);
+    let mut readers = stacks.map(|stack| reader_of(&[stack]));
     let (mut page, mut entries, mut examined) = (Vec::new(), Vec::new(), 0);
     while examined < SCAN_ENTRIES_MAX && unshared.read(&mut span, &mut entries) {
         examined += entries.len();
         entries.retain(|entry| !(are_all_theirs && entry.is_live()));
-        let mut is_gone = vec![true; entries.len()];
-        theirs.get_each(&entries, |position, stored| is_gone[position] = !stored.is_live());
-        let gone = entries.iter().zip(is_gone).filter_map(|(entry, is_gone)| is_gone.then_some(entry));
-        // An amendment says that the triple was live, so the large old segments need not be read.
-        let mut was_live = |entry: Entry| {
-            (are_all_theirs && entry.flags().has(Flags::AMENDS))
-                || ours.get(entry).is_some_and(Entry::is_live)
-        };
-        page.extend(gone.filter(|&&entry| was_live(entry)).map(|entry| entry.bare()));
+        // The other version goes first, since it has most of them.
+        for (side, must_be_live) in [(1, false), (0, true)] {
+            let is_only_source = !has_layers && stacks[1 - side].is_empty();
+            let unless_found = |it: &Entry| {
+                if is_only_source { it.is_live() } else { !has_layers && it.flags().has(Flags::AMENDS) }
+            };
+            let mut are_live = Vec::from_iter(entries.iter().map(unless_found));
+            if !is_only_source {
+                readers[side].get_each(&entries, |position, stored| are_live[position] = stored.is_live());
+            }
+            let mut are_live = are_live.into_iter();
+            entries.retain(|_| are_live.next() == Some(must_be_live));
+        }
+        page.extend(entries.iter().map(|entry| entry.bare()));
     }
     Reply::Scan(page, span)
 }

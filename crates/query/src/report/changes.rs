@@ -96,8 +96,8 @@ impl VersionPair<'_> {
     /// What a run's report says of the difference, but for the parts that need the rules. The `earlier_report` only saves work.
     pub fn changes(self, earlier_report: Option<&Changes>) -> Result<Changes> {
         let ((since, earlier), (_, later)) = (self.from, self.to);
-        let predicates = PredicateChanges::between(earlier, later)?;
         let moves = Moves::find(self, COUNTING_THREADS)?;
+        let predicates = PredicateChanges::between(self, moves.as_ref())?;
         let (removed, removed_is_estimate) = self.removed(moves.as_ref())?;
         let NamedCliques { largest, grown, split } = match &moves {
             Some(moves) => self.cliques_by_moves(moves, earlier_report, predicates.had_triples)?,
@@ -126,11 +126,7 @@ impl VersionPair<'_> {
     ) -> Result<NamedCliques> {
         let changed = |side: usize| {
             moves.cliques[side].iter().filter(|(_, it)| it.size > 1).map(move |(&representative, it)| {
-                CliqueChange {
-                    representative,
-                    members: it.size,
-                    members_there: moves.size_there(side, representative),
-                }
+                CliqueChange { representative, members: it.size, members_there: it.size_there }
             })
         };
         let most = |side, notable: fn(&CliqueChange) -> bool| {

@@ -87,3 +87,6 @@ impl Estimate {
         self.triples / self.objects.max(1.0)
     }
 }
+
+/// A list of predicates has no more.
+pub(crate) const PREDICATES_MAX: usize = 1 << 14;

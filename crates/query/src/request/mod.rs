@@ -100,6 +100,8 @@ pub enum Request {
     Draw(Vec<(Pattern, u64)>),
     /// A page of the quads, from this triple and graph on, that are held here and not in the version of this number, which has the same ids.
     CompareQuads(u64, (Entry, Id)),
+    /// The first predicates of a span whose triples may differ in the version of this number, which has the same ids.
+    ChangedPredicates(u64, Span),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -120,6 +122,7 @@ impl Request {
             Self::Compare(other, span) | Self::Differing(other, _, span) => {
                 Some((other, Reply::Scan(Vec::new(), Span { start: span.end, ..span })))
             }
+            Self::ChangedPredicates(other, _) => Some((other, Reply::Predicates(Vec::new()))),
             Self::CompareQuads(other, from) => {
                 Some((other, Reply::Quads(QuadPage { found: Vec::new(), done: 1, from, work: 0 })))
             }
