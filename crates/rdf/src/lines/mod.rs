@@ -29,7 +29,9 @@ use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Scope, 
 /// No term of a line this long can be too long, even with its scope's prefix.
 const PLAIN_BYTES_MAX: usize = TERM_BYTES_MAX - 256;
 
-/// The text is asked for this far ahead: about two batches of lines.
+const LINES_AT_ONCE: usize = TERMS_AT_ONCE / 3;
+
+/// The text is asked for this far ahead.
 const AHEAD_BYTES: usize = 8 << 10;
 
 /// A line has room for four of the longest terms, since rules and equality may bring any together. A patch must also be able to
@@ -126,6 +128,7 @@ struct LineParser<'a> {
 /// The parts of a line, of which only the graph has been checked.
 #[derive(Clone, Copy)]
 struct Words<'l> {
+    action: Action,
     terms: [Word<'l>; 3],
     graph: Option<&'l [u8]>,
     repeats_subject: bool,
@@ -139,19 +142,21 @@ impl LineParser<'_> {
         dispatch!(Level::new(), simd => self.lines(simd, text, on_bad_line))
     }
 
-    /// Cuts several lines before it takes any, so that their terms wait for memory together.
+    /// Cuts the next few lines before it takes the last few, so that their terms wait for memory together, and while it works.
     #[inline(always)]
     fn lines<S: Simd>(&mut self, simd: S, text: Padded, on_bad_line: OnBadLine) -> Result<usize, Error> {
-        let (mut rest, mut batch, mut tags) = (text, [(text, None); TERMS_AT_ONCE / 2], [0; TERMS_AT_ONCE]);
+        let (mut rest, mut tags) = (text, [0; TERMS_AT_ONCE]);
+        let [mut batch, mut earlier] =
+            [&mut [(text, None); LINES_AT_ONCE], &mut [(text, None); LINES_AT_ONCE]];
         // The subject of the line above, as it was cut and as it was taken.
-        let (mut subject, mut position) = (None, None);
+        let (mut subject, mut position, mut earlier_lines) = (None, None, 0);
         loop {
             let (mut lines, mut awaited) = (0, 0);
             while lines < batch.len()
                 && let Some(end) = rest.find::<4, S>(simd, b'\n')
             {
-                let may_be_plain = self.format != Format::Patch && end <= PLAIN_BYTES_MAX;
-                let words = if may_be_plain { self.cut(simd, rest.until(end), subject) } else { None };
+                let words =
+                    if end <= PLAIN_BYTES_MAX { self.cut(simd, rest.until(end), subject) } else { None };
                 subject = words.map(|words| words.terms[0]);
                 // Predicates are few, and stay in the cache.
                 if let Some(Words { terms: [subject, _, object], repeats_subject, .. }) = words {
@@ -164,10 +169,9 @@ impl LineParser<'_> {
                 batch[lines] = (rest.until(end), words);
                 (rest, lines) = (rest.after(end + 1), lines + 1);
             }
-            self.chunk.terms.prefetch(&tags[..awaited]);
-            for (line, words) in &batch[..lines] {
+            for (line, words) in &earlier[..earlier_lines] {
                 position = match words {
-                    Some(words) => self.take(simd, Action::Add, words, position),
+                    Some(words) => self.take(simd, words, position),
                     None => None,
                 };
                 if position.is_none() {
@@ -175,9 +179,11 @@ impl LineParser<'_> {
                 }
                 self.lines_before += 1;
             }
-            if lines < batch.len() {
+            if lines == 0 {
                 return Ok(text.len() - rest.len());
             }
+            self.chunk.terms.prefetch(&tags[..awaited]);
+            (batch, earlier, earlier_lines) = (earlier, batch, lines);
         }
     }
 
@@ -203,13 +209,10 @@ impl LineParser<'_> {
     }
 
     fn row(&mut self, row: Padded) -> Result<(), Error> {
-        let action = match row.text() {
-            [b'A', b' ', quad @ ..] if quad.len() <= PLAIN_BYTES_MAX => Some(Action::Add),
-            [b'D', b' ', ..] => Some(Action::Delete),
-            _ => None,
-        };
+        // A deletion may have longer terms than are allowed now.
+        let is_long_deletion = row.len() > PLAIN_BYTES_MAX && row.text().starts_with(b"D ");
         let taken =
-            action.and_then(|it| dispatch!(Level::new(), simd => self.plain_line(simd, it, row.after(2))));
+            is_long_deletion.then(|| dispatch!(Level::new(), simd => self.plain_line(simd, row))).flatten();
         if taken.is_none()
             && let Some((action, quad)) = patch::read_row(row.text())?
         {
@@ -220,14 +223,20 @@ impl LineParser<'_> {
 
     /// Takes the line's triple, unless the line needs the full parser.
     #[inline(always)]
-    fn plain_line<S: Simd>(&mut self, simd: S, action: Action, line: Padded) -> Option<u32> {
+    fn plain_line<S: Simd>(&mut self, simd: S, line: Padded) -> Option<u32> {
         let words = self.cut(simd, line, None)?;
-        self.take(simd, action, &words, None)
+        self.take(simd, &words, None)
     }
 
     /// Cuts a line at its spaces, unless it plainly needs the full parser. Most lines repeat the subject `above`.
     #[inline(always)]
     fn cut<'l, S: Simd>(&mut self, simd: S, line: Padded<'l>, above: Option<Word<'l>>) -> Option<Words<'l>> {
+        let (action, line) = match (self.format, line.text()) {
+            (Format::Patch, [b'A', b' ', ..]) => (Action::Add, line.after(2)),
+            (Format::Patch, [b'D', b' ', ..]) => (Action::Delete, line.after(2)),
+            (Format::Patch, _) => return None,
+            _ => (Action::Add, line),
+        };
         let line = without_last(line, b'\r');
         let line = without_last(line.until(line.text().strip_suffix(b".")?.len()), b' ');
         let subject = line.until(line.find::<2, S>(simd, b' ')?);
@@ -250,18 +259,18 @@ impl LineParser<'_> {
             table.word(simd, predicate),
             table.word(simd, plain::without_xsd_string(object)),
         ];
-        Some(Words { terms, graph, repeats_subject })
+        Some(Words { action, terms, graph, repeats_subject })
     }
 
     /// Takes a triple if its terms are canonical, and returns its subject's position, which may be known from the line `above`.
     #[inline(always)]
-    fn take<S: Simd>(&mut self, simd: S, action: Action, words: &Words, above: Option<u32>) -> Option<u32> {
+    fn take<S: Simd>(&mut self, simd: S, words: &Words, above: Option<u32>) -> Option<u32> {
         let subject = match above {
             Some(position) if words.repeats_subject => position,
             _ => self.term(simd, words.terms[0])?,
         };
         let triple = [subject, self.term(simd, words.terms[1])?, self.term(simd, words.terms[2])?];
-        self.chunk.push_positions(action, words.graph.or(self.scope.default_graph()), triple);
+        self.chunk.push_positions(words.action, words.graph.or(self.scope.default_graph()), triple);
         Some(subject)
     }
 
