@@ -274,7 +274,13 @@ impl Blocks {
         let BlockPlace { index, start, end, checksum } = place;
         let within = |offset: u64| (start - offset) as usize..(end - offset) as usize;
         let (source, offset) = match &self.place {
-            Backing::Memory(bytes) => return BlockBytes::Borrowed(&bytes[within(0)]),
+            Backing::Memory(bytes) => {
+                // Each of its columns would otherwise be waited for in turn.
+                if !(1..=PREFETCHED_BYTES_MAX * 8).contains(&ahead.prefetched.wrapping_sub(start)) {
+                    self.prefetch_range(start..end);
+                }
+                return BlockBytes::Borrowed(&bytes[within(0)]);
+            }
             Backing::File { source, offset, .. } => (source, offset),
         };
         if let Some(hot) = self.hot.get() {

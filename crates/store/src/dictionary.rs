@@ -235,10 +235,10 @@ impl Dictionary {
 
     /// The blocks that have the sorted `wanted`, each with its sequence numbers.
     fn blocks_of(&self, mut wanted: &[WantedTerm]) -> impl Iterator<Item = (usize, Range<u32>)> {
-        let mut finger = Finger::default();
+        let (mut finger, mut next) = (Finger::default(), 0);
         std::iter::from_fn(move || {
             let sequence = wanted.first()?.0;
-            let next = self.firsts.partition_point_with(&mut finger, 0, |first| first <= sequence);
+            next = self.firsts.partition_point_with(&mut finger, next, |first| first <= sequence);
             let end = self.firsts.get_with(&mut finger, next).unwrap_or(u32::MAX);
             wanted = &wanted[gallop(0, wanted.len(), |it| wanted[it].0 < end)..];
             Some((next - 1, self.firsts.at_with(&mut finger, next - 1)..end))
@@ -260,6 +260,9 @@ impl Dictionary {
             let next_table = self.tables.get(later).unwrap_or(usize::MAX);
             while let Some((block, sequences)) = blocks.next_if(|(block, _)| *block < next_table) {
                 let bytes = self.text.get_next(block, &mut ahead);
+                blocks.peek().inspect(|(next, _)| {
+                    self.text.prefetch(self.text.place_of(*next, &mut ahead), &mut ahead)
+                });
                 self.text.announce(self.blocks_of(wanted).map(|(block, _)| block), &mut ahead);
                 let (mut rest, mut stored, mut next) = (&bytes[..], None, sequences.start);
                 while let Some(&term) = wanted.first().filter(|it| it.0 < sequences.end) {

@@ -15,6 +15,8 @@ use crate::{
 const LANES: usize = 8;
 /// Unpacking a block costs as much as searching it for so many triples.
 const WANTED_PER_BLOCK_MIN: usize = 16;
+/// In one block, fewer triples than this are searched for all the same.
+const SEARCHED_MAX: usize = 32;
 /// Fewer triples than this are not worth counting the blocks for.
 const WANTED_MIN: usize = 16;
 const NOT_FOUND: u64 = FLAG_BITS + 1;
@@ -93,11 +95,28 @@ impl<'a> Scan<'a> {
     #[inline(always)]
     fn search<S: Simd>(&mut self, simd: S, place: usize, base: Entry, count: usize) {
         let ScannedRun { run, ahead, due, unpacked, columns } = &mut self.runs[place];
-        let mut start = 0;
+        let Some(first) = due.clone().next().map(|index| run.firsts.at_with(&mut self.block.firsts, index))
+        else {
+            return;
+        };
+        let mut start = gallop(0, count, |it| base.with_word(self.wanted[it]) < first);
         for index in due.clone() {
-            let next = if index + 1 < due.end { run.firsts.at(index + 1) } else { Entry::END };
+            let next = if index + 1 < due.end {
+                run.firsts.at_with(&mut self.block.firsts, index + 1)
+            } else {
+                Entry::END
+            };
             let end = gallop(start, count, |it| base.with_word(self.wanted[it]) < next);
-            if start < end {
+            if (1..SEARCHED_MAX).contains(&(end - start)) && *unpacked != Some(index) {
+                let mut few = [Entry::default(); SEARCHED_MAX];
+                few.iter_mut()
+                    .zip(&self.wanted[start..end])
+                    .for_each(|(entry, &word)| *entry = base.with_word(word));
+                self.block.open(run, index, ahead);
+                self.block.find_each(&few[..end - start], &mut |block, position, row| {
+                    self.found[start + position] = block.entry(row).flags().bits();
+                });
+            } else if start < end {
                 if unpacked.replace(index) != Some(index) {
                     self.block.open(run, index, ahead);
                     self.block.unpack_columns(columns);
