@@ -116,3 +116,5 @@ So no block was passed over, for withdrawals too. They are now compared by their
 - Dumps: a second and third turn, 17 bytes of memory a triple, ten times the size, shuffled files, real releases, DuckDB, and 0.5's own nights of dumps.
 - Nights: the other three shapes and so the worst shape, hard nights, 17 bytes a triple, a cold night, differential dataflow, the queries' 99th percentile and the other rule sets. One node at 60 million had only one turn.
 - What each change gains by itself, anything under failures, and separate machines.
+
+The changes to deletions, without those to look-ups, are at 7c780640. Those to look-ups alone are at c55d43f0.

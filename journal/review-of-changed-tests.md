@@ -9,7 +9,7 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 | `proof/tests/audit/graphs.rs` | A stale closure, whenever such an edit precedes any release. | Excuse only missing rows of releases within that edit's reach. |
 | `drafts histories` | That every draft is refused. | Publish with `--if-match`, allow only conflicts of heads, and count the publications. |
 | `mixed_histories`, `datasets::histories` | False conflicts with blank nodes, datasets or kills. | Allow a conflict only if a live change has touched one of the draft's graphs. Bound the retries. |
-| `runs graphs`, `is_withdrawn_by`, `forked_histories` | A refused withdrawal of any batch. | Demand 409, and a superseded release. |
+| `runs graphs`, `forked_histories` | A refused withdrawal of any batch. | Demand 409, and a superseded release. |
 | `fourth_release`, the draft `stub` | The check for a tenth on drafts of 0.4. | Publish again with `--if-match`. |
 | the deleted `a_release_that_cannot_read_its_graph…` | New labels in place of a 503. | Port it, with the head's holders down. |
 | `the_example_alerts_name_metrics_that_exist` | Two series without samples. | Assert one of each. |
@@ -20,12 +20,14 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 - No test catches three planted bugs: a fold during a load, a rule that is being removed as a clique's ground, and a rule with two deltas that is taken as done.
 - `faults/` has no scenario with differences or folds. Cluster tests with failpoints cover them.
 
-## Changed after that review, and not yet checked by another
+## Changed after that review
+A second reader found all three old tests wrong, and no fault hidden. One is still weaker: the drafts of `datasets::histories` should keep their deletions that name no graph, and the model should apply those to the graphs that then held the triple.
+
 | test | what failed | change |
 |---|---|---|
-| `catching_up`, `datasets::histories` | They withdrew releases that later ones had replaced, which is now refused. | They pass over those. The first asserts the refusal. |
+| `catching_up`, `datasets::histories` | They withdrew releases that later ones had replaced, which is now refused. | They assert the refusal. |
 | `datasets::histories` | Beside a source, a `DELETE` that names no graph is saved for the graphs that then hold the triple. A draft with one was rightly refused, and under `--force` left the triple in two graphs that had gained it since. | Its drafts name each graph. `drafts::model` has the other kind. |
-| `guards`, a deletion after a rollback | For the same reason the deletion no longer reached the graph, and withdrawing it changed no row. | The rollback is of a patch, so the deletion reaches the graph again. |
+| `guards`, a deletion after a rollback | For the same reason the deletion no longer reached the graph, and withdrawing it changed no row. | The rollback is of a patch, so the deletion reaches the graph again. A new test has the case of a release. |
 
 `folds` failed in about one run of four, on the size of the archive. I first blamed the test, took the archive's files of 40 KB for volumes, and counted rows alone. It failed as often: those files are rows.
 The fault was the product's. Old backups could take 2.5 times the *files* of the newest ones, and a pack that is half dead counted whole. The limit is now of the chunks in use, and the test is as it was.

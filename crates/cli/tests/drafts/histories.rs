@@ -64,7 +64,8 @@ pub fn seeds() -> std::ops::Range<u64> {
 
 /// A random withdrawal may be refused only because its batch is a release that has been superseded.
 pub fn is_withdrawn_by(answer: &tessera_testkit::cluster::Answer) -> bool {
-    assert!(answer.status == 202 || answer.text.contains("only the latest release"), "{answer:?}");
+    let is_superseded = answer.status == 409 && answer.text.contains("only the latest release");
+    assert!(answer.status == 202 || is_superseded, "{answer:?}");
     answer.status == 202
 }
 

@@ -207,6 +207,27 @@ fn a_deletion_that_a_rollback_has_made_reach_a_protected_graph_stays() {
 }
 
 #[test]
+fn beside_a_source_a_deletion_reaches_only_the_graphs_that_held_its_triple() {
+    let cluster = created_cluster(1);
+    let writer = Holder::new(&cluster, "write");
+    writer.expect(&[
+        ("PUT /batches/first?graph=x:g", TURTLE, "<x:old> <x:p> 1 .", 201),
+        ("PUT /batches/second?graph=x:g&replace=true", TURTLE, "<x:new> <x:p> 1 .", 201),
+    ]);
+    cluster.tessera(&["admin", "protect", "x:g"]);
+    let deletion = writer.update("DELETE DATA { <x:old> <x:p> 1 }").json()["batch"].clone();
+    writer.expect(&[
+        ("DELETE /batches/second?draft=back", "", "", 202),
+        ("POST /drafts/back/publish", "", "", 200),
+    ]);
+    let rolled_back = cluster.tessera(&["export"]);
+    assert!(rolled_back.contains("<x:old>"), "{rolled_back}");
+    writer.expect(&[(&format!("DELETE /batches/{}", deletion.as_str().unwrap()), "", "", 202)]);
+    cluster.tessera(&["run"]);
+    assert_eq!(cluster.tessera(&["export"]), rolled_back);
+}
+
+#[test]
 fn a_confined_writer_deletes_beside_a_protected_graph_and_lists_tags() {
     let cluster = created_cluster(1);
     cluster.tessera(&["admin", "protect", "x:a"]);

@@ -38,6 +38,7 @@ impl History {
         let batch =
             Change::Batch(format!("batch-{step}"), random_rows(random, step, &GRAPHS, &replay(live, "*")));
         let name = format!("set-{}", random.u8(..3));
+        let is_refused = |id: &str| is_replaced(live, id) && site.fails("withdraw", id).contains("HTTP 409");
         match random.u8(..30) {
             _ if !datasets.contains_key(&name) && random.u8(..3) == 0 => {
                 let (patterns, rules) = (PATTERNS[random.usize(..4)], RULES.get(random.usize(..5)).copied());
@@ -55,7 +56,7 @@ impl History {
                 self.publish(&["admin", "purge"]);
             }
             3..6 if let Some(Change::Batch(id, _)) = random.choice(&live[self.purged..])
-                && !is_replaced(live, id) =>
+                && !is_refused(id) =>
             {
                 live.push(Change::Withdrawal(id.clone()));
                 site.save(live.last().unwrap(), "");
