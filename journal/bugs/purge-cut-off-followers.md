@@ -34,7 +34,7 @@ An independent test of the first fix found four faults, which are mended:
 | Wait for everybody who has asked for changes | One `tessera diff` by a curator would hold up an erasure for ten minutes. |
 
 **What cannot be mended.** A follower that asks only after the purge cannot be given a deletion from before it. Two clusters that differ only in the erased triple must keep the same files, and would have to send different patches.
-That is `known_issues/purge-followers-get-410`.
+Such a follower now [gets the deletion from its own copy](../late-followers.md).
 
 The guess at who follows, and at what pace, was later [replaced by a fixed grace](purge-cuts-off-slower-of-two-pollers.md), with its tests.
 

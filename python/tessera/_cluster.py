@@ -255,9 +255,22 @@ class Cluster(Closure):
         listed = map(json.loads, self._lines("graphs", "--json", *self._version))
         return pandas.DataFrame([(it["graph"], it["triples"]) for it in listed], columns=["graph", "triples"])
 
-    def changes(self, since: int | None = None, *, canonical: bool = False, raw: bool = False) -> pandas.DataFrame:
-        """The triples that were `added`, or else removed, since that version or the one before."""
-        rows = self._lines("diff", *self._version, *_options(since=since, canonical=canonical))
+    def changes(
+        self,
+        since: int | None = None,
+        *,
+        canonical: bool = False,
+        raw: bool = False,
+        copy: Path | rdflib.Graph | None = None,
+    ) -> pandas.DataFrame:
+        """The triples that were `added`, or else removed, since that version or the one before.
+
+        If those changes are gone, as after a purge, they are found by comparing with your `copy` of version `since`:
+        a file of N-Triples, or a graph.
+        """
+        with as_files(() if copy is None else copy) as files:
+            options = _options(since=since, canonical=canonical, copy=next(iter(files), None))
+            rows = self._lines("diff", *self._version, *options)
         frame = to_frame("".join(row[2:] + "\n" for row in rows), raw)
         return frame.assign(added=pandas.Series([row.startswith("A") for row in rows], dtype=bool))
 

@@ -274,7 +274,10 @@ def test_a_cluster_is_edited(url: str) -> None:
     assert (done["deleted"], len(cluster)) == (1, 1)
     cluster.withdraw(done["batch"])
     assert len(cluster) == 2 and cluster.batches().kind.tolist() == ["replace"] * 3 + ["patch"]
+    copy, since = cluster.to_rdflib(), cluster.status()["version"]
     cluster.erase(EX.s)
+    late = cluster.changes(since, copy=copy).sort_values("object")
+    assert late[["object", "added"]].values.tolist() == [[0, False], [1, False]]
     assert len(cluster) == 0
     with pytest.warns(UserWarning, match="1 triples about erased"):
         cluster.replace(EX.g, turtle(":s :p 3 . :t :p 3 ."))

@@ -236,9 +236,9 @@ impl Client {
         self.get(&["versions", &version.map_or("latest".into(), |version| version.to_string())])
     }
 
-    /// The closure of `version` as N-Triples.
-    pub fn export(&self, version: u64, form: Form) -> Result<Stream<'_>, Error> {
-        let path = ["versions", &version.to_string(), "triples"];
+    /// The closure of `version`, or of the latest, as N-Triples.
+    pub fn export(&self, version: Option<u64>, form: Form) -> Result<Stream<'_>, Error> {
+        let path = ["versions", &version.map_or("latest".into(), |it| it.to_string()), "triples"];
         self.open(Method::GET, &path, |request| request.query(&[("form", form)]))?.of_a_version()
     }
 

@@ -261,7 +261,7 @@ fn an_upload_whose_content_fails_never_ends_cleanly() {
 fn a_stream_that_breaks_never_ends_cleanly() {
     let start = "HTTP/1.1 200 \r\ntessera-version: 1\r\ntransfer-encoding: chunked\r\n\r\n4\r\nsome\r\n";
     let client = client(&[node(move |socket| drop(write!(socket.get_mut(), "{start}")))], 0);
-    let (mut stream, mut text) = (client.export(1, Form::Expanded).unwrap(), String::new());
+    let (mut stream, mut text) = (client.export(Some(1), Form::Expanded).unwrap(), String::new());
     for _ in 0..2 {
         assert_eq!(stream.read_to_string(&mut text).unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
     }

@@ -1,11 +1,14 @@
 //! `tessera export` and `tessera diff`
 
+use std::cell::RefCell;
 use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
 use tessera_api::PatchForm;
-use tessera_client::{Client, Error, Form, Stream};
+use tessera_client::{Client, Form, Stream};
 
+use super::catch_up::OwnCopy;
+use super::follow::{are_gone, broke_off, without_copy};
 use crate::connection::ReadConnection;
 use crate::output::{Content, Output, can_be_taken_back};
 use crate::progress::Progress;
@@ -37,6 +40,9 @@ pub struct DiffArgs {
     /// Go on with each new version, as a transaction of its own. It starts from the latest, unless there is --since
     #[arg(long, conflicts_with_all = ["version", "at", "draft", "output"])]
     follow: bool,
+    /// Your own copy of the triples at --since, as N-Triples. If the changes are gone, the patch leads from this file. With --follow, keep it up to date
+    #[arg(long, value_name = "FILE", requires = "since", conflicts_with_all = ["asserted", "inferred", "draft"])]
+    copy: Option<PathBuf>,
     /// Write only what was asserted and deleted, as it was written and with its graphs
     #[arg(long, conflicts_with_all = ["canonical", "follow"])]
     asserted: bool,
@@ -55,12 +61,13 @@ impl Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let form = args.form();
-    download(args, Content::Triples, |client, version| client.export(version, form))
+    download(args, Content::Triples, |client, version, sink| sink.copy(client.export(Some(version), form)?))
 }
 
-pub fn diff(DiffArgs { since, follow, asserted, inferred, args }: DiffArgs) -> anyhow::Result<()> {
+pub fn diff(DiffArgs { since, follow, copy, asserted, inferred, args }: DiffArgs) -> anyhow::Result<()> {
+    let (copy, lines) = (RefCell::new(copy.map(OwnCopy)), args.form());
     if follow {
-        return super::follow::follow(&args.connection.client()?, since, args.form());
+        return super::follow::follow(&args.connection.client()?, since, lines, copy.take());
     }
     let form = match args.form() {
         _ if asserted => PatchForm::Asserted,
@@ -68,13 +75,21 @@ pub fn diff(DiffArgs { since, follow, asserted, inferred, args }: DiffArgs) -> a
         Form::Canonical => PatchForm::Canonical,
         Form::Expanded => PatchForm::Expanded,
     };
-    download(args, Content::Patch, |client, version| client.changes(since, version, form))
+    download(args, Content::Patch, |client, version, sink| match client.changes(since, version, form) {
+        Err(error) if are_gone(&error) && since.is_some() && !asserted && !inferred => {
+            let own = copy.take().ok_or_else(|| without_copy(error))?;
+            copy.replace(Some(own.clone()).filter(OwnCopy::is_file));
+            let read = own.read()?;
+            read.patch_to(client.export(Some(version), lines)?, &mut |row| sink.write(row))
+        }
+        patch => sink.copy(patch?),
+    })
 }
 
 fn download(
     args: Args,
     content: Content,
-    open: impl Fn(&Client, u64) -> Result<Stream<'_>, Error>,
+    fill: impl Fn(&Client, u64, &mut Sink) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     content.compression_in(&args.output)?;
     let client = args.connection.client()?;
@@ -85,17 +100,19 @@ fn download(
             Some(name) => named.unwrap_or(client.find_draft(name)?.base),
             None => client.version(named)?.version,
         };
-        copy(open(&client, version)?, Output::create(&args.output, content)?, &|bytes| show(version, bytes))
+        let show = &|bytes| show(version, bytes);
+        let mut sink = Sink { output: Output::create(&args.output, content)?, written: 0, show };
+        fill(&client, version, &mut sink)?;
+        sink.output.finish()
     };
     if !can_be_taken_back(&args.output) {
         return write(&|_, _| {});
     }
     let progress = Progress::start();
     let show = |version, bytes| progress.show(format!("version {version}: {}", size(bytes)), None);
-    let broke_off = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionAborted;
     for _ in 1..FILE_TRIES {
         match write(&show) {
-            Err(error) if error.downcast_ref().is_some_and(broke_off) => {
+            Err(error) if broke_off(&error) => {
                 progress.line(format!("starting again: {error}"));
             }
             outcome => return outcome,
@@ -104,14 +121,26 @@ fn download(
     write(&show)
 }
 
-fn copy(mut triples: Stream, mut output: Output, show: &dyn Fn(u64)) -> anyhow::Result<()> {
-    let mut written = 0;
-    while let text @ [_, ..] = triples.fill_buf()? {
-        output.write_all(text)?;
-        let bytes = text.len();
-        triples.consume(bytes);
-        written += bytes as u64;
-        show(written);
+/// An output whose progress is shown.
+struct Sink<'a> {
+    output: Output,
+    written: u64,
+    show: &'a dyn Fn(u64),
+}
+
+impl Sink<'_> {
+    fn write(&mut self, text: &[u8]) -> io::Result<()> {
+        self.written += text.len() as u64;
+        (self.show)(self.written);
+        self.output.write_all(text)
     }
-    output.finish()
+
+    fn copy(&mut self, mut answer: Stream) -> anyhow::Result<()> {
+        while let text @ [_, ..] = answer.fill_buf()? {
+            self.write(text)?;
+            let bytes = text.len();
+            answer.consume(bytes);
+        }
+        Ok(())
+    }
 }

@@ -6,6 +6,7 @@ mod attempt;
 mod backup;
 mod batches;
 mod bench;
+mod catch_up;
 mod completions;
 mod corrections;
 mod dataset;

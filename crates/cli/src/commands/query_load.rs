@@ -145,7 +145,7 @@ impl Load<'_> {
             let due = self.start.elapsed();
             let mut once = || {
                 let version = client.version(None)?;
-                let (mut stream, mut lines) = (client.export(version.version, Form::Canonical)?, 0);
+                let (mut stream, mut lines) = (client.export(Some(version.version), Form::Canonical)?, 0);
                 while !self.over.load(Relaxed) {
                     match stream.read(&mut buffer)? {
                         0 if lines == version.triples => return anyhow::Ok(Some(Outcome::Right)),

@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Lines};
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
 use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tessera");
@@ -13,6 +16,9 @@ const DONORS: &str = "INSERT DATA { <x:gave> <http://www.w3.org/2000/01/rdf-sche
 /// A copy of the closure that `tessera diff --follow` keeps.
 struct Follower {
     process: Child,
+    log: NamedTempFile,
+    /// The file that it keeps up to date.
+    file: Option<PathBuf>,
     lines: Lines<BufReader<ChildStdout>>,
     options: &'static [&'static str],
     version: u64,
@@ -21,19 +27,43 @@ struct Follower {
 
 impl Follower {
     fn start(cluster: &Cluster, options: &'static [&'static str]) -> Self {
+        Self::with_copy(cluster, options, None)
+    }
+
+    /// Its copy begins empty.
+    fn with_copy(cluster: &Cluster, options: &'static [&'static str], copy: Option<&Path>) -> Self {
+        copy.inspect(|file| std::fs::write(file, "").unwrap());
+        let log = NamedTempFile::new().unwrap();
         let mut process = cluster
             .command(&["diff", "--follow", "--since", "0"])
             .args(options)
+            .args(copy.map(|file| format!("--copy={}", file.display())))
+            .stderr(log.reopen().unwrap())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
         Self {
             lines: BufReader::new(process.stdout.take().unwrap()).lines(),
             process,
+            log,
+            file: None,
             options,
             version: 0,
             triples: BTreeSet::new(),
         }
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+    }
+
+    fn save(&self) {
+        let text = || String::from_iter(self.triples.iter().map(|it| format!("{it}\n")));
+        self.file.iter().for_each(|file| std::fs::write(file, text()).unwrap());
+    }
+
+    fn said(&self) -> String {
+        std::fs::read_to_string(&self.log).unwrap()
     }
 
     /// Reads on to the latest version, and checks the copy against it.
@@ -42,11 +72,14 @@ impl Follower {
         let latest = cluster.status(cluster.running()[0])["version"].as_u64().unwrap();
         let (mut version, mut triples) = (self.version, self.triples.clone());
         while self.version < latest {
-            let line = self.lines.next().expect("the follower goes on").unwrap();
+            let line = self.lines.next().unwrap_or_else(|| panic!("it has ended: {}", self.said())).unwrap();
             match line.split_once(' ').unwrap() {
                 ("H", header) => version = header.split(' ').nth(1).unwrap().parse().unwrap(),
                 ("TX" | "TA", _) => triples.clone_from(&self.triples),
-                ("TC", _) => (self.version, self.triples) = (version, triples.clone()),
+                ("TC", _) => {
+                    (self.version, self.triples) = (version, triples.clone());
+                    self.save();
+                }
                 ("A", triple) => assert!(triples.insert(triple.to_owned()), "{line}"),
                 (_, triple) => assert!(triples.remove(triple), "{line}"),
             }
@@ -93,6 +126,43 @@ fn a_follower_gets_each_erasure_and_goes_on_across_purges_and_failures() {
 
     cluster.tessera(&["erase", "--yes", "--grace", "15s", "<x:cy>"]);
     follower.catch_up(&cluster);
+}
+
+#[test]
+fn a_follower_that_pauses_through_an_erasure_gets_the_deletion_from_its_own_copy() {
+    let cluster = Cluster::start(BINARY, 3);
+    cluster.tessera(&["dataset", "create", "donors", "--graphs", "urn:tessera:unnamed"]);
+    let options: [&[&str]; 3] = [&[], &["--canonical"], &["--dataset", "donors"]];
+    let files = [0, 1, 2].map(|it| cluster.directory().join(format!("copy-{it}.nt")));
+    let mut followers = [0, 1, 2].map(|it| Follower::with_copy(&cluster, options[it], Some(&files[it])));
+    // So many rows are kept only as two closures.
+    let records = String::from_iter((0..25_000).map(|it| format!("<x:ada> <x:result> \"{it}\" .\n")));
+    assert_eq!(retried(|| cluster.put_batch(0, "records", &records)).status, 201);
+    cluster.tessera(&["update", DONORS]);
+    followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+
+    let found = followers[0].version.to_string();
+    followers.iter().for_each(|it| it.signal(Signal::STOP));
+    cluster.tessera(&["update", "INSERT DATA { <x:dee> <x:gave> [] }"]);
+    cluster.tessera(&["erase", "--yes", "<x:ada>"]);
+    followers.iter().for_each(|it| it.signal(Signal::CONT));
+    for (follower, file) in followers.iter_mut().zip(&files) {
+        // The copy lags at first, and a patch from that would delete nothing.
+        wait_until("the follower is late", || follower.said().contains("your copy is compared"));
+        follower.file = Some(file.clone());
+        follower.save();
+        let once = ["diff", "--since", &found, "--copy", file.to_str().unwrap()];
+        let once = cluster.tessera(&[&once, follower.options].concat());
+        assert!(once.lines().filter(|it| it.starts_with("D <x:")).count() > 25_000);
+        follower.catch_up(&cluster);
+        assert!(!follower.triples.iter().any(|it| it.contains("x:ada") || it.contains("lovelace")));
+    }
+    cluster.tessera(&["update", "INSERT DATA { <x:eve> <x:gave> <x:s5> }"]);
+    followers.iter_mut().for_each(|it| it.catch_up(&cluster));
+    (0..3).for_each(|node| assert!(crate::purge::files_with(&cluster.data(node), "lovelace").is_empty()));
+
+    let without = cluster.command(&["diff", "--follow", "--since", &found]).output().unwrap();
+    assert!(!without.status.success() && String::from_utf8_lossy(&without.stderr).contains("--copy FILE"));
 }
 
 #[test]
