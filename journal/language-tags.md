@@ -22,9 +22,14 @@ So the right side gets another variable, a test compares the two, and the variab
 |---|---|
 | Ignore case in all of it | `"Tumour@en"` would equal `"tumour@en"`, which the standard forbids. Lower-case tags it allows. |
 | Evaluate it again with the tag in capitals, and ignore case where the two differ | Exact for `=`, but each search function would need code of its own. |
-| **Test it again with the tag as RFC 5646 spells it** | Chosen. One rule covers every function, even `IRI` and `MD5`. It misses spellings such as `EN-gb`. A `BIND` of such text gets a hidden twin. |
+| Test it again with the tag as RFC 5646 spells it | Built in bf591aa3, and deleted. A `BIND` of such text got a hidden twin. The twin could not be joined, since a join with either of two values is no look-up, nor leave a subquery, where it would split the rows of a `DISTINCT`. It also missed spellings such as `EN-gb`. So a `MINUS` still deleted the wrong label. |
+| Delete all of this, and say that `LANG` gives lower case | The standard allows it, and it is one line. But the first deletion above would be back. |
+| Refuse to put a tag into other text at all | No variables to follow, but `CONCAT(?l, "@", LANG(?l))` is a common way to show a label, and is harmless there. |
+| **Refuse where the tag's case would decide a match** | Chosen. The query says what it means with `LCASE` or `UCASE`. |
 
-**What remains.** The twin is not joined, and does not leave a subquery: a join with either of two values is no look-up, and a twin could split the rows of a `DISTINCT`.
-In a `.srl` rule, a pattern that uses a tag from `SET` matches only lower case, since a rule's joins must stay look-ups. A `FILTER` there ignores case.
+**The rule.** A tag has no case, and other text made from one cannot be joined, deleted or compared until the tag is given one. A constant without capitals is exempt, since lower case is then the answer in either reading.
+A variable that is a tag on only one side of a `UNION` counts as such text. It had been compared by case without a word.
 
-**Tests.** `a_tag_is_found_however_it_is_written`, and a case among those of SPARQL-RL.
+A rule's joins must stay look-ups, so there a bare tag from `SET` in a pattern is refused too. Only new rules are: a cluster must still read those that it has stored.
+
+**Tests.** `query/tests/suite/languages.rs`, `a_new_rule_may_not_mind_the_case_of_a_language_tag`, and a case among those of SPARQL-RL. Five patterns that the twin had answered moved from the first test to the one of refusals.

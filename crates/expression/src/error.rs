@@ -58,6 +58,11 @@ pub enum CompileError {
     WrongArity { name: String, arguments: usize },
     #[error("EXISTS cannot be used here")]
     Exists,
+    #[error(
+        "a language tag has no case, so text made from one cannot be compared or joined here; write LCASE(LANG(...)), \
+         and the tag in lower case on the other side"
+    )]
+    CaseOfTag,
     #[error("NOW cannot be used here, since the same input must give the same result")]
     Now,
     #[error("a regular expression in it has over 64 KiB, or takes over 10 MiB once compiled")]

@@ -64,7 +64,6 @@ static FUNCTIONS: &[Function] = &[
     terms("STR", 1..=1, |it| it[0].lexical().map(Value::string)),
     terms("LANG", 1..=1, |it| it[0].is_literal().then(|| Value::string(it[0].language()))),
     terms("TAG", 1..=1, |it| Some(crate::tags::in_lower_case(&it[0]))),
-    terms("USUAL TAG", 1..=1, |it| Some(crate::tags::in_usual_case(&it[0]))),
     terms("DATATYPE", 1..=1, |it| it[0].datatype().map(Value::Iri)),
     // The compiler adds the base, if there is one.
     terms("IRI", 1..=2, |it| strings::to_iri(&it[0], it.get(1))),

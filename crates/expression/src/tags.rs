@@ -1,22 +1,18 @@
 //! Case makes no difference in a language tag. Tags are stored in lower case, so whatever one is compared with is put in lower case too.
 //!
-//! In other text case does matter. So a test of text that has a tag in it is made twice: as it is, and with the tag in its usual spelling.
+//! In other text case does matter. So text that was made from a tag cannot be compared with what may have capitals, unless `LCASE`
+//! or `UCASE` has said which case the tag is to have.
 
 use oxrdf::vocab::xsd;
 use oxrdf::{Literal, NamedNodeRef, Variable};
 use spargebra::algebra::{Expression, Function};
 
-use crate::Value;
+use crate::{CompileError, Value};
 
 /// The function [`in_lower_case`], which no query can name.
 pub(crate) const AS_TAG: NamedNodeRef = NamedNodeRef::new_unchecked("as tag");
-/// Likewise [`in_usual_case`].
-pub(crate) const AS_USUAL: NamedNodeRef = NamedNodeRef::new_unchecked("as usual");
 
-/// Gives the variables that may have another's value [with the tags in it spelt as usual](with_usual_tags).
-pub type Respelt<'a> = &'a dyn Fn(&Variable) -> Vec<Variable>;
-
-/// Says whether a variable holds a language tag.
+/// Says whether a variable holds a language tag or, where it is so named, [shows](shows_tag) one.
 pub type HoldsTag<'a> = &'a dyn Fn(&Variable) -> bool;
 
 /// Whether the value of `expression` is a language tag, a part of one, or a constant that stands in for one.
@@ -55,60 +51,72 @@ pub fn gives_tag(expression: &Expression, holds_tag: HoldsTag) -> bool {
     }
 }
 
-/// The same value with each tag in it spelt as usual, such as `en-GB`, unless it has no tag in it.
-pub fn with_usual_tags(expression: &Expression, holds_tag: HoldsTag, respelt: Respelt) -> Option<Expression> {
-    let mut copy = expression.clone();
-    respell(&mut copy, holds_tag, respelt).then_some(copy)
-}
-
-fn respell(expression: &mut Expression, holds_tag: HoldsTag, respelt: Respelt) -> bool {
+/// Whether the value of `expression` may depend on the case of a tag, as it does where that of a variable that `shows` one does.
+pub fn shows_tag(expression: &Expression, shows: HoldsTag) -> bool {
     use Function::*;
-    let carried = match expression {
-        Expression::Variable(variable) if !holds_tag(variable) => {
-            let choices =
-                Vec::from_iter(respelt(variable).into_iter().chain([variable.clone()]).map(Into::into));
-            return (choices.len() > 1).then(|| *expression = Expression::Coalesce(choices)).is_some();
+    let any = |operands: &[Expression]| operands.iter().any(|it| shows_tag(it, shows));
+    match expression {
+        Expression::Variable(variable) => shows(variable),
+        Expression::FunctionCall(Lang, _) => true,
+        Expression::FunctionCall(StrLang, operands) => any(&operands[..1]),
+        Expression::FunctionCall(function, operands) => {
+            let keeps_case = matches!(
+                function,
+                Str | StrDt | Iri | Concat | SubStr | StrBefore | StrAfter | Replace | EncodeForUri
+            );
+            let hashes = matches!(function, Md5 | Sha1 | Sha256 | Sha384 | Sha512);
+            (keeps_case || hashes || matches!(function, Custom(it) if *it != AS_TAG)) && any(operands)
         }
-        Expression::Variable(_) | Expression::FunctionCall(Lang, _) => {
-            *expression = Expression::FunctionCall(Custom(AS_USUAL.into()), vec![expression.clone()]);
-            return true;
-        }
-        // Their results do not show how a tag was spelt.
-        Expression::FunctionCall(
-            LCase | UCase | StrLen | LangMatches | StrStarts | StrEnds | Contains | Regex,
-            _,
-        ) => return false,
-        Expression::FunctionCall(Custom(function), _) if *function == AS_TAG => return false,
-        Expression::FunctionCall(StrLang, operands) => Vec::from_iter(operands.first_mut()),
-        Expression::FunctionCall(_, operands) | Expression::Coalesce(operands) => Vec::from_iter(operands),
-        Expression::If(_, one, other) => vec![&mut **one, other],
-        _ => return false,
-    };
-    carried.into_iter().fold(false, |is_any, it| respell(it, holds_tag, respelt) | is_any)
+        Expression::Coalesce(choices) => any(choices),
+        Expression::If(_, one, other) => shows_tag(one, shows) || shows_tag(other, shows),
+        _ => false,
+    }
 }
 
 /// Has `expression` ignore case wherever it compares a language tag, or looks for something in one.
-/// Says whether it reads a tag at all.
-pub fn ignore_case_of_tags(expression: &mut Expression, holds_tag: HoldsTag, respelt: Respelt) -> bool {
-    let reads_tag = match expression {
-        Expression::Variable(variable) => holds_tag(variable) || !respelt(variable).is_empty(),
-        _ => matches!(expression, Expression::FunctionCall(Function::Lang, _)),
-    };
+///
+/// It fails if it does so with other text that [shows](shows_tag) a tag, but is changed in full even then.
+pub fn ignore_case_of_tags(
+    expression: &mut Expression,
+    holds_tag: HoldsTag,
+    shows: HoldsTag,
+) -> Result<(), CompileError> {
     let operands = crate::operands_mut(expression).into_iter();
-    let is_below = operands.fold(false, |is_any, it| ignore_case_of_tags(it, holds_tag, respelt) | is_any);
-    if is_below {
-        ignore_case_in_operands(expression, holds_tag, respelt);
-    }
-    reads_tag || is_below
+    let below = operands.map(|it| ignore_case_of_tags(it, holds_tag, shows)).fold(Ok(()), Result::and);
+    let compared = compared(expression);
+    let is_plain = |it: &&Expression| match it {
+        Expression::Literal(it) => !it.value().contains(|it: char| it.is_ascii_uppercase()),
+        Expression::NamedNode(it) => !it.as_str().contains(|it: char| it.is_ascii_uppercase()),
+        _ => false,
+    };
+    let is_unclear = |it: &&Expression| shows_tag(it, shows) && !gives_tag(it, holds_tag);
+    let is_refused = compared.split_first().is_some_and(|(first, others)| {
+        let differs =
+            |other| (is_unclear(first) && !is_plain(other)) || (is_unclear(other) && !is_plain(first));
+        !gives_tag(first, holds_tag) && others.iter().filter(|it| !gives_tag(it, holds_tag)).any(differs)
+    });
+    ignore_case_in_operands(expression, holds_tag);
+    if is_refused { Err(CompileError::CaseOfTag) } else { below }
 }
 
-fn ignore_case_in_operands(expression: &mut Expression, holds_tag: HoldsTag, respelt: Respelt) {
-    use Expression::{Equal, FunctionCall, Greater, GreaterOrEqual, In, Less, LessOrEqual, SameTerm};
-    use Function::{Contains, Regex, StrEnds, StrStarts};
-    let is_test = matches!(
-        expression,
-        Equal(..) | SameTerm(..) | In(..) | FunctionCall(StrStarts | StrEnds | Contains | Regex, _)
-    );
+/// The operands of which `expression` compares the first with each other one.
+fn compared(expression: &Expression) -> Vec<&Expression> {
+    use Expression::*;
+    use Function::{Contains, Regex, Replace, StrAfter, StrBefore, StrEnds, StrStarts};
+    match expression {
+        Equal(..) | SameTerm(..) | In(..) | Less(..) | LessOrEqual(..) | Greater(..) | GreaterOrEqual(..) => {
+            crate::operands(expression)
+        }
+        FunctionCall(StrStarts | StrEnds | Contains | Regex | Replace | StrBefore | StrAfter, operands) => {
+            operands.iter().take(2).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn ignore_case_in_operands(expression: &mut Expression, holds_tag: HoldsTag) {
+    use Expression::{Equal, FunctionCall, Greater, GreaterOrEqual, Less, LessOrEqual, SameTerm};
+    use Function::Regex;
     let is_tag = |it: &Expression| gives_tag(it, holds_tag);
     let operands: Vec<&mut Expression> = match expression {
         Equal(one, other)
@@ -147,14 +155,6 @@ fn ignore_case_in_operands(expression: &mut Expression, holds_tag: HoldsTag, res
             let flags = operands.drain(flags_at..).chain([Literal::from("i").into()]).collect();
             return operands.push(FunctionCall(Function::Concat, flags));
         }
-        _ if is_test => {
-            let mut second = expression.clone();
-            let operands = crate::operands_mut(&mut second).into_iter();
-            if operands.fold(false, |is_any, it| respell(it, holds_tag, respelt) | is_any) {
-                *expression = Expression::Or(expression.clone().into(), second.into());
-            }
-            return;
-        }
         _ => return,
     };
     operands.into_iter().for_each(|it| *it = as_tag(it.clone()));
@@ -171,18 +171,4 @@ fn as_tag(expression: Expression) -> Expression {
 pub(crate) fn in_lower_case<'a>(value: &Value<'a>) -> Value<'a> {
     let text = value.as_text().filter(|it| it.bytes().any(|byte| byte.is_ascii_uppercase()));
     text.map_or_else(|| value.clone(), |it| value.with_text(it.to_ascii_lowercase()))
-}
-
-/// As section 2.1.1 of RFC 5646 spells a tag: a region in capitals, and a script with one. Any term but a string stays as it is.
-pub(crate) fn in_usual_case<'a>(value: &Value<'a>) -> Value<'a> {
-    let Some(tag) = value.as_text() else { return value.clone() };
-    let mut subtags = Vec::from_iter(tag.split('-').map(str::to_owned));
-    for subtag in subtags.iter_mut().take_while(|it| it.len() != 1).skip(1).filter(|it| it.is_ascii()) {
-        match subtag.len() {
-            2 => subtag.make_ascii_uppercase(),
-            4 => subtag[..1].make_ascii_uppercase(),
-            _ => {}
-        }
-    }
-    value.with_text(subtags.join("-"))
 }

@@ -10,10 +10,12 @@ use crate::helpers::{Helpers, NAMESPACE as HELPERS};
 use crate::{Element, Group, RuleError, RuleFile, Slot, Test, is_ill_typed, n3, srl};
 
 impl RuleFile {
-    /// Fails if a file has no rule, or if a rule reads a helper relation that nothing concludes, or needs the value of a constant that has none.
+    /// Fails if a file has no rule, or if a rule reads a helper relation that nothing concludes, or needs the value of a constant that has none,
+    /// or would miss a language tag for its case.
     pub fn check_none_idle(files: &[Self]) -> Result<(), RuleError> {
         let (upper, lower): (Vec<_>, Vec<_>) = files.iter().cloned().partition(Self::is_upper);
         lower.iter().try_for_each(check_lower)?;
+        upper.iter().try_for_each(srl::check_tags)?;
         let upper = srl::upper_layer(&upper)?;
         let is_empty = |file: &&Self| if file.is_upper() { srl::is_empty(file) } else { n3::is_empty(file) };
         if let Some(file) = files.iter().filter(|file| !file.is_none()).find(is_empty) {

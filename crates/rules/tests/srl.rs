@@ -141,3 +141,27 @@ fn imports_are_found_beside_the_importing_file() {
     let upper = RuleSet::parse(&files).unwrap().upper;
     assert_eq!((upper.data.len(), upper.rules().count()), (1, 1));
 }
+
+/// A cluster that has stored such a rule still reads it.
+#[test]
+fn a_new_rule_may_not_mind_the_case_of_a_language_tag() {
+    for body in [
+        "SET(?t := LANG(?l)) ?x :speaks ?t",
+        "SET(?t := LANG(?l)) NOT { ?x :speaks ?t }",
+        "SET(?k := CONCAT(?l, '@', LANG(?l))) FILTER(?k != 'tumour@en-GB')",
+        "SET(?k := CONCAT('in ', LANG(?l))) SET(?m := STR(?k)) ?x :key ?m",
+        "FILTER(IRI(CONCAT('x:', LANG(?l))) = ?x)",
+        "GROUP BY ?x { ?x :name ?n SET(?t := LANG(?n)) } [ ?m := MIN(?t) ] ?x :speaks ?m",
+    ] {
+        let check = |rule: &str| {
+            RuleFile::check_none_idle(&[RuleFile {
+                name: "a.srl".into(),
+                text: format!("PREFIX : <x:> {rule}"),
+            }])
+        };
+        let rule = format!("RULE {{ ?x :p 1 }} WHERE {{ ?x :label ?l {body} }}");
+        assert!(check(&rule).expect_err(body).to_string().contains("write LCASE(LANG(...))"), "{body}");
+        parse(&rule).unwrap();
+        check(&rule.replace("LANG(?l)", "LCASE(LANG(?l))").replace("LANG(?n)", "LCASE(LANG(?n))")).unwrap();
+    }
+}

@@ -12,6 +12,7 @@ use tessera_rdf::{Action, Chunk, ChunkBuilder, Kind, Relabelling, Scope, check_t
 use super::Step;
 use super::budget::Budget;
 use super::chance::{Deciding, Made, Solution, stop_clock};
+use super::compile::tags::check_deleted;
 use super::compile::{Purpose, compile};
 use super::evaluate::Evaluator;
 use super::new_nodes::{Instance, Labeller, NewNodes, Unnumbered, blank_nodes};
@@ -81,6 +82,7 @@ impl BatchBuilder<'_> {
                     object: it.object.into(),
                     graph_name: it.graph_name,
                 }));
+                check_deleted(&delete, &pattern)?;
                 let deciding = Deciding::of(&insert, &pattern);
                 let query = spargebra::Query::Select { dataset: using, pattern: *pattern, base_iri };
                 self.modify(&delete, (&insert, deciding.as_ref()), &query, view, dataset)

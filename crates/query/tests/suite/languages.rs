@@ -25,13 +25,8 @@ fn a_tag_is_found_however_it_is_written() {
         "FILTER(REPLACE(LANG(?l), $TAG, 'x') = 'x' && STRBEFORE(LANG(?l), SUBSTR($TAG, 3)) = 'en')",
         "FILTER(<http://www.w3.org/2001/XMLSchema#string>(LANG(?l)) = $TAG)",
         "FILTER(LANG(?l) >= $TAG && LANG(?l) <= $TAG)",
-        "FILTER(CONCAT(STR(?l), '@', LANG(?l)) IN ('x', CONCAT('tumour@', $TAG)))",
-        "FILTER(IRI(CONCAT('x:', LANG(?l))) = IRI(CONCAT('x:', $TAG)) && MD5(LANG(?l)) = MD5($TAG))",
-        "FILTER(IF(isLiteral(?l), LANG(?l), STR(?l)) = $TAG)",
-        "BIND(CONCAT(?l, '@', LANG(?l)) AS ?t) BIND(CONCAT(?t, '!') AS ?u) FILTER(CONTAINS(?u, $TAG) && REGEX(?t, $TAG))",
         "BIND(CONCAT('@', LANG(?l)) AS ?t) { SELECT (CONCAT('@', $TAG) AS ?t) {} }",
         "{ SELECT ?s (GROUP_CONCAT(LANG(?l)) AS ?t) { ?s :label ?l } GROUP BY ?s } FILTER(?t = $TAG)",
-        "{ SELECT ?s (CONCAT('in ', MIN(LANG(?l))) AS ?t) { ?s :label ?l } GROUP BY ?s HAVING(CONCAT('in ', MIN(LANG(?l))) = CONCAT('in ', $TAG)) }",
         "VALUES ?t { $TAG } FILTER(LANG(?l) = ?t)",
         "BIND(COALESCE(LANG(?l), '') AS ?t) BIND(?t AS ?u) FILTER(?u = $TAG)",
         "BIND(LANG(?l) AS ?t) VALUES ?t { $TAG 'de' }",
@@ -56,10 +51,7 @@ fn a_tag_is_found_however_it_is_written() {
             "'en-GB'",
         ),
         ("?s :label ?l BIND(LANG(?l) AS ?t) ?s :speaks ?t", "'en-GB'"),
-        (
-            ":uk :label ?l BIND(CONCAT(?l, '@', LANG(?l)) AS ?t) FILTER(?t != 'Tumour@en-GB')",
-            "'tumour@en-gb'",
-        ),
+        (":uk :label ?l BIND(CONCAT(?l, '@', LANG(?l)) AS ?t) FILTER(?t = 'tumour@en-gb')", "'tumour@en-gb'"),
         (":uk :label ?l BIND(LANG(?l) AS ?t) OPTIONAL { :us :speaks ?t }", "'en-gb'"),
     ] {
         assert_eq!(
@@ -68,4 +60,41 @@ fn a_tag_is_found_however_it_is_written() {
             "{pattern}"
         );
     }
+}
+
+/// Its letters have a case, and the tag's have none. So the query has to say which case the tag is to have.
+#[test]
+fn other_text_with_a_tag_is_compared_only_once_the_tag_has_a_case() {
+    let data = ":uk :label 'tumour'@en-GB ; :key 'tumour@en-gb' . :us :label 'tumor'@en-US .";
+    let closure = Metered::build(&[chunk(data)], 2, 1000).reader();
+    let ask = |query: &str| ask(&closure, View::Expanded, LIMITS, query);
+    let british = ask("SELECT ?s { ?s :label 'tumour'@en-GB }").unwrap();
+    for pattern in [
+        "FILTER(CONCAT(STR(?l), '@', LANG(?l)) IN ('x', CONCAT('tumour@', $TAG)))",
+        "FILTER(IRI(CONCAT('x:', LANG(?l))) = IRI(CONCAT('x:', $TAG)) && MD5(LANG(?l)) = MD5($TAG))",
+        "FILTER(IF(isLiteral(?l), LANG(?l), STR(?l)) = $TAG)",
+        "BIND(CONCAT(?l, '@', LANG(?l)) AS ?t) BIND(CONCAT(?t, '!') AS ?u) FILTER(CONTAINS(?u, $TAG) && REGEX(?t, $TAG))",
+        "{ SELECT ?s (CONCAT('in ', MIN(LANG(?l))) AS ?t) { ?s :label ?l } GROUP BY ?s HAVING(CONCAT('in ', MIN(LANG(?l))) = CONCAT('in ', $TAG)) }",
+        "BIND($KEY AS ?k) ?s :key ?k",
+        "BIND($KEY AS ?k) VALUES ?k { 'tumour@en-gb' }",
+        "BIND($KEY AS ?k) MINUS { VALUES ?k { 'tumor@en-us' } }",
+        "BIND($KEY AS ?k) OPTIONAL { ?who :key ?k } FILTER BOUND(?who)",
+        "BIND($KEY AS ?k) FILTER EXISTS { ?s :key ?k }",
+        "BIND($KEY AS ?k) FILTER EXISTS { FILTER(STRENDS(?k, STR($TAG))) }",
+        ". ?s :key ?k { SELECT DISTINCT ($KEY AS ?k) { ?other :label ?l } }",
+        "{ SELECT ?s (SAMPLE($KEY) AS ?k) { ?s :label ?l } GROUP BY ?s } FILTER(CONTAINS(?k, STR($TAG)))",
+        "{ SELECT ?s (GROUP_CONCAT(LANG(?l); SEPARATOR='and') AS ?k) { ?s :label ?l } GROUP BY ?s } FILTER(?k = STR($TAG))",
+        "{ ?s :none ?t } UNION { ?s :label ?l BIND(LANG(?l) AS ?t) } FILTER(?t = STR($TAG))",
+        "FILTER(STRLEN(STRBEFORE($KEY, STR($TAG))) > 0)",
+    ] {
+        let pattern = pattern.replace("$KEY", "CONCAT(STR(?l), '@', LANG(?l))");
+        let query = format!("SELECT ?s {{ ?s :label ?l {pattern} }}");
+        let refusal = ask(&query.replace("$TAG", "'en-GB'")).expect_err(&query);
+        assert!(refusal.to_string().contains("write LCASE(LANG(...))"), "{query}: {refusal}");
+        let query = query.replace("LANG(?l)", "LCASE(LANG(?l))").replace("$TAG", "'en-gb'");
+        assert_eq!(ask(&query).unwrap(), british, "{query}");
+    }
+    // It may be shown, sorted and counted.
+    let shown = "SELECT (CONCAT(?l, '@', LANG(?l)) AS ?k) { ?s :label ?l } GROUP BY ?l ORDER BY ?k";
+    assert_eq!(ask(shown).unwrap(), ["\"tumor@en-us\"", "\"tumour@en-gb\""]);
 }

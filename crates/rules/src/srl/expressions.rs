@@ -4,7 +4,7 @@
 
 use spargebra::algebra::GraphPattern;
 use spargebra::{Query, SparqlParser};
-use tessera_expression::{CompileOptions, Formula, gives_tag, ignore_case_of_tags};
+use tessera_expression::{CompileOptions, Formula, gives_tag, ignore_case_of_tags, shows_tag};
 
 use super::parser::SrlParser;
 use super::tokens::{Parsed, Token, TokenKind, token_at};
@@ -66,8 +66,8 @@ impl<'a> SrlParser<'a> {
         Ok(condition)
     }
 
-    /// Takes the expression of a `SET`, up to its closing bracket. Also says whether it gives a language tag.
-    pub(super) fn value(&mut self, body: &mut Vec<Element>) -> Parsed<(Expression, bool)> {
+    /// Takes the expression of a `SET`, up to its closing bracket. Also says whether it gives a language tag, and whether it shows one.
+    pub(super) fn value(&mut self, body: &mut Vec<Element>) -> Parsed<(Expression, [bool; 2])> {
         let (start, mut rewritten) = (self.reader.next, Rewritten::default());
         if is_among(start, MAKE_IRIS) {
             let call = self.call(body)?;
@@ -162,14 +162,16 @@ impl<'a> SrlParser<'a> {
         call.pieces.insert(0, ("COALESCE(".to_owned(), start));
         call.pieces.push((", false)".to_owned(), start));
         let variable = self.variables.anonymous();
-        body.push(Element::Set(variable, self.finish(call, start)?.0));
+        let (value, [_, shows_tag]) = self.finish(call, start)?;
+        self.variables.showing.extend(shows_tag.then_some(variable));
+        body.push(Element::Set(variable, value));
         let piece = format!("IRI({})", rewritten.input(Slot::Variable(variable)));
         rewritten.pieces.push((piece, start));
         Ok(())
     }
 
-    /// Parses the expression that begins at `start` and has just been taken. Also says whether it gives a language tag.
-    fn finish(&self, rewritten: Rewritten, start: Token) -> Parsed<(Expression, bool)> {
+    /// Parses the expression that begins at `start` and has just been taken. Also says whether it gives a language tag, and whether it shows one.
+    fn finish(&mut self, rewritten: Rewritten, start: Token) -> Parsed<(Expression, [bool; 2])> {
         let Rewritten { pieces, inputs, .. } = rewritten;
         let (mut query, mut starts) = ("ASK { FILTER((".to_owned(), Vec::new());
         let mut column = 1 + query.len();
@@ -192,9 +194,13 @@ impl<'a> SrlParser<'a> {
         };
         let GraphPattern::Filter { expr: mut tree, .. } = *inner else { unreachable!("only a FILTER") };
         let input = |name: &str| inputs[name.parse::<usize>().expect("a number")].clone();
-        let holds_tag = |it: &oxrdf::Variable| matches!(input(it.as_str()), Slot::Variable(it) if self.variables.tags.contains(&it));
-        let is_tag = gives_tag(&tree, &holds_tag);
-        ignore_case_of_tags(&mut tree, &holds_tag, &|_| Vec::new());
+        let is_among = |list: &[usize], it: &oxrdf::Variable| matches!(input(it.as_str()), Slot::Variable(it) if list.contains(&it));
+        let holds_tag = |it: &_| is_among(&self.variables.tags, it);
+        let shows = |it: &_| is_among(&self.variables.showing, it);
+        let is_tag = [gives_tag(&tree, &holds_tag), shows_tag(&tree, &shows)];
+        if ignore_case_of_tags(&mut tree, &holds_tag, &shows).is_err() {
+            self.variables.minds_case_at.get_or_insert(start.offset);
+        }
         let base_iri = self.reader.base.as_ref().map(|base| base.as_str().to_owned());
         let formula = Formula::compile(&tree, &CompileOptions { base_iri, now: None, is_limited: true })
             .map_err(|refusal| start.error(SrlError::Invalid("expression", refusal.to_string())))?;

@@ -53,6 +53,13 @@ pub(crate) fn upper_layer(files: &[RuleFile]) -> Result<UpperLayer, RuleError> {
     Ok(UpperLayer { data, strata: strata::stratify(rules)? })
 }
 
+/// Fails if the case in which a language tag is stored would decide whether a rule of a valid `file` fires.
+pub(crate) fn check_tags(file: &RuleFile) -> Result<(), RuleError> {
+    let Some(offset) = rules::read(file).ok().and_then(|it| it.minds_case_at) else { return Ok(()) };
+    let cause = SrlError::Invalid("value", tessera_expression::CompileError::CaseOfTag.to_string());
+    Err(LocatedError { offset, cause }.in_file(file))
+}
+
 /// Whether a valid file has no rule, no `DATA` and no import.
 pub(crate) fn is_empty(file: &RuleFile) -> bool {
     rules::read(file).is_ok_and(|it| it.rules.is_empty() && it.data.is_empty() && it.imports.is_empty())

@@ -19,6 +19,8 @@ pub(super) struct SrlParser<'a> {
     /// How many elements its body has, at any depth.
     pub elements: usize,
     pub depth: usize,
+    /// The first of the earlier rules' [`Variables::minds_case_at`].
+    pub minds_case_at: Option<usize>,
 }
 
 impl SrlParser<'_> {

@@ -19,6 +19,8 @@ pub(super) struct SrlDocument {
     pub rules: Vec<UpperRule>,
     /// Each with its offset.
     pub imports: Vec<(String, usize)>,
+    /// The first of the [`Variables::minds_case_at`].
+    pub minds_case_at: Option<usize>,
 }
 
 /// Whose elements are being read. Only a rule's may be of any kind.
@@ -38,6 +40,7 @@ pub(super) fn read(file: &RuleFile) -> Parsed<SrlDocument> {
         computes: false,
         elements: 0,
         depth: 0,
+        minds_case_at: None,
     };
     let (mut data, mut rules) = (Vec::new(), Vec::new());
     // A label means one node in all the file's blocks.
@@ -63,7 +66,7 @@ pub(super) fn read(file: &RuleFile) -> Parsed<SrlDocument> {
         node => format!("_:tsrd{:032x}", xxh3_128_with_seed(&file_hash, node.variables()[0] as u64)),
     };
     let data = data.into_iter().map(|atom| atom.map(text)).collect();
-    Ok(SrlDocument { data, rules, imports: parser.reader.imports })
+    Ok(SrlDocument { data, rules, imports: parser.reader.imports, minds_case_at: parser.minds_case_at })
 }
 
 impl SrlParser<'_> {
@@ -82,6 +85,7 @@ impl SrlParser<'_> {
             self.variables.read(token)?;
         }
         self.elements = 0;
+        self.minds_case_at = self.minds_case_at.or(self.variables.minds_case_at);
         let runs_once = take(&mut self.computes) || !blank_nodes.is_empty();
         let reads = match (is_ground, runs_once) {
             (true, _) => Reads::Base,
@@ -154,9 +158,10 @@ impl SrlParser<'_> {
         self.reader.expect("(")?;
         let variable = self.reader.expect_kind(TokenKind::Variable, "a variable")?;
         self.reader.expect(":=")?;
-        let (value, is_tag) = self.value(body)?;
+        let (value, [is_tag, shows_tag]) = self.value(body)?;
         let variable = self.variables.assigned(variable)?;
         self.variables.tags.extend(is_tag.then_some(variable));
+        self.variables.showing.extend(shows_tag.then_some(variable));
         body.push(Element::Set(variable, value));
         self.reader.expect(")")
     }
@@ -197,9 +202,11 @@ impl SrlParser<'_> {
         }
         self.variables.leave(&before, &keys);
         let assign = |(variable, (function, argument)): (_, (_, Option<usize>))| {
-            let (result, tags) = (self.variables.assigned(variable)?, &mut self.variables.tags);
-            let chooses = matches!(function, Aggregate::Min | Aggregate::Max);
-            tags.extend(argument.is_some_and(|it| chooses && tags.contains(&it)).then_some(result));
+            let result = self.variables.assigned(variable)?;
+            let chosen = argument.filter(|_| matches!(function, Aggregate::Min | Aggregate::Max));
+            for list in [&mut self.variables.tags, &mut self.variables.showing] {
+                list.extend(chosen.is_some_and(|it| list.contains(&it)).then_some(result));
+            }
             Ok(Aggregation { result, function, argument })
         };
         Ok(Group { keys, body, aggregations: written.into_iter().map(assign).collect::<Parsed<_>>()? })

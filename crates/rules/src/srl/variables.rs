@@ -21,6 +21,10 @@ pub(super) struct Variables {
     pub states: Vec<VariableState>,
     /// Those that are given a language tag.
     pub tags: Vec<usize>,
+    /// Those whose values may depend on the case in which a tag is stored.
+    pub showing: Vec<usize>,
+    /// The offset of the first place where that case would decide a match or a test.
+    pub minds_case_at: Option<usize>,
     numbers: HashMap<String, usize>,
     /// How many there were when the current run of triple patterns began. Earlier blank nodes cannot be used in it.
     before_patterns: usize,
@@ -66,6 +70,9 @@ impl Variables {
         }
         if self.states[variable] == VariableState::Elsewhere {
             return Err(token.error(SrlError::Reused(token.text.to_owned())));
+        }
+        if self.showing.contains(&variable) {
+            self.minds_case_at.get_or_insert(token.offset);
         }
         self.states[variable] = VariableState::Bound;
         Ok(variable)

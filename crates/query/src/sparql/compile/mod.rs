@@ -25,7 +25,7 @@ mod sample;
 mod search;
 mod service;
 mod statistics;
-mod tags;
+pub(super) mod tags;
 mod top_k;
 
 use std::collections::HashMap;
@@ -75,7 +75,7 @@ pub(super) fn compile(
     | Query::Describe { pattern, base_iri, dataset }
     | Query::Ask { pattern, base_iri, dataset }) = query;
     labels::check_searches(pattern)?;
-    let mut pattern = rewrite::rewritten(pattern);
+    let mut pattern = rewrite::rewritten(pattern)?;
     if let Query::Construct { template, .. } = query {
         modifiers::project_for(template, &mut pattern);
     }
