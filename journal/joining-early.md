@@ -56,4 +56,4 @@ First runs, which these changes hardly touch, were up to a fifth cheaper in that
 The random histories now join early from their first rounds, with thin rounds of a few triples. Six bugs were planted, and tried on the written cases and on 40 histories of cliques.
 Those caught three: early results kept after a merge, a join that was not made up for, and tables that kept retired triples.
 A case that was written afterwards catches two more: undecided suspects forgotten at the end, and an unmarked cut.
-**No test is known to catch the sixth,** a rule with two deltas that is taken as done. The other histories were not tried on it.
+The sixth, a rule with two deltas that is taken as done, has a case in `engine/tests/shortcuts.rs`. It needs a long tail, and a second predicate that has old triples but has not grown for three rounds.

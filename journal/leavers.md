@@ -42,4 +42,4 @@ Nine bugs were planted by a throw-away switch. Written cases catch seven, and 40
 | no `r sameAs r` afterwards | the written cases |
 | not dissolved for a tuple, a constant, a predicate | cases that were written because nothing caught them |
 | a clique that was found along a functional predicate keeps its `r sameAs r` | nothing. The rules retire it if it has to go, so we think that this is no bug. |
-| a rule that is being removed gives grounds | not by those two. The histories that change rules were not tried on it. |
+| a rule that is being removed gives grounds | a case in `engine/tests/shortcuts.rs`, written later |

@@ -17,7 +17,7 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 
 ## Other gaps that the authors reported
 - Seeds 264 and 356 of the catalog's simulation with folds break "progress". They are not diagnosed. The suite has seeds 0 to 150.
-- No test catches three planted bugs: a fold during a load, a rule that is being removed as a clique's ground, and a rule with two deltas that is taken as done.
+- No test catches one planted bug: a fold during a load. Two others, of the engine, now fail `engine/tests/shortcuts.rs`.
 - `faults/` has no scenario with differences or folds. Cluster tests with failpoints cover them.
 
 ## Changed after that review
