@@ -48,9 +48,21 @@ After a copy or a `chown` they are read at each start, up to and with the first 
 **On a running node** such a file stayed until the scrub came to it, which may take days. Now a node of a purged cluster looks at the `ctime` of its files from before the purge every 10 seconds, or more rarely if it has very many,
 and reads those that have changed. The first of those tests shows it. It costs one `stat` for each such file, and one more reading of each that repair brings.
 
-**What remains** is `storage-damaged-file-put-back`. No program can keep the promise at the moment at which another writes the file.
-And if no good copy of a chunk that was put back can be reached, the node keeps it in `damaged/` and is ready. It cannot tell that from later damage, which must not stop a cluster from starting.
-Nor can it blank only the stray sectors, since a chunk has no checksum for each block.
+### With no good copy at hand
+The node kept such a chunk in `damaged/`, and was ready. It could not tell it from later decay, which must not stop a cluster from starting.
+
+| option | |
+|---|---|
+| Stay unready while any chunk that has been written to is damaged. | After a copy or a `chown`, decay looks the same. If all copies had decayed, no node would be up to take the batch again. |
+| Delete it. | It may be the last copy, and most chunks of a damaged pack can be saved. |
+| **Blank the strays** (`node/files/sectors`). | Built. While a node reads its files after a purge, it notes a hash of each 512 bytes of each chunk. |
+
+Only a copy whose inode or `ctime` has changed is blanked, so a disk that reads wrongly for a while costs nothing. Without the hashes, the node is not ready until it has a good copy.
+On a running node, inotify names the files that were written, and `/readyz` deals with them before it answers. Otherwise that takes a fifth of a second. The look every 10 seconds stays, for a folder that is replaced whole.
+
+**Tests.** `a_damaged_last_copy_that_is_put_back_loses_its_strays_and_keeps_the_rest`, and `only_the_strays_of_a_copy_that_was_written_to_are_blanked`.
+
+**Cost.** 0.8% of the chunks from before the purge, in one more file for each, and a second reading from the cache. A sound chunk of a pack that shares a sector with a stray is lost to this copy.
 
 ### A purge that copies every chunk
 Commit e85ed8115 has a purge write each chunk anew, under a new name. Any older file that is put back is then garbage, damaged or not, and never a last copy. In the script's scene it was gone after three seconds, and after a restart.

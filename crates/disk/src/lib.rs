@@ -7,6 +7,7 @@
 mod direct;
 mod hurry;
 mod mapped;
+mod watch;
 
 use std::{
     fs::{self, File, OpenOptions},
@@ -30,6 +31,7 @@ use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, fcntl_setfl, linkat};
 pub use self::direct::{read_around_cache, write_around_cache};
 pub use self::hurry::without_waiting;
 pub use self::mapped::{Mapped, has_slept};
+pub use self::watch::Watch;
 
 /// How often to call [`hangs`], from one place in each process.
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);

@@ -23,6 +23,11 @@ pub(crate) async fn ready(State(node): State<Arc<Node>>) -> Result<&'static str,
     if let Some(damage) = node.consensus.scrub_report().unrepaired.first() {
         return Err(Problem::retry(damage));
     }
+    if let Some(file) = node.erase_in_files_put_back().await {
+        return Err(Problem::retry(format!(
+            "the damaged file {file} may hold what was purged. Start a node that has a good copy, or take it out of `damaged/`"
+        )));
+    }
     // A node that has just woken has not heard yet that it was taken for dead, or that there was a purge.
     let catalog = node.catalog().await?;
     let me = node.consensus.holder().filter(|me| catalog.is_up(me.node));

@@ -106,3 +106,41 @@ fn a_damaged_file_that_is_put_back_is_erased_before_its_node_is_ready() {
     wait_until("the running node has replaced it", || files_with(&cluster.data(0), "donor-7").is_empty());
     assert!(cluster.tessera(&["export"]).contains("Charles"));
 }
+
+#[test]
+fn a_damaged_last_copy_that_is_put_back_loses_its_strays_and_keeps_the_rest() {
+    let mut cluster = unscrubbed(1);
+    cluster.start_all();
+    cluster.init();
+    let text = String::from_iter((0..400).map(|_| format!("<x:s> <x:p> \"{:x}\" .\n", fastrand::u128(..))));
+    save(&cluster, "stays", &text);
+    let data = cluster.data(0);
+    let name = fs::read_dir(data.join("files")).unwrap().next().unwrap().unwrap().file_name();
+    let [live, aside] = ["files", "damaged"].map(|folder| data.join(folder).join(&name));
+    let good = fs::read(&live).unwrap();
+    let with_sector = |sector: &[u8]| [&good[..1024], sector, &good[1536..]].concat();
+    let (old, blanked) = (with_sector(&b"donor-7 ".repeat(64)), with_sector(&[0; 512]));
+    cluster.tessera(&["admin", "purge"]);
+
+    for (is_running, path) in [(true, &live), (false, &live), (true, &aside), (false, &aside)] {
+        if !is_running {
+            cluster.kill(0);
+        }
+        fs::write(path, &old).unwrap();
+        cluster.start_all();
+        cluster.wait_ready();
+        assert_eq!(files_with(&data, "donor-7"), [] as [PathBuf; 0], "{is_running} {path:?}");
+        assert!(fs::read(&aside).unwrap() == blanked, "{is_running} {path:?}");
+    }
+
+    // Nothing tells the strays any more.
+    fs::remove_dir_all(data.join("sectors")).unwrap();
+    fs::write(&aside, &old).unwrap();
+    assert_eq!(cluster.get(0, "/readyz").status, 503);
+    cluster.kill(0);
+    cluster.start_all();
+    wait_until("the node says why it waits", || cluster.log(0).contains("no good copy"));
+    fs::write(&live, &good).unwrap();
+    cluster.wait_ready();
+    assert_eq!(files_with(&data, "donor-7"), [] as [PathBuf; 0]);
+}

@@ -3,7 +3,7 @@
 //!
 //! That holds only for the files that were here then. So the note bears the time that the folder `files` had. A folder with an
 //! earlier time is an old one that has been put back, and a file that has changed since may be. A wrong clock or a copied directory
-//! looks the same, so such files are read, but their damage does not keep the node from being ready.
+//! looks the same, so such files are read, but a damaged chunk only loses its [strays](super::sectors).
 
 use std::fs::{self, File};
 use std::io::{self, Write};

@@ -25,9 +25,7 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
 impl FileStore {
     /// Sets a corrupt file aside, so that the node fetches a good copy. Returns the error to report.
     pub fn discard_corrupt(&self, id: FileId) -> FileError {
-        let moved = self
-            .make_way(DAMAGED, id)
-            .and_then(|()| fs::rename(self.path(FILES, id), self.path(DAMAGED, id)));
+        let moved = self.make_way(DAMAGED, id).and_then(|()| self.set_aside(id));
         if moved.is_err() {
             self.stuck.lock().insert(id);
         }

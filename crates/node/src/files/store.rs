@@ -64,6 +64,9 @@ pub struct FileStore {
     pub(super) headroom: Arc<Mutex<Option<Headroom>>>,
     /// What a purge would free, and when that was worked out.
     pub(super) superseded: Arc<Mutex<Option<(std::time::Instant, u64)>>>,
+    pub(super) put_back: Arc<super::put_back::PutBack>,
+    /// Held while a damaged copy and the note of its sectors change.
+    pub(super) blanking: Arc<Mutex<()>>,
 }
 
 impl FileStore {
@@ -88,6 +91,8 @@ impl FileStore {
             crowding,
             headroom,
             superseded,
+            put_back: Arc::default(),
+            blanking: Arc::default(),
         })
     }
 
@@ -372,6 +377,7 @@ impl FileStore {
         tessera_failpoints::failpoint("file-before-sync");
         disk::sync(file)?;
         self.make_way(FILES, label.id)?;
+        self.note_fetched(label.id, file);
         fs::rename(path, self.path(FILES, label.id))?;
         self.stuck.lock().remove(&label.id);
         Ok(())

@@ -6,24 +6,21 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessera_catalog::{Catalog, Content, FileId, Label};
 use tessera_disk as disk;
 
 use super::store::{DAMAGED, FILES, remove_if_present};
 use super::stored::{has_content, read_label};
-use super::{FileError, FileStore, between_listings, is_damage};
-use crate::{Node, now_ms};
-
-const LOOK_EVERY: Duration = Duration::from_secs(10);
+use super::{FileError, FileStore, is_damage};
+use crate::Node;
 
 /// Which files were read.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Reading {
     /// This disk was checked after the last purge, and no older file has come since.
     None,
-    /// Those that have come since. Other damage may be mere decay, and so must not keep the node from being ready.
+    /// Those that have come since. Their damage may be mere decay, so a copy that stays only loses its [strays](super::sectors).
     Changed,
     All,
 }
@@ -32,6 +29,8 @@ pub(super) enum Reading {
 pub(super) async fn read_through(node: &Node, catalog: &Arc<Catalog>) -> Result<Reading, FileError> {
     let known = catalog.clone();
     let listed = node.files.on_disk(move |store| {
+        store.watch_for_files_put_back();
+        store.clear_sectors(&known)?;
         let Some(time) = store.checked_at(&known) else {
             return Ok((Reading::All, Vec::from_iter(store.list()?)));
         };
@@ -50,34 +49,18 @@ pub(super) async fn read_through(node: &Node, catalog: &Arc<Catalog>) -> Result<
     }
     for id in ids.into_iter().filter(|id| !catalog.is_purged(*id)) {
         match node.files.verify_local(id).await {
+            Ok(_)
+                if let Some(file) =
+                    catalog.files.recorded().get(&id).filter(|it| it.content == Content::Chunk) =>
+            {
+                let label = file.label(id);
+                _ = node.files.on_disk(move |store| Ok(store.note_sectors(label)?)).await;
+            }
             Ok(_) | Err(FileError::Corrupt(_) | FileError::Missing(_)) => {}
             Err(error) => return Err(error),
         }
     }
     Ok(reading)
-}
-
-/// Reads each file from before the last purge that is written while the node runs, since it may be an old copy that has been put back.
-/// A damaged one is set aside, and goes once repair has fetched a good copy.
-pub(super) async fn keep_reading_changed(node: Arc<Node>) {
-    let now = || ((now_ms() / 1000).cast_signed() - 1, 0);
-    let mut since = now();
-    loop {
-        tokio::time::sleep(between_listings(LOOK_EVERY, &node.consensus.local())).await;
-        let (catalog, began) = (node.consensus.local(), now());
-        if catalog.inputs.last_purge().version == 0 {
-            continue;
-        }
-        let changed = node.files.on_disk(move |store| match store.checked_at(&catalog) {
-            Some(time) => Ok(store.changed_since(FILES, time.max(since), &catalog)?),
-            None => Ok(Vec::new()),
-        });
-        let Ok(changed) = changed.await else { continue };
-        for id in changed {
-            _ = node.files.verify_local(id).await;
-        }
-        since = began;
-    }
 }
 
 /// Follows [`read_through`] for the same catalog. Returns the damaged copies that must stay for now, and for which the purge waits.
@@ -97,13 +80,18 @@ pub(super) async fn erase_damaged(
         if outcome.is_ok() {
             outcome = node.files.on_disk(move |store| Ok(store.remove_damaged(label.id, is_chunk)?)).await;
         }
-        left.extend(outcome.is_err().then_some(label.id));
+        if outcome.is_err() && is_chunk && reading == Reading::Changed {
+            outcome = node.files.on_disk(move |store| Ok(store.blank_strays(label)?)).await;
+        }
+        // A file from after the purge has nothing that it erased.
+        let may_stay = reading == Reading::Changed && label.id.job >= checked.inputs.last_purge().next_job;
+        left.extend((outcome.is_err() && !may_stay).then_some(label.id));
     }
     if left.is_empty() {
         let purge = (checked.cluster, checked.inputs.last_purge());
         node.files.on_disk(move |store| Ok(store.note_checked(purge)?)).await?;
     }
-    Ok(if reading == Reading::All { left } else { Vec::new() })
+    Ok(left)
 }
 
 /// Makes a good copy durable here. It asks even holders that are not up, since they may be waiting for this node in turn.
@@ -125,24 +113,31 @@ impl FileStore {
     /// The files on record of which a copy has been found bad. One that is as it was written has no stray sectors, and is left
     /// out: its fault was a passing one, or it is of another history.
     fn damaged_copies(&self, catalog: &Catalog) -> io::Result<Vec<Label>> {
-        let stuck = Vec::from_iter(self.stuck.lock().iter().map(|id| (FILES, *id)));
-        let set_aside = self.list_folder(DAMAGED)?.into_iter().map(|id| (DAMAGED, id));
-        let mut damaged = BTreeSet::new();
-        for (folder, id) in set_aside.chain(stuck).filter(|(_, id)| catalog.files.recorded().contains_key(id))
-        {
+        let mut ids = BTreeSet::from_iter(self.list_folder(DAMAGED)?);
+        ids.extend(self.stuck.lock().iter());
+        let mut damaged = Vec::new();
+        for label in ids.into_iter().filter_map(|id| catalog.label(id)) {
+            damaged.extend(self.has_damaged_copy(label.id)?.then_some(label));
+        }
+        Ok(damaged)
+    }
+
+    pub(super) fn has_damaged_copy(&self, id: FileId) -> io::Result<bool> {
+        let is_stuck = self.stuck.lock().contains(&id);
+        for folder in [DAMAGED].into_iter().chain(is_stuck.then_some(FILES)) {
             let is_whole = |file| read_label(id, &file)?.map_or(Ok(false), |own| has_content(&file, own));
             match disk::open(&self.path(folder, id)).and_then(is_whole) {
                 Ok(true) => {}
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) if !is_damage(&error) => return Err(error),
-                Ok(false) | Err(_) => _ = damaged.insert(id),
+                Ok(false) | Err(_) => return Ok(true),
             }
         }
-        Ok(damaged.into_iter().filter_map(|id| catalog.label(id)).collect())
+        Ok(false)
     }
 
     /// Even one that could not be set aside. If it `is_replaced`, it goes only while the good copy is still here.
-    fn remove_damaged(&self, id: FileId, is_replaced: bool) -> io::Result<()> {
+    pub(super) fn remove_damaged(&self, id: FileId, is_replaced: bool) -> io::Result<()> {
         let _no_writes = self.writes.write();
         if is_replaced && !self.has(id) {
             return Err(io::ErrorKind::NotFound.into());
