@@ -47,6 +47,9 @@ pub(super) fn describe(rules: &RuleSet, Task { instance, delta_rule }: &Task, or
         let atoms: Vec<String> = template.schema.iter().copied().map(written).collect();
         add(format!("\n  table     {} ({} rows)", atoms.join(" . "), instance.rows.len()));
     }
+    if let Some(listed) = template.listed {
+        add(format!("\n  table     {} ({} rows)", template.labels[listed], instance.rows.len()));
+    }
     add(format!("\n  scan      {}", access(&order.start)));
     for stage in &order.stages {
         let (verb, what) = match &stage.operation {

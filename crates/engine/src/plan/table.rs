@@ -29,6 +29,26 @@ pub(super) fn selections(template: &Template, constants: &Constants) -> impl Ite
     template.schema.iter().map(move |&atom| selection(template, atom, &row))
 }
 
+/// The broadcast table of the objects of a template's [listing](Template::listing).
+pub(super) fn listing(template: &Template, constants: &Constants) -> Option<Selection> {
+    let (atom, row) = (template.listing()?, template.constant_rows(constants).next()?);
+    Some(Selection { predicate: row[atom.predicate], order: Order::ByObject, keys: Keys::Bare })
+}
+
+/// The table of a template's version without its schema, with a row for each of those objects, and their register.
+pub(super) fn listed(
+    template: &Template,
+    constants: &Constants,
+    broadcast: &Broadcast,
+) -> Option<(Table, Register)> {
+    let (register, mut row) = (template.listing()?.object, template.constant_rows(constants).next()?);
+    let rows = broadcast.table(listing(template, constants)?)?.keys().map(|&predicate| {
+        row[register] = predicate;
+        Row::from(&row[..])
+    });
+    Some((rows.collect(), register))
+}
+
 /// The broadcast table that a schema atom reads, given the rule's constants.
 fn selection(template: &Template, atom: Atom, constants: &[Id]) -> Selection {
     let (order, keys) = match template.is_variable(atom.object) {

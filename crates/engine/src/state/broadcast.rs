@@ -7,11 +7,11 @@
 //! A table only saves messages: without it, rows are shipped to the triples. So a worker may send only so many triples, beyond those
 //! that it has removed. Then it tells all workers to drop the table, or one hub's part of it.
 
-use std::{collections::BTreeSet, mem};
+use std::{collections::BTreeSet, iter, mem};
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
-use tessera_store::{Births, Entry, Flags, Id, Order, Span, Strip};
+use tessera_store::{Births, Entry, Flags, Id, Order, Reader, Span, Strip};
 
 use super::{cardinalities::Cardinalities, store::Store};
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
     dataflow::{Exchange, Item},
     execution::Execution,
 };
+
+/// A table of [bare keys](Keys::Bare) is dropped if one worker has more of them.
+const BARE_KEYS_MAX: usize = 1 << 12;
 
 /// Which triples a table holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +38,8 @@ pub(crate) enum Keys {
     /// The hubs of both kinds.
     Hubs,
     HubSubjects,
+    /// Every key that has or had an entry, without its values. No look-up is answered from that.
+    Bare,
 }
 
 /// What triples are broadcast for. Each purpose has its own allowance, so that none can crowd out another.
@@ -138,6 +143,7 @@ impl Broadcast {
             Keys::One(only) => key == only && table.dropped.is_empty(),
             Keys::Hubs => self.hubs.contains(key) && !table.dropped.contains(&Some(key)),
             Keys::HubSubjects => self.hub_subjects.contains(key) && !table.dropped.contains(&Some(key)),
+            Keys::Bare => false,
         }
     }
 
@@ -166,7 +172,7 @@ impl Broadcast {
         let first = if new_hubs.is_empty() && new_subjects.is_empty() { old_tables } else { 0 };
         let (mut updates, mut any) = (Vec::new(), false);
         for table in first..self.tables.len() {
-            let (Selection { predicate, keys, .. }, is_new) =
+            let (Selection { predicate, order, keys }, is_new) =
                 (self.tables[table].selection, table >= old_tables);
             let hubs = match keys {
                 _ if cardinalities.get(predicate).all() == 0 => continue,
@@ -175,7 +181,13 @@ impl Broadcast {
                     any = true;
                     continue;
                 }
-                Keys::All | Keys::One(_) => continue,
+                Keys::Bare if is_new => {
+                    let keys = store.stored().flat_map(|it| keys_of(it.stored_reader(order), predicate));
+                    self.send_keys(table, keys, &mut updates);
+                    any = true;
+                    continue;
+                }
+                Keys::All | Keys::One(_) | Keys::Bare => continue,
                 Keys::Hubs if is_new => self.hubs.iter().collect(),
                 Keys::HubSubjects if is_new => self.hub_subjects.iter().collect(),
                 Keys::Hubs => new_hubs.clone(),
@@ -220,6 +232,22 @@ impl Broadcast {
         }
     }
 
+    /// Sends those of the `keys` that a table of bare keys lacks.
+    fn send_keys(&mut self, table: usize, keys: impl Iterator<Item = Id>, updates: &mut Vec<Update>) {
+        let (BroadcastTable { selection, entries, .. }, mut new) = (&self.tables[table], BTreeSet::new());
+        for key in keys.filter(|key| !entries.contains_key(key)) {
+            new.insert(Entry::new(selection.predicate, key, Id::MIN));
+            if entries.len() + new.len() > BARE_KEYS_MAX {
+                return updates.push(Update::Drop { table: table as u32, key: None });
+            }
+        }
+        updates.extend(new.into_iter().map(|entry| Update::Change {
+            table: table as u32,
+            entry,
+            birth: None,
+        }));
+    }
+
     fn send_hubs(&mut self, table: usize, mut hubs: Vec<Id>, store: &Store, updates: &mut Vec<Update>) {
         let Selection { predicate, order, .. } = self.tables[table].selection;
         hubs.sort_unstable();
@@ -262,6 +290,11 @@ impl Broadcast {
                 continue;
             }
             let keyed = |entry: Entry| if order == Order::BySubject { entry } else { entry.flipped() };
+            if keys == Keys::Bare {
+                let live = changes.clone().flat_map(Strip::entries).filter(|entry| entry.is_live());
+                self.send_keys(number, live.map(|entry| keyed(entry).key()), updates);
+                continue;
+            }
             let if_held = |entry: Entry| Some(keyed(entry)).filter(|entry| self.holds(table, entry.key()));
             let mut held = if order == Order::ByObject && matches!(keys, Keys::One(_)) {
                 Vec::from_iter(with_objects.iter().copied().filter_map(if_held))
@@ -352,6 +385,16 @@ fn with_keys<'s>(entries: impl Iterator<Item = Strip<'s>>, order: Order, keys: &
         }
     }
     found
+}
+
+/// The keys that have entries under `predicate`, live or not.
+fn keys_of(mut reader: Reader, predicate: Id) -> impl Iterator<Item = Id> {
+    let mut left = Span::predicate(predicate);
+    iter::from_fn(move || {
+        let key = reader.first_from(left.start).filter(|&first| first < left.end)?.key();
+        left.start = Span::key(predicate, key).end;
+        Some(key)
+    })
 }
 
 fn by_subject(entry: Entry, order: Order) -> Entry {

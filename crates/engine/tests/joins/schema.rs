@@ -28,6 +28,26 @@ fn a_night_of_one_triple_does_not_read_all_that_gives_a_rule_its_predicates() {
 }
 
 #[test]
+fn restrictions_that_fit_no_table_cost_only_the_triples_of_their_properties() {
+    const COUNT: u64 = 20_000;
+    let rule = "{ ?v :some ?w ; :on ?p . ?u ?p ?x . ?x a ?w } => { ?u a ?v } .";
+    let mut setting = setting(ONE_PROCESS);
+    setting.tuning.schema_triples_min = 0;
+    let restrictions = lines(2000, |n| format!(":r{n} :some :C{n} ; :on :p{}", n % 2));
+    let links = |property: &str, count| lines(count, |n| format!(":u{n} {property} :x{n}"));
+    let types = lines(COUNT, |n| format!(":x{n} a :C{}, :Thing", n % 2000));
+    let first =
+        Run::new(rule, &graph(&[restrictions, types, links(":other", COUNT), links(":p0", 100)]), &setting);
+    assert_eq!(first.joins.new, 50);
+    assert!(first.joins.work < COUNT / 2, "{:?}", first.joins);
+
+    let night = Run::after(&first.closure, rule, &turtle(":u :p1 :x1"), &setting);
+    assert!(night.joins.new == 1 && night.total.work < COUNT / 10, "{:?}", night.total);
+    let night = Run::after(&first.closure, rule, &turtle(":r :some :Thing ; :on :other"), &setting);
+    assert_eq!(night.joins.new, COUNT);
+}
+
+#[test]
 fn a_schema_that_came_before_its_data_is_a_table_once_the_data_has_come() {
     let (rule, mut setting) = ("{ ?p :domain ?c . ?x ?p ?y } => { ?x a ?c } .", setting(ONE_PROCESS));
     (setting.tuning.schema_triples_min, setting.tuning.describe_plans) = (4, true);

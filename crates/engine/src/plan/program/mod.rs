@@ -7,7 +7,8 @@
 //! No row has a literal where its body has a predicate. As a predicate, a literal's id would be taken for a helper relation's.
 //! So whoever reads a table may use its predicates as stored ones.
 //!
-//! A schema can be too large for a table on every worker. Its atoms are then joined like any others.
+//! A schema can be too large for a table on every worker. Its atoms are then joined like any others, and the table
+//! has only the predicates that they name. It may have too many, since those atoms decide.
 
 mod shapes;
 mod waiting;
@@ -146,17 +147,18 @@ impl Program {
 
     /// The broadcast tables that the templates' tables are made of.
     pub fn whole_schema(&self) -> BTreeSet<Selection> {
-        self.with_schema
-            .iter()
-            .flat_map(|&it| table::selections(&self.states[it].template, &self.constants))
-            .collect()
+        let states = self.with_schema.iter().map(|&it| &self.states[it]);
+        let listings = states.clone().filter_map(|it| table::listing(&it.written, &self.constants));
+        states.flat_map(|it| table::selections(&it.template, &self.constants)).chain(listings).collect()
     }
 
     /// Brings the tables up to date.
     pub fn update(&mut self, broadcast: &mut Broadcast) {
         let changed = mem::take(&mut broadcast.changed);
         let has_changed = |&it: &usize| {
-            table::selections(&self.states[it].template, &self.constants).any(|it| changed.contains(&it))
+            let TemplateState { written, template, .. } = &self.states[it];
+            let listing = template.listed.and_then(|_| table::listing(written, &self.constants));
+            table::selections(template, &self.constants).chain(listing).any(|it| changed.contains(&it))
         };
         let due: Vec<usize> = match self.constants.changed {
             true => (0..self.states.len()).collect(),
@@ -341,9 +343,18 @@ impl TemplateState {
         if evaluated == Some(None) {
             self.use_schema(SchemaUse::Data);
         }
-        let mut table = evaluated.flatten().unwrap_or_else(|| rows.into_iter().map(Row::from).collect());
+        let lacks_schema = self.schema_use != SchemaUse::Table;
+        let (predicates, listed) =
+            lacks_schema.then(|| table::listed(&self.written, constants, broadcast)).flatten().unzip();
+        let has_new_columns = listed != self.template.listed;
+        if has_new_columns {
+            Rc::make_mut(&mut self.template).listed = listed;
+            self.table.clear();
+        }
+        let constant_rows = || rows.into_iter().map(Row::from).collect();
+        let mut table = evaluated.flatten().or(predicates).unwrap_or_else(constant_rows);
         table.retain(|row| self.template.can_match(row) && !without_rows.contains(&table::rule_of(row)));
-        if table == self.table {
+        if table == self.table && !has_new_columns {
             return false;
         }
         self.fresh = table

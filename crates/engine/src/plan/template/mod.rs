@@ -48,6 +48,8 @@ pub(super) struct Template {
     /// How the first rule writes each variable and constant.
     pub labels: Vec<String>,
     pub schema: Vec<Atom>,
+    /// In a version without the schema: a predicate variable of which the table still lists all possible values.
+    pub listed: Option<Register>,
     pub data: Vec<Atom>,
     pub conditions: Vec<Condition>,
     pub comparisons: Vec<Comparison>,
@@ -215,7 +217,9 @@ impl Template {
 
     /// Whether the table gives `register` its values.
     pub fn is_in_table(&self, register: Register) -> bool {
-        !self.is_variable(register) || self.schema.iter().any(|atom| atom.registers().contains(&register))
+        !self.is_variable(register)
+            || self.listed == Some(register)
+            || self.schema.iter().any(|atom| atom.registers().contains(&register))
     }
 
     /// For each rule, the registers with all but the variables filled in.
@@ -253,6 +257,16 @@ impl Template {
             _ => Shape::Plain,
         };
         Self { data: [before, &self.schema, after].concat(), schema: Vec::new(), shape, ..self.clone() }
+    }
+
+    /// A schema atom whose object is the predicate of a data atom. Millions of restrictions are on a few properties, so its
+    /// objects fit a table even if its triples do not.
+    pub fn listing(&self) -> Option<Atom> {
+        let lists = |atom: &Atom| {
+            self.is_variable(atom.object) && self.data.iter().any(|it| it.predicate == atom.object)
+        };
+        let is_plain = self.shape == Shape::Plain && self.paired().is_none();
+        self.schema.iter().copied().find(lists).filter(|_| is_plain)
     }
 
     /// The same rule, but for tuples that exist already. It finds them by their columns and not by their labels, since
