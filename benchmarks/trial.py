@@ -2,7 +2,7 @@
 
 Start it on every machine with the same options, apart from --index. It starts that machine's node, and sends that
 machine's part of each night from files that it has generated beforehand. Every fifth night also changes the ontology or
-merges two giant cliques. With --dump every night is the whole of another graph instead, and no small queries are asked.
+merges two giant cliques. With --dump every night is the whole of another graph instead.
 The first machine times each step from its first byte, and checks the answers.
 
 Each machine prints a line of JSON for each step, and writes what it uses, twice a second, to `usage.jsonl` in --logs.
@@ -212,8 +212,9 @@ class Machine:
         self.barrier.wait()
 
     def ask_small_queries(self) -> None:
-        command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate), "--heavy", "0"]
-        command += ["--exports", "0", "--seconds", str(LOAD_SECONDS)]
+        command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate)]
+        command += ["--dump"] if self.options.dump else ["--heavy", "0", "--exports", "0"]
+        command += ["--nights", str(self.options.nights), "--seconds", str(LOAD_SECONDS)]
         command += ["--url", ",".join(self.addresses[:-1] if self.options.lose else self.addresses)]
         with (self.options.logs / "queries.log").open("a") as log:
             for first in count(0, self.options.rate * LOAD_SECONDS):
@@ -230,6 +231,22 @@ class Machine:
             busy = used["user"] + used["system"] + used["waiting"]
             if busy < IDLE_SHARE * (busy + used["idle"]):
                 return
+
+    def say_disks(self, step: str) -> None:
+        sizes = subprocess.run(["du", "-sm", self.options.folder / "node"], capture_output=True, check=False).stdout
+        [total] = self.barrier.add_up([int(sizes.split()[0])])
+        if self.barrier.is_first:
+            self.say(step=step, all_disks_mib=total)
+        self.barrier.wait()
+
+    def purge(self, step: str) -> None:
+        began = time.time()
+        if self.barrier.is_first:
+            self.client("admin", "purge")
+            self.say(step=step, began=round(began, 1), seconds=round(time.time() - began, 1))
+        self.barrier.wait()
+        self.rest()
+        self.say_disks(step)
 
     def night(self, night: int) -> None:
         began = time.time()
@@ -253,14 +270,16 @@ class Machine:
         self.say(step=str(night), generate_seconds=generate_seconds, first_byte=began, sent=sent, rested=time.time())
         self.barrier.wait()
         self.say(step=str(night), until_idle_seconds=round(time.time() - began), **usage(self.options.folder) - before)
+        self.say_disks(str(night))
+        if self.options.purge_every and night and night % self.options.purge_every == 0:
+            self.purge(f"purge {night}")
         if night % self.options.check_every == 0 or night == self.options.nights:
             if self.options.dump:
                 self.check_dump(night)
             elif self.barrier.is_first:
                 self.check(night)
 
-    def compare_with_rebuild(self) -> None:
-        before = self.client("verify", "--fingerprint-only")
+    def compare_with_rebuild(self, before: str) -> None:
         self.publish("rebuild", time.time(), "--rebuild")
         after = self.client("verify", "--fingerprint-only")
         self.say(step="rebuild", before=before, after=after)
@@ -271,17 +290,19 @@ class Machine:
         if self.options.from_night == 0:
             if self.barrier.is_first:
                 self.client("init", "--nodes", str(len(self.addresses)))
-            self.night(0)
-        queries = threading.Thread(
-            target=self.ask_small_queries if self.barrier.is_first and not self.options.dump else None
-        )
+            self.night(self.options.nights if self.options.fresh else 0)
+        nights = range(max(1, self.options.from_night), 0 if self.options.fresh else self.options.nights + 1)
+        queries = threading.Thread(target=self.ask_small_queries if self.barrier.is_first and nights else None)
         queries.start()
-        for night in range(max(1, self.options.from_night), self.options.nights + 1):
+        for night in nights:
             self.night(night)
         self.ended.set()
         queries.join()
-        if self.barrier.is_first and self.options.rebuild:
-            self.compare_with_rebuild()
+        if self.barrier.is_first:
+            fingerprint = self.client("verify", "--fingerprint-only")
+            self.say(step=str(self.options.nights), fingerprint=fingerprint)
+            if self.options.rebuild:
+                self.compare_with_rebuild(fingerprint)
         self.barrier.wait()
 
 
@@ -297,6 +318,7 @@ def main() -> None:
     parser.add_argument("--cold", type=int, metavar="NIGHT", help="drop the page cache before it, which needs root")
     parser.add_argument("--lose", type=int, metavar="NIGHT", help="kill the last machine's node in its run, for good")
     parser.add_argument("--rebuild", action="store_true", help="compare the last fingerprint with a rebuild's")
+    parser.add_argument("--fresh", action="store_true", help="load only the last dump, for its fingerprint")
     for name, default, meaning in [
         ("nights", 30, "the last night"),
         ("from-night", 0, "go on with data that has all the nights before this one"),
@@ -304,6 +326,7 @@ def main() -> None:
         ("rate", 200, "small queries a second"),
         ("hard-every", 5, "nights"),
         ("check-every", 5, "nights"),
+        ("purge-every", 0, "nights, or 0 for never"),
         ("lose-after", 5, "seconds of that run"),
         ("rest", 600, "the most seconds to wait for the machines to be idle"),
         ("port", 7400, "of each node"),

@@ -9,9 +9,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tessera_client::{Client, Form, Query};
-use tessera_generate::{Answer, Graph};
+use tessera_generate::{Answer, Dumps, Graph};
 
 use crate::connection::Connection;
 use crate::output::print;
@@ -30,6 +30,9 @@ pub struct Args {
     /// The seed that it was generated with
     #[arg(long, value_name = "S", default_value_t = 0)]
     seed: u64,
+    /// The cluster holds nights of `generate --dump`, of either shape. Only small queries are asked
+    #[arg(long, conflicts_with_all = ["heavy", "exports"])]
+    dump: bool,
     /// Look-ups and small joins a second
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -40,10 +43,10 @@ pub struct Args {
     #[arg(long, default_value_t = 30)]
     seconds: u32,
     /// How many clients count giant classes meanwhile, without a pause
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 3, default_value_if("dump", "true", "0"))]
     heavy: usize,
     /// How many clients export the closure meanwhile
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, default_value_t = 1, default_value_if("dump", "true", "0"))]
     exports: usize,
     /// The last night that any version holds by the end; heavy counts must be those of one up to it
     #[arg(long, value_name = "D", default_value_t = 30)]
@@ -102,8 +105,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let exports: Vec<_> = (0..args.exports).map(|_| scope.spawn(|| load.export(&client))).collect();
         let users: Vec<_> =
             (0..).zip(&connections).map(|(n, client)| scope.spawn(move || load.look_up(client, n))).collect();
-        users.into_iter().for_each(|user| user.join().expect("no panic"));
+        let asked = users.into_iter().try_for_each(|user| user.join().expect("no panic"));
         load.over.store(true, Relaxed);
+        asked?;
         anyhow::Ok(exports.into_iter().map(|export| export.join().expect("no panic")).sum::<u64>())
     })?;
     report(&args, &load.samples.lock().expect("no panic"), exported_bytes)
@@ -122,13 +126,19 @@ fn heavy_queries(graph: &Graph, nights: u32) -> Vec<(String, Vec<String>)> {
 }
 
 impl Load<'_> {
-    fn look_up(&self, client: &Client, connection: u64) {
-        let Args { rate, connections, seconds, first, .. } = *self.args;
+    fn look_up(&self, client: &Client, connection: u64) -> anyhow::Result<()> {
+        let Args { triples, seed, dump, nights, rate, connections, seconds, first, .. } = *self.args;
+        let probe = |number| match dump {
+            true => Dumps::new(triples, seed).probe(number, nights),
+            false => Some(self.graph.probe(number)),
+        };
         for number in (connection..u64::from(rate) * u64::from(seconds)).step_by(connections as usize) {
-            let (probe, due) = (self.graph.probe(first + number), Duration::from_secs(number) / rate);
+            let (probe, due) = (probe(first + number), Duration::from_secs(number) / rate);
+            let probe = probe.with_context(|| format!("no protein stays the same for {nights} nights"))?;
             std::thread::sleep((self.start + due).saturating_duration_since(Instant::now()));
             self.record(probe.name, due, ask(client, probe.query, &[probe.answer]));
         }
+        Ok(())
     }
 
     fn count_classes(&self, client: &Client, queries: &[(String, Vec<String>)], first: usize) {

@@ -20,7 +20,7 @@ use crate::{
 
 /// A plan is made anew when an atom has this many times more triples, or fewer.
 const SIZE_SHIFT: u64 = 2;
-/// A predicate with more triples than this is not broadcast whole, nor searched for hub objects.
+/// A predicate with more triples than this is not broadcast whole.
 const BROADCAST_TRIPLES_MAX: f64 = (1 << 20) as f64;
 /// A deletion fetches tables twice, for the closure before it and after. So it wants the hubs' triples only if it has a row for
 /// every so many of them.
@@ -105,9 +105,7 @@ impl Planner<'_> {
                 let keys = match order {
                     _ if is_small && is_cheap && stage.shipments > 4.0 * triples * workers => Keys::All,
                     // A row for a hub object would go to every partition.
-                    Order::ByObject if is_small && stage.rows * partitions > 8.0 * triples * workers => {
-                        Keys::Hubs
-                    }
+                    Order::ByObject if stage.rows * partitions > 8.0 * triples * workers => Keys::Hubs,
                     // Rounds are thin and many, and each would take an exchange for these rows.
                     _ if is_tiny && delta_rule.is_early && stage.shipments > 0.0 => Keys::All,
                     _ if has_few_rows && !delta_rule.is_early && delta_rule.ages.contains(&Age::Given) => {

@@ -9,6 +9,7 @@ mod answers;
 mod history;
 mod nodes;
 mod pieces;
+mod probe;
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tessera_generate::{Answer, Dumps, Part, Shape};
+use tessera_generate::{Answer, Dumps, Expectation, Part, Probe, Shape};
 
 use crate::assert_between;
 use crate::closure::{check_answers, owl_horst};
@@ -128,4 +128,22 @@ fn both_shapes_are_one_graph() {
         [pairs.len(), nodes.len(), named.lines().count()],
         [labels(&blank).len(), pairs.len(), blank.lines().count()]
     );
+}
+
+#[test]
+fn small_queries_have_one_answer_in_all_nights() {
+    let dumps = Dumps::new(20_000, 3);
+    let probes = Vec::from_iter((0..60).map(|number| dumps.probe(number, 30).unwrap()));
+    for (shape, night) in [(Shape::Named, 0), (Shape::Blank, 10), (Shape::Blank, 30)] {
+        let expectations = probes.iter().enumerate().flat_map(|(number, Probe { name, query, answer })| {
+            let of_all = format!("SELECT (COUNT(*) AS ?n) {{ {query} }}");
+            let of_right = format!("SELECT (COUNT(*) AS ?n) {{ {{ {query} }} FILTER (?x = {answer}) }}");
+            [of_all, of_right].map(|query| Expectation {
+                name: format!("{name} {number}: {query}"),
+                query,
+                answer: Answer::Count(1),
+            })
+        });
+        check_answers(file(&dumps, shape, night, Part::WHOLE), expectations.collect(), &owl_horst());
+    }
 }
