@@ -129,7 +129,6 @@ That halves the faults without the memory, and saves about 15% of a night. The f
 - **A structure that spans chunks must fit in memory,** at 256 bytes a row. A larger one is right, but is replaced each night, and the log counts it as `oversized`. So is a very regular one whose tied nodes are not symmetric, uncounted.
 - **One changed value replaces its structure,** which makes 1.3 to 1.5 times the true difference.
 - **One node parses** a release that is one file or a pipe, has `--one-scope` or `--skip-bad-lines`, or has over 1,000 files for a sender. The others still read the head.
-- **A release that waits for a part** is listed nowhere but in its senders' output, and is forgotten after 12 hours.
 - **A purge undoes the correction of a structure** ([known issue](../known_issues/input-purge-undoes-correction-of-blank-node.py)). A mask without the labels would hide equal rows of all other structures.
   The purge should instead keep the hash of the whole structure as it was delivered, under a lasting key, with its labels.
 - **`PUT /store` is an edit,** and gives its blank nodes new labels.

@@ -34,7 +34,7 @@ These machines are slower than their processors, and differ by the minute. The s
 | found | cause | outcome |
 |---|---|---|
 | Night 1 was refused as "the disk is full", with 11 GB free. | Uploads left a tenth of the *file system*, which had 252 GB, mostly others'. 0.5 has that rule, and never ran here. | The tenth is now of what a node has or can have. |
-| Meanwhile each machine sent 50 MB a second, and the queries' 99th percentile was 4 s. | A refused sender sends its whole file again at once. | Open. |
+| Meanwhile each machine sent 50 MB a second, and the queries' 99th percentile was 4 s. | A refused sender sends its whole file again at once. | It now [waits longer each time](lost-parts-and-hidden-losses.md#a-sender-that-floods). |
 | The first rule for [relieving a slow node](epochs.md) ended 76 attempts in seven minutes, and night 1 was at round 20. | It took stolen time for slowness. Here that is nothing on an idle machine, and 20 to 40% on any busy one. Six local nodes with quotas had met the target. | Stolen time no longer counts. |
 | After a restart of all nodes in a run, seven that were seconds late lost all their partitions. | | See [epochs](epochs.md). |
 

@@ -49,7 +49,7 @@ paths:
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
         - { name: files, in: query, schema: { type: integer }, description: "For the record, how many files the release was made of." }
         - { name: file, in: query, schema: { type: string }, description: "With `replace`: the body is the file of the release with this name, with blank nodes of its own. This node only stages it, for 12 hours. A body of the type `application/vnd.tessera.files`, with one such name on each line and the same other parameters, saves those files as the release. It may go to any node." }
-        - { name: sender, in: query, schema: { type: string }, description: "With such a list, as in `3/48`: it names the files of one of so many senders, who count from 0. The list of the last one saves the release." }
+        - { name: sender, in: query, schema: { type: string }, description: "With such a list, as in `3/48`: it names the files of one of so many senders, who count from 0. The list of the last one saves the release, or gets 409 and names the parts that were lost. So does its repeat while those are missing, unless the header `tessera-request` has another number. It is also a 409 if the senders differ in `graph`, `draft`, `again` or their count." }
         - { name: prefixes, in: query, schema: { type: string }, description: "Declarations as in Turtle, which count in place of those of the body." }
         - { name: imports, in: query, schema: { type: string }, description: "For the record, the IRIs of the graphs that were replaced along with it, with spaces between them. Each is absolute, and has at most 2,048 bytes." }
         - { name: erasure, in: query, schema: { type: boolean }, description: "It is the patch of `tessera erase`, which needs the role `admin`. It may only delete, and reaches protected graphs too." }
@@ -164,6 +164,30 @@ paths:
                     older_files: { $ref: "#/components/schemas/Names", description: "The plain files that tessera 0.5 or earlier added after the release. They count as edits. Not with `graph`." }
                     is_overdue: { type: boolean, description: Whether the head is older than is expected. }
                     corrections: { oneOf: [$ref: "#/components/schemas/StateCounts", type: "null"] }
+        default: { $ref: "#/components/responses/Problem" }
+  /parts:
+    get:
+      x-confined: [graphs, datasets]
+      summary: The releases of several senders that are not saved yet
+      responses:
+        "200":
+          description: In the order of their ids. One that has expired is listed for 30 days.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [waiting, again, count, awaited, at_ms, has_expired]
+                  properties:
+                    waiting: { type: string, description: Its id. }
+                    graph: { type: [string, "null"] }
+                    draft: { type: [string, "null"] }
+                    again: { type: boolean }
+                    count: { type: integer, description: How many parts it has. }
+                    awaited: { type: array, items: { type: integer }, description: "Those that have yet to come. With none, it is being saved or has been refused." }
+                    at_ms: { type: integer, description: "When the last part came, in Unix time." }
+                    has_expired: { type: boolean, description: Whether all parts must be sent again. }
         default: { $ref: "#/components/responses/Problem" }
   /corrections:
     parameters: [$ref: "#/components/parameters/Draft"]

@@ -40,8 +40,8 @@ pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
 pub use queries::{RunningQueries, RunningQuery};
 pub use releases::{
-    Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Holdings, ListedSource, Part, SenderNumber,
-    first_derived_id, leaves_a_tenth,
+    Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Holdings, ListedSource, PARTS_WAIT_MS, Part, Parted,
+    SenderNumber, WaitingRelease, first_derived_id, leaves_a_tenth,
 };
 pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
 use serde::{Deserialize, Serialize};

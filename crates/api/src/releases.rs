@@ -36,7 +36,7 @@ pub struct Delivery {
     /// Whether it is a release that leaves the edits of its graphs in force. No release of 0.5 did.
     pub keeps_edits: bool,
     /// How many rows the filter has passed of the whole release, if it was staged. Otherwise its chunks have them all.
-    /// After a publisher's patch it is an estimate.
+    /// After a publisher's patch, how many the head has.
     pub rows: Option<u64>,
     /// If only this has been stored of it.
     pub difference: Option<Difference>,
@@ -51,7 +51,7 @@ pub struct Difference {
     pub came: u64,
     /// How many it deletes. A row that was stored twice is deleted twice.
     pub went: u64,
-    /// Whether it is the publisher's own patch. That may delete a row less often than it was stored, or one that was not.
+    /// Whether it is the publisher's own patch. That may delete a row less often than it was stored. Its rows that change nothing are stored, but not counted.
     #[serde(default)]
     pub is_patch: bool,
 }
@@ -67,6 +67,50 @@ pub struct Awaited {
     pub files: Vec<String>,
     /// Once there are none: the other senders that have yet to send theirs.
     pub parts: Vec<u32>,
+}
+
+/// So long the nodes keep the files of a release that no request names.
+pub const PARTS_WAIT_MS: u64 = 12 * 3_600_000;
+
+/// What all senders of one release must agree on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parted {
+    /// The IRI of its graph, unless that is the unnamed one.
+    pub graph: Option<String>,
+    /// The draft that it is for.
+    pub draft: Option<String>,
+    /// Whether it ends the edits of its graph.
+    pub again: bool,
+    /// How many parts it has.
+    pub count: u32,
+}
+
+impl Parted {
+    /// Names something in which it differs from the `other`.
+    pub fn difference_from(&self, other: &Self) -> &'static str {
+        match () {
+            () if self.graph != other.graph => "--graph",
+            () if self.draft != other.draft => "--draft",
+            () if self.again != other.again => "--again",
+            () => "number of parts",
+        }
+    }
+}
+
+/// One of the releases that `GET /parts` lists: some of its senders have come, and it is not saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingRelease {
+    /// Its id.
+    pub waiting: String,
+    /// What its senders have said.
+    #[serde(flatten)]
+    pub release: Parted,
+    /// The numbers of the parts that have yet to come. With none, it is being saved, or its last sender has failed.
+    pub awaited: Vec<u32>,
+    /// When the last part came, in Unix time.
+    pub at_ms: u64,
+    /// Whether that is so long ago that all parts must be sent again.
+    pub has_expired: bool,
 }
 
 /// Which of the senders of one release somebody is. It is written as `3/48`.

@@ -50,6 +50,7 @@ pub use inputs::fold::{Fold, Rewritten};
 pub use inputs::followers::Followers;
 pub use inputs::ledger::{Bounds, Ledger, Records, Seal, Volume};
 pub use inputs::lost::{Event, LostHistory};
+pub use inputs::parts::{Parts, PartsChange};
 pub use inputs::purge::{LastPurge, Purge, Remaining, RewrittenVolumes};
 pub use inputs::refill::Refilled;
 pub use inputs::restore::{History, Restore};

@@ -24,6 +24,12 @@ pub enum Refusal {
     NotDrained(NodeId),
     #[error("only {machines} machines would be left for {copies} copies")]
     TooFewMachines { machines: usize, copies: usize },
+    #[error(
+        "nothing was saved, as another sender of this release differs from this one in its {0}. Send all parts alike, under a new id"
+    )]
+    OtherParts(String),
+    #[error("{0} releases are waiting for parts already. `tessera sources` lists them")]
+    TooManyParted(usize),
     #[error("job {0} is closed")]
     Closed(JobId),
     #[error("the attempt or its coordinator has been superseded")]
@@ -245,6 +251,8 @@ impl Refusal {
                 | Self::RestedOn { .. }
                 | Self::Changed(_)
                 | Self::NotHeld
+                | Self::OtherParts(_)
+                | Self::TooManyParted(_)
                 | Self::UnknownBatch(_)
                 | Self::UnknownRun(_)
                 | Self::UnknownDraft(_)

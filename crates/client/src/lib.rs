@@ -199,7 +199,7 @@ impl Client {
         }
         let mut request =
             if may_come_late(&method, path) { &self.http } else { &self.http_in_time }.request(method, url);
-        if self.draft().is_some() {
+        if self.draft().is_some() || matches!(path, ["batches", _]) {
             request = request.header(tessera_api::REQUEST_HEADER, self.request_number);
         }
         if let Some(reason) = &self.settings.reason {

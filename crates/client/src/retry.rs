@@ -20,6 +20,8 @@ use crate::{Client, Error};
 const FIRST_CONTACT_PATIENCE: Duration = Duration::from_secs(10);
 /// The wait after no node could be reached.
 const PAUSE: Duration = Duration::from_millis(250);
+/// The wait doubles up to this whenever much of a body has been sent in vain.
+const REST_MAX: Duration = Duration::from_secs(30);
 /// A request that kills the node that takes it must not be carried to all. One death is more likely chance.
 const DEATHS_MAX: usize = 2;
 
@@ -45,19 +47,22 @@ impl Leaving {
 /// Why one try failed.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
-    /// Another node, or the same one after `pause`, may do better.
-    #[error("{cause}")]
-    Passing { cause: String, pause: Duration },
+    /// Another node, or the same one a little later, may do better.
+    #[error("{0}")]
+    Passing(String),
     /// The connection broke while the node had what the request brought, such as a query or a batch.
     #[error("{0}")]
     Broken(String),
+    /// The node has asked for the request to come again after a `pause`. It `is_dear` if much of its body had been sent.
+    #[error("{cause}")]
+    Deferred { cause: String, pause: Duration, is_dear: bool },
     #[error(transparent)]
     Final(Error),
 }
 
 impl Failure {
     fn passing(cause: impl Into<String>) -> Self {
-        Self::Passing { cause: cause.into(), pause: PAUSE }
+        Self::Passing(cause.into())
     }
 }
 
@@ -76,13 +81,20 @@ impl Client {
         mut attempt: impl FnMut(usize) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         let (mut waited, mut longest_pause, mut node) = (Duration::ZERO, Duration::ZERO, first);
-        let mut dead = Vec::new();
+        let (mut dead, mut next_rest) = (Vec::new(), Duration::ZERO);
         loop {
-            let started = Instant::now();
+            let (started, mut rest) = (Instant::now(), Duration::ZERO);
             let (cause, pause) = match attempt(node) {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Final(error)) => return Err(error),
-                Err(Failure::Passing { cause, pause }) => (format!("{}: {cause}", self.name(node)), pause),
+                Err(Failure::Passing(cause)) => (format!("{}: {cause}", self.name(node)), PAUSE),
+                Err(Failure::Deferred { cause, pause, is_dear }) => {
+                    // Another node may well take it. If that refuses too, the cause is probably the cluster's.
+                    if is_dear {
+                        (rest, next_rest) = (next_rest, (2 * next_rest).clamp(2 * PAUSE, REST_MAX));
+                    }
+                    (format!("{}: {cause}", self.name(node)), pause)
+                }
                 Err(Failure::Broken(cause)) => {
                     dead.extend(self.is_dead(node).then(|| self.name(node)));
                     // Others may have gone down with it.
@@ -98,14 +110,15 @@ impl Client {
             waited += started.elapsed().min(2 * self.settings.silence);
             longest_pause = longest_pause.max(pause);
             node = (node + 1) % self.nodes.len();
-            if node == first && waited + longest_pause > self.patience() {
-                return Err(Error::Unavailable { seconds: waited.as_secs(), cause });
+            if node == first {
+                rest = rest.max(std::mem::take(&mut longest_pause));
+            }
+            waited += rest;
+            if !rest.is_zero() && waited > self.patience() {
+                return Err(Error::Unavailable { seconds: (waited - rest).as_secs(), cause });
             }
             (self.settings.on_retry)(&cause);
-            if node == first {
-                waited += longest_pause;
-                std::thread::sleep(std::mem::take(&mut longest_pause));
-            }
+            std::thread::sleep(rest);
         }
     }
 
@@ -207,7 +220,7 @@ impl Client {
             // 502 and 504 are how a load balancer says that its node failed.
             502..=504 => {
                 let pause = seconds.map_or(PAUSE, |seconds: u16| Duration::from_secs(seconds.into()));
-                Failure::Passing { cause: problem.detail, pause: pause.max(PAUSE) }
+                Failure::Deferred { cause: problem.detail, pause: pause.max(PAUSE), is_dear: false }
             }
             _ => Failure::Final(Error::Refused(problem)),
         })

@@ -17,6 +17,8 @@ pub const ZSTD_LEVEL: i32 = 1;
 const BYTES: (&str, Compression) = ("application/octet-stream", Compression::None);
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCKS_IN_FLIGHT: usize = 16;
+/// So much is not sent again and again without a rest.
+const DEAR_BYTES: usize = 1 << 20;
 
 /// A batch that the cluster has acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -304,11 +306,15 @@ impl Client {
                     let _closes_when_answered = answered;
                     self.runtime.block_on(self.while_alive(node, Leaving::Early, exchange))?
                 });
-                let mut writer = BodyWriter { client: self, blocks, is_answered, refused: false };
+                let mut writer = BodyWriter { client: self, blocks, is_answered, refused: false, bytes: 0 };
                 let written = writer.write_whole(&mut content);
                 let failed_here = written.err().filter(|_| !writer.refused);
+                let was_much = writer.bytes >= DEAR_BYTES;
                 drop(writer);
-                let answer = answer.join().expect("no panic while sending");
+                let mut answer = answer.join().expect("no panic while sending");
+                if let Err(Failure::Deferred { is_dear, .. }) = &mut answer {
+                    *is_dear = was_much;
+                }
                 failed_here.map_or(answer, |error| Err(Failure::Final(error.into())))
             })
         })
@@ -362,6 +368,7 @@ struct BodyWriter<'a> {
     is_answered: tokio::sync::watch::Receiver<()>,
     /// Whether the other side stopped taking the body. Then its answer, not the writer's error, says why.
     refused: bool,
+    bytes: usize,
 }
 
 impl BodyWriter<'_> {
@@ -386,6 +393,7 @@ impl BodyWriter<'_> {
 impl Write for BodyWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let block = &bytes[..bytes.len().min(BLOCK_BYTES)];
+        self.bytes += block.len();
         self.send(Some(Bytes::copy_from_slice(block)))?;
         Ok(block.len())
     }

@@ -241,6 +241,21 @@ fn a_retry_waits_as_long_as_it_is_told() {
 }
 
 #[test]
+fn a_large_body_that_the_cluster_keeps_refusing_is_not_carried_to_all_its_nodes() {
+    let refuse = |socket: &mut BufReader<TcpStream>| {
+        io::copy(&mut socket.take(2 << 20), &mut io::sink()).unwrap();
+        answer(socket, 503, r#"{"detail": "the disk is full"}"#);
+    };
+    let (urls, mut tries) = (Vec::from_iter((0..20).map(|_| live_node(refuse))), 0);
+    let outcome = client(&urls, 3).upload("b", N_TRIPLES, |body| {
+        tries += 1;
+        large(body)
+    });
+    assert!(outcome.unwrap_err().to_string().contains("the disk is full"));
+    assert!((2..=4).contains(&tries), "{tries}");
+}
+
+#[test]
 fn a_refusal_ends_an_upload_at_once() {
     let url = node(|socket| answer(socket, 400, r#"{"detail": "no", "line": 3}"#));
     let endless = |body: &mut dyn Write| io::copy(&mut io::repeat(b'#'), body).map(drop);

@@ -169,6 +169,7 @@ impl Ordering {
                 | I::Spared { .. }
                 | I::CannotErase { .. }
                 | I::NoteEffect { .. }
+                | I::Parts { .. }
                 | I::NoteFollowers { .. }
                 | I::NoteGrace { .. }
                 | I::ReportLost { .. }

@@ -26,7 +26,11 @@ export async function sourcesPage() {
     ];
   });
   const headings = ["source", "last release", "batch", "corrections", "#files", "#triples", "#last change", "#size"];
-  return [card("Sources", table(headings, rows, "None. A graph gets one with tessera ingest --replace.", SOURCES_SHOWN))];
+  const waiting = (await get("parts")).map((it) => [it.waiting, it.graph ?? "", date(it.at_ms), it.has_expired ? badge("expired", "bad") : it.awaited.join(", ")]);
+  return [
+    card("Sources", table(headings, rows, "None. A graph gets one with tessera ingest --replace.", SOURCES_SHOWN)),
+    waiting.length > 0 && card("Releases that are not saved yet", table(["release", "source", "last part", "waits for parts"], waiting)),
+  ];
 }
 
 export function correctionsPage(status, graph) {

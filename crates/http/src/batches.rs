@@ -41,6 +41,7 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
         .route("/batches/{id}/content", get(content))
         .route("/batches/{id}/undone-by", get(crate::undo::undone_by))
         .route("/sources", get(crate::sources::list))
+        .route("/parts", get(crate::sources::waiting))
         .route("/holdings", get(crate::releases::holdings))
         .route("/uploads", get(load))
         .route("/prefixes", get(list_prefixes))

@@ -55,25 +55,28 @@ fn shown(caller: &Caller, graph: Option<&str>, loss: String) -> String {
 }
 
 impl Target {
-    /// Refuses a live release that loses more than its source may, if that has a limit.
-    pub async fn loss_test(self) -> Result<Option<LossTest>, Error> {
-        let Some(limit) = limit_of(&*self.uploads.node.catalog().await?, self.graph.as_deref()) else {
-            return Ok(None);
+    /// Refuses a release that loses more than its source may, if it `is_judged` now. A source's patch is counted even if not.
+    pub async fn loss_test(self, is_judged: bool, is_patch: bool) -> Result<Option<LossTest>, Error> {
+        let limit = match is_judged {
+            true => limit_of(&*self.uploads.node.catalog().await?, self.graph.as_deref()),
+            false => None,
         };
-        let test = move |release, rows| async move {
-            let (catalog, graph) = (self.uploads.node.catalog().await?, self.graph.as_deref());
-            let head = Vec::from_iter(
-                self.uploads.head_batches(&catalog, None, graph).await?.into_iter().map(|it| it.1),
-            );
-            let loss = self.reads.batches.excess_loss(&catalog, (&release, rows), &head, limit).await?;
-            loss.map_or(Ok(()), |loss| {
+        let test = move |release, chunks| async move {
+            let (catalog, graph, draft) =
+                (self.uploads.node.catalog().await?, self.graph.as_deref(), self.draft.name());
+            let head = self.uploads.head_batches(&catalog, draft, graph).await?;
+            let (view, batches) = (catalog.with_draft(draft), &self.reads.batches);
+            let change = batches.change_by(&view, (&release, chunks), &head).await?;
+            let (rows, Some(limit)) = (change.rows, limit) else { return Ok(change.rows) };
+            batches.excess_loss(&view, change, limit).await?.map_or(Ok(rows), |loss| {
                 Err(Error::Conflict(format!(
                     "it would lose {}. Is a part missing? If it is meant, pass --force, or over HTTP `tenth=false`",
                     shown(&self.caller, graph, loss)
                 )))
             })
         };
-        Ok(Some(Box::new(move |release, rows| test(release, rows).boxed())))
+        let test: LossTest = Box::new(move |release, chunks| test(release, chunks).boxed());
+        Ok((is_patch || limit.is_some()).then_some(test))
     }
 }
 
@@ -99,11 +102,8 @@ impl Publication<'_> {
                 .uploads
                 .head_batches_before(catalog, Some(self.name), graph, view.batch(id)?.sequence)
                 .await?;
-            let (head, rows) = (
-                Vec::from_iter(head.into_iter().map(|it| it.1)),
-                batches.kinds_in(std::slice::from_ref(batch)).await?,
-            );
-            if let Some(loss) = batches.excess_loss(catalog, (source, rows), &head, limit).await? {
+            let change = batches.change_by(&view, (source, batches.chunks_of(batch)), &head).await?;
+            if let Some(loss) = batches.excess_loss(&view, change, limit).await? {
                 return Err(self.refusal(&format!(
                     "its release {} of <{}> would lose {}. Is a part missing? Withdraw it from the draft. If it is meant, then ingest it with --force",
                     self.caller.shown_id(id),

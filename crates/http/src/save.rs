@@ -166,7 +166,7 @@ pub(crate) async fn save(
     // The sender of staged files does not count their triples itself.
     let is_judged_now = tenth && replace && part != Part::Dropped && (draft.0.is_none() || is_list);
     let size_test = is_judged_now.then(|| target.clone().size_test());
-    let loss_test = if is_judged_now { target.clone().loss_test().await? } else { None };
+    let loss_test = target.clone().loss_test(is_judged_now, options.source.is_some()).await?;
     let condition = match if_match(&headers)? {
         version if part == Part::Own && with.is_empty() => version.map(Condition::Unchanged),
         None if replace && (graph.is_some() || part == Part::Own) => {
@@ -202,10 +202,11 @@ pub(crate) async fn save(
         ..caller.new_batch(own.clone(), if replace { BatchKind::Replace } else { BatchKind::Add })
     };
     let (created, batch) = if is_list {
-        let located = match uploads.locate(&new, sender(options.sender.as_deref(), body).await?).await? {
-            Ok(located) => located,
-            Err(awaited) => return Ok((StatusCode::ACCEPTED, Json(awaited)).into_response()),
-        };
+        let located =
+            match uploads.locate(&new, sender(options.sender.as_deref(), &headers, body).await?).await? {
+                Ok(located) => located,
+                Err(awaited) => return Ok((StatusCode::ACCEPTED, Json(awaited)).into_response()),
+            };
         (new.delivery.files, new.body) =
             (Some(located.file_count() as u32), tessera_ingest::Body::Staged(located));
         uploads.save_staged(new).await?
@@ -220,15 +221,19 @@ pub(crate) async fn save(
 }
 
 /// The sender with this `number` of the files that a `list` names.
-async fn sender(number: Option<&str>, list: Body) -> Result<Sender, Problem> {
-    let SenderNumber { number, count } = number.unwrap_or("0/1").parse().map_err(Problem::bad_request)?;
+async fn sender(number: Option<&str>, headers: &HeaderMap, list: Body) -> Result<Sender, Problem> {
+    let number: SenderNumber = number.unwrap_or("0/1").parse().map_err(Problem::bad_request)?;
     let list = axum::body::to_bytes(list, LIST_BYTES_MAX).await.map_err(Problem::bad_request)?;
     let files =
         Vec::from_iter(str::from_utf8(&list).map_err(Problem::bad_request)?.lines().map(str::to_owned));
     if files.is_empty() {
         return Err(Problem::bad_request("the list names no file"));
     }
-    Ok(Sender::new(number, count, files))
+    Ok(Sender::new(
+        number,
+        files,
+        crate::in_draft::number_in(headers, tessera_api::REQUEST_HEADER)?.unwrap_or(0),
+    ))
 }
 
 /// The ids of the imports that are `held` for the batch `id`, under a `ticket`.

@@ -7,7 +7,7 @@ use axum::extract::Query;
 use axum::{Extension, Json};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Correction, GraphPatterns, ListedSource, StateCounts};
+use tessera_api::{Correction, GraphPatterns, ListedSource, StateCounts, WaitingRelease};
 use tessera_catalog::{Batch, Catalog};
 use tessera_ingest::{Uploads, is_linked, plain_file_refusal};
 use tessera_rdf::{UNNAMED_GRAPH, means_unnamed_graph};
@@ -82,6 +82,30 @@ pub(crate) async fn list(
         }
     }
     listed.sort_by(|one, other| one.source.cmp(&other.source));
+    Ok(Json(listed))
+}
+
+/// The releases that wait for senders, as far as the caller would know of them once they are saved.
+pub(crate) async fn waiting(
+    Extension(uploads): Extension<Arc<Uploads>>,
+    Extension(caller): Extension<Arc<Caller>>,
+) -> Result<Json<Vec<WaitingRelease>>, Problem> {
+    let (catalog, mut listed) = (uploads.node.catalog().await?, Vec::new());
+    for (id, parts) in catalog.inputs.parts() {
+        let (release, found) = (parts.release.clone(), uploads.node.with_batch(catalog.clone(), id).await?);
+        let is_known = caller.datasets.is_none()
+            || caller.shown_id(id) != id
+            || (release.draft.is_none() && caller.readable.has(release.graph.as_deref()));
+        if is_known && found.batch_seen_from(release.draft.as_deref(), id).is_none() {
+            listed.push(WaitingRelease {
+                waiting: caller.shown_id(id).to_owned(),
+                release,
+                awaited: parts.awaited(),
+                at_ms: parts.at_ms,
+                has_expired: parts.has_expired(tessera_node::now_ms()),
+            });
+        }
+    }
     Ok(Json(listed))
 }
 

@@ -123,7 +123,7 @@ pub struct NewBatch {
     pub numbers_by_graph: bool,
     /// Given the number of its triples, refuses it if those are too few.
     pub size_test: Option<SizeTest>,
-    /// Given its record and the sums of its stored rows, refuses a release that loses too much.
+    /// Given its record and its chunks, refuses a release that loses too much, or else gives how many rows come and go. A source's patch needs one.
     pub loss_test: Option<LossTest>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
@@ -177,10 +177,13 @@ pub type SizeTest = Box<dyn FnOnce(u64) -> BoxFuture<'static, Result<(), Error>>
 
 /// See [`NewBatch::loss_test`].
 pub type LossTest = Box<
-    dyn FnOnce(tessera_api::Source, tessera_writes::Kinds) -> BoxFuture<'static, Result<(), Error>>
+    dyn FnOnce(tessera_api::Source, Vec<ReadChunk>) -> BoxFuture<'static, Result<[u64; 2], Error>>
         + Send
         + Sync,
 >;
+
+/// How many rows a chunk has, and what reads it.
+pub type ReadChunk = (u64, Arc<dyn Fn() -> BoxFuture<'static, Result<bytes::Bytes, Error>> + Send + Sync>);
 
 /// Gives what a draft keeps of an update, once all of its chunks have been taken.
 pub type DescribeUpdate = Box<dyn Fn() -> String + Send + Sync>;
@@ -333,7 +336,12 @@ impl Uploads {
     pub async fn save_staged(self: &Arc<Self>, new: NewBatch) -> Result<(bool, Batch), Error> {
         let _turn = self.turns.take(&new.sender).await?;
         let opening = Opening::of_text(new.prefixes.as_deref().unwrap_or_default());
-        self.upload(new, opening, self.pieces_of(std::iter::empty())).await
+        let id = new.id.clone();
+        let saved = self.upload(new, opening, self.pieces_of(std::iter::empty())).await?;
+        if self.node.consensus.local().inputs.parts().contains_key(&id) {
+            self.change_parts(&id, tessera_catalog::PartsChange::End).await?;
+        }
+        Ok(saved)
     }
 
     /// The same for chunks, which are asked for on a thread that may block.

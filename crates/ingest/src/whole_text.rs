@@ -110,15 +110,9 @@ impl Uploads {
                     new.graph.as_deref().unwrap_or(UNNAMED_GRAPH)
                 )));
             };
-            let rows = |wanted| chunks.iter().flat_map(Chunk::changes).filter(move |it| it.0 == wanted);
-            let [came, went] =
-                [Action::Add, Action::Delete].map(|it| rows(it).map(|it| it.2.len() as u64).sum::<u64>());
-            let left = (head.distinct_triples() + came).saturating_sub(went);
-            if let Some(test) = new.size_test.take() {
-                test(left).await?;
-            }
-            new.delivery.rows = Some(left);
-            new.delivery.difference = Some(Difference { base, came, went, is_patch: true });
+            // Its rows are counted once the filter has passed them.
+            new.delivery.rows = Some(head.distinct_triples());
+            new.delivery.difference = Some(Difference { base, is_patch: true, ..Difference::default() });
             new.imports.clone_from(&head.source.imports);
         }
         drop(catalog);

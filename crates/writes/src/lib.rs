@@ -7,7 +7,6 @@ mod content;
 #[cfg(test)]
 mod histories;
 mod in_force;
-mod kinds;
 mod masks;
 mod removals;
 mod sources;
@@ -16,7 +15,6 @@ mod three_ways;
 
 pub use content::Content;
 pub use in_force::InForce;
-pub use kinds::{Kind, Kinds};
 pub use masks::Masks;
 pub use removals::{Removals, Survivors};
 pub use sources::{Head, SourceChange, Sources};

@@ -43,6 +43,8 @@ pub enum InputCommand {
     Fold(crate::Fold),
     /// Takes the rows out of covered releases, unless a version needs any of them.
     Collect { releases: Vec<String> },
+    /// Records a `change` among the senders of a `release`.
+    Parts { release: String, change: crate::PartsChange },
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
@@ -139,6 +141,7 @@ impl Catalog {
             C::Collect { releases } => {
                 return self.collect_releases(releases).map(|()| Outcome::Version(self.next_version()));
             }
+            C::Parts { release, change } => self.change_parts(release, change)?,
             C::NoteEffect { batch, effect } => self.note_effect(batch, *effect)?,
             C::Purge { request: Some(request), .. } if let Some(run) = self.purge_asked_by(*request) => {
                 return Ok(Outcome::Run(run));

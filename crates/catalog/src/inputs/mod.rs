@@ -11,6 +11,7 @@ pub(crate) mod ledger;
 pub(crate) mod lost;
 pub(crate) mod lost_purges;
 pub(crate) mod lost_versions;
+pub(crate) mod parts;
 pub(crate) mod purge;
 pub(crate) mod purge_step;
 pub(crate) mod quotes;
@@ -27,7 +28,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use crate::stored::stored_fields;
-use crate::{Batch, Followers, LastPurge, Ledger, LostHistory, Purge, Restore};
+use crate::{Batch, Followers, LastPurge, Ledger, LostHistory, Parts, Purge, Restore};
 
 /// What clients have saved: the batches in their order, their purges, and their return from backups.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -50,6 +51,7 @@ pub struct Inputs {
     lost: Arc<LostHistory>,
     /// The hash of the graph of the largest source, and the rows of its last release.
     largest_source: (u64, u64),
+    parts: OrdMap<String, Parts>,
 }
 
 stored_fields!(Inputs {
@@ -66,12 +68,18 @@ stored_fields!(Inputs {
     optional restore,
     required lost,
     optional largest_source,
+    optional parts in OrdMap,
 });
 
 impl Inputs {
     /// The open records of batches.
     pub fn batches(&self) -> &OrdMap<String, Arc<Batch>> {
         &self.batches
+    }
+
+    /// The releases of several senders that are not saved yet, by their ids.
+    pub fn parts(&self) -> &OrdMap<String, Parts> {
+        &self.parts
     }
 
     /// Where the other records of batches and versions are.
@@ -130,7 +138,7 @@ impl Inputs {
             // History, and what changes only together with it.
             batches, ledger, lost, last_purge: _, last_sequence: _, last_link: _,
             // A restore goes without these, and they quote no data.
-            followers: _, pending_bytes: _, effects: _, largest_source: _, replacements: _,
+            followers: _, pending_bytes: _, effects: _, largest_source: _, replacements: _, parts: _,
             // Work in progress, which a purge ends or waits for.
             purge: _, restore: _,
         } = self;

@@ -1,6 +1,6 @@
 //! `tessera sources`
 
-use tessera_api::{ListedSource, StateCounts};
+use tessera_api::{ListedSource, StateCounts, WaitingRelease};
 use tessera_client::Method;
 
 use super::batches::date_and_sender;
@@ -11,7 +11,7 @@ use crate::units::{count, size};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Print each source as a line of JSON
+    /// Print each source, and each release that waits for parts, as a line of JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -19,11 +19,13 @@ pub struct Args {
 }
 
 pub fn run(Args { json, connection }: Args) -> anyhow::Result<()> {
-    let sources = connection
-        .client()?
+    let client = connection.client()?;
+    let sources = client
         .call::<Vec<ListedSource>>(Method::GET, &["sources"], |it| it.query(&[("corrections", true)]))?;
+    let waiting: Vec<WaitingRelease> = client.get(&["parts"])?;
     if json {
-        return sources.iter().try_for_each(|source| print(serde_json::to_string(source)?));
+        sources.iter().try_for_each(|source| print(serde_json::to_string(source)?))?;
+        return waiting.iter().try_for_each(|release| print(serde_json::to_string(release)?));
     }
     for ListedSource { source, older_files, .. } in sources.iter().filter(|it| !it.older_files.is_empty()) {
         eprintln!(
@@ -45,7 +47,21 @@ pub fn run(Args { json, connection }: Args) -> anyhow::Result<()> {
         "saved",
         "by",
     ];
-    print(table(&titles, sources.into_iter().map(row)))
+    print(table(&titles, sources.into_iter().map(row)))?;
+    waiting.iter().try_for_each(|release| print(describe(release)))
+}
+
+fn describe(WaitingRelease { waiting, release, awaited, has_expired, .. }: &WaitingRelease) -> String {
+    let state = match Vec::from_iter(awaited.iter().map(u32::to_string)).join(", ") {
+        _ if *has_expired => "has expired, so all its parts must be sent again".into(),
+        parts if parts.is_empty() => "has all its parts, and is being saved or has been refused".into(),
+        parts => format!("waits for these of its {} parts: {parts}", release.count),
+    };
+    let (graph, draft) = (
+        release.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH),
+        release.draft.as_ref().map(|it| format!(" in draft {it}")).unwrap_or_default(),
+    );
+    format!("not saved: release {waiting} of <{graph}>{draft} {state}")
 }
 
 fn row(ListedSource { source, graphs, head, corrections, is_overdue, .. }: ListedSource) -> Vec<String> {

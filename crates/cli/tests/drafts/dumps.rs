@@ -200,6 +200,33 @@ fn a_release_of_several_senders_is_saved_by_the_last_and_a_lost_part_is_named() 
 }
 
 #[test]
+fn the_senders_of_a_release_that_is_not_saved_never_all_succeed() {
+    let mut site = Site::start(1);
+    let files = site.dump(0);
+    let part = |part: usize, options: &str| {
+        format!("{REPLACE} --release night --part {part}/3 {options} {}", files[2 * part..][..2].join(" "))
+    };
+    site.ok(&part(0, ""), "");
+    for option in ["--again", "--draft other"] {
+        assert!(site.fails(&part(1, option), "").contains(&format!("in its {}", &option[..7])));
+    }
+    assert!(site.fails(&part(1, "").replace("x:lab", "x:other"), "").contains("in its --graph"));
+    assert!(site.fails(&part(1, "").replace("1/3", "1/2"), "").contains("number of parts"));
+    site.ok(&part(1, ""), "");
+    site.kill(0);
+    site.start_node(0, &[]);
+    site.wait_ready();
+    assert!(site.ok("sources", "").contains("release night of <x:lab> waits for these of its 3 parts: 2"));
+    assert!(site.fails(&part(2, ""), "").contains("any node that answers: 0, 1."));
+    // The job can be repeated in any order.
+    assert!(site.ok(&part(2, ""), "").contains("waits for these parts: 0, 1"));
+    assert!(site.ok(&part(0, ""), "").contains("waits for these parts: 1"));
+    assert!(site.ok(&part(1, ""), "").contains(": saved as batch night"));
+    site.assert_holds(0);
+    assert!(!site.ok("sources", "").contains("not saved"));
+}
+
+#[test]
 fn a_release_that_another_overtakes_is_compared_again() {
     for overtaking in ["withdraw night-1", "release"] {
         let mut site = Site::start(1);

@@ -55,6 +55,43 @@ fn a_release_that_lacks_most_of_one_class_is_refused_however_small_that_is_besid
 }
 
 #[test]
+fn neither_repeats_nor_rows_that_change_nothing_count() {
+    let site = Site::start(1);
+    let rows = |name: &str, ranges: &[(&str, std::ops::Range<usize>)]| {
+        let rows = ranges.iter().flat_map(|(action, range)| range.clone().map(move |it| (action, it)));
+        let rows = rows.map(|(action, it)| format!("{action}<x:s{it}> <x:tissue> \"liver\" .\n"));
+        std::fs::write(site.path(name), String::from_iter(rows)).unwrap();
+        site.path(name)
+    };
+    site.ok("admin expect x:lab --max-loss 5%", "");
+    site.ok(REPLACE, &rows("whole.nt", &[("", 0..200), ("", 100..200)]));
+    let (twice, patch) =
+        (rows("twice.nt", &[("", 0..100), ("", 0..100), ("", 0..100)]), "ingest --source x:lab");
+    let hiding = rows("hiding.rdfp", &[("A ", 0..100), ("D ", 100..200)]);
+    for step in ["status", "run"] {
+        site.ok(step, "");
+        for (command, file) in [(REPLACE, &twice), (&format!("{REPLACE} --again"), &twice), (patch, &hiding)]
+        {
+            assert!(site.fails(command, file).contains("100 of the 200 triples"), "{command}");
+            site.ok(&format!("{command} --draft night"), file);
+            assert!(site.fails("draft publish night", "").contains("100 of the 200 triples"), "{command}");
+            site.ok("draft discard night", "");
+        }
+    }
+    site.update("", r#"DELETE DATA { GRAPH :lab { :s0 :tissue "liver" } } ; INSERT DATA { GRAPH :lab { :s200 :tissue "liver" } }"#);
+    site.ok("run", "");
+    // Each patch finds the one before it unpublished.
+    for (added, deleted, said) in
+        [(0..203, 300..900, "203 triples"), (1..205, 0..1, "204 triples"), (1..2, 0..1, "204 triples")]
+    {
+        let output = site.ok(patch, &rows("night.rdfp", &[("A ", added), ("D ", deleted)]));
+        assert!(output.contains(said), "{output}");
+    }
+    assert!(site.ok("sources", "").contains("+0 -0"));
+    site.ok(&format!("{REPLACE} --again"), &rows("last.nt", &[("", 0..200)]));
+}
+
+#[test]
 fn the_metrics_tell_of_an_overdue_source_and_of_a_conflict() {
     let site = Site::start(1);
     site.ok("admin expect x:lab x:never --every 1h", "");

@@ -83,6 +83,7 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("get /holdings?graph=x:genes&by-hand=true", "", "", 200),
     ("get /batches/genes/undone-by?limit=5", "", "", 200),
     ("get /sources?corrections=true", "", "", 200),
+    ("get /parts", "", "", 200),
     ("get /corrections?state=conflict&limit=5", "", "", 200),
     ("delete /corrections/none", "", "", 404),
     ("get /batches", "", "", 200),

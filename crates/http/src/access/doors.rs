@@ -43,7 +43,11 @@ impl Door {
             _ => Role::Write,
         };
         let shows = match (if method == Method::HEAD { "GET" } else { method.as_str() }, &parts[..]) {
-            ("GET", ["whoami" | "status" | "queries" | "batches" | "holdings" | "sources"] | ["runs", _])
+            (
+                "GET",
+                ["whoami" | "status" | "queries" | "batches" | "holdings" | "sources" | "parts"]
+                | ["runs", _],
+            )
             | ("GET", ["batches", _, "withdrawal" | "content" | "undone-by"])
             | ("GET" | "PUT" | "DELETE", ["batches", _])
             | ("PUT" | "POST" | "DELETE", ["store"])

@@ -38,7 +38,10 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
     let owners = Vec::from_iter(catalog.usable_nodes());
     check_room(node, &catalog, &chunks, owners.len())?;
 
-    let went: u64 = chain.iter().filter_map(|(_, it)| it.source.difference()).map(|it| it.went).sum();
+    let went: u64 = chain
+        .iter()
+        .filter_map(|(_, it)| Some(it.triples().saturating_sub(it.source.difference()?.came)))
+        .sum();
     let memory = owners.len() as u64 * node.config.memory().uploads / 4;
     let count = (went * Deletions::BYTES_PER_ROW).div_ceil(memory.max(1)).max(1) as u32;
     let pass = Pass { seed: fastrand::u64(..), number: 0, count, owners: owners.len() };

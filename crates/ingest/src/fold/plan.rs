@@ -94,8 +94,9 @@ impl Notes {
             if !batch.source.is_replacing_file(id) {
                 notes.sweeps.extend(Sweep::of(id, batch));
             } else if !batch.is_collected() {
-                let went =
-                    batch.source.difference().filter(|_| batch.purged_in().is_none()).map(|it| it.went);
+                // Two rows of a patch that change nothing are as much waste as one that deletes.
+                let difference = batch.source.difference().filter(|_| batch.purged_in().is_none());
+                let went = difference.map(|it| (batch.triples() + it.went).saturating_sub(it.came) / 2);
                 notes.releases.push(Release {
                     id: id.clone(),
                     graph: batch.source.graph.clone(),

@@ -1,4 +1,4 @@
-//! Finds out which nodes have the files of a release, by asking them all. So any node takes any request, and the catalog knows nothing yet.
+//! Finds out which nodes have the files of a release, by asking them all. So any node takes any request, and no file is on record.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -9,30 +9,15 @@ use serde::{Deserialize, Serialize};
 use tessera_api::Awaited;
 use tessera_catalog::{Catalog, NodeId};
 use tessera_consensus::addressee;
-use tessera_node::{Error, now_ms};
+use tessera_node::Error;
 use tessera_peer::Call;
 
 use super::Name;
+use super::senders::Sender;
 use super::staged::Sent;
 use crate::{NewBatch, Uploads};
 
 const ASKING_TIME_MAX: Duration = Duration::from_secs(10);
-
-/// One of those who send the files of a release. Every node is told of it, so that no failure can pass for a sender that is late.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Sender {
-    number: u32,
-    count: u32,
-    files: Vec<String>,
-    at_ms: u64,
-}
-
-impl Sender {
-    /// The one with this `number`, from 0, of so many.
-    pub fn new(number: u32, count: u32, files: Vec<String>) -> Self {
-        Self { number, count, files, at_ms: now_ms() }
-    }
-}
 
 /// Where all the files of a release are.
 pub struct Located {
@@ -61,7 +46,7 @@ struct Look {
 pub(super) struct Holding {
     own_key: [u8; 16],
     files: Vec<(String, [u8; 16], Sent)>,
-    senders: Vec<Sender>,
+    pub senders: Vec<Sender>,
 }
 
 impl Call for Look {
@@ -132,56 +117,27 @@ impl Uploads {
         let (name, _) = (Name::of(new), new.scope()?);
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let holdings = self.look(&catalog, &name, None).await;
-        let files = missing(&locate(&holdings, name.saved_key(&catalog), &sender.files).0, &sender.files);
-        if !files.is_empty() {
-            return Ok(Err(Awaited { files, parts: Vec::new() }));
-        }
-        let (count, mut senders) = (sender.count, BTreeMap::from([(sender.number, sender.clone())]));
-        let holdings = if count > 1 { self.look(&catalog, &name, Some(sender)).await } else { holdings };
-        for other in holdings.values().flat_map(|it| &it.senders).filter(|it| it.count == count && count > 1)
-        {
-            let known = senders.entry(other.number).or_insert_with(|| other.clone());
-            if other.at_ms > known.at_ms {
-                known.clone_from(other);
+        let (missing, located) = find(&holdings, name.saved_key(&catalog), &sender.files)?;
+        match sender.count {
+            _ if !missing.is_empty() => {
+                Ok(Err(Awaited { files: Vec::from_iter(missing), parts: Vec::new() }))
             }
-        }
-        let parts = Vec::from_iter((0..count).filter(|it| !senders.contains_key(it)));
-        if !parts.is_empty() {
-            let other_count =
-                holdings.values().flat_map(|it| &it.senders).map(|it| it.count).find(|it| *it != count);
-            return match other_count {
-                _ if !name.needs_rows(&catalog) => Err(tessera_catalog::Refusal::Conflict(name.id).into()),
-                Some(other) => Err(Error::Conflict(format!(
-                    "another sender has said that this release has {other} parts. Give it a new id"
-                ))),
-                None => Ok(Err(Awaited { files: Vec::new(), parts })),
-            };
-        }
-        let all = Vec::from_iter(senders.values().flat_map(|it| it.files.iter().cloned()));
-        if BTreeSet::from_iter(&all).len() < all.len() {
-            return Err(Error::bad_input("two files of the release have the same name"));
-        }
-        let (found, located) = locate(&holdings, name.saved_key(&catalog), &all);
-        let lost = senders.values().filter(|it| !missing(&found, &it.files).is_empty());
-        match Vec::from_iter(lost.map(|it| it.number.to_string())).join(", ") {
-            lost if lost.is_empty() => Ok(Ok(located)),
-            lost => Err(Error::Conflict(format!(
-                "nothing was saved, as files of these parts are no longer on any node that answers: {lost}. Send those parts again"
-            ))),
+            1 if !catalog.inputs.parts().contains_key(&name.id) => Ok(Ok(located)),
+            _ => self.join(&name, sender).await,
         }
     }
 }
 
-fn missing(found: &BTreeSet<String>, files: &[String]) -> Vec<String> {
-    files.iter().filter(|it| !found.contains(*it)).cloned().collect()
-}
-
-/// Those of the `wanted` files that some node has. Each is read by one node.
-fn locate(
+/// Those of the `wanted` files that no node has, and where the others are. Each is read by one node.
+pub(super) fn find(
     holdings: &BTreeMap<NodeId, Holding>,
     saved_key: Option<[u8; 16]>,
     wanted: &[String],
-) -> (BTreeSet<String>, Located) {
+) -> Result<(BTreeSet<String>, Located), Error> {
+    let mut missing = BTreeSet::from_iter(wanted.iter().cloned());
+    if missing.len() < wanted.len() {
+        return Err(Error::bad_input("two files of the release have the same name"));
+    }
     let key = saved_key.or_else(|| common_key(holdings)).unwrap_or_default();
     let mut copies = HashMap::<_, Vec<_>>::new();
     for (node, holding) in holdings {
@@ -190,13 +146,13 @@ fn locate(
         }
     }
     let files = holdings.keys().map(|node| (*node, Vec::new())).collect();
-    let (mut found, mut located) = (BTreeSet::new(), Located { key, files, sent: Sent::default() });
+    let mut located = Located { key, files, sent: Sent::default() };
     for file in wanted {
         if let Some(&(node, sent)) = copies.get(file).and_then(|it| it.first()) {
             located.files.entry(node).or_default().push(file.clone());
             located.sent.add(sent);
-            found.insert(file.clone());
+            missing.remove(file);
         }
     }
-    (found, located)
+    Ok((missing, located))
 }

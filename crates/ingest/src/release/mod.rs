@@ -10,13 +10,15 @@ mod following;
 mod leading;
 mod locating;
 mod messages;
+mod senders;
 mod staged;
 mod staging;
 
 use std::sync::Arc;
 
 pub(crate) use self::leading::{Compared, Comparison};
-pub use self::locating::{Located, Sender};
+pub use self::locating::Located;
+pub use self::senders::Sender;
 pub(crate) use self::staged::Staged;
 use crate::{NewBatch, Uploads};
 

@@ -11,14 +11,14 @@ use tessera_difference::{SealedPart, Share};
 use tessera_node::Error;
 
 use super::Name;
-use super::locating::Sender;
+use super::senders::Sender;
 use super::staging::Screen;
 use crate::Uploads;
 use crate::distinct::Distinct;
 use crate::sieve::Sieve;
 
 /// A release is forgotten once no request has named it for so long.
-const IDLE_TIME_MAX: Duration = Duration::from_secs(12 * 3600);
+const IDLE_TIME_MAX: Duration = Duration::from_millis(tessera_api::PARTS_WAIT_MS);
 const TIDY_EVERY: Duration = Duration::from_secs(60);
 /// Beyond these, the releases that have been idle longest are forgotten. Each file with rows is an open file.
 const RELEASES_MAX: usize = 256;

@@ -118,6 +118,9 @@ impl Uploads {
     ) -> Result<File, Error> {
         let name = Name::of(new);
         let (screen, has_part) = (self.screen(catalog, &name).await?, name.needs_rows(catalog));
+        if has_part {
+            check_room(&self.node).map_err(Error::unavailable)?;
+        }
         let mut content = Content::new(BatchKind::Replace, new.scope()?.default_graph());
         if has_part && !(screen.filter.is_empty() && screen.masks.is_empty()) {
             // The nodes exchange what their sieves have found.

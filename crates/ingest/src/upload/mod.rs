@@ -15,7 +15,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tessera_api::{Batch, BatchKind, KeyedHash, Source, Traces};
+use tessera_api::{Batch, BatchKind, Delivery, KeyedHash, Source, Traces};
 use tessera_catalog::{FileCommand, JobId, NewChunk, NewFile, Purpose, Refusal, ToDraft, Upload};
 use tessera_consensus::OpenJob;
 use tessera_node::{Error, now_ms};
@@ -207,7 +207,7 @@ impl Uploads {
             request,
             transfer,
             numbers_by_graph,
-            size_test,
+            mut size_test,
             condition,
             loss_test,
             is_patient,
@@ -221,7 +221,7 @@ impl Uploads {
             delivery.get_or_insert_default().keeps_edits = true;
         }
         delivery.iter_mut().filter(|it| it.tenth).for_each(|it| it.repeats = repeats);
-        if let Some(test) = size_test {
+        if let Some(test) = size_test.take_if(|_| !intent.is_patch) {
             test(triples - repeats).await?;
         }
         let mut prefixes = prefixes::new_in(opening, &self.node.consensus.local());
@@ -260,7 +260,17 @@ impl Uploads {
         }
         let upload = Upload { content_hash, chunks, source, new_through: state.new_through, ..upload };
         let mut batch = Unsaved { id, state, upload, read_at: None, draft, update };
-        self.check_loss(&batch, loss_test).boxed().await?;
+        // Only now is it known which rows of a source's patch change anything.
+        if let Some([came, went]) =
+            self.check_loss(&batch, loss_test).boxed().await?.filter(|_| intent.is_patch)
+            && let Some(Delivery { rows: Some(rows), difference: Some(difference), .. }) =
+                batch.upload.source.delivery.as_deref_mut()
+        {
+            (*rows, difference.came, difference.went) = ((*rows + came).saturating_sub(went), came, went);
+            if let Some(test) = size_test {
+                test(*rows).await?;
+            }
+        }
         self.save_if(&mut batch, condition.as_ref(), is_patient).await
     }
 

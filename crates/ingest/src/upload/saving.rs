@@ -3,29 +3,25 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::FutureExt;
 use tessera_api::{Batch, BatchKind};
 use tessera_catalog::{
-    Catalog, Command, DraftCommand, FileCommand, InputCommand, JobId, NewChunk, NewFile, Outcome, Refusal,
-    Upload,
+    Catalog, Command, DraftCommand, FileCommand, InputCommand, JobId, NewChunk, Outcome, Refusal, Upload,
 };
 use tessera_consensus::{Error as ConsensusError, guarded};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
-use tessera_rdf::Chunk;
-use tessera_writes::Kinds;
 
 use super::Unsaved;
 use super::conditions::LATER_TESTS_MAX;
 use crate::copies::{are_enough, counted};
 use crate::group::Grouped;
-use crate::{LossTest, Uploads};
+use crate::{LossTest, ReadChunk, Uploads};
 
 /// A batch that took long to send is not thrown away for a short election.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(20);
 /// A batch that has had to wait this long is read back again.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
-const COUNTED_AT_ONCE: usize = 4;
 
 impl Unsaved {
     /// The record that has its id.
@@ -184,26 +180,29 @@ impl Uploads {
         }
     }
 
-    /// Puts the sums of a release's rows to the `test`.
+    /// Puts a release to the `test`, and gives how many rows come and go.
     pub(super) async fn check_loss(
-        &self,
+        self: &Arc<Self>,
         Unsaved { state, upload, .. }: &Unsaved,
         test: Option<LossTest>,
-    ) -> Result<(), Error> {
-        let Some(test) = test.filter(|_| upload.source.kind == BatchKind::Replace) else { return Ok(()) };
-        let count = |file: NewFile| async move {
-            let bytes = match file.label.bytes {
-                0 => state.unwritten.lock()[file.label.id.number as usize].clone(),
-                _ => self.read_new(&file).await?,
+    ) -> Result<Option<[u64; 2]>, Error> {
+        let Some(test) = test.filter(|_| upload.source.kind == BatchKind::Replace) else { return Ok(None) };
+        let chunks = upload.chunks.iter().map(|NewChunk { file, triples }| -> ReadChunk {
+            let all = Arc::new((self.clone(), state.clone(), file.clone()));
+            let read = move || {
+                let all = all.clone();
+                async move {
+                    let (uploads, state, file) = &*all;
+                    match file.label.bytes {
+                        0 => Ok(state.unwritten.lock()[file.label.id.number as usize].clone()),
+                        _ => uploads.read_new(file).await,
+                    }
+                }
+                .boxed()
             };
-            let counted = tokio::task::spawn_blocking(move || Chunk::decode(&bytes).map(|it| Kinds::of(&it)));
-            counted.await.map_err(Error::internal)?.map_err(Error::internal)
-        };
-        let files = Vec::from_iter(upload.chunks.iter().map(|it| it.file.clone()));
-        let each = stream::iter(files).map(count).buffer_unordered(COUNTED_AT_ONCE);
-        let rows =
-            each.try_fold(Kinds::default(), async |mut all, one| Ok((all.add(&one, 1), all).1)).await?;
-        test(upload.source.clone(), rows).await
+            (*triples, Arc::new(read))
+        });
+        test(upload.source.clone(), chunks.collect()).await.map(Some)
     }
 
     /// The record of the batch `id`, if this node's copy of the catalog has had one. Otherwise the `upload` learns how far it is new.

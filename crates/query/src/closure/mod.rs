@@ -15,6 +15,7 @@ pub(crate) mod names;
 pub(crate) mod pages;
 pub(crate) mod search;
 mod statistics;
+mod supplied;
 pub(crate) mod totals;
 mod triples;
 

@@ -1,52 +1,30 @@
 //! Whether a release loses more than its source [may](Expectation).
 //!
 //! A delivery that lacks one table of many is hardly smaller as a whole. So the limit also holds for each predicate and each class.
-//! A difference tells which of those shrink, and the latest version is asked only whether they have had enough triples for that.
+//! The [change](super::kinds) tells which of those shrink, and the latest version is asked only whether they have had enough triples for that.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tessera_api::Expectation;
-use tessera_catalog::{Batch, Catalog};
+use tessera_catalog::Catalog;
 use tessera_node::Error;
-use tessera_writes::Kinds;
 
-use super::chunks::with_chunk;
+use super::kinds::Change;
 use super::origins::Batches;
 
-const CHUNKS_AT_ONCE: usize = 4;
-
 impl Batches {
-    /// The sums of the rows of some stored batches.
-    pub async fn kinds_in(&self, batches: &[Arc<Batch>]) -> Result<Kinds, Error> {
-        let (chunks, node) =
-            (Vec::from_iter(batches.iter().flat_map(|it| it.chunks.clone())), &self.versions.node);
-        let each = stream::iter(chunks)
-            .map(|it| with_chunk(node, it, |chunk| Kinds::of(&chunk)))
-            .buffer_unordered(CHUNKS_AT_ONCE);
-        Ok(each
-            .try_fold(Kinds::default(), async |mut all, one| Ok((all.add(&one, 1), all).1))
-            .boxed()
-            .await?)
-    }
-
-    /// Describes a loss of a `release` beyond the `limit`. Its `rows` are stored in addition to those of the batches of the `head`, or in their place.
+    /// Describes a loss beyond the `limit`, if the `change` is one.
     pub async fn excess_loss(
         &self,
         catalog: &Catalog,
-        (release, mut rows): (&tessera_api::Source, Kinds),
-        head: &[Arc<Batch>],
+        change: Change,
         limit: Expectation,
     ) -> Result<Option<String>, Error> {
-        let (Some(last), Some(percent)) = (head.last(), limit.max_loss_percent) else { return Ok(None) };
-        let latest = catalog.latest().version;
-        let is_shown =
-            |it: &Arc<Batch>| release.difference().is_some() && !it.is_in_draft() && it.version <= latest;
-        let shown = head.iter().take_while(|it| is_shown(it)).count();
-        let unshown = self.kinds_in(&head[shown..]).await?;
-        if release.difference().is_none() {
-            rows.add(&unshown, -1);
-        }
+        let (Change { rows: [came, went], held, graph, is_shown, kinds }, Some(percent)) =
+            (change, limit.max_loss_percent)
+        else {
+            return Ok(None);
+        };
         let describe = move |lost: u64, held: u64, what: &str| {
             let share = 100.0 * lost as f64 / held.max(lost) as f64;
             format!(
@@ -54,29 +32,37 @@ impl Batches {
                 held.max(lost)
             )
         };
-        let (lost, held) = (rows.total().min(0).unsigned_abs(), last.delivered_triples());
+        let lost = went.saturating_sub(came);
         if held < limit.needed_for(lost) {
             return Ok(Some(describe(lost, held, "triples")));
         }
-        let (graph, reader) = (release.graph.clone(), self.versions.open_in(catalog, None)?);
+        let mut sums = HashMap::<_, [i64; 2]>::new();
+        for ((predicate, class), counts) in kinds {
+            for kind in class.map(Some).into_iter().chain([None]) {
+                let sum = sums.entry((predicate.clone(), kind)).or_default();
+                *sum = [sum[0] + counts.waiting, sum[1] + counts.gained];
+            }
+        }
+        let mut losses = Vec::from_iter(sums.into_iter().filter(|(_, [_, gained])| *gained < 0));
+        losses.sort_by_cached_key(|(kind, [_, gained])| (*gained, kind.1.is_none(), kind.clone()));
+        let reader = self.versions.open_in(catalog, None)?;
         reader.mark_heavy();
         let find = move |closure: &tessera_query::Closure| {
-            for (kind @ (predicate, class), lost) in rows.losses() {
-                let (needed, waiting) = (limit.needed_for(lost), unshown.get(kind));
+            for ((predicate, class), [waiting, gained]) in losses {
+                let lost = gained.unsigned_abs();
+                let needed = limit.needed_for(lost);
                 if needed <= limit.min_triples {
                     break;
                 }
                 let enough = needed.saturating_add_signed(-waiting);
-                let stored = if shown == 0 {
-                    0
-                } else {
-                    closure.count_in(graph.as_deref(), predicate, class.as_deref(), enough)?
+                let stored = match is_shown {
+                    true => closure.count_in(graph.as_deref(), &predicate, class.as_deref(), enough)?,
+                    false => 0,
                 };
                 let held = stored.saturating_add_signed(waiting);
                 if (limit.min_triples..needed).contains(&held) {
-                    let what = class
-                        .as_ref()
-                        .map_or(format!("triples with {predicate}"), |it| format!("members of {it}"));
+                    let what =
+                        class.map_or(format!("triples with {predicate}"), |it| format!("members of {it}"));
                     return Ok(Some(describe(lost, held, &what)));
                 }
             }

@@ -5,6 +5,7 @@ mod chunks;
 mod content;
 mod holdings;
 mod importers;
+mod kinds;
 mod listing;
 mod losses;
 mod mentions;
