@@ -41,7 +41,7 @@ At first such an IRI then lost its rows under `--unclear erase`. An independent 
 ### Blank nodes that rules equate with the person
 They have no name to block. Blocking the value that identifies them would take `4711` from everybody, and blocking all that they share with the person guesses what the rule was.
 So the filter gets the pair of predicate and value, for properties that are declared functional or inverse functional. It is stored as a record under a made-up IRI, so `--undo` and backups needed no change.
-A second entry for the predicate alone spares all other rows a hash. `owl:hasKey` and users' rules remain open.
+A second entry for the predicate alone spares all other rows a hash. `owl:hasKey` and users' rules came [later](what-the-filter-learns.md).
 
 ## What the filter keeps
 Rows that name the person are not enough. A dump without them has the same orphaned records that `erase` used to leave.

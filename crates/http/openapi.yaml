@@ -1140,6 +1140,7 @@ paths:
                   further_links: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "Up to 20 triples by which yet other nodes link to the records, or to the unclear nodes, or that are in graphs which those name." }
                   owned: { type: array, items: { $ref: "#/components/schemas/Names" }, description: "The IRIs of the records that the paths of `/admin/owns` lead to, each after the term that owns it. Their triples are among the `quads`." }
                   undecided: { $ref: "#/components/schemas/Names", description: "If a term is blocked already, the latest releases in which unclear nodes have lost their links to a blocked term." }
+                  without_key: { $ref: "#/components/schemas/Names", description: "The blank nodes among the terms, the records and their aliases that a later release could bring back, since no rule gives a key for them." }
                   drafted_graphs: { $ref: "#/components/schemas/Names", description: Patterns of the graphs to which the draft's own batches may add any of the triples. }
                   only_in_batches: { $ref: "#/components/schemas/Names", description: "Those that only batches have, such as withdrawn ones, and not the version, unless as a datatype." }
                   unknown: { $ref: "#/components/schemas/Names", description: "Those that neither the version nor any batch has, and that no erasure has found." }

@@ -172,6 +172,9 @@ pub struct Mentions {
     /// If a term is blocked already, the latest releases in which unclear nodes have lost their links to a blocked term.
     #[serde(default)]
     pub undecided: Vec<String>,
+    /// The blank nodes among the terms, records and their aliases that the filter could not tell in a later release.
+    #[serde(default)]
+    pub without_key: Vec<String>,
     /// The graphs to which a draft's own batches may add any of the triples.
     pub drafted_graphs: crate::GraphPatterns,
     /// The version's batches that added any of these triples, in order.

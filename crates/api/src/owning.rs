@@ -58,6 +58,14 @@ impl OwningPath {
     }
 }
 
+impl OwningPath {
+    /// The text of its steps up to that with this `number`, if it may go on after that.
+    pub fn open_after(&self, number: usize) -> Option<String> {
+        (self.0[number].repeats || number + 1 < self.0.len())
+            .then(|| Self(self.0[..=number].to_vec()).to_string())
+    }
+}
+
 impl fmt::Display for OwningPath {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let step = |OwningStep { predicate, is_inverse, repeats }: &OwningStep| {

@@ -111,6 +111,8 @@ pub struct Filtered {
     pub unclear: u64,
     /// How many of the rows a correction has deleted, before a purge.
     pub masked: u64,
+    /// How many further records and aliases of such terms the release has shown.
+    pub new_records: u64,
 }
 
 impl std::fmt::Display for Filtered {
@@ -122,6 +124,12 @@ impl std::fmt::Display for Filtered {
         let counts =
             counts.iter().filter(|it| it.0 > 0).map(|(count, which)| format!("{count} triples {which}"));
         write!(formatter, "{}", Vec::from_iter(counts).join(", and "))?;
+        if let count @ 1.. = self.new_records {
+            write!(
+                formatter,
+                ". {count} records or aliases of such a term are new: repeat its `tessera erase` for what other graphs have of them"
+            )?;
+        }
         match self.unclear {
             0 => Ok(()),
             nodes => write!(

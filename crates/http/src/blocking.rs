@@ -10,8 +10,9 @@ use serde::Deserialize;
 use tessera_api::SettingKind;
 use tessera_catalog::SettingCommand;
 use tessera_consensus::guarded;
-use tessera_ingest::{Filter, Marks, Uploads};
+use tessera_ingest::{Filter, LaterTerm, Marks, Uploads};
 use tessera_node::{Node, now_ms};
+use tessera_query::Known;
 use tessera_read::Sought;
 use tokio::task::spawn_blocking;
 
@@ -100,13 +101,27 @@ async fn change(
 
 /// With what the filter says of its terms.
 pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<Sought, Problem> {
-    let (filter, (terms, records)) = (uploads.filter(&*uploads.node.catalog().await?), split(all)?);
+    let (catalog, (mut terms, records)) = (uploads.node.catalog().await?, split(all)?);
+    let (records, mut owners) = (records.into_values().flatten().collect(), BTreeMap::new());
+    let mut known = Known { paths: catalog.owning_paths(), records, ..Known::default() };
+    for LaterTerm { owner, term, marks, steps } in uploads.later_terms(&catalog, &terms).await? {
+        match steps {
+            Some(steps) => {
+                known.waypoints.entry(steps).or_default().push(term.clone());
+                owners.insert(term, owner);
+            }
+            None if marks.contains(Marks::BLOCKED) => terms.push(term),
+            None if marks.contains(Marks::RECORD) => known.records.push(term),
+            None => known.unclear.push(term),
+        }
+    }
+    let filter = uploads.filter(&catalog);
     let find = move || {
         let filter = &filter;
         let with = |marks| terms.iter().filter(move |it| filter.marks(it.as_bytes()).contains(marks));
         let (erased, is_any_blocked) =
             (with(Marks::ERASED).cloned().collect(), with(Marks::BLOCKED).next().is_some());
-        Sought { terms, records: records.into_values().flatten().collect(), erased, is_any_blocked }
+        Sought { terms, known, owners, erased, is_any_blocked }
     };
     spawn_blocking(find).await.map_err(Problem::internal)
 }

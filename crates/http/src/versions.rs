@@ -247,7 +247,13 @@ async fn mentions(
     let terms = crate::blocking::sought(&uploads, terms).await?;
     Ok((
         [(CONTENT_TYPE, "application/json")],
-        body(reads.batches.mentions(terms, draft.0.map(|it| it.name), unclear.unwrap_or(true)).await?, http)?,
+        body(
+            reads
+                .batches
+                .mentions(reads.queries.clone(), terms, draft.0.map(|it| it.name), unclear.unwrap_or(true))
+                .await?,
+            http,
+        )?,
     )
         .into_response())
 }

@@ -14,10 +14,10 @@ use base64::prelude::BASE64_STANDARD;
 use parking_lot::Mutex;
 use tessera_api::{OwningPath, Setting, SettingKind};
 use tessera_catalog::{Catalog, StandingSettings};
-use tessera_rdf::erasure::key_iri;
-use tessera_rdf::{Chunk, Kind};
+use tessera_rdf::Chunk;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use crate::keys::Begun;
 use crate::siphash::SipHash;
 
 const LIST_ENTRIES_MAX: usize = 4096;
@@ -37,6 +37,8 @@ bitflags::bitflags! {
         const KEEP_UNCLEAR = 8;
         /// The operator has said that what is unclear about it goes.
         const ERASE_UNCLEAR = 16;
+        /// A release has shown it to belong to an erased person, so other graphs may still have its rows.
+        const LATER = 32;
     }
 }
 
@@ -44,7 +46,7 @@ bitflags::bitflags! {
 type Hash = (u64, u32);
 /// The owner of a list of records has no marks there.
 type Entry = (Hash, Marks);
-type Change = (String, Option<String>);
+pub(crate) type Change = (String, Option<String>);
 
 fn hash(key: u128, term: &[u8]) -> Hash {
     (SipHash(key).of(term), second_hash(SipHash(!key).of(term)))
@@ -177,7 +179,7 @@ impl Filter {
     fn indexes(&self) -> &BTreeMap<u128, Index> {
         self.indexes.get_or_init(|| {
             let mut by_key = BTreeMap::<_, Vec<_>>::new();
-            for List { key, entries } in self.lists.iter().filter_map(|it| List::of(it)) {
+            for List { key, entries } in self.all_lists() {
                 by_key.entry(key).or_default().extend(entries);
             }
             by_key.into_iter().map(|(key, entries)| (key, Index::new(entries))).collect()
@@ -195,9 +197,20 @@ impl Filter {
         indexes.filter_map(|(&key, index)| index.marks(key, SipHash(key).of(term), term)).collect()
     }
 
-    /// Those of a chunk's terms that have any marks, by their positions. A literal also has those of its datatype, and of an
-    /// erased IRI that it spells, and a blank node those of its keys.
+    pub(crate) fn is_record(&self, term: &str) -> bool {
+        self.marks(term.as_bytes()).contains(Marks::RECORD)
+    }
+
+    /// Those of a chunk's terms that have any marks, by their positions. A blank node has those of the keys that it has in this chunk.
     pub(crate) fn marks_in(&self, chunk: &Chunk) -> HashMap<u32, Marks> {
+        let (mut found, mut begun) = (self.marks_of_terms(chunk), Begun::new());
+        self.continue_keys(chunk, &mut begun);
+        self.whole_keys(&begun).for_each(|(at, marks, _)| *found.entry(at).or_default() |= marks);
+        found
+    }
+
+    /// The same without the keys. A literal also has the marks of its datatype, and of an erased IRI that it spells.
+    pub(crate) fn marks_of_terms(&self, chunk: &Chunk) -> HashMap<u32, Marks> {
         let mut found = HashMap::<_, Marks>::new();
         let terms = (0..chunk.terms.len()).map(|at| (at as u32, chunk.terms.get(at)));
         let spelt = terms
@@ -219,28 +232,77 @@ impl Filter {
                 }
             }
         }
-        self.mark_by_keys(chunk, &mut found);
+        found.retain(|_, marks| {
+            *marks -= Marks::LATER;
+            !marks.is_empty()
+        });
         found
     }
 
-    /// Blocks each blank node that has a [key](key_iri) of an erased one.
-    fn mark_by_keys(&self, chunk: &Chunk, found: &mut HashMap<u32, Marks>) {
-        let (text, mut has_keys) = (|at: u32| chunk.terms.get(at as usize), HashMap::new());
-        if self.is_empty() || !chunk.terms.iter().any(|it| Kind::of(it) == Kind::Blank) {
-            return;
+    /// The one of its entries, as a term, that gives a `term` some of [those](Self::marks_of_terms).
+    pub(crate) fn cause_of(&self, term: &[u8]) -> Vec<u8> {
+        let others = [datatype_of(term).map(<[u8]>::to_vec), iri_spelt_by(term)].into_iter().flatten();
+        [term.to_vec()].into_iter().chain(others).find(|it| !self.marks(it).is_empty()).unwrap_or_default()
+    }
+
+    fn key_for_new_lists(&self) -> u128 {
+        self.indexes().keys().next().copied().unwrap_or_else(|| fastrand::u128(..))
+    }
+
+    fn all_lists(&self) -> impl Iterator<Item = List> {
+        self.lists.iter().filter_map(|it| List::of(it))
+    }
+
+    /// The changes of settings that add the terms which a release has shown to belong to some of its entries. They go into lists of
+    /// whomever that entry belongs to, so that they are lifted with that person's block.
+    pub(crate) fn learning(&self, lessons: &BTreeMap<String, Vec<(String, Marks)>>) -> Vec<Change> {
+        let (key, mut causes) = (self.key_for_new_lists(), BTreeMap::new());
+        let mut owners = Vec::from_iter(lessons.keys().map(|it| (key, hash(key, it.as_bytes()))));
+        for List { key, entries } in self.all_lists().filter(|it| it.entries[0].1.is_empty()) {
+            let hashes = || lessons.keys().map(|it| hash(key, it.as_bytes())).zip(0..).collect();
+            let causes: &HashMap<_, usize> = causes.entry(key).or_insert_with(hashes);
+            entries
+                .iter()
+                .filter_map(|it| causes.get(&it.0))
+                .for_each(|&at| owners[at] = (key, entries[0].0));
         }
-        let marks = |triple| self.marks(key_iri(triple).as_bytes());
-        for (triple, place) in chunk.triples.iter().flat_map(|it| [(it, 0), (it, 2)]) {
-            let predicate = || !marks([None, Some(text(triple[1])), None]).is_empty();
-            if Kind::of(text(triple[place])) == Kind::Blank
-                && *has_keys.entry(triple[1]).or_insert_with(predicate)
-            {
-                let marks = marks([0, 1, 2].map(|at| (at != place).then(|| text(triple[at]))));
-                if !marks.is_empty() {
-                    *found.entry(triple[place]).or_default() |= (marks - Marks::RECORD) | Marks::BLOCKED;
-                }
-            }
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for (terms, (key, owner)) in lessons.values().zip(owners) {
+            let entries =
+                terms.iter().map(|(term, marks)| (hash(key, term.as_bytes()), *marks | Marks::LATER));
+            lists.entry((key, owner)).or_default().extend(entries);
         }
+        let mut changes = Vec::new();
+        for ((key, owner), mut entries) in lists {
+            entries.sort_unstable();
+            entries.dedup();
+            let lists =
+                entries.chunks(LIST_ENTRIES_MAX).map(|some| [&[(owner, Marks::empty())], some].concat());
+            changes.extend(lists.filter_map(|entries| List { key, entries }.added()));
+        }
+        changes
+    }
+
+    /// Those of its lists that releases have added for any of these `owners`.
+    pub(crate) fn learnt_for(&self, owners: &[String]) -> Vec<(String, Change)> {
+        let (mut wanted, mut found) = (BTreeMap::new(), Vec::new());
+        for list in
+            self.all_lists().filter(|it| it.entries.last().is_some_and(|it| it.1.contains(Marks::LATER)))
+        {
+            let hashes = || owners.iter().map(|it| (hash(list.key, it.as_bytes()), it)).collect();
+            let wanted: &HashMap<_, _> = wanted.entry(list.key).or_insert_with(hashes);
+            found.extend(wanted.get(&list.entries[0].0).map(|it| (*it).clone()).zip(list.added()));
+        }
+        found
+    }
+
+    /// What it is once some `changes` have been made.
+    pub(crate) fn after(&self, changes: Vec<Change>) -> Self {
+        let mut lists = BTreeMap::from_iter(self.lists.iter().map(|it| (it.name.clone(), it.clone())));
+        let (kind, seen) = (SettingKind::Blocked, tessera_api::VersionVector::default);
+        let setting = |(name, value)| Arc::new(Setting { kind, name, number: 1, value, seen: seen() });
+        lists.extend(changes.into_iter().map(setting).map(|it| (it.name.clone(), it)));
+        Self::of(lists.into_values(), self.paths.clone())
     }
 
     /// The changes of settings that give these `terms` some `marks`, and filter the `records` of each owner. All are in canonical text.
@@ -250,7 +312,7 @@ impl Filter {
         marks: Marks,
         records: &BTreeMap<String, Vec<String>>,
     ) -> Vec<Change> {
-        let key = self.indexes().keys().next().copied().unwrap_or_else(|| fastrand::u128(..));
+        let key = self.key_for_new_lists();
         let entries = |terms: &[String], marks| {
             let mut entries = Vec::from_iter(terms.iter().map(|term| (hash(key, term.as_bytes()), marks)));
             entries.sort_unstable();
@@ -309,17 +371,6 @@ fn iri_spelt_by(term: &[u8]) -> Option<Vec<u8>> {
     let quoted = term.strip_suffix(b"^^<http://www.w3.org/2001/XMLSchema#anyURI>").unwrap_or(term);
     let text = quoted.strip_prefix(b"\"")?.strip_suffix(b"\"")?;
     (text.contains(&b':') && !text.contains(&b' ')).then(|| [b"<", text, b">"].concat())
-}
-
-#[cfg(test)]
-impl Filter {
-    pub(crate) fn after(&self, changes: Vec<Change>) -> Self {
-        let mut lists = BTreeMap::from_iter(self.lists.iter().map(|it| (it.name.clone(), it.value.clone())));
-        lists.extend(changes);
-        let (kind, seen) = (SettingKind::Blocked, tessera_api::VersionVector::default);
-        let setting = |(name, value)| Setting { kind, name, number: 1, value, seen: seen() }.into();
-        Self::of(lists.into_iter().map(setting), Vec::new())
-    }
 }
 
 #[test]

@@ -22,6 +22,9 @@ mod filter;
 mod fold;
 mod group;
 mod history;
+mod holders;
+mod keys;
+mod later;
 mod load;
 mod masks;
 pub mod obo_iris;
@@ -62,6 +65,7 @@ use tokio::sync::Semaphore;
 pub use self::blocking::BlockedRow;
 pub use self::confinement::Graphs;
 pub use self::filter::{Filter, Marks};
+pub use self::later::LaterTerm;
 use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
 pub use self::release::{Body, Located, Sender};
@@ -240,6 +244,7 @@ impl Uploads {
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
         node.spawn("erasures", erasures::keep_counting(uploads.clone()));
         fold::start(&uploads);
+        later::start(node);
         node.spawn("sealing", seal::keep_sealing(uploads.clone()));
         node.spawn("repacking", seal::keep_repacking(uploads.clone()));
         uploads

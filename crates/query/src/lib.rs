@@ -23,7 +23,7 @@ pub use closure::{
     corrections::EditedTriple,
     export::{Form, in_parallel},
     graphs::{GraphPage, Holding},
-    mentions::Mentioned,
+    mentions::{Known, Mentioned},
     names::Names,
 };
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};

@@ -18,9 +18,51 @@ pub fn leads_to_class(predicate: &[u8]) -> bool {
     predicate == TYPE
 }
 
-/// The IRI under which the filter has a *key*: a triple that only one node can have, with `None` in that node's place.
-/// With only its predicate, it says that there is such a key.
-pub fn key_iri(triple: [Option<&[u8]>; 3]) -> String {
-    let [subject, predicate, object] = triple.map(Option::unwrap_or_default);
-    format!("<urn:tessera:key:{:032x}>", IdentityHash::of(&[subject, b" ", predicate, b" ", object]))
+/// Some rows that only one blank node can have together, by which the filter knows a node that has no name.
+///
+/// The filter has each beginning of a key, so it can follow one row by row, and nobody can list the rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Key(u128);
+
+impl Key {
+    /// That of no rows, which every blank node has.
+    pub const EMPTY: Self = Self(0);
+
+    fn then(self, parts: [&[u8]; 3]) -> Self {
+        Self(IdentityHash::of(&[&self.0.to_le_bytes(), parts[0], parts[1], b" ", parts[2]]))
+    }
+
+    /// With a further row, which has the node at this `place`, and a `value` at its other end.
+    #[must_use]
+    pub fn with(self, place: usize, predicate: &[u8], value: &[u8]) -> Self {
+        self.then([&[place as u8], predicate, value])
+    }
+
+    /// The same for a row whose other end is a blank node with a `key` of its own.
+    #[must_use]
+    pub fn with_blank(self, place: usize, predicate: &[u8], key: Self) -> Self {
+        self.then([&[place as u8 + 1], predicate, &key.0.to_le_bytes()])
+    }
+
+    /// What says that this key is whole, and is that of a person, or else of a record.
+    #[must_use]
+    pub fn end(self, is_person: bool) -> Self {
+        self.then([b"end", if is_person { b"person" } else { b"record" }, b""])
+    }
+
+    /// What says that some key has a row with this predicate. It spares all other rows a hash.
+    pub fn sign_of(predicate: &[u8]) -> Self {
+        Self::EMPTY.then([b"sign", predicate, b""])
+    }
+
+    /// The IRI under which the filter has it.
+    pub fn iri(self) -> String {
+        format!("<urn:tessera:key:{:032x}>", self.0)
+    }
+}
+
+/// The IRI under which the filter has a *waypoint*: a `node` to which some first `steps` of a path have led from an erased person,
+/// and from which that path goes on. Without a node, it says that those steps have a waypoint.
+pub fn waypoint_iri(steps: &str, node: &[u8]) -> String {
+    Key::EMPTY.then([b"path", steps.as_bytes(), node]).iri()
 }

@@ -103,5 +103,7 @@ impl Readers for Reads {
 
 /// What sandboxes do for reads.
 pub fn sandbox_entries() -> impl Iterator<Item = Entry> {
-    queries::sandbox_entries().into_iter().chain([entry::<explain::ProofSearch>()])
+    queries::sandbox_entries()
+        .into_iter()
+        .chain([entry::<explain::ProofSearch>(), entry::<batches::KeySearch>()])
 }

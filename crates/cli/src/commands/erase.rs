@@ -71,6 +71,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let is_asserted = in_drafts.iter().map(|it| &it.1).chain([&found]).any(|it| !it.quads.is_empty());
         return refuse_unknown(&client, (&terms, is_asserted), &found, &args);
     }
+    if args.unclear.is_none() && !found.without_key.is_empty() {
+        return Err(bad_input(format!(
+            "nothing was erased, as it is unclear whether the person would stay out: {}. \
+             To go on all the same, say --unclear keep or --unclear erase",
+            without_key(&found)
+        )));
+    }
     let every_place = in_drafts.iter_mut().map(|(_, found)| found).chain([&mut found]);
     let records = decide_unclear(Vec::from_iter(every_place), args.unclear)?;
     if found.quads.is_empty() {
@@ -267,10 +274,8 @@ fn decide_unclear(places: Vec<&mut Mentions>, choice: Option<Unclear>) -> anyhow
 
 /// Says whether nothing stays that may be the person's.
 fn warn_of_what_stays(found: &Mentions, choice: Option<Unclear>) -> bool {
-    if found.terms.iter().any(|term| term.starts_with("_:")) {
-        eprintln!(
-            "warning: a blank node has no name to block, so a later release may have it again, unless a functional or inverse functional property identifies it. Tell its sender."
-        );
+    if !found.without_key.is_empty() {
+        eprintln!("warning: {}", without_key(found));
     }
     if !found.further_links.is_empty() {
         eprintln!(
@@ -288,7 +293,15 @@ fn warn_of_what_stays(found: &Mentions, choice: Option<Unclear>) -> bool {
             found.undecided.join(", ")
         );
     }
-    found.further_links.is_empty() && is_decided
+    found.further_links.is_empty() && found.without_key.is_empty() && is_decided
+}
+
+fn without_key(found: &Mentions) -> String {
+    format!(
+        "a later release may bring back {}, since a blank node has no name to block, and no rule gives a key for it. \
+         Have its sender drop it, or erase the value that identifies it too",
+        found.without_key.join(", ")
+    )
 }
 
 fn patch_of(found: &Mentions) -> String {

@@ -77,7 +77,10 @@ pub fn search(
             };
             continue;
         }
-        for (_, Mentions { quads, unclear, further_links, drafted_graphs, terms, records, .. }) in &mut drafts
+        for (
+            _,
+            Mentions { quads, unclear, further_links, drafted_graphs, terms, records, without_key, .. },
+        ) in &mut drafts
         {
             let graph = |quad: &[String]| {
                 quad.get(3).map_or(tessera_rdf::UNNAMED_GRAPH.into(), |it| it[1..it.len() - 1].to_owned())
@@ -87,6 +90,7 @@ pub fn search(
             }
             merge(&mut live.further_links, further_links.clone());
             merge(&mut live.terms, terms.clone());
+            merge(&mut live.without_key, without_key.clone());
             merge(&mut live.records, records.clone());
         }
         merge(&mut live.owned, known);
@@ -128,7 +132,12 @@ pub fn records_in(places: &[&Mentions], choice: Option<Unclear>) -> BTreeSet<[St
         .flat_map(|found| &found.owned)
         .cloned()
         .chain(linked.map(|quad| [0, 2].map(|at| quad[at].clone())));
-    links.filter_map(record).chain(owned).filter(fits_a_request).collect()
+    let mut all = BTreeSet::from_iter(links.filter_map(record).chain(owned));
+    // The others are aliases of those, or only a release has linked them.
+    let others = &nodes - &all.iter().map(|[_, record]| record).collect();
+    let owner = terms.iter().find(|it| it.starts_with('<')).or(terms.first());
+    all.extend(Vec::from_iter(others.into_iter().map(|it| [*owner.unwrap_or(&it), it].map(String::clone))));
+    all.into_iter().filter(fits_a_request).collect()
 }
 
 /// What one closure has of any number of terms, and of some `records` that are known to be theirs. Its lists are sorted.
@@ -148,6 +157,7 @@ pub fn mentions(
         merge(&mut all.quads, found.quads);
         merge(&mut all.owned, found.owned);
         merge(&mut all.undecided, found.undecided);
+        merge(&mut all.without_key, found.without_key);
         merge(&mut all.unclear, found.unclear);
         merge(&mut all.further_links, found.further_links);
         merge(&mut all.drafted_graphs.0, found.drafted_graphs.0);

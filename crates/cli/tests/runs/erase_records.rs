@@ -29,7 +29,7 @@ fn neither_a_person_nor_a_record_stays_or_returns_under_another_name() {
     let cluster = with_patients();
     let known = "[] owl:sameAs :ada ; :says 'canary' . :tube :patient :ada ; owl:sameAs :code . :code :says 'canary' .";
     release(&cluster, "first?graph=x:g", &format!("{OWL} {known} :ben :says 'kept' ."));
-    assert_ends(&cluster, &ADA, 0, "a blank node has no name");
+    assert_ends(&cluster, &ADA, 0, "erased:");
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 
     let new = ":p2 owl:sameAs :p1 ; :says 'canary' . :ada owl:sameAs :p1 . :visit :patient :p2 ; :says 'canary' .

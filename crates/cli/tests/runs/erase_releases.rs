@@ -8,6 +8,8 @@ use super::erase::{assert_ends, erase, save};
 use super::purge::files_with;
 use super::{TESSERA, sorted_lines};
 
+const NEW: &str = "records or aliases of such a term are new: repeat its `tessera erase` for what other graphs have of them";
+
 /// Sends some Turtle as the release `id`, and gives what the answer says was left out.
 pub fn release(cluster: &Cluster, id: &str, text: &str) -> String {
     let (target, text) = (format!("/batches/{id}&replace=true"), format!("PREFIX : <x:> {text}"));
@@ -41,7 +43,13 @@ fn a_release_loses_what_the_erasure_took() {
             let text = format!("{text} {}", ":night :is :again . ".repeat(1 + options.len()));
             // The second is a retry.
             for said in [(); 2].map(|()| release(&cluster, &id, &text)) {
-                assert_eq!(said, format!("{filtered} triples about erased or blocked terms"));
+                // Ben had only his link, so the erasure had nothing of his to take, and the first release shows him.
+                let new = if choice == "erase" && options.is_empty() {
+                    format!(". 1 {NEW}")
+                } else {
+                    String::new()
+                };
+                assert_eq!(said, format!("{filtered} triples about erased or blocked terms{new}"));
             }
             let mut found = asserted(&cluster, options);
             found.retain(|line| !line.contains("<x:again>"));
@@ -185,8 +193,8 @@ fn an_erasure_and_later_releases_follow_the_paths_of_records() {
     let more = "PREFIX me: <x:ada> :visit1 :result :lab3 ; :patient me: . :lab3 :says 'canary' . :tube1 :says 'canary' .";
     let said = release(&cluster, "second?graph=x:g", &format!("{more} {} {others}", records("2")));
     assert_eq!(
-        (said.as_str(), asserted(&cluster, &[])),
-        ("18 triples about erased or blocked terms", erased)
+        (said, asserted(&cluster, &[])),
+        (format!("18 triples about erased or blocked terms. 6 {NEW}"), erased)
     );
     for (node, word) in (0..3).flat_map(|node| ["canary", "x:ada"].map(|word| (node, word))) {
         assert_eq!(files_with(&cluster.data(node), word), [] as [PathBuf; 0]);

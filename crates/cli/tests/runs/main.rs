@@ -9,6 +9,7 @@ mod deletion;
 mod disks;
 mod erase;
 mod erase_everywhere;
+mod erase_later;
 mod erase_records;
 mod erase_releases;
 mod erase_undone;

@@ -3,18 +3,17 @@
 //! Invariant: the result is recorded only if it has as many rows as the chain adds, less those that it deletes. A publisher's
 //! patch may delete what is not there, so its chain is not held to that.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use tessera_catalog::{Catalog, FileId, Fold, InputCommand, NodeId, Purpose, Refusal, Remaining, Rewritten};
+use tessera_catalog::{Catalog, FileId, Fold, InputCommand, Purpose, Refusal, Remaining, Rewritten};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
 use tessera_rdf::{ChunkBuilder, UNNAMED_GRAPH};
 
-use super::holder::{self, Placed, Scatter, Sift, Work, call};
+use super::holder::{self, Placed, Scatter, Sift, Work};
 use super::rows::{Deletions, Pass, Survey};
 use crate::Uploads;
+use crate::holders::Holders;
 
 /// Chunks are put together up to this size in memory.
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -164,30 +163,8 @@ async fn on_holders<C, T>(
 where
     C: tessera_peer::Call<Reply = Result<T, String>>,
 {
-    let mut shares = BTreeMap::<NodeId, (u64, Vec<usize>)>::from_iter(
-        work.owners.iter().map(|it| (*it, Default::default())),
-    );
-    for (at, task) in tasks.iter().enumerate() {
-        let holders =
-            catalog.files.recorded()[&task[0].1.file].holders.iter().filter(|it| shares.contains_key(it));
-        let lightest = holders
-            .min_by_key(|it| shares[it].0)
-            .or_else(|| work.owners.iter().min_by_key(|it| shares[it].0));
-        let (rows, share) = shares.get_mut(lightest.expect("there are owners")).expect("each has a share");
-        *rows += task.iter().map(|(_, chunk)| chunk.triples).sum::<u64>();
-        share.push(at);
-    }
-    let request = &request;
-    let of_each = Vec::from_iter(shares.into_iter().map(|(to, (_, share))| async move {
-        let mut replies = Vec::new();
-        for at in share {
-            replies.push((at, call(node, to, &request(at)).await?));
-        }
-        Ok::<_, Error>(replies)
-    }));
-    let mut replies = Vec::from_iter(try_join_all(of_each).await?.into_iter().flatten());
-    replies.sort_by_key(|(at, _)| *at);
-    Ok(replies.into_iter().map(|(_, reply)| reply).collect())
+    let tasks = tasks.iter().map(|task| (task[0].1.file, task.iter().map(|(_, it)| it.triples).sum()));
+    Holders { node, catalog, nodes: &work.owners, at_once: 1 }.ask(tasks.collect(), request).await
 }
 
 /// The chunks with additions, in groups that each become one chunk.

@@ -12,17 +12,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{FileId, JobId, NewChunk, NewFile, NodeId, Remaining};
 use tessera_failpoints::failpoint;
+use tessera_node::Error;
 use tessera_node::files::{FileError, label_of};
 use tessera_node::priority::spawn_in_background;
-use tessera_node::{Error, Node};
 use tessera_peer::Call;
 use tessera_rdf::{Action, Chunk, ChunkBuilder};
 
 use super::rows::{Dead, Deletions, Entry, Pass, Survey};
 use crate::Uploads;
+use crate::holders::call;
 
-/// Of one call, which is about a few megabytes.
-const TIME_MAX: Duration = Duration::from_secs(600);
 const FORGET_EVERY: Duration = Duration::from_secs(2);
 
 /// A chunk, after the place of its release in the chain.
@@ -81,19 +80,6 @@ impl Call for Keep {
 impl Call for Ask {
     const NAME: &'static str = "fold.ask";
     type Reply = Result<Vec<u32>, String>;
-}
-
-/// Gives up once the catalog has that node down.
-pub(super) async fn call<C, T>(node: &Node, to: NodeId, request: &C) -> Result<T, Error>
-where
-    C: Call<Reply = Result<T, String>>,
-{
-    let catalog = node.consensus.local();
-    catalog.members.nodes().get(&to).ok_or_else(|| Error::unavailable("a node has been removed"))?;
-    let addressee = tessera_consensus::addressee(&catalog, to);
-    drop(catalog);
-    let reply = node.while_up(to, node.network.call(&addressee, request, TIME_MAX)).await?;
-    reply.map_err(Error::unavailable)?.map_err(Error::unavailable)
 }
 
 #[derive(Default)]

@@ -11,28 +11,33 @@
 //! | `--unclear keep` | nothing |
 //! | none | the blank nodes below the term that nothing else links to |
 //!
+//! The filter then [learns](lessons) the IRIs among them, so that they stay out of every other write too.
+//!
 //! A row also goes if a purge has left a [mask](crate::masks) of it. What is left depends only on the rows, the filter and those masks, and not on their order or their chunks.
 
 mod claims;
+mod lessons;
 mod paths;
 mod sharing;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_api::Filtered;
 use tessera_node::Error;
-use tessera_rdf::erasure::leads_to_class;
+use tessera_rdf::erasure::{Key, leads_to_class};
 use tessera_rdf::{Chunk, ChunkBuilder, Kind};
 use tessera_writes::Masks;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use self::claims::Claims;
+use self::lessons::Trail;
 use self::paths::{Link, Reached, Steps};
 use crate::blocking::stopping_term;
 use crate::filter::{Filter, Marks};
+use crate::keys::Begun;
 
 /// The cell of a list is no record of its member.
 const FIRST: &[u8] = b"<http://www.w3.org/1999/02/22-rdf-syntax-ns#first>";
@@ -75,11 +80,16 @@ pub(crate) struct Found {
     reached: Reached,
     /// Those of the rows that have gone, by which a path may yet go on.
     links: Vec<Link>,
+    /// The beginnings of keys that blank nodes have.
+    keys: BTreeSet<(u128, Key)>,
+    trail: Trail,
 }
 
 /// One look at each chunk of a release that has come whole.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Pass {
+    /// Goes on with the keys that blank nodes have begun.
+    Key,
     /// Takes out the rows that the filter would stop if it had the aliases.
     Alias,
     /// Follows the paths beyond their first steps.
@@ -129,7 +139,39 @@ impl Sieve {
         // A link that a curator has taken away leads to no record.
         let unmasked = self.without_masked(chunk);
         let left = unmasked.as_ref().unwrap_or(chunk);
-        Ok(self.without_marked(left, self.filter.marks_in(left))?.or(unmasked))
+        self.note_waypoints(left);
+        let mut marked = self.filter.marks_of_terms(left);
+        self.note_keys(left, Begun::new())
+            .into_iter()
+            .for_each(|(at, it)| *marked.entry(at).or_default() |= it);
+        self.check_size(&self.found.lock())?;
+        Ok(self.without_marked(left, marked)?.or(unmasked))
+    }
+
+    /// Lets the paths go on from where earlier writes have led them.
+    fn note_waypoints(&self, chunk: &Chunk) {
+        for (step, at, entry) in self.steps.waypoints(&self.filter, chunk) {
+            let (node, cause) = (self.node(chunk.terms.get(at as usize)), self.node(entry.as_bytes()));
+            let found = &mut *self.found.lock();
+            found.reached.insert(step, node);
+            found.trail.name(cause, entry.as_bytes());
+            found.trail.add(cause, node);
+        }
+    }
+
+    /// Goes on with the keys that have `begun`, and begins others. Gives the blank nodes whose keys are whole, which may have rows in any chunk.
+    fn note_keys(&self, chunk: &Chunk, mut begun: Begun) -> Vec<(u32, Marks)> {
+        self.filter.continue_keys(chunk, &mut begun);
+        let (node, mut whole) = (|at: u32| self.node(chunk.terms.get(at as usize)), Vec::new());
+        let found = &mut *self.found.lock();
+        found.keys.extend(begun.iter().flat_map(|(&at, keys)| keys.iter().map(move |key| (node(at), *key))));
+        for (at, marks, entry) in self.filter.whole_keys(&begun) {
+            *found.aliases.entry(node(at)).or_default() |= marks;
+            found.trail.name(self.node(entry.as_bytes()), entry.as_bytes());
+            found.trail.add(self.node(entry.as_bytes()), node(at));
+            whole.push((at, marks));
+        }
+        whole
     }
 
     /// Gives what the masks leave of the `chunk`, if that is less.
@@ -151,12 +193,11 @@ impl Sieve {
         }
         let (mut found, text) = (Found::default(), |at: u32| chunk.terms.get(at as usize));
         let marks = |at| marked.get(&at).copied().unwrap_or_default();
-        let aliases = equalities(chunk).filter(|&[known, alias]| !marks(alias).contains(marks(known)));
-        // A blank node is known by one row, and may have others in any chunk.
-        let keyed =
-            marked.iter().filter(|(at, marks)| is_blank(text(**at)) && marks.contains(Marks::BLOCKED));
-        let aliases = aliases.chain(keyed.map(|(at, _)| [*at; 2]));
-        let aliases = Vec::from_iter(aliases.map(|[known, alias]| (self.node(text(alias)), marks(known))));
+        let aliases =
+            Vec::from_iter(equalities(chunk).filter(|&[known, alias]| !marks(alias).contains(marks(known))));
+        // Each pair is a term, and one that it leads to.
+        let mut leads = aliases.clone();
+        let aliases = aliases.into_iter().map(|[known, alias]| (self.node(text(alias)), marks(known)));
         let mut claims = Vec::new();
         let left = without(chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
             if stopping_term(&marked, graph, triple).is_none() {
@@ -164,14 +205,16 @@ impl Sieve {
             }
             for (link, [from, to]) in self.steps.links(chunk, triple, |at| self.node(text(at))) {
                 let is_from_person = marks(from).contains(Marks::BLOCKED);
+                self.note_names(&mut found.trail, &link, [from, to].map(|at| (text(at), marks(at))));
                 found.links.push(Link {
                     is_from_person,
                     is_to_iri: link.is_to_iri && marks(to).is_empty(),
                     ..link
                 });
             }
-            let mut note = |node, marks: Marks, undecided: &mut Nodes| {
+            let mut note = |[cause, node]: [u32; 2], marks: Marks, undecided: &mut Nodes| {
                 if marks.contains(Marks::ERASE_UNCLEAR) {
+                    leads.push([cause, node]);
                     found.has_iris |= !is_blank(text(node));
                     found.going.insert(self.node(text(node)));
                 } else if marks.contains(Marks::RECORD)
@@ -184,7 +227,8 @@ impl Sieve {
                 if marks(at).contains(Marks::BLOCKED) { marks(at) - Marks::RECORD } else { Marks::empty() }
             };
             if is_blank(text(object)) {
-                note(object, marks(subject) | of_person(predicate), &mut found.hanging);
+                let cause = if marks(subject).is_empty() { predicate } else { subject };
+                note([cause, object], marks(subject) | of_person(predicate), &mut found.hanging);
             }
             if of_person(subject) & (Marks::BLOCKED | Marks::KEEP_UNCLEAR) == Marks::BLOCKED
                 && Kind::of(text(object)) == Kind::Iri
@@ -194,20 +238,26 @@ impl Sieve {
                 claims.push([predicate, object].map(|at| self.node(text(at))));
             }
             if marks(subject).is_empty() && text(predicate) != FIRST {
-                note(subject, of_person(object), &mut found.unclear);
+                note([object, subject], of_person(object), &mut found.unclear);
             }
             true
         });
         let mut all = self.found.lock();
+        all.trail.merge(found.trail);
+        for [from, to] in leads {
+            self.note_cause(&mut all.trail, text(from));
+            all.trail.name(self.node(text(to)), text(to));
+            all.trail.add(self.node(text(from)), self.node(text(to)));
+        }
         all.filtered.triples += found.filtered.triples;
         all.filtered.hash = all.filtered.hash.wrapping_add(found.filtered.hash);
         all.has_iris |= found.has_iris;
-        aliases.into_iter().for_each(|(alias, marks)| *all.aliases.entry(alias).or_default() |= marks);
+        aliases.for_each(|(alias, marks)| *all.aliases.entry(alias).or_default() |= marks);
         claims.into_iter().for_each(|link| all.claims.add(link));
         all.going.extend(found.going);
         all.hanging.extend(found.hanging);
         all.unclear.extend(found.unclear);
-        found.links.iter().for_each(|link| all.follow(&self.steps, link));
+        found.links.iter().for_each(|link| _ = all.follow(&self.steps, link));
         all.links.extend(found.links.into_iter().filter(|link| self.steps.may_follow(link)));
         self.check_size(&all).map(|()| left)
     }
@@ -215,7 +265,8 @@ impl Sieve {
     /// The passes that are due, each once the one before has been made over all chunks. One that adds no node has been the last of
     /// its kind. The flag says whether it may concern a chunk without blank nodes.
     pub fn passes(&self) -> impl Iterator<Item = (Pass, bool)> + Send {
-        let all = [Pass::Alias, Pass::Follow, Pass::Claim, Pass::Descend, Pass::Share, Pass::Remove];
+        let all =
+            [Pass::Key, Pass::Alias, Pass::Follow, Pass::Claim, Pass::Descend, Pass::Share, Pass::Remove];
         let (mut left, mut nodes) = (all.into_iter().peekable(), None);
         std::iter::from_fn(move || {
             loop {
@@ -234,12 +285,13 @@ impl Sieve {
         let found = &mut *self.found.lock();
         let (links, mut nodes) = (std::mem::take(&mut found.links), None);
         while pass == Pass::Follow && nodes.replace(found.nodes()) != nodes {
-            links.iter().for_each(|link| found.follow(&self.steps, link));
+            links.iter().for_each(|link| _ = found.follow(&self.steps, link));
         }
         found.links = links;
         found.unclear.extend(found.claims.unshared().filter(|_| pass == Pass::Descend));
         let is_any_going = [&found.hanging, &found.going, &found.records].iter().any(|it| !it.is_empty());
         match pass {
+            Pass::Key => [!found.keys.is_empty(), true],
             Pass::Alias => [!found.aliases.is_empty(), true],
             Pass::Follow => [found.reached.nodes() > 0, true],
             Pass::Claim => {
@@ -259,29 +311,55 @@ impl Sieve {
         let mut lock = self.found.lock();
         let found = &mut *lock;
         match pass {
+            Pass::Key => {
+                let keys_of =
+                    |node| found.keys.range((node, Key::EMPTY)..).take_while(move |it| it.0 == node);
+                let begun = (0..)
+                    .zip(&nodes)
+                    .map(|(at, node)| (at, BTreeSet::from_iter(keys_of(*node).map(|it| it.1))));
+                let begun = Begun::from_iter(begun.filter(|(_, keys)| !keys.is_empty()));
+                drop(lock);
+                if !begun.is_empty() {
+                    self.note_keys(chunk, begun);
+                }
+                return self.check_size(&self.found.lock()).map(|()| None);
+            }
             Pass::Alias => {
                 let aliases =
                     (0..).zip(&nodes).filter_map(|(at, node)| Some((at, *found.aliases.get(node)?)));
                 let aliases = Vec::from_iter(aliases);
                 drop(lock);
                 let mut marked =
-                    if aliases.is_empty() { HashMap::new() } else { self.filter.marks_in(chunk) };
+                    if aliases.is_empty() { HashMap::new() } else { self.filter.marks_of_terms(chunk) };
                 aliases.into_iter().for_each(|(at, marks)| *marked.entry(at).or_default() |= marks);
                 return self.without_marked(chunk, marked);
             }
-            Pass::Follow => steps.for_each(|(link, _)| found.follow(&self.steps, &link)),
+            Pass::Follow => {
+                for (link, [_, to]) in steps {
+                    if found.follow(&self.steps, &link) {
+                        found.trail.name(link.to, chunk.terms.get(to as usize));
+                    }
+                }
+            }
             Pass::Claim => found.claims.weigh(chunk, &nodes),
             Pass::Descend => {
-                let Found { going, records, hanging, has_iris, .. } = found;
+                let Found { going, records, hanging, has_iris, trail, .. } = found;
                 for [known, alias] in equalities(chunk) {
                     for set in [&mut *going, &mut *records] {
                         let is_new =
                             set.contains(&nodes[known as usize]) && set.insert(nodes[alias as usize]);
-                        *has_iris |= is_new && !is_blank(chunk.terms.get(alias as usize));
+                        if is_new {
+                            *has_iris |= !is_blank(chunk.terms.get(alias as usize));
+                            trail.name(nodes[alias as usize], chunk.terms.get(alias as usize));
+                            trail.add(nodes[known as usize], nodes[alias as usize]);
+                        }
                     }
                 }
                 hanging.extend(links.clone().filter(|[from, _]| records.contains(from)).map(|[_, to]| to));
                 [going, hanging].into_iter().for_each(|nodes| descend(nodes, links.clone()));
+                links
+                    .filter(|[from, _]| found.going.contains(from))
+                    .for_each(|[from, to]| found.trail.add(from, to));
             }
             Pass::Share => {
                 // A node at which somebody else's path begins is that person's, whichever way the link goes.
@@ -331,6 +409,8 @@ impl Found {
             + self.claims.len()
             + self.reached.nodes()
             + self.links.len()
+            + self.keys.len()
+            + self.trail.nodes()
     }
 
     /// Whether the rows of a `node` go, whatever else links to it.
@@ -338,11 +418,15 @@ impl Found {
         self.going.contains(node) || self.records.contains(node)
     }
 
-    fn follow(&mut self, steps: &Steps, link: &Link) {
-        if steps.take(&mut self.reached, link) {
+    /// Says whether the step of a `link` is taken.
+    fn follow(&mut self, steps: &Steps, link: &Link) -> bool {
+        let Some(is_record) = steps.take(&mut self.reached, link) else { return false };
+        self.trail.add(link.from, link.to);
+        if is_record {
             self.records.insert(link.to);
             self.has_iris |= link.is_to_iri;
         }
+        true
     }
 }
 

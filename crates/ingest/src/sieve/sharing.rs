@@ -51,8 +51,10 @@ impl Found {
             claims,
             reached,
             links,
+            keys,
+            trail,
         } = other;
-        let Filtered { triples, hash, masked, unclear: _ } = filtered;
+        let Filtered { triples, hash, masked, .. } = filtered;
         self.filtered.masked += masked;
         self.filtered.triples += triples;
         self.filtered.hash = self.filtered.hash.wrapping_add(hash);
@@ -66,5 +68,7 @@ impl Found {
         self.claims.merge(claims);
         self.reached.merge(reached);
         self.links.extend(links);
+        self.keys.extend(keys);
+        self.trail.merge(trail);
     }
 }

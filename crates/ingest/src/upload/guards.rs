@@ -25,7 +25,8 @@ impl UploadState {
 impl Uploads {
     /// Refuses the batch of `source` once other terms are blocked, a graph that it may reach has become protected, or a purge may have hashed masks of its rows.
     pub(super) fn guard(self: &Arc<Self>, state: &UploadState, source: &Source) -> GuardCheck {
-        let (uploads, blocked, protection) = (self.clone(), state.blocked.clone(), state.protection.clone());
+        let (uploads, blocked, protection) =
+            (self.clone(), state.passed().cloned(), state.protection.clone());
         let batch = tessera_catalog::Batch { source: source.clone(), ..Default::default() };
         let last_purge = state.meaning.last_purge();
         Arc::new(move |now| {

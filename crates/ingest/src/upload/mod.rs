@@ -61,6 +61,8 @@ pub(crate) struct UploadState {
     writable: Graphs,
     /// The terms that it must not add, unless it was saved before or is being restored.
     blocked: Option<Arc<Filter>>,
+    /// That filter with what this release has added to it, and the number of those records.
+    taught: OnceCell<(Arc<Filter>, u64)>,
     has_blocked_term: Arc<AtomicBool>,
     /// What the filter left out when it was first saved.
     filtered_before: Option<tessera_api::Filtered>,
@@ -143,7 +145,7 @@ impl Uploads {
         if let Some(job) = state.job.get().filter(|_| is_unused) {
             _ = self.node.propose(FileCommand::Close { job: job.id() }.into()).await;
         }
-        let left_out = state.filtered_before.or(state.content.filtered()).map(|it| it.to_string());
+        let left_out = state.filtered_before.or(state.filtered()).map(|it| it.to_string());
         outcome.map(|(is_new, batch)| (is_new, Batch { left_out, ..batch }))
     }
 
@@ -165,6 +167,7 @@ impl Uploads {
         *state.sent.whole.lock() = Some(sent);
         chunks.extend(admitted);
         self.finish_sifting(&state, &mut chunks).boxed().await?;
+        self.teach_filter(&state).boxed().await?;
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let (keyed_hash, repeats) = (state.sent.keyed_hash(sent), state.sent.distinct.lock().repeats());
         self.record(
@@ -248,8 +251,8 @@ impl Uploads {
                 reach: Some(reach),
                 is_erasure: state.is_erasure,
                 follows_block: state.is_erasure,
-                blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
-                filtered: state.content.filtered().map(Box::new),
+                blocked_digest: state.passed().map_or(0, |it| it.short_digest()),
+                filtered: state.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add,
                 masks: Vec::new(),
             },
@@ -411,6 +414,7 @@ impl Uploads {
             is_erasure: new.is_some_and(|new| new.is_erasure),
             blocked: (new.is_some() && saved.is_none()).then_some(filter),
             filtered_before,
+            taught: OnceCell::new(),
             has_blocked_term: Arc::default(),
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,

@@ -73,6 +73,7 @@ impl Uploads {
                 outcome => break outcome?,
             }
         };
+        Box::pin(self.teach_filter(&state)).await?;
         let Compared { chunks: [came, went], rows } = compared;
         let [came_rows, went_rows] = [&came, &went].map(|it| it.iter().map(|it| it.triples).sum::<u64>());
         let base = head.last().filter(|_| !new.intent.resets);

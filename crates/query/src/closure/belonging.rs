@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_rdf::Kind;
-use tessera_rdf::erasure::{CLASS_SIGNS, key_iri, leads_to_class};
+use tessera_rdf::erasure::{CLASS_SIGNS, leads_to_class};
 use tessera_store::Id;
 
 use super::mentions::at;
@@ -69,27 +69,21 @@ impl Closure {
         Ok(ends)
     }
 
-    /// The [keys](key_iri) of the blank nodes among a person's `terms`, each after a name of that person.
-    pub fn keys_of_blank_nodes(&self, terms: &[String]) -> Result<BTreeSet<[String; 2]>> {
-        let mut keys = BTreeSet::new();
-        for label in terms.iter().filter(|it| Kind::of(it.as_bytes()) == Kind::Blank) {
-            let Some(node) = self.keys(View::Asserted, &[label.as_bytes()])?[0] else { continue };
-            let aliases = self.with_aliases(&[label.as_bytes()])?;
-            let owner = aliases.iter().find(|it| it.starts_with('<')).unwrap_or(label);
-            for (kind, place) in KEY_KINDS {
-                let mut triples = self.triples(View::Asserted, &[at(place, node)], None)?.concat();
-                triples.retain(|it| it[2 - place].kind() != Kind::Blank);
-                let names = self.names(View::Asserted, triples.concat())?;
-                for triple in triples {
-                    let mut texts = triple.map(|it| Some(names.one(it)));
-                    texts[place] = None;
-                    if self.is_of_kind(names.one(triple[1]), kind)? {
-                        keys.extend([texts, [None, texts[1], None]].map(|it| [owner.clone(), key_iri(it)]));
-                    }
+    /// The asserted triples by which a functional or inverse functional property identifies a blank `node`.
+    pub fn identifying_rows(&self, node: &str) -> Result<Vec<[String; 3]>> {
+        let mut rows = Vec::new();
+        let Some(node) = self.keys(View::Asserted, &[node.as_bytes()])?[0] else { return Ok(rows) };
+        for (kind, place) in KEY_KINDS {
+            let mut triples = self.triples(View::Asserted, &[at(place, node)], None)?.concat();
+            triples.retain(|it| it[2 - place].kind() != Kind::Blank);
+            let names = self.names(View::Asserted, triples.concat())?;
+            for triple in triples {
+                if self.is_of_kind(names.one(triple[1]), kind)? {
+                    rows.push(triple.map(|it| names.text(it)));
                 }
             }
         }
-        Ok(keys)
+        Ok(rows)
     }
 
     fn is_of_kind(&self, property: &[u8], kind: &str) -> Result<bool> {

@@ -47,6 +47,21 @@ pub struct Mentioned {
     /// The records, and the blank nodes below them.
     going: BTreeSet<Id>,
     terms: BTreeSet<Id>,
+    /// By the steps that have led to them, the IRIs from which paths go on, each after a term that owns it.
+    waypoints: BTreeMap<String, BTreeSet<[Id; 2]>>,
+}
+
+/// What is known to be the terms', although the closure may not show it.
+#[derive(Default)]
+pub struct Known {
+    /// The operator's.
+    pub paths: Vec<OwningPath>,
+    /// In canonical text, as are the others.
+    pub records: Vec<String>,
+    /// Nodes that are linked with the terms.
+    pub unclear: Vec<String>,
+    /// By the text of their first steps, the nodes that paths have reached.
+    pub waypoints: BTreeMap<String, Vec<String>>,
 }
 
 impl Mentioned {
@@ -57,8 +72,16 @@ impl Mentioned {
     /// Each record that is an IRI as the object of a triple, whose subject is a term that owns it.
     #[must_use]
     pub fn records(&self) -> Self {
-        let named = self.owned.iter().filter(|[_, record]| !is_blank(record));
-        Self::of(named.map(|&[owner, record]| ([owner, owner, record], Id::UNNAMED_GRAPH)))
+        Self::of_pairs(self.owned.iter().copied().filter(|[_, record]| !is_blank(record)))
+    }
+
+    /// The same for the IRIs from which paths go on, after the steps that have led to them.
+    pub fn waypoints(&self) -> impl Iterator<Item = (&str, Self)> {
+        self.waypoints.iter().map(|(steps, pairs)| (steps.as_str(), Self::of_pairs(pairs.iter().copied())))
+    }
+
+    fn of_pairs(pairs: impl Iterator<Item = [Id; 2]>) -> Self {
+        Self::of(pairs.map(|[owner, node]| ([owner, owner, node], Id::UNNAMED_GRAPH)))
     }
 
     /// For an operator who has said that the unclear nodes stay.
@@ -77,16 +100,19 @@ impl Closure {
         Ok(all.into_iter().map(|text| String::from_utf8_lossy(text).into_owned()).collect())
     }
 
-    /// The asserted triples that name any of `terms` or `literals`, and those of the records that the `paths` lead to from the terms.
-    /// Further `records` are known from elsewhere. The literals come in portions, of which only one is held at a time.
+    /// The asserted triples that name any of `terms` or `literals`, and those of the records that paths lead to from the terms.
+    /// Those and more are `known`. The literals come in portions, of which only one is held at a time.
     pub fn mentions(
         &self,
         terms: &[String],
         literals: impl IntoIterator<Item = Result<Terms>>,
-        (paths, records): (&[OwningPath], &[String]),
+        known: &Known,
     ) -> Result<Mentioned> {
-        let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
-        let seen = BTreeSet::from_iter(self.keys(View::Asserted, &terms)?.into_iter().flatten());
+        let ids_of = |terms: &[String]| {
+            let keys = self.keys(View::Asserted, &Vec::from_iter(terms.iter().map(String::as_bytes)))?;
+            Result::Ok(Vec::from_iter(keys.into_iter().flatten()))
+        };
+        let (seen, paths) = (BTreeSet::from_iter(ids_of(terms)?), &known.paths);
         let as_resource = seen.iter().filter(|term| term.is_resource());
         let patterns = as_resource.flat_map(|&term| [at(0, term), at(1, term)]);
         let mut links = self.held(seen.iter().map(|&term| at(2, term)).collect())?;
@@ -102,15 +128,25 @@ impl Closure {
             links.iter().filter(|(triple, _)| Some(triple[1]) != first).map(|(triple, _)| triple[0]);
         let linked = all.iter().map(|(triple, _)| triple[2]).filter(is_blank);
         let mut unclear = BTreeSet::from_iter(linking.chain(linked).filter(|it| !seen.contains(it)));
-        let mut owned = BTreeSet::new();
-        for OwningPath(steps) in paths {
-            let start = seen.iter().map(|&term| [term; 2]).collect();
-            let take = |reached, step| self.with_same_ends(self.take_step(step, reached)?);
-            owned.append(&mut steps.iter().try_fold(start, take)?);
+        unclear.extend(ids_of(&known.unclear)?);
+        let (mut owned, mut waypoints) = (BTreeSet::new(), BTreeMap::new());
+        for path in paths {
+            let mut reached = BTreeSet::from_iter(seen.iter().map(|&term| [term; 2]));
+            for (number, step) in path.0.iter().enumerate() {
+                let open = path.open_after(number);
+                let earlier =
+                    ids_of(open.as_ref().and_then(|it| known.waypoints.get(it)).map_or(&[], |it| it))?;
+                let earlier = earlier.into_iter().map(|node| [node; 2]);
+                reached.extend(earlier.clone().filter(|_| step.repeats));
+                reached =
+                    self.with_same_ends(self.take_step(step, reached)?.into_iter().chain(earlier).collect())?;
+                let named = reached.iter().filter(|it| it[1].kind() == Kind::Iri);
+                waypoints.extend(open.map(|steps| (steps, named.copied().collect())));
+            }
+            owned.append(&mut reached);
         }
         owned.retain(|[_, record]| record.is_resource() && !seen.contains(record));
-        let known = self.keys(View::Asserted, &Vec::from_iter(records.iter().map(String::as_bytes)))?;
-        let records = BTreeSet::from_iter(owned.iter().map(|[_, it]| *it).chain(known.into_iter().flatten()));
+        let records = BTreeSet::from_iter(owned.iter().map(|[_, it]| *it).chain(ids_of(&known.records)?));
         let mut going = records.clone();
         let of_records = self.with_all_below(&mut going)?;
         let own = all.iter().map(|it| it.0).filter(|it| seen.contains(&it[0]) && !going.contains(&it[2]));
@@ -122,7 +158,33 @@ impl Closure {
         unclear.extend(shared);
         all.append(&mut links);
         self.check_size(all.len())?;
-        Ok(Mentioned { triples: all.into_iter().collect(), unclear, owned, records, going, terms: seen })
+        Ok(Mentioned {
+            triples: all.into_iter().collect(),
+            unclear,
+            owned,
+            records,
+            going,
+            terms: seen,
+            waypoints,
+        })
+    }
+
+    /// The blank nodes among the records and the unclear nodes of what was `found` that have aliases, as in [`Mentioned::records`].
+    pub fn blank_aliases(&self, found: &Mentioned) -> Result<Mentioned> {
+        let nodes =
+            Vec::from_iter((&found.records | &found.unclear).into_iter().filter(|it| it.is_resource()));
+        let links = found.triples.iter().flat_map(|(it, _)| [[it[0], it[2]], [it[2], it[0]]]);
+        let links = links.filter(|it| found.terms.contains(&it[0])).chain(found.owned.iter().copied());
+        let owners = BTreeMap::from_iter(links.map(|[owner, node]| (node, owner)));
+        let mut cliques = BTreeMap::<_, Vec<_>>::new();
+        for (representative, node) in self.representatives(&nodes)?.into_iter().zip(nodes) {
+            cliques.entry(representative).or_default().push(node);
+        }
+        let pairs = cliques.into_values().filter(|it| it.len() > 1).flat_map(|members| {
+            let owner = *members.iter().find_map(|it| owners.get(it)).unwrap_or(&members[0]);
+            members.into_iter().filter(is_blank).map(move |node| [owner, node])
+        });
+        Ok(Mentioned::of_pairs(pairs))
     }
 
     /// Those of the blank nodes `below` the records that a node which is not `inside` links to, or begins a path to, and those below them.

@@ -14,16 +14,18 @@ use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
 use tessera_node::{Error, Node};
 use tessera_peer::Call;
-use tessera_query::{Closure, Error as QueryError, Influence, Mentioned};
+use tessera_query::{Closure, Error as QueryError, Influence, Known, Mentioned};
 use tessera_rdf::{Chunk, Terms, UNNAMED_GRAPH};
 use tessera_rules::{RuleFile, RuleSet};
 use tokio::runtime::Handle;
 
 use super::chunks::with_chunk;
+use super::entries::entries;
 use super::origins::{Batches, TIME_MAX, all_batches, finder};
 use super::records::{records_spelling, records_with};
 use super::spellings::{Places, Spellings};
 use crate::admission::Weight;
+use crate::queries::Queries;
 use crate::scatter::scatter;
 use crate::stream::{Output, output};
 use crate::versions::{VersionReader, Versions, Wanted};
@@ -67,8 +69,10 @@ impl Call for ListLiterals {
 pub struct Sought {
     /// A person's names.
     pub terms: Vec<String>,
-    /// Records that the closure may not show to be that person's.
-    pub records: Vec<String>,
+    /// What the closure may not show to be that person's.
+    pub known: Known,
+    /// The person, for each waypoint among that.
+    pub owners: BTreeMap<String, String>,
     /// Those of the terms that an erasure has found before, and that are not called unknown.
     pub erased: BTreeSet<String>,
     /// Whether releases have been losing the links to any of the terms.
@@ -80,13 +84,14 @@ impl Batches {
     /// written as the client reads it.
     pub async fn mentions(
         &self,
-        Sought { terms: asked, records, erased, is_any_blocked }: Sought,
+        queries: Arc<Queries>,
+        Sought { terms: asked, known: belonging, owners, erased, is_any_blocked }: Sought,
         draft: Option<String>,
         lists_unclear: bool,
     ) -> Result<Output, Error> {
         let (node, permit) = (&self.versions.node, self.versions.admission.export().await?);
         let mut absent = BTreeSet::from_iter(asked);
-        let known = self.with_aliases(&absent, &draft).await?;
+        let (known, closures) = self.with_aliases(&absent, &draft).await?;
 
         // No version can list the literals of a datatype, so those come from the chunks.
         let wanted = &absent | &known;
@@ -110,14 +115,13 @@ impl Batches {
 
         let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
         let (version, node) = (reader.name.version, node.clone());
-        let paths = node.consensus.local().owning_paths();
         reader.mark_heavy();
         output(reader.replicas.cancelled.clone(), move |out| {
             let (_until_done, closure) = (permit, reader.bounded());
             let literals = literals(&node, &reader, lists);
             let (found, [unclear, links], terms) = in_background(|| {
                 let terms = Vec::from_iter(&aliases_in(&closure, &wanted)? | &known);
-                let mut found = closure.mentions(&terms, literals, (&paths, &records))?;
+                let mut found = closure.mentions(&terms, literals, &belonging)?;
                 if !lists_unclear {
                     found.keep_unclear();
                 }
@@ -132,9 +136,11 @@ impl Batches {
                 senders.extend(write_quads(&node, &reader, list, out)?);
             }
             let further_links = texts_of(&closure, &links)?;
-            let owned = texts_of(&closure, &found.records())?;
-            let owned = owned.into_iter().map(|it| [0, 2].map(|place| it[place].clone()));
-            let owned = owned.chain(closure.keys_of_blank_nodes(&terms)?).collect();
+            let find_keys = |dataset, nodes| {
+                let wanted = Wanted { version: None, draft: draft.clone(), dataset };
+                Handle::current().block_on(queries.keys(wanted, nodes))
+            };
+            let (owned, without_key) = entries(&closure, (&terms, &found), &owners, (&closures, find_keys))?;
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| {
                 let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
@@ -168,6 +174,7 @@ impl Batches {
                 further_links,
                 owned,
                 undecided,
+                without_key,
                 drafted_graphs,
                 batches,
                 only_in_batches,
@@ -183,12 +190,12 @@ impl Batches {
     }
 
     /// Those of `terms` that a `draft` has, or else the latest version or any of its datasets, with their aliases.
-    /// A dataset's own rules may give aliases that no other closure has.
+    /// A dataset's own rules may give aliases that no other closure has, so it also names the closures that it has asked.
     async fn with_aliases(
         &self,
         terms: &BTreeSet<String>,
         draft: &Option<String>,
-    ) -> Result<BTreeSet<String>, Error> {
+    ) -> Result<(BTreeSet<String>, Vec<Option<String>>), Error> {
         let datasets = self.versions.node.catalog().await?.runs.datasets().clone();
         let (failed, sound): (Vec<_>, Vec<_>) = datasets
             .into_iter()
@@ -217,7 +224,7 @@ impl Batches {
                 return Err(Error::Conflict(format!("not all aliases can be found: {why}")));
             }
         }
-        Ok(known)
+        Ok((known, closures))
     }
 }
 
@@ -255,7 +262,7 @@ fn may_give_aliases(
     let is_its_own = |quad: &Vec<String>| {
         dataset.definition.graphs.covers(quad.get(3).map_or(UNNAMED_GRAPH, |it| it.trim_matches(['<', '>'])))
     };
-    all.for_each_mentioned(&all.mentions(terms, [], (&[], &[]))?, |quads| {
+    all.for_each_mentioned(&all.mentions(terms, [], &Known::default())?, |quads| {
         has_any |= quads.iter().any(is_its_own);
         Ok(())
     })?;
@@ -273,7 +280,7 @@ fn aliases_in(closure: &Closure, terms: &BTreeSet<String>) -> Result<BTreeSet<St
     Ok(find(spelt.iter().collect())?.into_iter().chain(aliases).collect())
 }
 
-fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, QueryError> {
+pub(super) fn texts_of(closure: &Closure, found: &Mentioned) -> Result<Vec<Vec<String>>, QueryError> {
     let mut all = Vec::new();
     closure.for_each_mentioned(found, |quads| {
         all.extend(quads);

@@ -3,8 +3,10 @@
 mod additions;
 mod chunks;
 mod content;
+mod entries;
 mod holdings;
 mod importers;
+mod keys;
 mod kinds;
 mod listing;
 mod losses;
@@ -20,6 +22,7 @@ pub(crate) use self::chunks::{
     ChunkNumber, check_kept, check_whole, chunks, find_chunk, holders_up, part_of, with_chunk,
 };
 pub use self::holdings::Prospect;
+pub(crate) use self::keys::KeySearch;
 pub use self::listing::Ranking;
 pub use self::mentions::Sought;
 pub use self::origins::Batches;

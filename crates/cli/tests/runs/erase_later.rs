@@ -1,0 +1,117 @@
+//! What belongs to an erased person stays out, whichever write brings it, and also where it has no name.
+
+use std::path::PathBuf;
+
+use tessera_testkit::cluster::Cluster;
+
+use super::TESSERA;
+use super::erase::assert_ends;
+use super::erase_releases::{asserted, release};
+use super::purge::files_with;
+
+const OWL: &str = "PREFIX owl: <http://www.w3.org/2002/07/owl#>";
+
+fn assert_only_kept(cluster: &Cluster, kept: usize) {
+    let left = asserted(cluster, &[]);
+    let left = Vec::from_iter(left.into_iter().filter(|it| !it.starts_with("<x:many>"))).join("\n");
+    assert!(!left.contains("canary") && left.matches("kept").count() == kept, "{left}");
+}
+
+#[test]
+fn a_blank_node_stays_out_by_the_rows_that_rules_have_equated_it_by() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let rules = cluster.directory().join("same.n3");
+    let same = "=> { ?a <http://www.w3.org/2002/07/owl#sameAs> ?b } .";
+    let text = format!(
+        "{{ ?a <x:number> ?n . ?b <x:former> ?n }} {same}
+         {{ ?a <x:number> ?n . ?b <x:id> ?i . ?i <x:value> ?n . ?i <x:system> <x:ours> }} {same}"
+    );
+    std::fs::write(&rules, text).unwrap();
+    cluster.tessera(&["admin", "rules", "owl-rl", &rules.display().to_string()]);
+    cluster.tessera(&["admin", "owns", "^<x:donor>"]);
+    let text = |night: u32| {
+        format!(
+            "{OWL} :Person owl:hasKey ( :born :town ) . :night :is {night} .
+             :ada a :Person ; :number 7 ; :born 1815 ; :town :london . :tube :donor :ada ; :number 8 .
+             [] :former 7 ; :says 'canary {night}' . [] :former 8 ; :says 'canary {night}' .
+             _:a a :Person ; :born 1815 ; :says 'canary {night}' . _:b :id _:id ; :says 'canary {night}' . _:id :system :ours .
+             {} _:a :town :london . _:id :value 7 .
+             [] :former 9 ; :room 7 ; :says 'kept' . [] :id [ :value 7 ; :system :theirs ] ; :says 'kept' .
+             [] a :Person ; :born 1815 ; :town :paris ; :says 'kept' . [] a :Person ; :born 1816 ; :town :london ; :says 'kept' .",
+            // The rows of a key are in several chunks.
+            String::from_iter((0..(night - 1) * 100_000).map(|it| format!(":many :is {it} . ")))
+        )
+    };
+    release(&cluster, "1?graph=x:g", &text(1));
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:ada>"], 0, "erased:");
+    release(&cluster, "2?graph=x:g", &text(2));
+    assert_only_kept(&cluster, 4);
+    let edit =
+        || cluster.put_batch(0, "edit", "_:b <x:former> \"7\"^^<http://www.w3.org/2001/XMLSchema#integer> .");
+    assert_eq!(edit().status, 400);
+    cluster.tessera(&["admin", "block", "--undo", "<x:ada>"]);
+    assert_eq!(edit().status, 201);
+}
+
+#[test]
+fn a_blank_node_without_a_key_is_unclear_and_is_never_called_erased() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "1?graph=x:g", "[] :says 'canary' . :ben :says 'kept' .");
+    let rows = asserted(&cluster, &[]);
+    let export = cluster.tessera(&["export"]);
+    let label = export.split_whitespace().find(|it| it.starts_with("_:")).unwrap();
+    assert_ends(&cluster, &[label], 2, "unclear whether the person would stay out");
+    assert_eq!(asserted(&cluster, &[]), rows);
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", label], 0, "purged:");
+    assert_only_kept(&cluster, 1);
+}
+
+#[test]
+fn a_record_that_one_release_shows_stays_out_of_all_other_writes() {
+    let cluster = Cluster::start(TESSERA, 3);
+    cluster.tessera(&[
+        "admin",
+        "owns",
+        "^<x:patient>",
+        "^<x:patient>/<x:result>/<x:value>",
+        "^<x:patient>/^<x:in>+",
+    ]);
+    release(&cluster, "ward-1?graph=x:ward", ":ben :age 1 . :old :patient :ben . :ann :says 'kept' .");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
+    // Nothing is left of the new rows, so the release changes nothing.
+    let ward = format!("{OWL} :visit :patient :ben . :ben owl:sameAs :alias . :ann :says 'kept' .");
+    assert!(release(&cluster, "ward-2?graph=x:ward", &ward).contains(". 2 records or aliases"));
+    let lab = ":visit :says 'canary' ; :result :r1 . :old :result :r2 . :r2 :value :v2 . :v2 :says 'canary' .
+        :alias :says 'canary' . :tube :patient :alias . :part :in :visit ; :says 'canary' . :other :says 'kept' .";
+    release(&cluster, "lab?graph=x:lab", lab);
+    let store =
+        ":r1 :value :v1 . :v1 :says 'canary' . :tube :says 'canary' . :bit :in :part ; :says 'canary' .
+        :other :value :v3 . :v3 :says 'kept' .";
+    release(&cluster, "store?graph=x:store", store);
+    let patch = cluster.directory().join("night.rdfp");
+    std::fs::write(&patch, "A <x:v1> <x:says> \"canary 2\" .\nA <x:v3> <x:says> \"kept 2\" .\n").unwrap();
+    cluster.tessera(&["ingest", "--source", "x:lab", &patch.display().to_string()]);
+    assert_only_kept(&cluster, 4);
+    let edit = |id: &str| cluster.put_batch(0, id, format!("<x:{id}> <x:says> \"again\" .")).status;
+    assert_eq!(["visit", "alias", "v1", "bit"].map(edit), [400; 4]);
+    assert_eq!(cluster.tessera(&["admin", "block", "--undo", "<x:ben>"]).trim(), "0 terms are blocked");
+}
+
+#[test]
+fn a_repeated_erasure_takes_what_came_before_the_link() {
+    let cluster = Cluster::start(TESSERA, 3);
+    cluster.tessera(&["admin", "owns", "^<x:patient>", "^<x:patient>/<x:result>"]);
+    release(&cluster, "ward-1?graph=x:ward", ":ben :age 1 . :ann :says 'kept' .");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
+    release(
+        &cluster,
+        "lab?graph=x:lab",
+        ":visit :says 'canary' ; :result :r . :r :says 'canary' . :other :says 'kept' .",
+    );
+    release(&cluster, "ward-2?graph=x:ward", ":visit :patient :ben . :ann :says 'kept' .");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
+    assert_only_kept(&cluster, 2);
+    (0..3).for_each(|node| assert_eq!(files_with(&cluster.data(node), "canary"), [] as [PathBuf; 0]));
+    assert_eq!(cluster.put_batch(0, "edit", "<x:r> <x:says> \"again\" .").status, 400);
+    assert_eq!(cluster.tessera(&["admin", "block", "--undo", "<x:ben>"]).trim(), "0 terms are blocked");
+}

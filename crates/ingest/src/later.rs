@@ -1,0 +1,110 @@
+//! Finds the terms that releases have [shown](crate::sieve) to be an erased person's. The filter has only their hashes, so the holders
+//! of the chunks look for those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::Catalog;
+use tessera_node::priority::spawn_in_background;
+use tessera_node::{Error, Node};
+use tessera_peer::Call;
+use tessera_rdf::erasure::waypoint_iri;
+use tessera_rdf::{Chunk, Kind};
+
+use crate::Uploads;
+use crate::filter::{Change, Filter, Marks};
+use crate::holders::Holders;
+
+/// One such term that some batch still has.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LaterTerm {
+    /// The person.
+    pub owner: String,
+    /// In canonical text.
+    pub term: String,
+    /// What the filter says of it.
+    pub marks: Marks,
+    /// If it is a waypoint: the steps that have led to it.
+    pub steps: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Find {
+    /// Each after its owner.
+    lists: Arc<Vec<(String, Change)>>,
+    open_steps: Arc<BTreeSet<String>>,
+    chunk: tessera_catalog::Chunk,
+}
+
+impl Call for Find {
+    const NAME: &'static str = "filter.find";
+    type Reply = Result<Vec<LaterTerm>, String>;
+}
+
+pub(crate) fn start(node: &Arc<Node>) {
+    let own = node.clone();
+    node.network.handle(move |find: Find| {
+        let node = own.clone();
+        async move {
+            let bytes = node.read_chunk(find.chunk).await.map_err(|it| it.to_string())?;
+            let found = spawn_in_background(move || Chunk::decode(&bytes).map(|it| find.among(&it)));
+            found.await.map_err(|it| it.to_string())?.map_err(|it| it.to_string())
+        }
+    });
+}
+
+impl Find {
+    fn among(&self, chunk: &Chunk) -> Vec<LaterTerm> {
+        let filter_of = |lists: &[(String, Change)]| {
+            Filter::default().after(lists.iter().map(|it| it.1.clone()).collect())
+        };
+        let (all, mut of_owners, mut found) = (filter_of(&self.lists), BTreeMap::new(), Vec::new());
+        let has_waypoints = |steps: &&String| all.is_record(&waypoint_iri(steps, b""));
+        let steps = Vec::from_iter(self.open_steps.iter().filter(has_waypoints).map(Some).chain([None]));
+        let iris = chunk.terms.iter().filter(|it| Kind::of(it) == Kind::Iri);
+        for (term, steps) in iris.flat_map(|term| steps.iter().map(move |steps| (term, *steps))) {
+            let entry = steps.map_or_else(|| term.to_vec(), |it| waypoint_iri(it, term).into_bytes());
+            for lists in self.lists.chunk_by(|a, b| a.0 == b.0).take_while(|_| !all.marks(&entry).is_empty())
+            {
+                let marks = of_owners.entry(&lists[0].0).or_insert_with(|| filter_of(lists)).marks(&entry);
+                if !marks.is_empty() {
+                    let (owner, term) = (lists[0].0.clone(), String::from_utf8_lossy(term).into_owned());
+                    found.push(LaterTerm { owner, term, marks, steps: steps.cloned() });
+                }
+            }
+        }
+        found
+    }
+}
+
+impl Uploads {
+    /// Those of these `owners`, in any batch. No chunk is read unless a release has shown any.
+    pub async fn later_terms(
+        &self,
+        catalog: &Arc<Catalog>,
+        owners: &[String],
+    ) -> Result<BTreeSet<LaterTerm>, Error> {
+        let (filter, owners, node) = (self.filter(catalog), owners.to_vec(), &*self.node);
+        let open_steps =
+            filter.paths.iter().flat_map(|path| (0..path.0.len()).filter_map(|it| path.open_after(it)));
+        let open_steps = Arc::new(BTreeSet::from_iter(open_steps));
+        let mut lists =
+            spawn_in_background(move || filter.learnt_for(&owners)).await.map_err(Error::internal)?;
+        if lists.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        lists.sort();
+        let (lists, mut pages) = (Arc::new(lists), node.pages(catalog.clone(), 0));
+        let mut chunks = Vec::from_iter(catalog.draft_batches().flat_map(|(_, it)| it.chunks.clone()));
+        while let Some(page) = pages.next().await? {
+            chunks.extend(page.iter().flat_map(|(_, it)| &it.chunks));
+        }
+        let nodes = &Vec::from_iter(catalog.usable_nodes());
+        let tasks = chunks.iter().map(|it| (it.file, it.triples)).collect();
+        let find =
+            |at: usize| Find { lists: lists.clone(), open_steps: open_steps.clone(), chunk: chunks[at] };
+        let found = Holders { node, catalog, nodes, at_once: node.config.workers }.ask(tasks, find).await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+}

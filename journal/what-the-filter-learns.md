@@ -1,0 +1,36 @@
+# What the filter learns
+
+[The filter](the-filter.md) had two leaks, each with status 0. A blank node that only `owl:hasKey` or a user's rule equated with the person came back with the next release.
+And a new record stayed out only of the release that linked it to the person: the link was dropped, so another source's values for it came in, and nothing could find them again.
+
+## Blank nodes that rules equate with the person
+| the filter knows the node by | outcome |
+|---|---|
+| all its rows | One changed value brings it back. |
+| each value that nobody else has today | The next "Ada" is lost, and of a key of name and birthday neither part may be unique. |
+| the values that it shares with the person | A guess at the rule. `:former 4711` shares no predicate with `:number 4711`. |
+| running the rules on each release | The person's own rows are erased, so the rules no longer fire. |
+| stopping as unclear each time | The operator could only choose between a leak and not erasing. |
+| **its rows among the leaves of a proof of the equality** | Chosen. The lower layer is monotone, so any node with those rows would have been equated too. No rule is interpreted. |
+
+Such a key may have several rows, in several chunks, and further blank nodes (`:id [ :system :ours ; :value 7 ]`). The filter has a hash of each *beginning* of a key, and a node advances row by row.
+The rarest row comes first: `a :Person` as the first would make every blank node a candidate, and exceed the sieve's memory.
+A first sketch walked from node to node and back. That is wrong where a child is shared, since the way back also leads to its other parents, who would inherit the rows matched so far. So a child has a key of its own, which is a value in its parent's.
+Keys of one functional or inverse functional property are still all taken, since a proof shows one way only. Aliases of records get keys too.
+
+No key exists for a blank node that is erased by its label, or whose rows in the proof make a cycle. `erase` then stops until it is given `--unclear`, and says `purged`.
+
+## Records that a release shows
+The sieve now gives the filter each IRI that it has found, before the release is saved, and also when nothing is left to save. It goes into a list of the person from whom the way to it began, so `--undo` lifts it.
+The same leak had three more forms:
+
+| form | now |
+|---|---|
+| One source has `:visit :patient :ada`, and another `:visit :result :r`. | The filter keeps *waypoints*: the hash of a node with the steps that led to it. One bit for "some path was here" would have let one path's step continue another's, and taken other people's rows. |
+| The values come before the link. | They leave with their source's next release. A repeated `erase` has the holders of the chunks look for the learnt hashes, and takes them at once. No chunk is read for a person for whom nothing was learnt. |
+| `--unclear erase` took the alias of an unclear node, and did not block it. | It is blocked. |
+
+To delete those earlier values at the moment of the release was dropped on paper: a writer's file would erase from other graphs what no operator has seen.
+For the same reason a confined sender's release blocks nothing. `<x:hospital> :patient :ada` in its own graph would take the hospital out of everybody's. Its findings get an entry without marks, which a repeated `erase` lists as unclear.
+
+**The cost.** A release that teaches changes the filter, so other uploads that are under way are checked and sent again, as after any block. That happens only in a night that has new records of an erased person.
