@@ -45,7 +45,8 @@ A `PUT` would also add every row that it keeps, which no release could then take
 The deletion reads only its own triples, so unrelated writes do not overtake it. Without sources nothing has changed.
 
 These still go by replay, which is right but holds back the folding of earlier releases: a patch's deletion without a graph, an update that adds before it deletes, `DROP` followed by `INSERT`, an update in a dataset, and old logs.
-After such an edit `verify` takes any row that it might have masked for masked.
+After such an edit `verify` first took any row that it might have masked for masked, and so passed a closure that lacked it. It now replays all batches for those rows, as it does for its sample.
+Walking back through the earlier releases would have read less, but was a second fold of the standings, and one that runs backwards.
 
 ## A publisher's patch
 `ingest --source G night.rdfp` is saved as a release's difference from the head. So withdrawals, drafts, masks and the filter needed no line for it.

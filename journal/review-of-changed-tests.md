@@ -1,12 +1,11 @@
 # A review of the tests that differences and corrections changed
 
 Somebody who wrote none of them read the changes to existing tests from 3f7a689b to 15f8f2df, and ran nothing. None hides a loss or a wrong closure. Eleven were justified and as strict as before.
-Two expect what the product should not do, and are [known issues](../docs/known-issues.md) now: the needless refusals of drafts, and what `verify` excuses after an edit that names no graph.
+Two expect what the product should not do, and are [known issues](../docs/known-issues.md) now: the needless refusals of drafts, and what `verify` excused after an edit that names no graph. The latter is mended, and its test is strict again.
 
 ## Weaker than before, and not yet mended
 | test | what it would miss | to make it strict |
 |---|---|---|
-| `proof/tests/audit/graphs.rs` | A stale closure, whenever such an edit precedes any release. | Excuse only missing rows of releases within that edit's reach. |
 | `drafts histories` | That every draft is refused. | Publish with `--if-match`, allow only conflicts of heads, and count the publications. |
 | `mixed_histories`, `datasets::histories` | False conflicts with blank nodes, datasets or kills. | Allow a conflict only if a live change has touched one of the draft's graphs. Bound the retries. |
 | `runs graphs`, `forked_histories` | A refused withdrawal of any batch. | Demand 409, and a superseded release. |

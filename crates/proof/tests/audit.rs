@@ -31,8 +31,11 @@ fn audit(case: &Case, rules: &RuleSet, closure: &Closure) -> Findings {
     let (partitions, mut findings) = (closure.all_partitions(), Findings::default());
     partitions.iter().for_each(|&partition| findings.merge(audit.hash_terms(partition).unwrap()));
     partitions.chunks(2).for_each(|partitions| findings.merge(audit.check_partitions(partitions).unwrap()));
-    findings
-        .merge(audit.check_chunk(&chunk(&case.triples()), std::iter::empty(), std::iter::empty()).unwrap());
+    findings.merge(
+        audit
+            .check_chunk(&chunk(&case.triples()), std::iter::empty(), std::iter::empty(), graphs::no_replay)
+            .unwrap(),
+    );
     findings.check_sums();
     findings
 }

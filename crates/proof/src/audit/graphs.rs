@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::partition::{HASHED_AT_ONCE, LEAF_BYTES_MAX, Reservoir, report, triple_hash};
 use super::tables::{self, LineWriter};
 use super::{Audit, Findings, PROBLEMS_MAX};
-use crate::sources::line_hash;
+use crate::proof::Fact;
+use crate::sources::{Replay, line_hash};
 
 /// So many triples of a chunk are looked for together, as each time costs a call to every machine.
 const SOUGHT_AT_ONCE: usize = 1 << 17;
@@ -109,12 +110,14 @@ impl Audit<'_> {
 
     /// Checks that each triple that `chunk` adds is in its graph, unless a later part of the chunk or one of the `later`
     /// chunks takes it from there. For a release, so may one of the `earlier` edits since the last reset, which come latest first.
-    /// All those are read only as far as is needed.
+    /// All those are read only as far as is needed. An edit that does not name the quad has masked it only if it was then asserted,
+    /// so such triples are put to a `replay` of all batches.
     pub fn check_chunk(
         &self,
         chunk: &Chunk,
         mut later: impl Iterator<Item = Result<Chunk, Error>>,
         mut earlier: impl Iterator<Item = Result<(Band, Chunk), Error>>,
+        mut replay: impl FnMut(&[Fact], Option<&str>) -> Result<Replay, Error>,
     ) -> Result<Findings, Error> {
         let added = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
         let mut added = added
@@ -158,19 +161,31 @@ impl Audit<'_> {
         {
             excuse(&mut unseen, &other?, false);
         }
-        let mut missing = Vec::new();
+        let (mut missing, mut doubtful) = (Vec::new(), Vec::new());
         while !unseen.is_empty()
             && let Some(other) = earlier.next()
         {
-            match other? {
-                (Band::Edit, other) => excuse(&mut unseen, &other, false),
-                (_, reset) => {
-                    let removals = removals(&reset);
-                    missing.extend(
-                        unseen.extract_if(.., |it| removals.contains_key(&Removal::Graph(hashed(it).0))),
-                    );
-                }
+            let (band, other) = other?;
+            let removals = removals(&other);
+            let clears = |it: &Addition| removals.contains_key(&Removal::Graph(hashed(it).0));
+            if band == Band::Edit {
+                unseen.retain(|it| !removals.contains_key(&Removal::Quad(hashed(it).0, hashed(it).1)));
+                let may_mask =
+                    |it: &Addition| clears(it) || removals.contains_key(&Removal::Triple(hashed(it).1));
+                doubtful.extend(unseen.extract_if(.., |it| may_mask(it)));
+            } else {
+                missing.extend(unseen.extract_if(.., |it| clears(it)));
             }
+        }
+        doubtful.sort_unstable_by_key(|it| (it.graph, it.triple));
+        doubtful.dedup_by_key(|it| (it.graph, it.triple));
+        let text = |term: u32| String::from_utf8_lossy(chunk.terms.get(term as usize)).into_owned();
+        for some in doubtful.chunk_by(|one, other| one.graph == other.graph) {
+            let (facts, graph) =
+                (Vec::from_iter(some.iter().map(|it| it.triple.map(text))), some[0].graph.map(text));
+            let replayed = replay(&facts, graph.as_deref())?;
+            missing
+                .extend((0..).zip(some).filter(|it| replayed.holds(graph.as_deref(), it.0)).map(|it| *it.1));
         }
         for Addition { graph, triple, .. } in missing.into_iter().chain(unseen).take(PROBLEMS_MAX) {
             let terms = triple.map(|term| chunk.terms.get(term as usize));

@@ -3,13 +3,19 @@
 use tessera_conformance::engine::{Checkpoint, Setting};
 use tessera_conformance::history::History;
 use tessera_conformance::{check_random_cases, chunk};
+use tessera_proof::Fact;
 use tessera_proof::audit::{Audit, AuditTables, Findings};
 use tessera_proof::sources::{ChunkSummary, Replay, WantedFacts};
-use tessera_query::Closure;
+use tessera_query::{Closure, Error};
 use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, Format, parse_document};
 use tessera_rules::RuleSet;
 
 use crate::is_large;
+
+/// For histories in which every edit before a release names its quads.
+pub fn no_replay(_: &[Fact], _: Option<&str>) -> Result<Replay, Error> {
+    panic!("nothing is in doubt")
+}
 
 /// Audits `closure` as that of `chunks`, with everything in the sample.
 fn audit_chunks(rules: &RuleSet, closure: &Closure, chunks: &[(Band, Chunk)]) -> Findings {
@@ -18,20 +24,25 @@ fn audit_chunks(rules: &RuleSet, closure: &Closure, chunks: &[(Band, Chunk)]) ->
     let partitions = closure.all_partitions();
     partitions.iter().for_each(|&partition| drop(audit.hash_terms(partition).unwrap()));
     let mut findings = audit.check_partitions(&partitions).unwrap();
+    let replay = |facts: &[Fact], graph: Option<&str>| {
+        let wanted = WantedFacts::new(facts).only_in(&[graph.map(String::from)]);
+        Ok(Replay::of(
+            chunks.iter().flat_map(|(band, chunk)| std::iter::repeat(*band).zip(wanted.within(chunk))),
+        ))
+    };
     for (position, (band, chunk)) in chunks.iter().enumerate() {
         let later = chunks[position + 1..].iter().filter(|it| it.0 != Band::Release || *band != Band::Edit);
         let earlier =
             chunks[..position].iter().rev().filter(|it| *band == Band::Release && it.0 != Band::Release);
         findings.merge(
-            audit.check_chunk(chunk, later.map(|it| Ok(it.1.clone())), earlier.cloned().map(Ok)).unwrap(),
+            audit
+                .check_chunk(chunk, later.map(|it| Ok(it.1.clone())), earlier.cloned().map(Ok), replay)
+                .unwrap(),
         );
     }
     findings.check_sums();
     for (fact, graph) in findings.quads.clone() {
-        let wanted = WantedFacts::new(std::slice::from_ref(&fact)).only_in(std::slice::from_ref(&graph));
-        let mentions =
-            chunks.iter().flat_map(|(band, chunk)| std::iter::repeat(*band).zip(wanted.within(chunk)));
-        if !Replay::of(mentions).holds(graph.as_deref(), 0) {
+        if !replay(std::slice::from_ref(&fact), graph.as_deref()).unwrap().holds(graph.as_deref(), 0) {
             findings.report(format!("{graph:?} holds {fact:?}"));
         }
     }
@@ -74,6 +85,7 @@ fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
             &patch("A <e:s> <e:p> <e:o> <e:g> ."),
             [Ok(later)].into_iter(),
             std::iter::empty(),
+            no_replay,
         );
         assert_eq!(findings.unwrap().problems.len(), problems);
     }
@@ -82,13 +94,41 @@ fn a_triple_may_be_missing_only_if_a_later_chunk_takes_it_from_its_graph() {
         ((Band::Edit, patch("D <e:s> <e:p> <e:o> <e:g> .")), (Band::Reset, clearing(b"<e:g>")));
     for (earlier, problems) in [([mask.clone(), reset.clone()], 0), ([reset, mask], 1)] {
         let added = patch("A <e:s> <e:p> <e:o> <e:g> .");
-        let findings = audit.check_chunk(&added, std::iter::empty(), earlier.into_iter().map(Ok));
+        let findings = audit.check_chunk(&added, std::iter::empty(), earlier.into_iter().map(Ok), no_replay);
         assert_eq!(findings.unwrap().problems.len(), problems);
     }
     let (add, delete) = ("A <e:s> <e:p> <e:o> <e:g> .\n", "D <e:s> <e:p> <e:o> <e:g> .\n");
     for (rows, problems) in [([add, delete, ""], 0), ([delete, add, ""], 1), ([add, delete, add], 1)] {
-        let findings = audit.check_chunk(&patch(&rows.concat()), std::iter::empty(), std::iter::empty());
+        let findings =
+            audit.check_chunk(&patch(&rows.concat()), std::iter::empty(), std::iter::empty(), no_replay);
         assert_eq!(findings.unwrap().problems.len(), problems, "{rows:?}");
+    }
+}
+
+#[test]
+fn an_edit_that_names_no_quad_excuses_only_what_was_then_asserted() {
+    let (rules, patch) = (&RuleSet::default(), |rows: &str| parse_document(rows, Format::Patch).unwrap());
+    let empty = &Setting::usual(1).finish(rules, &Checkpoint::empty(1), &[]).unwrap().closure();
+    let built = |write: fn(&mut ChunkBuilder)| {
+        let mut chunk = ChunkBuilder::default();
+        write(&mut chunk);
+        (Band::Edit, chunk.finish())
+    };
+    let [add, delete] =
+        ["A", "D"].map(|it| (Band::Release, patch(&format!("{it} <e:s> <e:p> <e:o> <e:g> ."))));
+    for edit in [
+        built(|it| it.clear(Some(b"<e:g>"))),
+        built(|it| it.push(Action::DeleteEverywhere, None, [b"<e:s>", b"<e:p>", b"<e:o>"])),
+    ] {
+        for (chunks, problems) in [
+            (vec![&edit, &add], 1),
+            (vec![&add, &delete, &edit, &add], 1),
+            (vec![&add, &edit, &delete, &add], 0),
+            (vec![&add, &edit, &delete, &edit, &add], 0),
+        ] {
+            let chunks = Vec::from_iter(chunks.into_iter().cloned());
+            assert_eq!(audit_chunks(rules, empty, &chunks).problems.len(), problems);
+        }
     }
 }
 
@@ -106,6 +146,7 @@ fn a_triple_must_be_in_the_graph_that_its_chunk_names() {
             &patch(&format!("A <e:s> <e:p> <e:o> {graph} .")),
             std::iter::empty(),
             std::iter::empty(),
+            no_replay,
         );
         assert_eq!(findings.unwrap().problems.len(), problems, "{graph}");
     }
@@ -176,13 +217,7 @@ fn the_closure_of_a_history_passes_and_that_of_the_night_before_fails() {
                 return Err(problem);
             }
             let passes = audit_chunks(rules, &before, &chunks).problems.is_empty();
-            // Whether an edit that names no quad has masked a later release's row would take the releases before it to tell.
-            let is_unsure = |(band, chunk): &(Band, Chunk)| {
-                *band == Band::Edit
-                    && chunk.changes().any(|it| matches!(it.0, Action::Clear | Action::DeleteEverywhere))
-            };
-            let may_miss = chunks.iter().skip_while(|it| !is_unsure(it)).any(|it| it.0 == Band::Release);
-            assert!(passes == (held_before == history.replay()) || (passes && may_miss));
+            assert_eq!(passes, held_before == history.replay());
         }
         Ok(())
     });

@@ -14,6 +14,7 @@ use tessera_node::priority::spawn_in_background;
 use tessera_node::{MemoryShares, Node};
 use tessera_peer::{Addressee, Call, Channel, PeerError};
 use tessera_proof::audit::{AllTables, Audit, AuditTables, Findings, TableQuestion};
+use tessera_proof::{Fact, sources::Replay};
 use tessera_query::Error;
 use tessera_rdf::{Band, Chunk};
 use tessera_rules::RuleSet;
@@ -22,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::Weight;
-use crate::batches::{ChunkNumber, chunks, find_chunk, part_of, with_chunk};
+use crate::batches::{ChunkNumber, chunks, find_chunk, part_of, replay, with_chunk};
 use crate::scatter::scatter;
 use crate::versions::{VersionReader, Versions, Wanted, dropped};
 
@@ -210,6 +211,13 @@ impl Auditor {
         Ok(part_of(chunk, self.dataset.as_deref()))
     }
 
+    fn replay(&self, facts: &[Fact], graph: Option<&str>) -> Result<Replay, Error> {
+        let (node, version) = (self.node.clone(), self.spec.version);
+        let (facts, graphs) = (Arc::from(facts), Arc::from([graph.map(String::from)]));
+        let replayed = self.runtime.spawn(async move { replay(&node, version, &facts, graphs).await });
+        self.runtime.block_on(replayed).map_err(|error| Error::Unavailable(error.to_string()))?
+    }
+
     async fn check(
         self: Arc<Self>,
         check: Check,
@@ -234,7 +242,8 @@ impl Auditor {
                     let earlier =
                         earlier.iter().rev().filter(|it| own == Band::Release && it.1 != Band::Release);
                     let earlier = earlier.map(|(number, band)| Ok((*band, read(number)?)));
-                    audit.check_chunk(&read(&number)?, later.map(|it| read(&it.0)), earlier)?
+                    let replay = |facts: &_, graph: Option<&str>| self.replay(facts, graph);
+                    audit.check_chunk(&read(&number)?, later.map(|it| read(&it.0)), earlier, replay)?
                 }
             })
         };
