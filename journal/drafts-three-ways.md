@@ -19,7 +19,8 @@ The records suffice: take the live `Sources`, undo the unseen changes, and compa
 A release that is stored as a difference is wrong on any other head, so that test is apart, and `--force` does not skip it. If the same release has gone live meanwhile, it is withdrawn in the draft. Applying it again would double its new blank nodes.
 
 A difference was first read on whatever base its draft had, which could lack the head that it was compared with, or have a later one. An independent test found that `diff --draft` then showed a graph that nobody had sent.
-Now a read first moves the base onto that head, or is refused. For the same reason a difference counts as having seen its head, even if the draft began earlier. The report of `run --draft` can still count such a mixture.
+Now a read first moves the base onto that head, or is refused. For the same reason a difference counts as having seen its head, even if the draft began earlier.
+`run --draft` still moved the base onto a later head, and reported the mixture. It now leaves the base of such a draft where it is, and a run's report is refused like any other read if something else has moved it.
 
 The first version let nothing override any conflict of heads. Six older tests, four of them random histories, publish whole releases over each other on purpose, which is harmless if it is said. So only differences are exempt.
 Two jobs that share a staging graph, and leave their release in it, now conflict. Jobs that `MOVE` from it do not, since both leave it without a head.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use axum::http::request::Parts;
+use tessera_catalog::Catalog;
 use tessera_ingest::Uploads;
 use tessera_ingest::drafts::HeadConflict;
 use tessera_read::start_draft_run;
@@ -31,14 +32,32 @@ pub(crate) async fn catch_up(head: &Parts, draft: &InDraft) -> Result<Option<Hea
 
 /// The same for a read, which is refused in that case.
 pub(crate) async fn make_readable(head: &Parts, draft: &InDraft) -> Result<(), Problem> {
-    let Some(HeadConflict { graph, batch, .. }) = Box::pin(catch_up(head, draft)).await? else {
+    Box::pin(catch_up(head, draft)).await?.map_or(Ok(()), |it| Err(unreadable(Caller::of(head), it)))
+}
+
+/// A purge or another request may have moved the base of a draft since its `run` was asked for.
+pub(crate) async fn check_run(
+    uploads: &Uploads,
+    caller: &Caller,
+    catalog: &Arc<Catalog>,
+    run: u64,
+) -> Result<(), Problem> {
+    let Some((name, draft)) = catalog
+        .draft_of_run(run)
+        .filter(|(_, it)| catalog.report(run).is_some_and(|report| report.version == it.base))
+    else {
         return Ok(());
     };
-    Err(Problem::conflict(format!(
+    let off_base = Box::pin(uploads.difference_off_base(catalog, draft.whole().unwrap_or(name))).await?;
+    off_base.map_or(Ok(()), |it| Err(unreadable(caller, it)))
+}
+
+fn unreadable(caller: &Caller, HeadConflict { graph, batch, .. }: HeadConflict) -> Problem {
+    Problem::conflict(format!(
         "the draft cannot be read: the live release of <{graph}> has changed, and its batch {} has not seen that. \
          Withdraw that batch from the draft, and send it again if it is still meant",
-        Caller::of(head).shown_id(&batch)
-    )))
+        caller.shown_id(&batch)
+    ))
 }
 
 /// Does so for all routes but `/sparql`, whose draft may show only in its body.
@@ -48,9 +67,7 @@ pub(crate) async fn prepare(request: Request) -> Result<Request, Problem> {
     match head.uri.path().split('/').nth(1).filter(|_| draft.0.is_some()) {
         Some("validation" | "versions" | "explain" | "graphs") => make_readable(&head, &draft).await?,
         Some("store" | "corrections") if head.method.is_safe() => make_readable(&head, &draft).await?,
-        Some("runs") if head.method == axum::http::Method::POST => {
-            _ = Box::pin(catch_up(&head, &draft)).await?
-        }
+        Some("runs") if head.method == axum::http::Method::POST => make_readable(&head, &draft).await?,
         _ => {}
     }
     Ok(Request::from_parts(head, body))

@@ -13,6 +13,7 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use tessera_api as api;
 use tessera_catalog::{Catalog, Refusal, Report, RunCommand, RunState, Slot};
+use tessera_ingest::Uploads;
 use tessera_node::{Node, now_ms};
 use tessera_run::{details_so_far, start_run};
 use tokio::time::timeout;
@@ -39,6 +40,7 @@ async fn start(
     State(node): State<Arc<Node>>,
     Query(StartOptions { rebuild }): Query<StartOptions>,
     Extension(caller): Extension<Arc<Caller>>,
+    Extension(uploads): Extension<Arc<Uploads>>,
     draft: InDraft,
 ) -> Result<(StatusCode, Json<api::RunStarted>), Problem> {
     if rebuild {
@@ -52,7 +54,11 @@ async fn start(
         }
         None => start_run(&node, rebuild).await?,
         Some(_) if rebuild => return Err(Problem::bad_request("the run of a draft takes no `rebuild`")),
-        Some(name) => tessera_read::start_draft_run(&node, name, true, None).await?,
+        Some(name) => {
+            // On the latest version, the difference of a release from an earlier head would give a mixture of the two.
+            let misplaced = uploads.misplaced_difference(&node.catalog().await?, name).await?;
+            tessera_read::start_draft_run(&node, name, misplaced.is_none(), None).await?
+        }
     };
     Ok((StatusCode::ACCEPTED, Json(api::RunStarted { run })))
 }
@@ -79,6 +85,7 @@ fn find_report<'a>(catalog: &'a Catalog, caller: &Caller, run: u64) -> Result<&'
 async fn cancel(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Arc<Caller>>,
+    uploads: Extension<Arc<Uploads>>,
     Path(run): Path<u64>,
 ) -> Result<Json<api::Run>, Problem> {
     let catalog = node.catalog().await?;
@@ -89,7 +96,7 @@ async fn cancel(
         caller.role.require(Role::Admin)?;
     }
     node.propose(RunCommand::CancelRun { run, at_ms: now_ms() }.into()).await?;
-    report(State(node), Extension(caller), Path(run), Query(WaitOptions::default())).await
+    report(State(node), Extension(caller), uploads, Path(run), Query(WaitOptions::default())).await
 }
 
 #[derive(Default, Deserialize)]
@@ -153,6 +160,7 @@ fn state_of_version(catalog: &Catalog, version: u64) -> Option<api::RunState> {
 async fn report(
     State(node): State<Arc<Node>>,
     Extension(caller): Extension<Arc<Caller>>,
+    uploads: Extension<Arc<Uploads>>,
     Path(run): Path<u64>,
     Query(WaitOptions { wait_ms, wait_for }): Query<WaitOptions>,
 ) -> Result<Json<api::Run>, Problem> {
@@ -169,6 +177,9 @@ async fn report(
     find_report(&catalog, &caller, run)?;
     let catalog = wait_while(&node, catalog, wait_ms, |it| wait_for.is_pending(it, run)).await;
     let report = find_report(&catalog, &caller, run)?;
+    if report.state != RunState::Cancelled {
+        crate::draft_bases::check_run(&uploads, &caller, &catalog, run).await?;
+    }
     let details = match catalog.slot_of_run(run).ok().and_then(|slot| catalog.attempt(slot)) {
         Some(attempt) => details_so_far(&node, attempt.id).await,
         None => Some(report.details.clone()),

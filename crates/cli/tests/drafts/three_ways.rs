@@ -107,14 +107,27 @@ fn a_draft_is_read_only_on_the_head_that_its_release_was_compared_with() {
         ("release mon, run, draft note a, release tue, run, draft release wed", Some("wed")),
         ("release mon, release tue, run, withdraw tue1, draft release wed", Some("wed")),
         ("release mon, run, draft release tue, release wed, run", Some("tue")),
-        ("release mon, run, draft release tue, release wed, run, draft run", None),
+        ("release mon, run, draft release tue, release wed, run, draft run", Some("tue")),
         ("release mon, run, draft release tue, release wed, admin purge", None),
     ] {
         let site = Site::start(1);
         site.play(steps);
         match shown {
-            Some(name) => assert_eq!(site.select("--draft review", "?x :is :here"), name, "{steps}"),
-            None => assert!(site.fails("diff --draft review", "").contains("has not seen"), "{steps}"),
+            Some(name) => {
+                assert_eq!(site.select("--draft review", "?x :is :here"), name, "{steps}");
+                site.ok("run --draft review", "");
+                assert_eq!(site.select("--draft review", "?x :is :here"), name, "{steps}");
+                let run = &site.json("GET", "/drafts/review")["run"];
+                let changes =
+                    &site.json("GET", &format!("/runs/{run}?wait_for=changes&wait_ms=60000"))["changes"];
+                assert_eq!(changes["removed"], 1, "{steps}");
+            }
+            None => {
+                for command in ["diff", "run", "report"] {
+                    let problem = site.fails(&format!("{command} --draft review"), "");
+                    assert!(problem.contains("has not seen"), "{steps}");
+                }
+            }
         }
     }
 }
