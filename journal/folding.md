@@ -70,5 +70,4 @@ No rewrite was run on more than 2 million triples, and none with several passes 
 - The last releases of a graph that was dropped stay, so that the `DROP` can be withdrawn. So do withdrawn releases until a later base covers them.
 - A backup from before a rewrite cannot refill the new base, and neither can a resend. A restore into an empty cluster works, and the archive follows within seconds.
 - If both sides of a fork have purged, and only one has folded, the lost purge is not repeated without `--accept-data-loss`. A lost deletion from every graph that goes back beneath a base masks nothing.
-- A base does not know in which night each of its rows came. So after a rebuild, `corrections` takes an old value for a rival, and lists an agreed correction as a conflict. The state would have to be recorded before the fold.
 - The closure's own history: see [merging](merging.md#nights-whose-changes-are-kept).

@@ -28,6 +28,17 @@ A value that someone has edited is no rival. So a conflict is settled by ordinar
 
 A changed structure of blank nodes has new labels, and nothing links it to the old one. A masked row counts as back if the release that took it out has brought a row with the same predicate and object. That can be another structure's.
 
+## Through a fold
+A base has all older rows, so after a rebuild or a restore they looked as new as it, and none seemed to have left. Agreed corrections became conflicts. The opposite went unnoticed until the mend: a conflict of a mask that came after its night became `agreed`.
+
+| option | |
+|---|---|
+| record each correction's state | A row that still applies can leave later, and its state then depends on ages from before the fold. |
+| keep the rows near corrections in the covered releases | Rebuilds would give the right stamps by themselves. But no release could be collected, and whole ones would have to be read for those rows. |
+| have each edit record the values that it saw | Every deletion would read first, and the edits that exist lack it. |
+| note the sequences in which those rows came and went | A restore may change them. |
+| **note the order of those events, as hashes in the base's record** | Built. The closure tells it in a few look-ups for each masked row, and backups carry the record. It takes 8 bytes for each other value of a masked row's subject and predicate. |
+
 ## Reasons
 A reason is free text, so no search can tell whether it names an erased person. Every purge erases all reasons, as it does the texts of updates in drafts. It travels in a header, because URLs go into logs that no purge reaches.
 
@@ -41,7 +52,7 @@ A reason is free text, so no search can tell whether it names an erased person. 
 ## What is left
 - A purged correction cannot be retired. The opposite edit undoes it, but is a correction too.
 - A purge leaves masks only as hashes, so nothing can be looked up for them. A new value beside one that the same correction adds counts as a conflict, which errs towards telling. A correction that only deletes is never in conflict again.
-- Once old releases are folded into one and the closure is rebuilt, all their values look as new as that release. An agreed deletion from several values may then be listed as a conflict. No draft is stopped by it, since its base has it too.
+- A fold notes the ages only of values that are then asserted, and for edits that then exist. So after a rebuild, a value that a withdrawal has brought back counts as new, and a later mask of a row that had left before the base is `agreed`.
 - A corrected structure of blank nodes that misses a release comes back under new labels, uncorrected, and that is no conflict.
 - The masks of a `PUT` or `COPY` that release 0.5 saved name no rows, and are not listed.
 - Listing reads one chunk for each correction.

@@ -67,6 +67,8 @@ pub struct Traces {
     pub seen: Option<Box<crate::Seen>>,
     /// If it is an edit that a purge has rewritten, what it masks in the graphs of sources.
     pub masks: Vec<HashedMasks>,
+    /// If it is the base of its source: what the states of corrections need to know of the releases beneath it, as sorted hashes.
+    pub ages: std::sync::Arc<[u64]>,
 }
 
 impl Traces {

@@ -65,6 +65,7 @@ use tokio::sync::Semaphore;
 pub use self::blocking::BlockedRow;
 pub use self::confinement::Graphs;
 pub use self::filter::{Filter, Marks};
+pub use self::fold::FindAges;
 pub use self::later::LaterTerm;
 use self::pace::{Pace, Timed};
 pub use self::reach::FindGraphs;
@@ -222,13 +223,14 @@ impl NewBatch {
 
 impl Uploads {
     /// Also starts this node's part in sealing records, and in rewriting batches for a purge.
-    pub fn start(node: &Arc<Node>, find_graphs: FindGraphs) -> Arc<Self> {
+    pub fn start(node: &Arc<Node>, find_graphs: FindGraphs, find_ages: FindAges) -> Arc<Self> {
         let (memory_bytes, shares) = (node.config.memory_bytes as usize, node.config.memory());
         let uploads = Arc::new(Self {
             node: node.clone(),
             memory: Budget::new(MEMORY_BYTES_MIN.max(shares.uploads as usize)),
             staged: release::Staged::default(),
             find_graphs,
+            find_ages,
             turns: Turns::new((memory_bytes / MEMORY_PER_UPLOAD_BYTES).clamp(UPLOADS_MIN, UPLOADS_MAX)),
             receiving: load::Receiving::default(),
             spooled: spool::Spooled::new(),

@@ -26,6 +26,7 @@ pub struct Uploads {
     pub(crate) memory: Budget,
     pub(crate) staged: crate::release::Staged,
     pub(crate) find_graphs: crate::reach::FindGraphs,
+    pub(crate) find_ages: crate::fold::FindAges,
     pub(crate) turns: Turns,
     pub(crate) receiving: crate::load::Receiving,
     pub(crate) spooled: Spooled,

@@ -19,6 +19,7 @@ pub mod sparql;
 
 pub use closure::{
     Closure,
+    ages::{Ages, Bases},
     cache::Caches,
     corrections::EditedTriple,
     export::{Form, in_parallel},

@@ -11,14 +11,15 @@ use tessera_api::{BatchKind, CorrectedRow, Correction, CorrectionState, GraphPat
 use tessera_catalog::{Batch, Catalog};
 use tessera_node::Error;
 use tessera_query::EditedTriple;
-use tessera_rdf::{Band, Chunk, UNNAMED_GRAPH, graph_hash};
+use tessera_rdf::{Action, Band, Chunk, UNNAMED_GRAPH, graph_hash};
 use tessera_writes::Sources;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batches::with_chunk;
 use crate::versions::{VersionReader, Versions};
 
 const CHUNKS_AT_ONCE: usize = 16;
-const TRIPLES_AT_ONCE: usize = 8192;
+pub(crate) const TRIPLES_AT_ONCE: usize = 8192;
 const BATCHES_AT_ONCE: usize = 1024;
 /// A correction is listed with so many of its rows.
 const ROWS_SHOWN: usize = 20;
@@ -28,7 +29,7 @@ const COMPARED_MAX: usize = 100_000;
 /// A larger edit is not looked at for conflicts until the next release of its graph.
 const FRESH_TRIPLES_MAX: u64 = 100_000;
 
-type Record = (String, Arc<Batch>);
+pub(crate) type Record = (String, Arc<Batch>);
 
 /// Which corrections are wanted.
 pub struct Corrected<'a> {
@@ -43,7 +44,7 @@ pub struct Corrected<'a> {
 }
 
 /// Whether a batch is an edit that may have a row for one of these `graphs`.
-fn may_edit((id, batch): &Record, graphs: &BTreeSet<String>) -> bool {
+pub(crate) fn may_edit((id, batch): &Record, graphs: &BTreeSet<String>) -> bool {
     let covers = |pattern: &String| {
         let next = graphs.range(pattern.trim_end_matches('*').to_owned()..).next();
         next.is_some_and(|it| GraphPatterns::matches(pattern, it))
@@ -56,16 +57,21 @@ fn may_edit((id, batch): &Record, graphs: &BTreeSet<String>) -> bool {
         && reach.is_none_or(|it| it.graphs.0.iter().any(covers))
 }
 
-fn may_mask(batch: &Batch) -> bool {
+pub(crate) fn may_mask(batch: &Batch) -> bool {
     (batch.source.kind != BatchKind::Add && batch.purged_in().is_none())
         || !batch.source.traces.masks.is_empty()
 }
 
-fn triples_of(chunk: &Chunk, batch: &Batch) -> Vec<EditedTriple> {
+pub(crate) fn triples_of(
+    chunk: &Chunk,
+    (id, batch): &Record,
+    takes: impl Fn(Action) -> bool,
+) -> Vec<EditedTriple> {
     let (sequence, has_purged_masks) = (batch.sequence, !batch.source.traces.masks.is_empty());
+    let batch = xxh3_64(id.as_bytes());
     let text = |at: u32| String::from_utf8_lossy(chunk.terms.get(at as usize)).into_owned();
-    let triples = chunk.changes().flat_map(|it| it.2);
-    triples.map(|it| EditedTriple { sequence, terms: it.map(text), has_purged_masks }).collect()
+    let triples = chunk.changes().filter(|it| takes(it.0)).flat_map(|it| it.2);
+    triples.map(|it| EditedTriple { sequence, batch, terms: it.map(text), has_purged_masks }).collect()
 }
 
 impl Versions {
@@ -164,7 +170,9 @@ impl Versions {
         let mut new = NewConflicts { count, examples: Vec::new() };
         for some in conflicts.chunks(TRIPLES_AT_ONCE) {
             let edited = Vec::from_iter(some.iter().map(|it| it.0.clone()));
-            let before = self.open_in(&catalog, Some(since))?.run(move |it| it.judge_edits(&edited)).await?;
+            let bases = self.bases(&catalog).await?;
+            let before =
+                self.open_in(&catalog, Some(since))?.run(move |it| it.judge_edits(&edited, &bases)).await?;
             let old = before
                 .into_iter()
                 .filter(|(at, it)| it.state == CorrectionState::Conflict && it.graph == some[*at].2.graph);
@@ -189,19 +197,21 @@ impl Versions {
     ) -> Result<(), Error> {
         let positions = BTreeMap::from_iter(batches.iter().enumerate().map(|(at, it)| (it.1.sequence, at)));
         let chunks =
-            batches.iter().flat_map(|(_, batch)| batch.chunks.iter().map(move |it| (*it, batch.clone())));
+            batches.iter().flat_map(|batch| batch.1.chunks.iter().map(move |it| (*it, batch.clone())));
         let node = &self.node;
-        let read = |(stored, batch): (_, Arc<Batch>)| with_chunk(node, stored, move |chunk| (chunk, batch));
+        let read = |(stored, batch): (_, Record)| with_chunk(node, stored, move |chunk| (chunk, batch));
         let (mut chunks, mut edited) =
             (stream::iter(Vec::from_iter(chunks)).map(read).buffered(CHUNKS_AT_ONCE).boxed(), Vec::new());
         loop {
             let next = chunks.next().await.transpose()?;
-            edited.extend(next.iter().flat_map(|(chunk, batch)| triples_of(chunk, batch)));
+            edited.extend(next.iter().flat_map(|(chunk, batch)| triples_of(chunk, batch, |_| true)));
             if edited.len() >= TRIPLES_AT_ONCE || (next.is_none() && !edited.is_empty()) {
                 edited.sort_unstable();
                 edited.dedup();
-                let judge =
-                    move |closure: &tessera_query::Closure| Ok((closure.judge_edits(&edited)?, edited));
+                let bases = self.bases(catalog).await?;
+                let judge = move |closure: &tessera_query::Closure| {
+                    Ok((closure.judge_edits(&edited, &bases)?, edited))
+                };
                 let rows;
                 (rows, edited) = self.open_in(catalog, Some(closure))?.run(judge).await?;
                 rows.into_iter()

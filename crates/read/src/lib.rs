@@ -5,6 +5,7 @@
 //! says so. A missing reply is never taken for an empty one.
 
 mod admission;
+mod ages;
 mod audit;
 mod batches;
 mod change_log;

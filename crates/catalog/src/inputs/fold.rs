@@ -26,6 +26,8 @@ pub struct Fold {
     pub later: Vec<(String, u64)>,
     /// What the base gets in the place of its chunks, if it is a difference.
     pub rewritten: Option<Rewritten>,
+    /// What the base keeps as its [ages](tessera_api::Traces::ages).
+    pub ages: Arc<[u64]>,
 }
 
 /// All the rows of a release that was stored as a difference.
@@ -116,7 +118,10 @@ impl Catalog {
         if is_replayed || is_loaded || is_rewritten { Err(Refusal::Busy) } else { Ok(()) }
     }
 
-    pub(crate) fn fold(&mut self, Fold { base, covered, later, rewritten }: &Fold) -> Result<(), Refusal> {
+    pub(crate) fn fold(
+        &mut self,
+        Fold { base, covered, later, rewritten, ages }: &Fold,
+    ) -> Result<(), Refusal> {
         self.check_may_fold()?;
         let record = self.settled_release(base)?.clone();
         for release in later.iter().chain([base]) {
@@ -141,7 +146,9 @@ impl Catalog {
                 return Err(Refusal::Superseded);
             }
             self.record_to_fold(id).folded_mut().covered_in.get_or_insert(record.version);
+            self.record_to_fold(id).source.traces.ages = Arc::default();
         }
+        self.record_to_fold(&base.0).source.traces.ages.clone_from(ages);
         self.record_to_fold(&base.0).folded_mut();
         match rewritten {
             Some(rewritten) if record.is_difference() && record.purged.is_none() => {

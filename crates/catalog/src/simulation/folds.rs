@@ -76,7 +76,13 @@ impl Process {
         let named = |(id, batch): &(&String, &Batch)| (id.to_string(), batch.sequence);
         let (base, through) = (pair[0].1, |it: &&&(&String, &Batch)| it.1.sequence <= pair[0].1.sequence);
         let covered = all.iter().filter(|it| it.1.sequence < base.sequence).map(named).collect();
-        let mut fold = Fold { base: named(pair[0]), covered, later: vec![named(pair[1])], rewritten: None };
+        let mut fold = Fold {
+            base: named(pair[0]),
+            covered,
+            later: vec![named(pair[1])],
+            rewritten: None,
+            ages: Default::default(),
+        };
         if !base.is_difference() {
             return self.reopen_and_propose(&fold.releases(), InputCommand::Fold(fold)).await.map(drop);
         }

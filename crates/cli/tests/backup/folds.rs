@@ -206,3 +206,57 @@ fn a_backup_begins_again_if_a_release_goes_while_it_is_copied() {
     );
     assert_has(&restored(&place), 3);
 }
+
+#[test]
+fn corrections_keep_their_states_through_folds_rebuilds_and_a_restore() {
+    let cluster = cluster(1);
+    cluster.tessera(&["admin", "keep-versions", "2"]);
+    let night = |number: usize, turtle: &str| {
+        let (file, id) = (cluster.directory().join("dump.ttl"), format!("night-{number}"));
+        let readings = String::from_iter((0..7000).map(|it| format!(":sensor :read '{number}-{it}' .\n")));
+        fs::write(&file, format!("PREFIX : <x:> {turtle} {readings}")).unwrap();
+        cluster.tessera(&["ingest", "--replace", "--graph", "x:lab", "--id", &id, file.to_str().unwrap()]);
+        cluster.tessera(&["run"]);
+    };
+    let mask = |name: &str| {
+        let update = format!("DELETE DATA {{ GRAPH <x:lab> {{ <x:{name}> <x:phone> 1 }} }}");
+        cluster.tessera(&["update", "--id", name, &update]);
+    };
+    let states = |cluster: &Cluster| {
+        let listed = get(cluster, "/corrections");
+        let states = listed["corrections"].as_array().unwrap().iter().map(|it| it["state"].as_str().unwrap());
+        Vec::from_iter(states).join(" ")
+    };
+    night(0, ":ann :phone 1, 2 . :ben :phone 1 . :cy :phone 1, 2 . :di :phone 1, 2 . :ed :phone 1 .");
+    ["ann", "ben", "cy", "di"].into_iter().for_each(mask);
+    let others = ":ann :phone 2 . :ben :phone 3 . :ed :phone 3 .";
+    let before = format!("{others} :cy :phone 1, 2 . :di :phone 1, 2, 3 .");
+    night(1, &before);
+    mask("ed");
+    let mut number = 1;
+    // The rows of `cy` and `di` leave only after the first fold.
+    for (head, expected) in [
+        (before, "agreed conflict applies applies conflict"),
+        (format!("{others} :cy :phone 2 . :di :phone 2, 3 ."), "agreed conflict agreed conflict conflict"),
+    ] {
+        let first = number + 1;
+        for _ in 0..7 {
+            number += 1;
+            night(number, &head);
+        }
+        assert_eq!(states(&cluster), expected);
+        wait_until("the first of those nights is folded", || {
+            let batches = get(&cluster, "/admin/backup")["batches"].as_array().unwrap().clone();
+            batches.iter().any(|it| it["batch"] == format!("night-{first}") && it["folded"].is_object())
+        });
+        assert_eq!(states(&cluster), expected);
+        cluster.tessera(&["run", "--rebuild"]);
+        assert_eq!(states(&cluster), expected);
+    }
+    let place = cluster.directory().join("backup").display().to_string();
+    back_up(&cluster, &[&place]);
+    let copy = Cluster::start(TESSERA, 1);
+    copy.tessera(&["restore", &place, "--last-seen", "99"]);
+    copy.tessera(&["run"]);
+    assert_eq!(states(&copy), states(&cluster));
+}

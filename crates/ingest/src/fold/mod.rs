@@ -12,9 +12,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tessera_catalog::{Catalog, Command, FileId, InputCommand, Outcome, Records, Refusal};
+use futures::future::BoxFuture;
+use tessera_catalog::{Catalog, Command, FileId, Fold, InputCommand, Outcome, Records, Refusal};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
+use tessera_rdf::UNNAMED_GRAPH;
 use tokio::time::sleep;
 
 use self::plan::{Notes, Step};
@@ -23,6 +25,9 @@ use crate::Uploads;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// After a failure a source is left alone for twice as long as the last time, within these bounds. The others go on.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(3600));
+
+/// Gives the [ages](tessera_api::Traces::ages) of the release with this sequence, in the graph with this IRI.
+pub type FindAges = Box<dyn Fn(String, u64) -> BoxFuture<'static, Result<Arc<[u64]>, Error>> + Send + Sync>;
 
 pub(crate) fn start(uploads: &Arc<Uploads>) {
     holder::start(uploads);
@@ -88,7 +93,7 @@ impl Folder {
                     failpoint("fold-before-collecting");
                     propose(node, &releases, InputCommand::Collect { releases: releases.clone() }).await
                 }
-                Step::Cover(fold) => propose(node, &fold.releases(), InputCommand::Fold(fold)).await,
+                Step::Cover(fold) => commit(uploads, graph.as_deref(), fold).await,
                 Step::Rewrite(fold) => Box::pin(chain::rewrite(uploads, graph.as_deref(), fold)).await,
             };
             match outcome {
@@ -105,6 +110,11 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+async fn commit(uploads: &Uploads, graph: Option<&str>, mut fold: Fold) -> Result<(), Error> {
+    fold.ages = (uploads.find_ages)(graph.unwrap_or(UNNAMED_GRAPH).to_owned(), fold.base.1).await?;
+    propose(&uploads.node, &fold.releases(), InputCommand::Fold(fold)).await
 }
 
 /// Reopens the records of the `releases` in the same commit, since a sealer would at once take them back.

@@ -208,6 +208,7 @@ impl Source<'_> {
             covered,
             later,
             rewritten: None,
+            ages: Default::default(),
         })
     }
 

@@ -255,6 +255,7 @@ impl Uploads {
                 filtered: state.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add,
                 masks: Vec::new(),
+                ages: Default::default(),
             },
             ..source
         };

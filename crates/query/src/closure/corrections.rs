@@ -4,14 +4,13 @@
 //! has edited, and which came when the masked one left, or later than that or than the mask. An older value is one of several, and no rival.
 //! If the subject is blank, a changed structure has new labels. The rival then has the same predicate and object, and came as the row left.
 
-use std::ops::RangeInclusive;
-
 use tessera_api::{CorrectedRow, CorrectionState};
 use tessera_rdf::{Kind, UNNAMED_GRAPH};
 use tessera_store::Id;
 
+use super::ages::{Age, Ages, Bases};
 use crate::error::Result;
-use crate::request::quads::{StoredStanding, WhichGraphs};
+use crate::request::quads::WhichGraphs;
 use crate::{Closure, Pattern, View};
 
 /// So many triples are looked at for a row's rival.
@@ -23,48 +22,76 @@ const SUSPECTS_AT_ONCE: usize = 256;
 pub struct EditedTriple {
     /// That of the edit's batch.
     pub sequence: u64,
+    /// A hash of that batch's id, which no restore changes.
+    pub batch: u64,
     /// As N-Triples writes them.
     pub terms: [String; 3],
     /// Whether a purge has left only hashes of that edit's masks. A new value beside one that it adds is then the only sign of a conflict.
     pub has_purged_masks: bool,
 }
 
-/// Where a row's rival would be.
-struct Suspect {
-    row: usize,
-    graph: Id,
-    pattern: Pattern,
-    /// The sequences of the releases that may have brought it.
-    came: RangeInclusive<u64>,
+/// A row that may have a rival.
+pub(super) struct Suspect<'a> {
+    pub row: usize,
+    pub graph: Id,
+    pub edited: &'a EditedTriple,
+    /// Where its rival would be.
+    pub pattern: Pattern,
+    pub left: Left,
+    pub ages: &'a Ages,
 }
 
-impl Suspect {
-    fn of(
+/// When a masked row left the head.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Left {
+    Never,
+    With(u64),
+    /// With the source's base, or before it.
+    Folded,
+}
+
+impl<'a> Suspect<'a> {
+    /// Unless it is a row of a blank node that has not left.
+    pub fn of(
         row: usize,
         (triple, graph): ([Id; 3], Id),
-        standing: StoredStanding,
-        edited: &EditedTriple,
+        left: Left,
+        edited: &'a EditedTriple,
+        ages: &'a Ages,
     ) -> Option<Self> {
-        let (sequence, adds) = standing.edit?;
-        (standing.supplied_since.is_none() && (!adds || edited.has_purged_masks)).then_some(())?;
         let [subject, predicate, object] = triple.map(Some);
         let is_named = |term: &Id| term.kind() != Kind::Blank;
-        let left = standing.retracted_by.filter(|_| !adds);
-        let (pattern, came) = match subject.filter(is_named) {
-            Some(_) => ([subject, predicate, None], left.unwrap_or(u64::MAX).min(sequence + 1)..=u64::MAX),
-            None => ([None, predicate, object.filter(is_named)], left?..=left?),
+        let pattern = match subject.filter(is_named) {
+            Some(_) => [subject, predicate, None],
+            None if left == Left::Never => return None,
+            None => [None, predicate, object.filter(is_named)],
         };
-        Some(Self { row, graph, pattern, came })
+        Some(Self { row, graph, edited, pattern, left, ages })
+    }
+
+    /// Whether a `value` that has been supplied `since` some release came as the row left or, for a named subject, later.
+    pub fn came_as_it_left(&self, value: &[&[u8]; 3], since: u64) -> bool {
+        let is_named = self.pattern[0].is_some();
+        match self.left {
+            Left::Never => false,
+            Left::With(left) => since == left || (is_named && since > left),
+            Left::Folded if since > self.ages.base => is_named,
+            Left::Folded => self.ages.has(Age::CameAsItLeft(self.edited, value)),
+        }
+    }
+
+    /// Whether it came after the edit. That tells nothing of a blank node's row.
+    pub fn came_after_edit(&self, value: &[&[u8]; 3], since: u64) -> bool {
+        self.pattern[0].is_some()
+            && since > self.edited.sequence
+            && (since > self.ages.base || !self.ages.has(Age::CameBefore(self.edited, value)))
     }
 }
 
 impl Closure {
     /// A row for each graph in which one of the `edited` triples has had no later edit, with that triple's position.
-    pub fn judge_edits(&self, edited: &[EditedTriple]) -> Result<Vec<(usize, CorrectedRow)>> {
-        let terms = Vec::from_iter(edited.iter().flat_map(|it| &it.terms).map(String::as_bytes));
-        let keys = self.keys(View::Asserted, &terms)?;
-        let known = keys.as_chunks().0.iter().enumerate();
-        let known = Vec::from_iter(known.filter_map(|(at, &[s, p, o])| Some((at, [s?, p?, o?]))));
+    pub fn judge_edits(&self, edited: &[EditedTriple], bases: &Bases) -> Result<Vec<(usize, CorrectedRow)>> {
+        let (known, unfolded) = (self.known_triples(edited)?, Ages::default());
         let wanted = known.iter().map(|&(at, triple)| (triple, WhichGraphs::EditedBy(edited[at].sequence)));
         let standings = self.standings(wanted)?;
         let named = standings.iter().map(|it| it.1).filter(|&graph| graph != Id::UNNAMED_GRAPH);
@@ -72,49 +99,78 @@ impl Closure {
             (self.names(View::Asserted, named.collect())?, Vec::new(), Vec::new());
         for (at, graph, standing) in standings {
             let ((position, triple), adds) = (known[at], standing.edit.is_some_and(|it| it.1));
-            suspects.extend(Suspect::of(rows.len(), (triple, graph), standing, &edited[position]));
             let state = match standing.supplied_since.is_some() == adds {
                 true => CorrectionState::Agreed,
                 false => CorrectionState::Applies,
             };
-            let graph = if graph == Id::UNNAMED_GRAPH { UNNAMED_GRAPH.to_owned() } else { names.iri(graph) };
-            let triple = edited[position].terms.clone();
-            rows.push((position, CorrectedRow { graph, triple, adds, state, rival: None }));
+            let iri = if graph == Id::UNNAMED_GRAPH { UNNAMED_GRAPH.to_owned() } else { names.iri(graph) };
+            let (row, ages) = (&edited[position], bases.get(&iri).unwrap_or(&unfolded));
+            if standing.supplied_since.is_none() && (!adds || row.has_purged_masks) {
+                let left = if adds { Left::Never } else { ages.left(row, standing) };
+                suspects.extend(Suspect::of(rows.len(), (triple, graph), left, row, ages));
+            }
+            rows.push((
+                position,
+                CorrectedRow { graph: iri, triple: row.terms.clone(), adds, state, rival: None },
+            ));
         }
-        suspects.chunks(SUSPECTS_AT_ONCE).try_for_each(|some| self.find_rivals(some, &mut rows))?;
+        let crowded = self.for_each_value(&suspects, |suspect, value, since, is_edited| {
+            let row = &mut rows[suspect.row].1;
+            if row.rival.is_none()
+                && !is_edited
+                && (suspect.came_as_it_left(value, since) || suspect.came_after_edit(value, since))
+            {
+                row.rival = Some(value.map(|term| String::from_utf8_lossy(term).into_owned()));
+                row.state = CorrectionState::Conflict;
+            }
+        })?;
+        // Their masks hold no longer, and they may be back among the others.
+        crowded.into_iter().for_each(|row| rows[row].1.state = CorrectionState::Conflict);
         Ok(rows)
     }
 
-    fn find_rivals(&self, suspects: &[Suspect], rows: &mut [(usize, CorrectedRow)]) -> Result<()> {
-        let patterns = Vec::from_iter(suspects.iter().map(|it| it.pattern));
-        let (mut candidates, mut rivals) = (Vec::new(), Vec::new());
-        for (suspect, mut found) in
-            suspects.iter().zip(self.triples(View::Asserted, &patterns, Some(CANDIDATES_MAX))?)
-        {
-            if suspect.pattern[0].is_none() {
-                // The mask holds no longer, and the row may be back among the others.
-                if found.len() == CANDIDATES_MAX {
-                    rows[suspect.row].1.state = CorrectionState::Conflict;
-                }
-                found.retain(|it| it[0].kind() == Kind::Blank);
-            }
-            candidates.extend(found.into_iter().map(|triple| (suspect, triple)));
-        }
-        let wanted = candidates.iter().map(|(suspect, triple)| (*triple, WhichGraphs::One(suspect.graph)));
-        for (at, _, standing) in self.standings(wanted)? {
-            let (suspect, triple) = candidates[at];
-            if standing.edit.is_none() && standing.supplied_since.is_some_and(|it| suspect.came.contains(&it))
+    /// Hands `take` the supplied values that may be rivals of `suspects`, with the releases that brought them, and whether they have been edited.
+    /// Gives the rows of blank nodes for which there are too many.
+    pub(super) fn for_each_value(
+        &self,
+        suspects: &[Suspect],
+        mut take: impl FnMut(&Suspect, &[&[u8]; 3], u64, bool),
+    ) -> Result<Vec<usize>> {
+        let mut crowded = Vec::new();
+        for suspects in suspects.chunks(SUSPECTS_AT_ONCE) {
+            let (patterns, mut candidates) =
+                (Vec::from_iter(suspects.iter().map(|it| it.pattern)), Vec::new());
+            for (suspect, mut found) in
+                suspects.iter().zip(self.triples(View::Asserted, &patterns, Some(CANDIDATES_MAX))?)
             {
-                rivals.push((suspect.row, triple));
+                if suspect.pattern[0].is_none() {
+                    crowded.extend((found.len() == CANDIDATES_MAX).then_some(suspect.row));
+                    found.retain(|it| it[0].kind() == Kind::Blank);
+                }
+                candidates.extend(found.into_iter().map(|triple| (suspect, triple)));
+            }
+            let wanted =
+                candidates.iter().map(|(suspect, triple)| (*triple, WhichGraphs::One(suspect.graph)));
+            let mut supplied =
+                Vec::from_iter(self.standings(wanted)?.into_iter().filter_map(|(at, _, standing)| {
+                    Some((candidates[at], standing.supplied_since?, standing.edit.is_some()))
+                }));
+            supplied.sort_unstable_by_key(|((suspect, triple), ..)| (suspect.row, *triple));
+            for some in supplied.chunks(CANDIDATES_MAX) {
+                let names = self.names(View::Asserted, some.iter().flat_map(|it| it.0.1).collect())?;
+                for &((suspect, triple), since, is_edited) in some {
+                    take(suspect, &triple.map(|term| names.one(term)), since, is_edited);
+                }
             }
         }
-        rivals.sort_unstable();
-        rivals.dedup_by_key(|it| it.0);
-        let names = self.names(View::Asserted, rivals.iter().flat_map(|it| it.1).collect())?;
-        for (row, triple) in rivals {
-            let rival = triple.map(|term| String::from_utf8_lossy(names.one(term)).into_owned());
-            (rows[row].1.state, rows[row].1.rival) = (CorrectionState::Conflict, Some(rival));
-        }
-        Ok(())
+        Ok(crowded)
+    }
+
+    /// The ids of those `edited` triples whose terms are known, each after its position.
+    pub(super) fn known_triples(&self, edited: &[EditedTriple]) -> Result<Vec<(usize, [Id; 3])>> {
+        let terms = Vec::from_iter(edited.iter().flat_map(|it| &it.terms).map(String::as_bytes));
+        let keys = self.keys(View::Asserted, &terms)?;
+        let known = keys.as_chunks().0.iter().enumerate();
+        Ok(known.filter_map(|(at, &[s, p, o])| Some((at, [s?, p?, o?]))).collect())
     }
 }

@@ -1,5 +1,6 @@
 //! One version of a closure, and the batched look-ups of its terms. Each module here adds methods to [`Closure`].
 
+pub(crate) mod ages;
 mod belonging;
 mod blank_nodes;
 pub(crate) mod cache;

@@ -32,6 +32,7 @@ pub struct Versions {
     /// For each node, a token of which every call to it holds a clone.
     pub(super) pending_calls: Mutex<HashMap<NodeId, Arc<()>>>,
     pub(super) counts: KnownCounts,
+    pub(crate) sealed_bases: crate::ages::SealedBases,
     /// What updates did, until the catalog is told.
     pub(crate) unnoted_effects: watch::Sender<Vec<Command>>,
 }
@@ -51,6 +52,7 @@ impl Versions {
             avoided,
             pending_calls,
             counts: KnownCounts::default(),
+            sealed_bases: Mutex::default(),
             unnoted_effects: watch::Sender::default(),
         }
     }

@@ -231,6 +231,7 @@ impl Batch {
         size_of::<Self>()
             + texts_bytes(texts)
             + transfer
+            + size_of_val(&*traces.ages)
             + chunks
             + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
     }

@@ -1,0 +1,101 @@
+//! What the states of [corrections](super::corrections) need to know of folded releases.
+//!
+//! A base has the rows of all releases beneath it, so a closure that is built from it takes them for equally old, and knows of none that has left.
+//! Each fold therefore first notes, as hashes, in which order the rows near the corrections came and went.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessera_rdf::{IdentityHash, UNNAMED_GRAPH};
+use tessera_store::Id;
+
+use super::corrections::{EditedTriple, Left, Suspect};
+use crate::error::Result;
+use crate::request::quads::{StoredStanding, WhichGraphs};
+use crate::{Closure, View};
+
+/// What the last fold of a source has noted.
+#[derive(Clone, Debug, Default)]
+pub struct Ages {
+    /// The sequence of the base.
+    pub base: u64,
+    /// In order.
+    pub hashes: Arc<[u64]>,
+}
+
+/// By the IRIs of the sources' graphs.
+pub type Bases = BTreeMap<String, Ages>;
+
+/// Something that happened no later than the base.
+#[derive(Clone, Copy)]
+pub(super) enum Age<'a> {
+    /// The row has left the head.
+    Left(&'a EditedTriple),
+    /// The value came as that row left, or later.
+    CameAsItLeft(&'a EditedTriple, &'a [&'a [u8]; 3]),
+    /// The value came before the row's edit.
+    CameBefore(&'a EditedTriple, &'a [&'a [u8]; 3]),
+}
+
+impl Age<'_> {
+    fn hash(self) -> u64 {
+        let of_triple = |triple: &[&[u8]; 3]| IdentityHash::of(&[&triple.join(&b' ')]);
+        let of_row = |row: &EditedTriple| of_triple(&row.terms.each_ref().map(String::as_bytes));
+        let parts = match self {
+            Self::Left(row) => [0, of_row(row), 0],
+            Self::CameAsItLeft(row, value) => [1, of_row(row), of_triple(value)],
+            Self::CameBefore(row, value) => [2, row.batch.into(), of_triple(value)],
+        };
+        IdentityHash::of(&[parts.map(u128::to_le_bytes).as_flattened()]) as u64
+    }
+}
+
+impl Ages {
+    pub(super) fn has(&self, age: Age) -> bool {
+        !self.hashes.is_empty() && self.hashes.binary_search(&age.hash()).is_ok()
+    }
+
+    /// Of a masked `row`.
+    pub(super) fn left(&self, row: &EditedTriple, standing: StoredStanding) -> Left {
+        match standing.retracted_by {
+            _ if standing.supplied_since.is_some() => Left::Never,
+            left if left.is_none_or(|it| it <= self.base) && self.has(Age::Left(row)) => Left::Folded,
+            left => left.map_or(Left::Never, Left::With),
+        }
+    }
+}
+
+impl Closure {
+    /// The hashes that a new `base` of the graph with this `iri` needs for some `edited` triples, given the `earlier` base's.
+    pub fn ages(&self, iri: &str, base: u64, edited: &[EditedTriple], earlier: &Ages) -> Result<Vec<u64>> {
+        let graph = match iri {
+            UNNAMED_GRAPH => Some(Id::UNNAMED_GRAPH),
+            _ => self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0],
+        };
+        let Some(graph) = graph else { return Ok(Vec::new()) };
+        let known = self.known_triples(edited)?;
+        let mut standings = vec![StoredStanding::default(); known.len()];
+        for (at, _, standing) in self.standings(known.iter().map(|it| (it.1, WhichGraphs::One(graph))))? {
+            standings[at] = standing;
+        }
+        let has_left = |left| matches!(left, Left::With(left) if left <= base) || left == Left::Folded;
+        let (mut hashes, mut suspects) = (Vec::new(), Vec::new());
+        for ((at, triple), standing) in known.into_iter().zip(standings) {
+            let (row, left) = (&edited[at], earlier.left(&edited[at], standing));
+            hashes.extend(has_left(left).then(|| Age::Left(row).hash()));
+            if has_left(left) || row.sequence < base {
+                suspects.extend(Suspect::of(at, (triple, graph), left, row, earlier));
+            }
+        }
+        self.for_each_value(&suspects, |suspect, value, since, _| {
+            let (row, is_named) = (suspect.edited, suspect.pattern[0].is_some());
+            if since <= base && suspect.came_as_it_left(value, since) {
+                hashes.push(Age::CameAsItLeft(row, value).hash());
+            }
+            if is_named && row.sequence < base && !suspect.came_after_edit(value, since) {
+                hashes.push(Age::CameBefore(row, value).hash());
+            }
+        })?;
+        Ok(hashes)
+    }
+}
