@@ -32,4 +32,6 @@ A variable that is a tag on only one side of a `UNION` counts as such text. It h
 
 A rule's joins must stay look-ups, so there a bare tag from `SET` in a pattern is refused too. Only new rules are: a cluster must still read those that it has stored.
 
+An independent test then found two more places, which had been wrong from the start: an `EXISTS` within another, and a tag as the pattern of `REGEX`. Both ignore case now. Looking for their like turned up two that are refused: cutting other text at a tag, and a `MINUS` within an `EXISTS`.
+
 **Tests.** `query/tests/suite/languages.rs`, `a_new_rule_may_not_mind_the_case_of_a_language_tag`, and a case among those of SPARQL-RL. Five patterns that the twin had answered moved from the first test to the one of refusals.

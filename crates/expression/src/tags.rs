@@ -83,7 +83,8 @@ pub fn ignore_case_of_tags(
 ) -> Result<(), CompileError> {
     let operands = crate::operands_mut(expression).into_iter();
     let below = operands.map(|it| ignore_case_of_tags(it, holds_tag, shows)).fold(Ok(()), Result::and);
-    let compared = compared(expression);
+    let read = &*expression;
+    let compared = compared(read);
     let is_plain = |it: &&Expression| match it {
         Expression::Literal(it) => !it.value().contains(|it: char| it.is_ascii_uppercase()),
         Expression::NamedNode(it) => !it.as_str().contains(|it: char| it.is_ascii_uppercase()),
@@ -95,8 +96,11 @@ pub fn ignore_case_of_tags(
             |other| (is_unclear(first) && !is_plain(other)) || (is_unclear(other) && !is_plain(first));
         !gives_tag(first, holds_tag) && others.iter().filter(|it| !gives_tag(it, holds_tag)).any(differs)
     });
+    // The result is a part of the text, which must keep its case.
+    let cuts_at_tag = matches!(read, Expression::FunctionCall(Function::StrBefore | Function::StrAfter, _))
+        && matches!(compared[..], [text, sought] if !gives_tag(text, holds_tag) && !is_plain(&text) && gives_tag(sought, holds_tag));
     ignore_case_in_operands(expression, holds_tag);
-    if is_refused { Err(CompileError::CaseOfTag) } else { below }
+    if is_refused || cuts_at_tag { Err(CompileError::CaseOfTag) } else { below }
 }
 
 /// The operands of which `expression` compares the first with each other one.
@@ -149,7 +153,7 @@ fn ignore_case_in_operands(expression: &mut Expression, holds_tag: HoldsTag) {
             operands.iter_mut().skip(1).collect()
         }
         FunctionCall(function @ (Regex | Function::Replace), operands)
-            if operands.first().is_some_and(is_tag) =>
+            if operands.iter().take(2).any(is_tag) =>
         {
             let flags_at = operands.len().min(if *function == Regex { 2 } else { 3 });
             let flags = operands.drain(flags_at..).chain([Literal::from("i").into()]).collect();

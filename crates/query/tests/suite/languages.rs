@@ -33,6 +33,10 @@ fn a_tag_is_found_however_it_is_written() {
         "BIND(LANG(?l) AS ?t) ?who :speaks ?t . :odd :code ?t",
         "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :speaks ?t }",
         "BIND(LANG(?l) AS ?t) FILTER EXISTS { FILTER(?t = $TAG) }",
+        "BIND(LANG(?l) AS ?t) FILTER EXISTS { ?s :label ?m FILTER EXISTS { :odd :code ?t } }",
+        "BIND(LANG(?l) AS ?t) FILTER NOT EXISTS { FILTER NOT EXISTS { :odd :code ?t } }",
+        "VALUES ?t { $TAG } FILTER EXISTS { FILTER EXISTS { ?s :label ?m BIND(LANG(?m) AS ?t) } }",
+        "FILTER(REGEX($TAG, LANG(?l)) && REPLACE($TAG, LANG(?l), '') = '')",
         "BIND(LANG(?l) AS ?t) OPTIONAL { ?who :speaks ?t } FILTER BOUND(?who)",
         "BIND(LANG(?l) AS ?t) MINUS { VALUES ?t { 'en-US' } }",
         "VALUES ?t { $TAG } FILTER EXISTS { ?s :label ?other BIND(LANG(?other) AS ?t) }",
@@ -85,6 +89,8 @@ fn other_text_with_a_tag_is_compared_only_once_the_tag_has_a_case() {
         "{ SELECT ?s (SAMPLE($KEY) AS ?k) { ?s :label ?l } GROUP BY ?s } FILTER(CONTAINS(?k, STR($TAG)))",
         "{ SELECT ?s (GROUP_CONCAT(LANG(?l); SEPARATOR='and') AS ?k) { ?s :label ?l } GROUP BY ?s } FILTER(?k = STR($TAG))",
         "{ ?s :none ?t } UNION { ?s :label ?l BIND(LANG(?l) AS ?t) } FILTER(?t = STR($TAG))",
+        "FILTER(STRBEFORE(CONCAT('@', $TAG), LANG(?l)) = '@')",
+        "BIND(LANG(?l) AS ?t) FILTER NOT EXISTS { ?s :label ?m MINUS { ?s :label ?m VALUES ?t { $TAG } } }",
         "FILTER(STRLEN(STRBEFORE($KEY, STR($TAG))) > 0)",
     ] {
         let pattern = pattern.replace("$KEY", "CONCAT(STR(?l), '@', LANG(?l))");

@@ -25,16 +25,23 @@ struct Known {
     tags: Tags,
     /// Those whose values may depend on the case in which a tag is stored. One that was joined has the other side's value instead.
     showing: Tags,
+    /// All those of the rows that are tested by some `EXISTS` around the scope.
+    outer: Tags,
 }
 
 impl Known {
     fn with(&self, other: &Self) -> Self {
-        Self { tags: &self.tags | &other.tags, showing: &self.showing | &other.showing }
+        Self {
+            tags: &self.tags | &other.tags,
+            showing: &self.showing | &other.showing,
+            outer: &self.outer | &other.outer,
+        }
     }
 
     fn retain(&mut self, variables: &[Variable]) {
         self.tags.retain(|it| variables.contains(it));
         self.showing.retain(|it| variables.contains(it));
+        self.outer.retain(|it| variables.contains(it));
     }
 }
 
@@ -117,8 +124,9 @@ impl Follower {
             Extend { inner, .. } | Group { inner, .. } => owned(in_scope(inner)),
             _ => owned(in_scope(pattern)),
         };
+        let tested = Known { outer: &scope | &outer.outer, ..seen.clone() };
         for expression in parts_mut(pattern).1 {
-            self.in_exists(expression, &scope, &seen)?;
+            self.in_exists(expression, &tested)?;
             ignore_case_of_tags(expression, &holds_tag, &shows)?;
         }
         let shared = match pattern {
@@ -131,6 +139,14 @@ impl Follower {
             Minus { left, right } => {
                 let mut other_case = (**right).clone();
                 let scope = owned(in_scope(left));
+                // A test could not stand in for a variable of the outer row, since it does not count as shared.
+                let has_tag = |it| outer.showing.contains(it) || of_right.showing.contains(it);
+                if in_scope(right)
+                    .into_iter()
+                    .any(|it| has_tag(it) && outer.outer.contains(it) && !scope.contains(it))
+                {
+                    return Err(CompileError::CaseOfTag);
+                }
                 let shared = self.hide(&mut other_case, (&scope, &known), &of_right)?;
                 if !shared.is_empty() {
                     let test = exists(other_case, shared.iter().map(Shared::is_equal));
@@ -170,12 +186,12 @@ impl Follower {
         Variable::new_unchecked(format!("tag#{}", self.hidden))
     }
 
-    /// Follows them into each `EXISTS` of an expression, whose rows have the variables in `scope`.
-    fn in_exists(&mut self, expression: &mut Expression, scope: &Tags, known: &Known) -> Followed<()> {
-        operands_mut(expression).into_iter().try_for_each(|it| self.in_exists(it, scope, known))?;
+    /// Follows them into each `EXISTS` of an expression, of whose rows so much is `known`.
+    fn in_exists(&mut self, expression: &mut Expression, known: &Known) -> Followed<()> {
+        operands_mut(expression).into_iter().try_for_each(|it| self.in_exists(it, known))?;
         if let Expression::Exists(pattern) = expression {
             let own = self.pattern(pattern, known)?;
-            let shared = self.hide(pattern, (scope, known), &own)?;
+            let shared = self.hide(pattern, (&known.outer, known), &own)?;
             *expression = exists(take(pattern), shared.iter().map(Shared::agrees));
         }
         Ok(())
