@@ -13,7 +13,7 @@ A release that has a head is an ordinary batch of `Add` and `Delete` rows, whose
 | numbers of rows in earlier chunks, one or two bytes each | The first plan. Backup, archive, salvage, purge, proofs and drafts would each have learned a new kind of file, and every rewrite of a chunk would renumber later lists. |
 | **its text** | Built. None of them has a new format to read. It costs the text of 1% of the rows each night, and a comparison reads dead rows until they are compacted. |
 
-- **Nothing is ever relabelled.** A *structure* is all rows that blank nodes join. One that both sides have stays as it is stored, and the delivered copy is dropped. One that came keeps its delivered labels, which have the scope of their release and file. So the data of 0.5 keeps its own.
+- **Only [corrected structures](remembered-structures.md) are ever relabelled.** A *structure* is all rows that blank nodes join. One that both sides have stays as it is stored, and the delivered copy is dropped. One that came keeps its delivered labels, which have the scope of their release and file. So the data of 0.5 keeps its own.
 - **Nothing else is kept:** no index, no key and no cache. So backups and purges have no hashes to care for, the cluster may change its size, and a lost node loses only scratch files.
 - **A difference is right only on its base.** So it is committed on condition that the head is still the one that was read, a publication is refused if the live head has moved, and only the latest release can be withdrawn.
   A restore that would put a lost release beneath a later difference asks first. The tests of forked histories found that case.
@@ -129,7 +129,5 @@ That halves the faults without the memory, and saves about 15% of a night. The f
 - **A structure that spans chunks must fit in memory,** at 256 bytes a row. A larger one is right, but is replaced each night, and the log counts it as `oversized`. So is a very regular one whose tied nodes are not symmetric, uncounted.
 - **One changed value replaces its structure,** which makes 1.3 to 1.5 times the true difference.
 - **One node parses** a release that is one file or a pipe, has `--one-scope` or `--skip-bad-lines`, or has over 1,000 files for a sender. The others still read the head.
-- **A purge undoes the correction of a structure** ([known issue](../known_issues/input-purge-undoes-correction-of-blank-node.py)). A mask without the labels would hide equal rows of all other structures.
-  The purge should instead keep the hash of the whole structure as it was delivered, under a lasting key, with its labels.
 - **`PUT /store` is an edit,** and gives its blank nodes new labels.
 - **The filter's passes** read every staged chunk of the files concerned. A fingerprint for each chunk would skip most.

@@ -38,6 +38,7 @@ A purge erases both a mask and the row beneath it. The mask stays as a keyed has
 
 A hash has 96 bits of SHA-256, and 32 of XXH3 that rule out nearly all other rows of a release. The purge finds the masks by replaying only the triples that edits delete, and halves that set until it fits in memory.
 A mask takes 22 bytes of a record, so a purged deletion of millions of a source's rows makes a large one. That has not been measured.
+A masked row with a blank node also needs [its structure remembered](remembered-structures.md).
 
 ## A correction names its rows
 What a `PUT`, a `COPY` or a deletion without a graph does depends on the release beneath it. Replayed, it would change when that release is withdrawn, and no such release could be folded.
@@ -68,15 +69,6 @@ The model found the case across drafts: one withdraws the head, and another publ
 - A purge forgets a draft's deletion of a row that no live graph has. Its hash holds for later releases, but not for one that went live before the draft did.
 
 - A deletion that 0.5 has purged left no hash, so the next release brings its row back.
-
-### Purged masks of blank nodes
-They do not hold (`known_issues/input-purge-undoes-correction-of-blank-node.py`). The stored structure has lost the row, so the release's no longer equals it, and comes in under new labels.
-
-| option | outcome |
-|---|---|
-| keep such rows through a purge | It breaks the promise that what was deleted is on no disk. |
-| hash the row without its labels, alone or with its node's other rows | It would also mask equal rows of other structures, such as the cells of two lists. |
-| **a stand-in for the row** | The plan. The purge leaves `_:w <masked> "H"` in the release, where H is the keyed hash of the row without its labels, and no loader takes that. The comparison hashes any row with that H, on both sides, as its stand-in. So the structure pairs, and keeps its labels and its gap. |
 
 ### Sources of several graphs
 `--source NAME` for quads is not built.

@@ -26,7 +26,7 @@ The design said: the masked row has left the head, which has another value for t
 So the other value must be *new*: supplied when or after the masked row left, or after the mask. The first half catches a curator whose draft is published after the night.
 A value that someone has edited is no rival. So a conflict is settled by ordinary edits, and needs no state of its own.
 
-A changed structure of blank nodes has new labels, and nothing links it to the old one. A masked row counts as back if the release that took it out has brought a row with the same predicate and object. That can be another structure's.
+A changed structure of blank nodes has new labels, and nothing links it to the old one. A masked row counts as back if the release that took it out, or a later one, has brought a row with the same predicate and object. That can be another structure's.
 
 ## Through a fold
 A base has all older rows, so after a rebuild or a restore they looked as new as it, and none seemed to have left. Agreed corrections became conflicts. The opposite went unnoticed until the mend: a conflict of a mask that came after its night became `agreed`.
@@ -53,6 +53,5 @@ A reason is free text, so no search can tell whether it names an erased person. 
 - A purged correction cannot be retired. The opposite edit undoes it, but is a correction too.
 - A purge leaves masks only as hashes, so nothing can be looked up for them. A new value beside one that the same correction adds counts as a conflict, which errs towards telling. A correction that only deletes is never in conflict again.
 - A fold notes the ages only of values that are then asserted, and for edits that then exist. So after a rebuild, a value that a withdrawal has brought back counts as new, and a later mask of a row that had left before the base is `agreed`.
-- A corrected structure of blank nodes that misses a release comes back under new labels, uncorrected, and that is no conflict.
 - The masks of a `PUT` or `COPY` that release 0.5 saved name no rows, and are not listed.
 - Listing reads one chunk for each correction.

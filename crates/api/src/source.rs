@@ -83,7 +83,7 @@ impl Traces {
     }
 }
 
-/// Triples that an edit masks in one graph, as keyed hashes.
+/// Triples that an edit masks in one graph, as keyed hashes. A release has the structures of blank nodes that such masks are about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HashedMasks {
     /// That of the hashes.
@@ -92,6 +92,9 @@ pub struct HashedMasks {
     pub graph: u64,
     /// 16 bytes for each, in Base64.
     pub triples: String,
+    /// What is remembered of corrected structures, in Base64.
+    #[serde(default)]
+    pub structures: String,
 }
 
 impl HashedMasks {

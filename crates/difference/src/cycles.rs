@@ -39,7 +39,7 @@ pub(crate) fn sum(hasher: &Hasher, links: &[Row], sum_of: impl Fn(u32) -> u128) 
     hashes.into_iter().fold(0, u128::wrapping_add)
 }
 
-fn ranks(links: &[Row], mut colours: Vec<u64>) -> Vec<u32> {
+pub(crate) fn ranks(links: &[Row], mut colours: Vec<u64>) -> Vec<u32> {
     let mut order = Vec::from_iter(0..colours.len());
     order.sort_unstable_by_key(|&node| colours[node]);
     if order.windows(2).any(|pair| colours[pair[0]] == colours[pair[1]]) {

@@ -8,7 +8,7 @@ use crate::bits::Bits;
 use crate::hash::{Hasher, Secret, TermHashes};
 use crate::select::{Opened, lacking, terms_max};
 use crate::shapes::{NO_NODE, Row};
-use crate::{Age, Entry, spool};
+use crate::{Age, Entry, Labels, spool};
 
 /// A chunk of a release, as a [`Part`](crate::Part) takes it.
 #[derive(Default)]
@@ -31,41 +31,63 @@ pub(crate) struct BlankRows {
     pub labels: Vec<u128>,
     /// Those that it adds.
     pub rows: Vec<Row>,
-    /// A node of each that it deletes.
+    /// The nodes of those that it deletes.
     pub deleted: Vec<u32>,
+    /// The nodes whose structures are paired with no other.
+    pub held: Vec<u32>,
+    pub batch: u32,
+}
+
+impl Hashed {
+    /// Has the structures of the blank nodes at these `positions` paired with no other.
+    pub(crate) fn hold(&mut self, positions: &[u32]) {
+        if !positions.is_empty() {
+            let ranks = self.nodes.ranks();
+            self.blank.held.extend(positions.iter().map(|at| ranks.of(*at)));
+        }
+    }
 }
 
 impl Hasher {
     /// For a chunk of the new release, which only adds.
     pub fn hash(&self, chunk: Chunk) -> io::Result<Hashed> {
-        let hashed = self.hash_parsed(&chunk)?;
+        self.hash_aged(chunk, Age::NEW)
+    }
+
+    pub(crate) fn hash_aged(&self, chunk: Chunk, age: Age) -> io::Result<Hashed> {
+        let hashed = self.hash_parsed(&chunk, age)?;
         Ok(Hashed { text: spool::write(chunk)?, ..hashed })
     }
 
     /// Only its [`Hashed::rows`].
     pub fn rows_of(&self, chunk: &Chunk) -> io::Result<Vec<u64>> {
-        Ok(self.hash_parsed(chunk)?.rows)
+        Ok(self.hash_parsed(chunk, Age::NEW)?.rows)
     }
 
-    fn hash_parsed(&self, chunk: &Chunk) -> io::Result<Hashed> {
+    pub(crate) fn hash_parsed(&self, chunk: &Chunk, age: Age) -> io::Result<Hashed> {
         let (mut terms, mut nodes) = (TermHashes::new(self, chunk.terms.len()), Bits::default());
         for (position, term) in chunk.terms.iter().enumerate() {
             terms.push(term);
             _ = is_blank(term) && nodes.insert(position);
         }
-        self.hash_rows(chunk, terms.finish(), nodes, Age::NEW)
+        self.hash_rows(chunk, terms.finish(), nodes, age)
     }
 
-    pub(crate) fn hash_stored(&self, chunk: &Opened, age: Age) -> io::Result<Hashed> {
+    pub(crate) fn hash_stored(&self, chunk: &Opened, age: Age, held: &Labels) -> io::Result<Hashed> {
         let (mut terms, mut nodes, mut position) =
             (TermHashes::new(self, terms_max(&chunk.terms)), Bits::default(), 0);
+        let mut to_hold = Vec::new();
         let is_read = chunk.terms.for_each_text(|_, term| {
             terms.push(term);
-            _ = is_blank(term) && nodes.insert(position);
+            if is_blank(term) && nodes.insert(position) && held.has(term) {
+                to_hold.push(position as u32);
+            }
             position += 1;
         });
         is_read.ok_or_else(lacking)?;
-        self.hash_rows(&chunk.rows, terms.finish(), nodes, age)
+        let mut hashed = self.hash_rows(&chunk.rows, terms.finish(), nodes, age)?;
+        hashed.hold(&to_hold);
+        Ok(hashed)
     }
 
     /// What a row adds to the sum of its subject, which is 0 if both sides have the same rows.
@@ -113,7 +135,7 @@ impl Hasher {
                     let (_, sum) = &mut sums[(*number - node_count) as usize];
                     *sum = sum.wrapping_add(self.weight(hash, age, deletes));
                 } else if deletes {
-                    blank.deleted.push(ends[0].min(ends[1]));
+                    blank.deleted.extend(ends.into_iter().filter(|it| *it != NO_NODE));
                 } else {
                     blank.rows.push(Row::new(ends, hash));
                     for (end, secret) in ends.into_iter().zip([as_subject, as_object]) {
@@ -129,13 +151,13 @@ impl Hasher {
         let entry =
             |(subject, sum): (u32, u128)| Entry::of_subject(terms[subject as usize], sum, subject.into());
         let (subjects, term_count) = (sums.into_iter().map(entry).collect(), terms.len());
-        let blank = BlankRows { labels, ..blank };
+        let blank = BlankRows { labels, batch: age.batch, ..blank };
         Ok(Hashed { rows, text: Vec::new(), term_count, row_count, subjects, nodes, blank })
     }
 }
 
 #[inline]
-fn is_blank(term: &[u8]) -> bool {
+pub(crate) fn is_blank(term: &[u8]) -> bool {
     term.first() == Some(&b'_')
 }
 

@@ -13,17 +13,20 @@
 //! 4. It pairs those.
 //! 5. It picks the suspects that differ. No row may be used until the [`Tally`] of all nodes has been checked.
 //!
-//! Nothing but the head's rows is kept from one comparison to the next, and each has a new key. See `journal/difference.md`.
+//! Nothing but the head's rows and the [`Memory`] of corrected structures is kept from one comparison to the next, and each has a new key. See `journal/difference.md`.
 
 mod bits;
 mod cycles;
 mod entry;
+mod form;
 mod gather;
 mod hash;
 mod hashed;
+mod memory;
 mod part;
 mod range;
 mod scopes;
+mod search;
 mod select;
 mod shapes;
 mod share;
@@ -32,10 +35,13 @@ mod structures;
 mod tally;
 
 pub use self::entry::{Age, Entry};
+pub use self::form::structures;
 pub use self::gather::Gather;
 pub use self::hash::Hasher;
 pub use self::hashed::Hashed;
+pub use self::memory::{Memory, Settled};
 pub use self::part::{Part, SealedPart};
 pub use self::scopes::{parts, scopes};
+pub use self::search::{Labels, Search, Watch};
 pub use self::share::{Message, Plan, Post, Read, Share, Wanted};
 pub use self::tally::Tally;

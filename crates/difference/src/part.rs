@@ -6,6 +6,7 @@ use std::path::Path;
 use tessera_rdf::Chunk;
 use tessera_spill::{Extent, Scratch};
 
+use crate::bits::Bits;
 use crate::select::Opened;
 use crate::structures::{Found, Structures};
 use crate::{Entry, Hashed, Hasher, spool};
@@ -26,6 +27,8 @@ pub struct SealedPart {
     pub(crate) shapes: Vec<Extent>,
     pub(crate) node_count: usize,
     pub(crate) oversized: u64,
+    /// The roots of the structures that pair with no other.
+    pub(crate) held: Bits,
     rows: u64,
 }
 
@@ -40,8 +43,8 @@ impl Part {
     /// It spills to `folder`. Beside an eighth of `memory_bytes` it takes four bytes for each blank node of each chunk.
     /// A structure that spans chunks, with more than a row for each 256 bytes of that memory, is [not compared](crate::Tally::oversized).
     pub fn new(folder: &Path, memory_bytes: usize) -> Self {
-        let (file, (chunks, roots, shapes)) = (Scratch::new(folder), Default::default());
-        let sealed = SealedPart { file, chunks, roots, shapes, node_count: 0, oversized: 0, rows: 0 };
+        let (file, (chunks, roots, shapes, held)) = (Scratch::new(folder), Default::default());
+        let sealed = SealedPart { file, chunks, roots, shapes, held, node_count: 0, oversized: 0, rows: 0 };
         Self { sealed, structures: Structures::new(folder, memory_bytes) }
     }
 
@@ -67,9 +70,13 @@ impl Part {
     pub(crate) fn seal_side(self, hasher: &Hasher, is_old: bool) -> io::Result<SealedPart> {
         let Self { mut sealed, structures } = self;
         sealed.node_count = structures.node_count();
-        let SealedPart { file, roots: all_roots, shapes: all_shapes, .. } = &mut sealed;
+        let SealedPart { file, roots: all_roots, shapes: all_shapes, held, .. } = &mut sealed;
         sealed.oversized = structures.find(hasher, |found| match found {
             Found::Roots(roots) => file.append(roots).map(|it| all_roots.push(it)),
+            Found::Held(roots) => {
+                *held = roots;
+                Ok(())
+            }
             Found::Shapes(shapes) => {
                 let entries =
                     shapes.iter().map(|&(root, shape)| Entry::of_structure(shape, is_old, root.into()));

@@ -35,13 +35,13 @@ impl Row {
     }
 
     #[inline]
-    fn first_node(&self) -> usize {
+    pub fn first_node(&self) -> usize {
         self.ends[0].min(self.ends[1]) as usize
     }
 
     /// Whether it joins two nodes.
     #[inline]
-    fn is_link(&self) -> bool {
+    pub fn is_link(&self) -> bool {
         self.ends[0].max(self.ends[1]) != NO_NODE && self.ends[0] != self.ends[1]
     }
 }

@@ -16,7 +16,7 @@ use crate::range::Range;
 use crate::select::Opened;
 use crate::shapes::NO_NODE;
 use crate::tally::sum_of;
-use crate::{Age, Entry, Hasher, Part, SealedPart, Tally, spool};
+use crate::{Age, Entry, Hasher, Labels, Part, SealedPart, Tally, spool};
 
 /// What one thread gathers for all nodes together, before it sends.
 const UNSENT_ENTRIES_MAX: usize = 1 << 16;
@@ -198,16 +198,18 @@ impl Share {
     }
 
     /// Step 1, for the chunks of a [part](crate::parts) of the head. What they clear is ignored.
+    /// A structure with one of the `held` labels goes, whatever the release has.
     pub fn read_old(
         &self,
         stored: impl Iterator<Item = io::Result<(PackedChunk, Age)>>,
+        held: &Labels,
         post: &impl Post,
     ) -> io::Result<Read> {
         let (mut outbox, mut chunks) = (self.outbox(Message::Question, post), Vec::new());
         let mut part = Part::new(&self.folder, self.memory_bytes);
         for chunk in stored {
             let (chunk, age) = chunk?;
-            let mut hashed = self.hasher.hash_stored(&Opened::new(chunk)?, age)?;
+            let mut hashed = self.hasher.hash_stored(&Opened::new(chunk)?, age, held)?;
             let first = self.take_places(hashed.term_count)?;
             outbox.ask(&std::mem::take(&mut hashed.subjects), first)?;
             part.push(&hashed)?;
@@ -334,7 +336,11 @@ impl Share {
     }
 }
 
-fn as_deletions(mut chunk: Chunk) -> Chunk {
-    chunk.operations.iter_mut().for_each(|it| it.action = Action::Delete);
+fn as_deletions(chunk: Chunk) -> Chunk {
+    with_action(chunk, Action::Delete)
+}
+
+pub(crate) fn with_action(mut chunk: Chunk, action: Action) -> Chunk {
+    chunk.operations.iter_mut().for_each(|it| it.action = action);
     chunk
 }

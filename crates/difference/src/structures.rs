@@ -3,7 +3,8 @@
 //! Each blank node of each chunk gets a number. Rows join numbers, and so do equal labels, which a sort brings together. The least
 //! number of a structure is its *root*. A structure within one chunk is shaped where it lies. The rows of the others are sorted by root.
 //!
-//! A structure is deleted whole, and its labels never come back. So one that has a node of any deleted row is *dead*, whatever the order.
+//! A structure is deleted whole. So if it has a node of a deleted row, all its rows of earlier batches are *dead*. Only the labels of a
+//! [remembered](crate::Memory) structure come back. That one is *held*: it gets a shape that no other has.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -29,13 +30,15 @@ pub(crate) struct Structures {
     labels: HashSorter<u128>,
     /// Each node leads to a lesser one of its structure, or to itself.
     parents: Vec<u32>,
-    dead: Bits,
+    deleted: Bits,
+    held: Vec<u32>,
     file: Scratch,
     chunks: Vec<Waiting>,
 }
 
 struct Waiting {
     nodes: std::ops::Range<usize>,
+    batch: u32,
     rows: Extent,
     names: Extent,
 }
@@ -65,6 +68,8 @@ pub(crate) enum Found<'a> {
     /// For each chunk in turn, the root of each node. That of a dead structure is [`NO_NODE`].
     Roots(&'a [u32]),
     Shapes(&'a [Shape]),
+    /// The roots of the structures that are held.
+    Held(Bits),
 }
 
 impl Structures {
@@ -75,7 +80,8 @@ impl Structures {
             memory_bytes,
             labels,
             parents: Vec::new(),
-            dead: Bits::default(),
+            deleted: Bits::default(),
+            held: Vec::new(),
             file,
             chunks: Vec::new(),
         }
@@ -85,7 +91,7 @@ impl Structures {
         self.parents.len()
     }
 
-    pub fn push(&mut self, BlankRows { labels, rows, deleted }: &BlankRows) -> io::Result<()> {
+    pub fn push(&mut self, BlankRows { labels, rows, deleted, held, batch }: &BlankRows) -> io::Result<()> {
         let nodes = self.parents.len()..self.parents.len() + labels.len();
         if nodes.end >= NO_NODE as usize {
             return Err(io::Error::other("a file has over four billion blank nodes. Split it"));
@@ -95,20 +101,22 @@ impl Structures {
         for row in rows.iter().filter(|row| !row.ends.contains(&NO_NODE)) {
             join(&mut self.parents, row.ends.map(|node| first + node));
         }
-        deleted.iter().for_each(|node| _ = self.dead.insert((first + node) as usize));
+        deleted.iter().for_each(|node| _ = self.deleted.insert((first + node) as usize));
+        self.held.extend(held.iter().map(|node| first + node));
         let numbered = labels.iter().zip(numbers).map(|(label, node)| label >> 32 << 32 | u128::from(node));
         self.labels.extend(&Vec::from_iter(numbered))?;
         let names = Vec::from_iter(labels.iter().map(|label| (*label as u64).max(1)));
-        self.chunks.push(Waiting { nodes, rows: self.file.append(rows)?, names: self.file.append(&names)? });
+        let (rows, names) = (self.file.append(rows)?, self.file.append(&names)?);
+        self.chunks.push(Waiting { nodes, batch: *batch, rows, names });
         Ok(())
     }
 
     /// Gives `take` each living structure once, and says how many were too large. Such a one gets a shape that no other has.
     pub fn find(mut self, hasher: &Hasher, mut take: impl FnMut(Found) -> io::Result<()>) -> io::Result<u64> {
         let spans_chunks = join_labels(self.labels, &mut self.parents)?;
-        let mut dead = Bits::default();
-        self.dead.iter().for_each(|node| _ = dead.insert(self.parents[node] as usize));
-        self.parents.iter_mut().filter(|root| dead.has(**root as usize)).for_each(|root| *root = NO_NODE);
+        let mut held = bury(&self.chunks, &self.deleted, &mut self.parents);
+        let roots = self.held.iter().map(|node| self.parents[*node as usize]);
+        roots.filter(|root| *root != NO_NODE).for_each(|root| _ = held.insert(root as usize));
         let mut spanning = HashSorter::new(&self.folder, self.memory_bytes / SORTER_DIVISOR);
         let (mut rows, mut names, mut named) = (Vec::<Row>::new(), Vec::<u64>::new(), Vec::new());
         for chunk in &self.chunks {
@@ -118,6 +126,9 @@ impl Structures {
             self.file.read_onto(chunk.names, &mut names)?;
             rows.retain(|&Row { ends, rest }| {
                 let root = roots[ends[0].min(ends[1]) as usize];
+                if held.has(root as usize) {
+                    return false;
+                }
                 let spans = spans_chunks.has(root as usize);
                 if spans {
                     let names = ends.map(|node| names.get(node as usize).copied().unwrap_or(0));
@@ -141,8 +152,29 @@ impl Structures {
                 take(Found::Shapes(&[(root, fastrand::u128(..))]))
             }
         })?;
-        Ok(oversized)
+        take(Found::Shapes(&Vec::from_iter(held.iter().map(|root| (root as u32, fastrand::u128(..))))))?;
+        take(Found::Held(held)).map(|()| oversized)
     }
+}
+
+/// Takes the `roots` from the nodes of dead rows and of deletions. Gives those of the structures that have come back since.
+fn bury(chunks: &[Waiting], deleted: &Bits, roots: &mut [u32]) -> Bits {
+    let (mut dead, mut back, mut latest_first) = (Bits::default(), Bits::default(), Vec::from_iter(chunks));
+    latest_first.sort_by_key(|it| std::cmp::Reverse(it.batch));
+    for batch in latest_first.chunk_by(|one, other| one.batch == other.batch) {
+        let nodes = || batch.iter().flat_map(|it| it.nodes.clone());
+        for node in nodes() {
+            if dead.has(roots[node] as usize) {
+                roots[node] = NO_NODE;
+            }
+        }
+        for node in nodes().filter(|node| deleted.has(*node)) {
+            let root = std::mem::replace(&mut roots[node], NO_NODE);
+            _ = root != NO_NODE && dead.insert(root as usize);
+        }
+    }
+    roots.iter().filter(|root| dead.has(**root as usize)).for_each(|root| _ = back.insert(*root as usize));
+    back
 }
 
 /// Leads each node straight to its root, and gives the roots of the structures that span chunks.

@@ -138,7 +138,7 @@ fn compare(
     let mut read = Vec::new();
     for part in parts(Vec::from_iter(old.iter().map(|it| scopes(&it.0).unwrap())).iter()) {
         let chunks = part.iter().filter(|_| fault != "the head is not read").map(|&at| Ok(old[at].clone()));
-        read.push((shares[read.len() % nodes].read_old(chunks, &post)?, part));
+        read.push((shares[read.len() % nodes].read_old(chunks, &Default::default(), &post)?, part));
     }
     for chunks in files {
         let mut part = Part::new(folder.path(), memory_bytes);

@@ -37,6 +37,7 @@ mod reach;
 mod record;
 mod refill;
 mod release;
+mod remembering;
 pub mod salvage;
 mod scratch;
 mod seal;

@@ -30,13 +30,13 @@ pub(crate) struct FoundMasks {
 }
 
 /// The live batches, or those of a draft.
-struct Place {
-    draft: Option<String>,
-    sources: Sources,
+pub(crate) struct Place {
+    pub draft: Option<String>,
+    pub sources: Sources,
     /// Each with its sequence among the `sources`. Of the live ones, only the edits that may mask.
-    batches: Vec<(u64, String, Arc<Batch>)>,
+    pub batches: Vec<(u64, String, Arc<Batch>)>,
     all: Masks,
-    by_batch: BTreeMap<u64, Masks>,
+    pub by_batch: BTreeMap<u64, Masks>,
 }
 
 impl Place {
@@ -104,21 +104,32 @@ pub(crate) async fn find(
         }
     }
 
+    let mut kept = crate::remembering::at_purge(uploads, (catalog, purge.through), &mut places).await?;
     let (mut found, mut open, mut bytes) = (FoundMasks::default(), Vec::new(), 0);
     for Place { draft, sources, batches, all, mut by_batch } in places {
         for (sequence, id, batch) in batches {
             let old = &batch.source.traces.masks;
             // The filter stands for what an erasure has deleted, and its block may be lifted.
-            let mut masks = by_batch.remove(&sequence).filter(|_| !batch.is_erasure(&id)).unwrap_or_default();
+            let mut masks = by_batch.remove(&sequence).unwrap_or_default();
+            if batch.is_erasure(&id) {
+                masks = masks.among(&kept.unfiltered);
+            }
             old.iter().filter(|it| sources.is_correction(sequence, it.graph)).for_each(|it| masks.add(it));
-            let new = masks.to_record();
+            let mut new = masks.to_record();
+            new.extend(
+                old.iter().filter(|it| !it.structures.is_empty()).cloned().chain(kept.by_head.remove(&id)),
+            );
             if new == *old {
                 continue;
             } else if draft.is_none() && !catalog.inputs.batches().contains_key(&id) {
                 found.sealed.insert(sequence, new);
                 continue;
             }
-            bytes += id.len() + new.iter().map(|it| size_of_val(it) + it.triples.len()).sum::<usize>();
+            bytes += id.len()
+                + new
+                    .iter()
+                    .map(|it| size_of_val(it) + it.triples.len() + it.structures.len())
+                    .sum::<usize>();
             open.push((draft.clone(), id, new));
             if bytes >= COMMAND_BYTES {
                 let masks = std::mem::take(&mut open);

@@ -68,7 +68,7 @@ impl Masks {
     }
 
     /// Adds those of a record.
-    pub fn add(&mut self, HashedMasks { key, graph, triples }: &HashedMasks) {
+    pub fn add(&mut self, HashedMasks { key, graph, triples, .. }: &HashedMasks) {
         for triple in BASE64_STANDARD.decode(triples).unwrap_or_default().as_chunks().0 {
             self.insert(*key, *graph, u128::from_le_bytes(*triple));
         }
@@ -82,7 +82,8 @@ impl Masks {
             quads.sort_unstable();
             record.extend(quads.chunk_by(|one, other| one.0 == other.0).map(|same| {
                 let bytes = Vec::from_iter(same.iter().flat_map(|it| it.1.to_le_bytes()));
-                HashedMasks { key, graph: same[0].0, triples: BASE64_STANDARD.encode(bytes) }
+                let triples = BASE64_STANDARD.encode(bytes);
+                HashedMasks { key, graph: same[0].0, triples, structures: String::new() }
             }));
         }
         record
@@ -99,6 +100,22 @@ impl Masks {
                         .any(|&graph| own.quads.contains(&(graph, hasher.whole(triple))))
             })
         }
+    }
+
+    /// Those that hide a triple of `chunk`.
+    #[must_use]
+    pub fn among(&self, chunk: &Chunk) -> Self {
+        let mut some = Self::default();
+        for (&key, own) in &self.0 {
+            let hasher = TripleHasher::new(key, chunk);
+            for (_, graph, triples) in chunk.changes() {
+                let graph = graph_hash(&chunk.graph_iri(graph));
+                let hidden =
+                    triples.iter().map(|it| hasher.whole(*it)).filter(|it| own.quads.contains(&(graph, *it)));
+                hidden.for_each(|it| some.insert(key, graph, it));
+            }
+        }
+        some
     }
 
     /// The chunk of a release without the additions that it hides, and without their terms. `None` if that is the whole chunk.

@@ -153,6 +153,12 @@ impl Sources {
         masks
     }
 
+    /// What the releases of the `graph` with this hash remember of corrected structures, since its edits were last ended.
+    pub fn remembered(&self, graph: u64) -> impl Iterator<Item = &str> {
+        let records = self.masks.range(self.last_reset_of(graph)..).flat_map(|it| it.1.iter());
+        records.filter(move |it| it.graph == graph && !it.structures.is_empty()).map(|it| &*it.structures)
+    }
+
     /// The heads of all sources, in no useful order.
     pub fn heads(&self) -> impl Iterator<Item = &Head> {
         self.heads_before(u64::MAX)

@@ -106,6 +106,8 @@ fn a_masked_row_that_is_back_in_a_changed_structure_is_a_conflict() {
     assert_eq!(site.states(""), if is_back { "ml conflict" } else { "ml applies" });
     site.hand_in("", ":ben :gave [ :ml 5 ] .");
     assert_eq!(site.states(""), "ml agreed");
+    site.hand_in("", ":ann :gave [ :ml 5 ; :at :bodo ] . :ben :gave [ :ml 5 ] .");
+    assert_eq!(site.states(""), "ml conflict");
 }
 
 #[test]

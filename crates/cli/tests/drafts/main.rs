@@ -23,6 +23,7 @@ mod pipes;
 mod protection;
 mod publishing;
 mod releases;
+mod remembering;
 mod repeats;
 mod restored_drafts;
 mod restores;

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tessera_catalog::{FileId, NewChunk, NewFile};
 use tessera_consensus::addressee;
-use tessera_difference::{Entry, Gather, Hasher, Message, Part, Read, SealedPart, Share, scopes};
+use tessera_difference::{
+    Entry, Gather, Hasher, Labels, Message, Part, Read, SealedPart, Search, Share, Watch, scopes,
+};
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::files::label_of;
@@ -21,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::messages::{
-    Answer, BUSY_EVERY, CHANNEL, Entries, Open, SILENCE_MAX, Step, Stored, Summary, Written,
+    Answer, BUSY_EVERY, CHANNEL, Effort, Entries, Open, SILENCE_MAX, Step, Stored, Summary, Written,
 };
 use super::staging::{check_room, memory_bytes};
 use crate::Uploads;
@@ -63,13 +65,16 @@ struct Follower {
     files: Mutex<Vec<(Arc<SealedPart>, bool)>>,
     /// Each part that has been read, with its chunks if it is of the head.
     read: Mutex<Vec<(Read, Vec<Stored>)>>,
-    chunks: Mutex<[Vec<NewChunk>; 2]>,
+    watch: Mutex<Arc<Watch>>,
+    written: Mutex<Written>,
     chunks_made: AtomicU64,
+    effort: Mutex<Effort>,
 }
 
 /// Tells the leader how some `work` has ended, and meanwhile that it goes on. Gives it up if the leader has left.
 async fn answer<T: Serialize>(
     channel: &mut Channel,
+    effort: &Mutex<Effort>,
     work: impl Future<Output = Result<T, Error>>,
 ) -> Option<()> {
     let mut work = std::pin::pin!(work);
@@ -79,7 +84,9 @@ async fn answer<T: Serialize>(
             Err(_) => channel.sender.send(&Answer::<()>::Busy).await.ok()?,
         }
     };
-    let answer = outcome.map_or_else(|it| Answer::Failed(it.to_string(), it.is_rejection()), Answer::Done);
+    let effort = std::mem::take(&mut *effort.lock());
+    let answer = outcome
+        .map_or_else(|it| Answer::Failed(it.to_string(), it.is_rejection()), |it| Answer::Done(it, effort));
     channel.sender.send(&answer).await.ok()
 }
 
@@ -106,24 +113,27 @@ async fn take_steps(uploads: Arc<Uploads>, channel: &mut Channel, open: Open) ->
         opened = Some((turn, follower));
         Ok(summary)
     };
-    answer(channel, opening).await?;
+    answer(channel, &Mutex::default(), opening).await?;
     let (_turn, follower) = opened?;
     follower.uploads.staged.shares.lock().insert(follower.open.comparison, follower.share.clone());
     let follower = scopeguard::guard(follower, |it| {
         it.has_ended.store(true, Relaxed);
         it.uploads.staged.shares.lock().remove(&it.open.comparison);
     });
+    let effort = &follower.effort;
     loop {
         match channel.receiver.receive().await.ok()? {
             Step::Sift(pass, is_for_all, found) => {
-                answer(channel, follower.sift(pass, is_for_all, *found)).await?
+                answer(channel, effort, follower.sift(pass, is_for_all, *found)).await?
             }
-            Step::Read(chunks) => answer(channel, follower.read(chunks)).await?,
-            Step::ReadParts(parts) => answer(channel, follower.read_parts(parts)).await?,
-            Step::Pair => answer(channel, follower.pair()).await?,
-            Step::Pick => answer(channel, follower.pick()).await?,
-            Step::Finish => answer(channel, follower.finish()).await?,
-            Step::WriteAll => answer(channel, follower.write_all()).await?,
+            Step::Read(chunks) => answer(channel, effort, follower.read(chunks)).await?,
+            Step::ReadParts(parts, watch) => {
+                answer(channel, effort, follower.read_parts(parts, watch.into())).await?
+            }
+            Step::Pair => answer(channel, effort, follower.pair()).await?,
+            Step::Pick => answer(channel, effort, follower.pick()).await?,
+            Step::Finish => answer(channel, effort, follower.finish()).await?,
+            Step::WriteAll => answer(channel, effort, follower.write_all()).await?,
             Step::DropRows => {
                 follower.uploads.staged.with(&follower.open.name, |it| it.drop_rows());
                 return None;
@@ -162,8 +172,10 @@ impl Follower {
             sieve,
             files: files.into(),
             read: Mutex::default(),
-            chunks: Mutex::default(),
+            watch: Mutex::default(),
+            written: Mutex::default(),
             chunks_made: AtomicU64::new(0),
+            effort: Mutex::default(),
             uploads,
             open,
         };
@@ -203,6 +215,7 @@ impl Follower {
             return check_room(node).and_then(|()| self.share.receive(message, entries));
         }
         let bytes = Bytes::copy_from_slice(bytemuck::cast_slice(entries));
+        self.effort.lock().sent += bytes.len() as u64;
         let (call, other) =
             (Entries { comparison: self.open.comparison, message, bytes }, self.open.nodes[to as usize]);
         let reply =
@@ -215,18 +228,29 @@ impl Follower {
     fn read_stored(&self, chunk: tessera_catalog::Chunk) -> io::Result<PackedChunk> {
         self.may_go_on()?;
         let bytes = self.runtime.block_on(self.uploads.node.read_chunk(chunk)).map_err(io::Error::other)?;
+        let (own, catalog) =
+            (self.open.nodes[self.open.number as usize], self.uploads.node.consensus.local());
+        let is_far = catalog.files.recorded().get(&chunk.file).is_none_or(|it| !it.holders.contains(&own));
+        self.effort.lock().read += bytes.len() as u64;
+        self.effort.lock().fetched += u64::from(is_far) * bytes.len() as u64;
         PackedChunk::decode(&bytes).map_err(io::Error::other)
     }
 
     fn write(&self, chunk: &Chunk) -> io::Result<()> {
+        self.write_to(chunk, |it| &mut it.chunks)
+    }
+
+    fn write_to(&self, chunk: &Chunk, lists: fn(&mut Written) -> &mut [Vec<NewChunk>; 2]) -> io::Result<()> {
         self.may_go_on()?;
         let (first, content) = (self.open.first_chunk, Bytes::from(chunk.encode()));
         let id = FileId { number: first.number + self.chunks_made.fetch_add(1, Relaxed), ..first };
+        self.effort.lock().written += content.len() as u64;
         let mut file = NewFile { label: label_of(id, &content), holders: Vec::new() };
         self.runtime.block_on(self.uploads.complete_copies(&mut file, content)).map_err(io::Error::other)?;
         failpoint("upload-after-chunk");
         let deletes = chunk.changes().any(|(action, ..)| action != Action::Add);
-        self.chunks.lock()[usize::from(deletes)].push(NewChunk { file, triples: chunk.triples.len() as u64 });
+        lists(&mut self.written.lock())[usize::from(deletes)]
+            .push(NewChunk { file, triples: chunk.triples.len() as u64 });
         Ok(())
     }
 
@@ -293,21 +317,23 @@ impl Follower {
                 Ok(is_plain.then_some((packed, age)))
             };
             let packed = chunks.filter_map(|it| unless_blank(it).transpose());
-            let read =
-                this.share.read_old(packed, &|to, message, entries: &_| this.post(to, message, entries))?;
+            let read = this.share.read_old(packed, &Labels::default(), &|to, message, entries: &_| {
+                this.post(to, message, entries)
+            })?;
             this.read.lock().push((read, plain));
             Ok(others)
         });
         Ok(read.await?.concat())
     }
 
-    async fn read_parts(self: &Arc<Self>, parts: Vec<Vec<Stored>>) -> Result<(), Error> {
-        let read = self.on_threads(parts, |this, parts| {
+    async fn read_parts(self: &Arc<Self>, parts: Vec<Vec<Stored>>, watch: Arc<Watch>) -> Result<(), Error> {
+        *self.watch.lock() = watch.clone();
+        let read = self.on_threads(parts, move |this, parts| {
             for part in parts {
                 let packed = part.iter().map(|&(chunk, age)| Ok((this.read_stored(chunk)?, age)));
-                let read = this
-                    .share
-                    .read_old(packed, &|to, message, entries: &_| this.post(to, message, entries))?;
+                let read = this.share.read_old(packed, &watch.held, &|to, message, entries: &_| {
+                    this.post(to, message, entries)
+                })?;
                 this.read.lock().push((read, part));
             }
             Ok(())
@@ -326,15 +352,26 @@ impl Follower {
         let read = std::mem::take(&mut *self.read.lock());
         let pick = self.on_threads(read, |this, parts| {
             let mut of_files = Gather::new(|chunk| this.write(&chunk));
+            let mut aside = Gather::new(|chunk| this.write_to(&chunk, |it| &mut it.aside));
+            let (node, watch) = (&this.uploads.node, this.watch.lock().clone());
             for (read, stored) in parts {
                 // A chunk with the blank nodes of two parts of the head would make them one part for good.
                 let mut of_head = Gather::new(|chunk| this.write(&chunk));
-                let take = |rows| if stored.is_empty() { of_files.push(rows) } else { of_head.push(rows) };
+                let mut keep =
+                    |rows| if stored.is_empty() { of_files.push(rows) } else { of_head.push(rows) };
+                let mut search = watch
+                    .concerns(!stored.is_empty())
+                    .then(|| Search::new(&node.config.data, memory_bytes(node)));
+                let take = |rows| match &mut search {
+                    Some(search) => search.push_picked(rows, &watch),
+                    None => keep(rows),
+                };
                 let post = |to, message, entries: &_| this.post(to, message, entries);
                 this.share.pick(&read, |number| this.read_stored(stored[number].0), &post, take)?;
+                search.map_or(Ok(()), |it| it.finish_picked(&watch, |rows| aside.push(rows), keep))?;
                 of_head.cut()?;
             }
-            of_files.cut()
+            aside.cut().and_then(|()| of_files.cut())
         });
         pick.await.map(|_| failpoint("release-after-picking"))
     }
@@ -345,7 +382,7 @@ impl Follower {
             let tally = this.share.finish(|rows| gather.push(rows))?;
             gather.cut().map(|()| tally)
         });
-        Ok(Written { tally: finish.await?[0], chunks: std::mem::take(&mut *self.chunks.lock()) })
+        Ok(Written { tally: finish.await?[0], ..std::mem::take(&mut *self.written.lock()) })
     }
 
     async fn write_all(self: &Arc<Self>) -> Result<Written, Error> {
@@ -357,8 +394,6 @@ impl Follower {
             }
             gather.cut()
         });
-        write
-            .await
-            .map(|_| Written { chunks: std::mem::take(&mut *self.chunks.lock()), ..Written::default() })
+        write.await.map(|_| std::mem::take(&mut *self.written.lock()))
     }
 }

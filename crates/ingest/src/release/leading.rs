@@ -3,10 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessera_api::HashedMasks;
 use tessera_catalog::{Batch, Catalog, FileId, NewChunk, NodeId};
 use tessera_consensus::addressee;
 use tessera_difference::{Age, Plan, Tally, Wanted, parts};
@@ -15,7 +17,8 @@ use tessera_peer::Channel;
 use tessera_rdf::Piece;
 use tokio::time::timeout;
 
-use super::messages::{Answer, CHANNEL, Open, SILENCE_MAX, Step, Stored, Summary, Written};
+use super::messages::{Answer, CHANNEL, Effort, Open, SILENCE_MAX, Step, Stored, Summary, Written};
+use super::recalling::Recall;
 use super::staged::{File, Sent};
 use super::{Body, Located, Name};
 use crate::distinct::Distinct;
@@ -45,6 +48,8 @@ pub(crate) struct Compared {
     pub chunks: [Vec<NewChunk>; 2],
     /// How many rows the filter has passed.
     pub rows: u64,
+    /// The corrected structures that go, for the release's record.
+    pub remembered: Option<HashedMasks>,
 }
 
 struct Member {
@@ -57,7 +62,7 @@ impl Member {
         &mut self,
         own: &Node,
         step: &(impl Serialize + Sync),
-    ) -> Result<T, Error> {
+    ) -> Result<(T, Effort), Error> {
         let (node, channel) = (self.node, &mut self.channel);
         let failed = |why: &dyn std::fmt::Display| {
             Error::unavailable(format!(
@@ -74,7 +79,7 @@ impl Member {
                 let answer = timeout(SILENCE_MAX, channel.receiver.receive()).await;
                 match answer.map_err(|it| failed(&it))?.map_err(|it| failed(&it))? {
                     Answer::Busy => {}
-                    Answer::Done(done) => return Ok(done),
+                    Answer::Done(done, effort) => return Ok((done, effort)),
                     Answer::Failed(why, true) => return Err(Error::bad_input(why)),
                     Answer::Failed(why, false) => return Err(failed(&why)),
                 }
@@ -115,7 +120,7 @@ impl Drop for Comparison {
 }
 
 /// The chunks with rows of the `head`, in order.
-fn chunks_of(head: &[(String, Arc<Batch>)]) -> Vec<Stored> {
+pub(crate) fn chunks_of(head: &[(String, Arc<Batch>)]) -> Vec<Stored> {
     // A difference has lost some of its rows or of its base's, if it was purged in a draft or comes after another base.
     let is_linked = crate::is_linked(head);
     let chunks = head.iter().zip(1..).flat_map(|((_, it), batch)| {
@@ -185,7 +190,7 @@ impl Comparison {
             let (first_chunk, name) = (FileId { job, number: state.many_file_numbers() }, self.name.clone());
             let (nodes, files) = (nodes.clone(), files.get(&node).cloned().unwrap_or_default());
             let open = Open { comparison, leader, plan, nodes, number, name, files, first_chunk };
-            let summary: Summary = member.ask(&uploads.node, &open).await?;
+            let (summary, _): (Summary, _) = member.ask(&uploads.node, &open).await?;
             self.members.push(member);
             sent.add(summary.sent);
             distinct.merge(&summary.distinct);
@@ -204,12 +209,38 @@ impl Comparison {
         &mut self,
         mut step: impl FnMut(usize) -> Step,
     ) -> Result<Vec<T>, Error> {
-        let node = &self.uploads.node;
+        let (node, began, mut name) = (&self.uploads.node, Instant::now(), "");
         let steps = self.members.iter_mut().enumerate().map(|(number, member)| {
             let step = step(number);
-            async move { member.ask(node, &step).await }
+            name = step.name();
+            async move {
+                let (done, effort) = member.ask(node, &step).await?;
+                Ok::<_, Error>((done, (began.elapsed().as_millis() as u64, member.node, effort)))
+            }
         });
-        try_join_all(Vec::from_iter(steps)).await
+        let (all, ends) = try_join_all(Vec::from_iter(steps)).await?.into_iter().unzip();
+        self.log_step(name, ends);
+        Ok(all)
+    }
+
+    /// Given after how many milliseconds each node ended it. The bytes are those of the mean node.
+    fn log_step(&self, step: &str, mut ends: Vec<(u64, NodeId, Effort)>) {
+        ends.sort_by_key(|it| it.0);
+        let mean = |of: fn(&Effort) -> u64| ends.iter().map(|it| of(&it.2)).sum::<u64>() / ends.len() as u64;
+        let (ms, last, _) = ends[ends.len() - 1];
+        tracing::info!(
+            batch = self.name.id,
+            step,
+            ms,
+            first_ms = ends[0].0,
+            median_ms = ends[ends.len() / 2].0,
+            last = %self.uploads.node.consensus.local().name(last),
+            read = mean(|it| it.read),
+            fetched = mean(|it| it.fetched),
+            sent = mean(|it| it.sent),
+            written = mean(|it| it.written),
+            "a step of a comparison"
+        );
     }
 
     /// Takes all steps, once it is open. Without a `head`, all rows are written.
@@ -219,12 +250,16 @@ impl Comparison {
         head: &[(String, Arc<Batch>)],
     ) -> Result<Compared, Error> {
         self.sift(state).await?;
-        let rows = self.located.sent.rows - state.content.filtered().map_or(0, |it| it.triples);
-        let (stored, mut all) = (chunks_of(head), Written::default());
-        for Written { tally, chunks } in
-            if head.is_empty() { self.all(|_| Step::WriteAll).await? } else { self.compare(&stored).await? }
-        {
+        let sent = self.located.sent.rows;
+        let passed = || sent - state.content.filtered().map_or(0, |it| it.triples);
+        let (stored, mut all, rows) = (chunks_of(head), Written::default(), passed());
+        let mut recall = Recall::of(&self.uploads, &self.name).await?;
+        for Written { tally, chunks, aside } in match head.is_empty() {
+            true => self.all(|_| Step::WriteAll).await?,
+            false => self.compare(&stored, &mut recall).await?,
+        } {
             all.tally.merge(tally);
+            all.aside.iter_mut().zip(aside).for_each(|(all, more)| all.extend(more));
             all.chunks.iter_mut().zip(chunks).for_each(|(all, more)| all.extend(more));
         }
         let [came, went] = all.chunks.each_ref().map(|it| it.iter().map(|it| it.triples).sum::<u64>());
@@ -233,6 +268,7 @@ impl Comparison {
         } else if came != rows {
             return Err(Error::internal("not all rows of a release were written"));
         }
+        let remembered = recall.settle(&self.uploads, state, all.aside, &mut all.chunks).await?;
         let (Tally { entries, suspects, oversized, .. }, nodes) = (all.tally, self.members.len());
         tracing::info!(
             batch = self.name.id,
@@ -245,7 +281,7 @@ impl Comparison {
             oversized,
             "compared a release"
         );
-        Ok(Compared { chunks: all.chunks, rows })
+        Ok(Compared { chunks: all.chunks, rows: passed(), remembered })
     }
 
     async fn sift(&mut self, state: &UploadState) -> Result<(), Error> {
@@ -257,7 +293,7 @@ impl Comparison {
         Ok(())
     }
 
-    async fn compare(&mut self, stored: &[Stored]) -> Result<Vec<Written>, Error> {
+    async fn compare(&mut self, stored: &[Stored], recall: &mut Recall) -> Result<Vec<Written>, Error> {
         let (catalog, nodes) =
             (self.uploads.node.consensus.local(), Vec::from_iter(self.members.iter().map(|it| it.node)));
         let shares = deal(&catalog, &nodes, stored.iter().map(|it| vec![*it]).collect());
@@ -277,7 +313,8 @@ impl Comparison {
             }
         }
         let shares = deal(&catalog, &nodes, joined);
-        self.all::<()>(|number| Step::ReadParts(shares[number].clone())).await?;
+        let watch = recall.watch(&self.uploads, !blank.is_empty()).await?;
+        self.all::<()>(|number| Step::ReadParts(shares[number].clone(), watch.clone())).await?;
         self.all::<()>(|_| Step::Pair).await?;
         self.all::<()>(|_| Step::Pick).await?;
         self.all::<()>(|_| Step::Pair).await?;

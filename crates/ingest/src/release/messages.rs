@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Chunk, FileId, NewChunk, NodeId};
-use tessera_difference::{Age, Message, Plan, Tally};
+use tessera_difference::{Age, Message, Plan, Tally, Watch};
 use tessera_peer::Call;
 
 use super::Name;
@@ -44,7 +44,7 @@ pub(super) struct Summary {
 }
 
 /// A chunk of the head.
-pub(super) type Stored = (Chunk, Age);
+pub(crate) type Stored = (Chunk, Age);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Step {
@@ -52,8 +52,8 @@ pub(super) enum Step {
     Sift(Pass, bool, Box<Found>),
     /// Reads its files, and those of these chunks that have no blank nodes. Is answered with the others and their scopes.
     Read(Vec<Stored>),
-    /// Reads these parts of the head.
-    ReadParts(Vec<Vec<Stored>>),
+    /// Reads these parts of the head. From now on it sets the watched structures aside.
+    ReadParts(Vec<Vec<Stored>>, Watch),
     Pair,
     Pick,
     /// Is answered with [`Written`].
@@ -64,17 +64,46 @@ pub(super) enum Step {
     DropRows,
 }
 
+impl Step {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Sift(..) => "sift",
+            Self::Read(_) => "read",
+            Self::ReadParts(..) => "read parts",
+            Self::Pair => "pair",
+            Self::Pick => "pick",
+            Self::Finish => "finish",
+            Self::WriteAll => "write all",
+            Self::DropRows => "drop rows",
+        }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Written {
     pub tally: Tally,
     /// Those that add, and those that delete.
     pub chunks: [Vec<NewChunk>; 2],
+    /// The same for the watched structures, about which the leader decides.
+    pub aside: [Vec<NewChunk>; 2],
+}
+
+/// The bytes of one step on one node, for the log.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Effort {
+    /// Of the head's chunks, and of those among them that other nodes hold.
+    pub read: u64,
+    pub fetched: u64,
+    /// Of entries for other nodes.
+    pub sent: u64,
+    /// Of new chunks.
+    pub written: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer<T> {
     Busy,
-    Done(T),
+    Done(T, Effort),
     /// The flag says whether it is the release that is at fault.
     Failed(String, bool),
 }

@@ -10,13 +10,14 @@ mod following;
 mod leading;
 mod locating;
 mod messages;
+mod recalling;
 mod senders;
 mod staged;
 mod staging;
 
 use std::sync::Arc;
 
-pub(crate) use self::leading::{Compared, Comparison};
+pub(crate) use self::leading::{Compared, Comparison, chunks_of};
 pub use self::locating::Located;
 pub use self::senders::Sender;
 pub(crate) use self::staged::Staged;

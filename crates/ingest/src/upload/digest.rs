@@ -110,7 +110,7 @@ impl Uploads {
         Ok((hash, Some(NewChunk { file, triples })))
     }
 
-    pub(super) async fn write_chunk(&self, state: &UploadState, content: Bytes) -> Result<NewFile, Error> {
+    pub(crate) async fn write_chunk(&self, state: &UploadState, content: Bytes) -> Result<NewFile, Error> {
         let id = FileId { job: self.job_of(state).await?, number: state.files_made.fetch_add(1, Relaxed) };
         let mut file = NewFile { label: label_of(id, &content), holders: Vec::new() };
         self.complete_copies(&mut file, content).await?;

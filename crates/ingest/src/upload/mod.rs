@@ -47,6 +47,8 @@ pub(crate) struct UploadState {
     job: OnceCell<OpenJob>,
     /// The chunks that are not in files yet, since the batch may still turn out to be small.
     unwritten: Mutex<Vec<Bytes>>,
+    /// What the record of a release remembers of corrected structures.
+    remembered: Mutex<Option<tessera_api::HashedMasks>>,
     /// Its record, if it has been saved before and cannot be read.
     unreadable: Option<Arc<tessera_catalog::Batch>>,
     /// No batch up to this sequence number has its id.
@@ -254,8 +256,8 @@ impl Uploads {
                 blocked_digest: state.passed().map_or(0, |it| it.short_digest()),
                 filtered: state.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add,
-                masks: Vec::new(),
                 ages: Default::default(),
+                masks: Vec::from_iter(state.remembered.lock().take()),
             },
             ..source
         };
@@ -408,6 +410,7 @@ impl Uploads {
             is_repeat,
             job: OnceCell::new_with(job),
             unwritten: Mutex::default(),
+            remembered: Mutex::default(),
             unreadable,
             new_through: if saved.is_none() { catalog.inputs.last_sequence() } else { 0 },
             files_made: AtomicU64::new(0),

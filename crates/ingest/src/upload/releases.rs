@@ -74,7 +74,7 @@ impl Uploads {
             }
         };
         Box::pin(self.teach_filter(&state)).await?;
-        let Compared { chunks: [came, went], rows } = compared;
+        let Compared { chunks: [came, went], rows, remembered } = compared;
         let [came_rows, went_rows] = [&came, &went].map(|it| it.iter().map(|it| it.triples).sum::<u64>());
         let base = head.last().filter(|_| !new.intent.resets);
         let unclear = state.content.filtered().map_or(0, |it| it.unclear);
@@ -98,7 +98,7 @@ impl Uploads {
                     clearing.into_iter().filter(|_| base.is_none()).map(Ok).collect::<Vec<_>>().into_iter(),
                 );
                 let chunks = [self.digest_all(first, &state, AS_IT_IS).await?.1, went, came].concat();
-                new.delivery.rows = Some(rows);
+                (new.delivery.rows, *state.remembered.lock()) = (Some(rows), remembered);
                 new.delivery.difference = base.map(|(id, _)| Difference {
                     base: id.clone(),
                     came: came_rows,

@@ -2,7 +2,7 @@
 //!
 //! A masked row that the head lacks is in conflict if the head has a *rival*: another value of that subject and predicate which nobody
 //! has edited, and which came when the masked one left, or later than that or than the mask. An older value is one of several, and no rival.
-//! If the subject is blank, a changed structure has new labels. The rival then has the same predicate and object, and came as the row left.
+//! If the subject is blank, a changed structure has new labels. The rival then has the same predicate and object, and came as the row left, or later.
 
 use tessera_api::{CorrectedRow, CorrectionState};
 use tessera_rdf::{Kind, UNNAMED_GRAPH};
@@ -69,13 +69,12 @@ impl<'a> Suspect<'a> {
         Some(Self { row, graph, edited, pattern, left, ages })
     }
 
-    /// Whether a `value` that has been supplied `since` some release came as the row left or, for a named subject, later.
+    /// Whether a `value` that has been supplied `since` some release came as the row left, or later.
     pub fn came_as_it_left(&self, value: &[&[u8]; 3], since: u64) -> bool {
-        let is_named = self.pattern[0].is_some();
         match self.left {
             Left::Never => false,
-            Left::With(left) => since == left || (is_named && since > left),
-            Left::Folded if since > self.ages.base => is_named,
+            Left::With(left) => since >= left,
+            Left::Folded if since > self.ages.base => true,
             Left::Folded => self.ages.has(Age::CameAsItLeft(self.edited, value)),
         }
     }

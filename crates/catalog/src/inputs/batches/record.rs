@@ -219,7 +219,7 @@ impl Batch {
             .chain(self.source.difference().map(|it| &it.base))
             .chain(&traces.request)
             .chain(&traces.reason)
-            .chain(traces.masks.iter().map(|it| &it.triples))
+            .chain(traces.masks.iter().flat_map(|it| [&it.triples, &it.structures]))
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();

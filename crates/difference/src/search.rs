@@ -1,0 +1,156 @@
+//! Takes a few structures out of a part of any size, by their labels or their shapes.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tessera_rdf::{Action, Chunk};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::bits::Bits;
+use crate::form::{labels, lasting_hasher};
+use crate::hashed::is_blank;
+use crate::share::with_action;
+use crate::{Age, Entry, Hasher, Part};
+
+/// Some blank nodes, by hashes that records have. A false match only has a structure looked at.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Labels(pub(crate) HashSet<u64>);
+
+pub(crate) fn label_hash(label: &[u8]) -> u64 {
+    xxh3_64(label)
+}
+
+impl Labels {
+    /// Those of a `chunk`.
+    pub fn of(chunk: &Chunk) -> Self {
+        Self(labels(chunk).map(label_hash).collect())
+    }
+
+    /// Takes in some others.
+    pub fn merge(&mut self, others: Self) {
+        self.0.extend(others.0);
+    }
+
+    /// Keeps only those that the `others` have too.
+    pub fn only(&mut self, others: &Self) {
+        self.0.retain(|it| others.0.contains(it));
+    }
+
+    /// How many they are.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether this term is one of them.
+    #[inline]
+    pub fn has(&self, term: &[u8]) -> bool {
+        !self.0.is_empty() && is_blank(term) && self.0.contains(&label_hash(term))
+    }
+}
+
+/// The structures about which only [`Memory::settle`](crate::Memory::settle) can decide.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Watch {
+    /// The labels that are remembered.
+    pub held: Labels,
+    /// Those that edits name.
+    pub edited: Labels,
+    /// How many of each shape are remembered.
+    pub(crate) shapes: HashMap<u64, usize>,
+}
+
+impl Watch {
+    /// Whether any may be among the rows of the head, or else of the release.
+    pub fn concerns(&self, is_head: bool) -> bool {
+        self.held.count() > 0 || (is_head && self.edited.count() > 0)
+    }
+}
+
+/// Keeps its chunks on disk.
+pub struct Search {
+    hasher: Hasher,
+    part: Part,
+    /// That of the picked rows.
+    action: Action,
+}
+
+impl Search {
+    /// It has the same memory as a [`Part`].
+    pub fn new(folder: &Path, memory_bytes: usize) -> Self {
+        Self { hasher: lasting_hasher(), part: Part::new(folder, memory_bytes), action: Action::Add }
+    }
+
+    /// Adds a chunk of a head. The structures of the terms at the `sought` positions will be found, unless they are dead.
+    pub fn push(&mut self, chunk: Chunk, age: Age, mut sought: Vec<u32>) -> io::Result<()> {
+        sought.retain(|at| is_blank(chunk.terms.get(*at as usize)));
+        let mut hashed = self.hasher.hash_aged(chunk, age)?;
+        hashed.hold(&sought);
+        self.part.push(&hashed)
+    }
+
+    /// The rows of those.
+    pub fn finish(self) -> io::Result<Vec<Chunk>> {
+        let mut found = Vec::new();
+        self.divide(&HashMap::new(), |rows, is_found| {
+            found.extend(is_found.then_some(rows));
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Adds some `rows` that have been [picked](crate::Share::pick) from one part.
+    pub fn push_picked(&mut self, rows: Chunk, watch: &Watch) -> io::Result<()> {
+        let Some(first) = rows.operations.first() else { return Ok(()) };
+        self.action = first.action;
+        let watched =
+            (0..).zip(rows.terms.iter()).filter(|(_, it)| watch.held.has(it) || watch.edited.has(it));
+        let watched = watched.map(|it| it.0).collect();
+        self.push(with_action(rows, Action::Add), Age::NEW, watched)
+    }
+
+    /// Gives all those rows back, as `watched` or as `others`.
+    pub fn finish_picked(
+        self,
+        watch: &Watch,
+        mut watched: impl FnMut(Chunk) -> io::Result<()>,
+        mut others: impl FnMut(Chunk) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (action, none) = (self.action, HashMap::new());
+        self.divide(if action == Action::Add { &watch.shapes } else { &none }, |rows, is_found| {
+            let rows = with_action(rows, action);
+            if is_found { watched(rows) } else { others(rows) }
+        })
+    }
+
+    /// It also finds structures of these `shapes`, up to so many of each.
+    fn divide(
+        self,
+        shapes: &HashMap<u64, usize>,
+        mut take: impl FnMut(Chunk, bool) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut part, mut counts) = (self.part.seal(&self.hasher)?, HashMap::<u64, usize>::new());
+        let mut roots = std::mem::take(&mut part.held);
+        for extent in &part.shapes {
+            for entry in part.read::<Entry>(*extent)?.into_iter().filter(|it| shapes.contains_key(&it.key)) {
+                let count = counts.entry(entry.key).or_default();
+                *count += 1;
+                _ = *count <= shapes[&entry.key] && roots.insert(entry.place() as usize);
+            }
+        }
+        for (number, kept) in part.chunks.iter().enumerate() {
+            let (nodes, mut found, chunk) =
+                (Bits(part.read(kept.nodes)?), Bits::default(), part.open(number)?);
+            for (position, root) in nodes.iter().zip(part.read::<u32>(part.roots[number])?) {
+                _ = roots.has(root as usize) && found.insert(position);
+            }
+            let is_found = |row: [u32; 3]| found.has(row[0] as usize) || found.has(row[2] as usize);
+            if !found.0.is_empty() {
+                take(chunk.select(is_found)?, true)?;
+            }
+            take(chunk.select(|row| !is_found(row))?, false)?;
+        }
+        Ok(())
+    }
+}

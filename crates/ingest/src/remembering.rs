@@ -1,0 +1,235 @@
+//! Keeps the [`Memory`] of a source's corrected structures in the records of its releases, so that whatever carries those carries it.
+//!
+//! A purge adds the structures from which it is about to erase a masked row. A [comparison](crate::release) adds those that its release lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_api::{GraphPatterns, HashedMasks};
+use tessera_catalog::{Batch, Catalog, Chunk as Stored};
+use tessera_difference::{Labels, Memory, Search, parts, scopes, structures};
+use tessera_node::Error;
+use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, PackedChunk, graph_hash};
+use tessera_writes::{Masks, Sources};
+use tokio::task::spawn_blocking;
+
+use crate::blocking::stopping_term;
+use crate::masks::Place;
+use crate::release::chunks_of;
+use crate::{Filter, Uploads};
+
+const CHUNKS_AT_ONCE: usize = 16;
+/// A release remembers no structure for further labels. If one of those misses a release, its return is a conflict.
+const EDITED_LABELS_MAX: usize = 1 << 20;
+
+pub(crate) fn memory_of(sources: &Sources, graph: &str) -> Result<Memory, Error> {
+    let mut memory = Memory::default();
+    for record in sources.remembered(graph_hash(graph)) {
+        memory.read(&BASE64_STANDARD.decode(record).map_err(Error::internal)?).map_err(Error::internal)?;
+    }
+    Ok(memory)
+}
+
+/// What the record of a release of the `graph` is to get.
+pub(crate) fn news_of(memory: &mut Memory, graph: &str) -> io::Result<Option<HashedMasks>> {
+    let (graph, structures) = (graph_hash(graph), memory.take_news()?.map(|it| BASE64_STANDARD.encode(it)));
+    Ok(structures.map(|structures| HashedMasks { key: 0, graph, triples: String::new(), structures }))
+}
+
+/// The labels in the edits `after` a sequence, which may reach a `graph`, and which are `among` some. Erasures do not count, and the
+/// labels of a plain file are its own.
+pub(crate) async fn edited_labels(
+    uploads: &Uploads,
+    catalog: &Arc<Catalog>,
+    after: u64,
+    graph: Option<&str>,
+    among: Option<&Labels>,
+) -> Result<Labels, Error> {
+    let (mut pages, mut all) = (uploads.node.pages(catalog.clone(), after), Labels::default());
+    let graph = graph.map(|it| GraphPatterns(vec![it.to_owned()]));
+    while let Some(page) = pages.next().await? {
+        let edits = page.iter().filter(|(id, it)| {
+            (it.band(id), it.withdrawn.is_none()) == (Band::Edit, true)
+                && !(it.source.traces.is_plain || it.is_erasure(id) || catalog.is_batch_lost(it))
+                && graph.as_ref().is_none_or(|graph| it.may_reach(graph))
+        });
+        let read = |chunk: Stored| async move { uploads.with_chunk(&chunk, |it| Labels::of(&it)).await };
+        let chunks = Vec::from_iter(edits.flat_map(|it| it.1.chunks.iter().copied()));
+        let mut each = stream::iter(chunks).map(read).buffer_unordered(CHUNKS_AT_ONCE);
+        while let Some(mut labels) = each.try_next().await? {
+            among.into_iter().for_each(|it| labels.only(it));
+            if among.is_some() || all.count() + labels.count() <= EDITED_LABELS_MAX {
+                all.merge(labels);
+            }
+        }
+    }
+    Ok(all)
+}
+
+/// What a purge keeps for the structures that it cuts.
+#[derive(Default)]
+pub(crate) struct Kept {
+    /// For the records of some heads, by their ids.
+    pub by_head: BTreeMap<String, HashedMasks>,
+    /// The rows of the structures that the filter would let in again. An erasure's masks of these must stay.
+    pub unfiltered: Chunk,
+}
+
+/// Tells which structures of the heads are to be remembered.
+#[derive(Default)]
+struct Sought {
+    /// The masks of corrections.
+    corrected: Masks,
+    /// Those of erasures.
+    erased: Masks,
+    /// The erased nodes that another edit names. Perhaps only that has linked them to the person.
+    linked: Labels,
+    /// Those of all these nodes, unless an edit masks rows without naming them.
+    scopes: BTreeSet<u64>,
+    is_anywhere: bool,
+}
+
+impl Sought {
+    async fn of(uploads: &Uploads, catalog: &Arc<Catalog>, places: &[Place]) -> Result<Self, Error> {
+        let (mut this, mut erased, mut erased_scopes) = (Self::default(), Labels::default(), BTreeSet::new());
+        for place in places {
+            for (sequence, id, batch) in &place.batches {
+                let (Some(masks), is_erasure) = (place.by_batch.get(sequence), batch.is_erasure(id)) else {
+                    continue;
+                };
+                let all = if is_erasure { &mut this.erased } else { &mut this.corrected };
+                masks.to_record().iter().for_each(|it| all.add(it));
+                for chunk in Vec::from_iter(batch.chunks.iter().filter(|it| batch.may_remove_in(it))) {
+                    let look = |chunk: Chunk| {
+                        let clears = chunk.changes().any(|it| it.0 == Action::Clear);
+                        (clears, Labels::of(&chunk), scopes(&chunk.pack(false)))
+                    };
+                    let (clears, labels, scopes) = uploads.with_chunk(chunk, look).await?;
+                    this.is_anywhere |= clears;
+                    if is_erasure { &mut erased_scopes } else { &mut this.scopes }
+                        .extend(scopes.into_iter().flatten());
+                    erased.merge(if is_erasure { labels } else { Labels::default() });
+                }
+            }
+        }
+        for place in places.iter().take(if erased.count() > 0 { usize::MAX } else { 0 }) {
+            let after = if place.draft.is_some() { catalog.inputs.last_sequence() } else { 0 };
+            let view = catalog.clone().with_draft(place.draft.as_deref());
+            this.linked.merge(edited_labels(uploads, &view, after, None, Some(&erased)).await?);
+        }
+        this.scopes.extend(erased_scopes.into_iter().filter(|_| this.linked.count() > 0));
+        Ok(this)
+    }
+
+    /// The positions of terms whose structures are sought.
+    fn terms_in(&self, chunk: &Chunk) -> Vec<u32> {
+        let hides = self.corrected.hides_in(chunk);
+        let rows = chunk.changes().flat_map(|(_, graph, rows)| rows.iter().map(move |it| (graph, *it)));
+        let corrected = rows.filter(|&(graph, row)| hides(graph, row)).flat_map(|(_, row)| [row[0], row[2]]);
+        corrected
+            .chain((0..).zip(chunk.terms.iter()).filter(|it| self.linked.has(it.1)).map(|it| it.0))
+            .collect()
+    }
+
+    /// The rows of those structures in a `head`.
+    async fn find(
+        self: &Arc<Self>,
+        uploads: &Uploads,
+        head: &[(String, Arc<Batch>)],
+    ) -> Result<Vec<Chunk>, Error> {
+        let (node, stored) = (&uploads.node, chunks_of(head));
+        let survey = |chunk: Stored| async move {
+            let bytes = node.read_chunk(chunk).await.map_err(Error::unavailable)?;
+            let found = spawn_blocking(move || scopes(&PackedChunk::decode(&bytes).ok()?)).await;
+            found.map_err(Error::internal)?.ok_or_else(|| Error::internal("a chunk makes no sense"))
+        };
+        let each = stream::iter(Vec::from_iter(stored.iter().map(|it| it.0))).map(survey);
+        let (all, mut found): (Vec<_>, _) = (each.buffered(CHUNKS_AT_ONCE).try_collect().await?, Vec::new());
+        let is_sought = |at: &usize| all[*at].iter().any(|it| self.is_anywhere || self.scopes.contains(it));
+        for part in Vec::from_iter(parts(all.iter()).into_iter().filter(|part| part.iter().any(is_sought))) {
+            // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
+            let mut search = Search::new(&node.config.data, node.reasoning_bytes() as usize / 4);
+            for at in part {
+                let ((chunk, age), this) = (stored[at], self.clone());
+                let push = move |chunk| {
+                    let sought = this.terms_in(&chunk);
+                    search.push(chunk, age, sought).map(|()| search)
+                };
+                search = uploads.with_chunk(&chunk, push).await?.map_err(Error::unavailable)?;
+            }
+            found.extend(
+                spawn_blocking(|| search.finish())
+                    .await
+                    .map_err(Error::internal)?
+                    .map_err(Error::unavailable)?,
+            );
+        }
+        Ok(found)
+    }
+
+    /// Remembers the structures that were `found`, as the `filter` will leave them in a release.
+    fn remember(
+        &self,
+        found: &[Chunk],
+        filter: &Filter,
+        memory: &mut Memory,
+        unfiltered: &mut ChunkBuilder,
+    ) -> io::Result<()> {
+        for structure in structures(found) {
+            let marks = filter.marks_in(&structure);
+            let rows =
+                || structure.changes().flat_map(|(_, graph, rows)| rows.iter().map(move |it| (graph, *it)));
+            if rows().any(|(graph, row)| stopping_term(&marks, graph, row).is_some()) {
+                let left = structures(&[self.erased.sift(&structure).unwrap_or(structure)]);
+                left.iter()
+                    .filter(|it| !self.terms_in(it).is_empty())
+                    .try_for_each(|it| memory.remember(it))?;
+            } else {
+                let text = |row: [u32; 3]| row.map(|at| structure.terms.get(at as usize));
+                rows()
+                    .for_each(|(graph, row)| unfiltered.push(Action::Add, structure.graph(graph), text(row)));
+                memory.remember(&structure)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// For `places` that have their masks, before anything is rewritten. The live heads whose records change are added to the first.
+pub(crate) async fn at_purge(
+    uploads: &Uploads,
+    (catalog, through): (&Arc<Catalog>, u64),
+    places: &mut [Place],
+) -> Result<Kept, Error> {
+    let (sought, mut by_head) = (Arc::new(Sought::of(uploads, catalog, places).await?), BTreeMap::new());
+    let (mut unfiltered, mut seen) = (ChunkBuilder::default(), BTreeSet::new());
+    let is_any = sought.is_anywhere || !sought.scopes.is_empty();
+    for place in places.iter_mut().take(if is_any { usize::MAX } else { 0 }) {
+        let before = if place.draft.is_some() { u64::MAX } else { through + 1 };
+        let heads = place.sources.heads_before(before).filter(|it| seen.insert(it.batch.clone()));
+        for graph in Vec::from_iter(heads.map(|it| it.graph.clone())) {
+            let head =
+                uploads.head_batches_before(catalog, place.draft.as_deref(), Some(&graph), before).await?;
+            let Some((id, latest)) = head.last().cloned() else { continue };
+            let (found, mut memory) =
+                (sought.find(uploads, &head).await?, memory_of(&place.sources, &graph)?);
+            let (sought, filter) = (sought.clone(), uploads.filter(catalog));
+            let remember = move || {
+                sought.remember(&found, &filter, &mut memory, &mut unfiltered)?;
+                news_of(&mut memory, &graph).map(|news| (news, unfiltered))
+            };
+            let news;
+            (news, unfiltered) =
+                spawn_blocking(remember).await.map_err(Error::internal)?.map_err(Error::internal)?;
+            if let Some(news) = news {
+                by_head.insert(id.clone(), news);
+                place.batches.extend(place.draft.is_none().then_some((latest.sequence, id, latest)));
+            }
+        }
+    }
+    Ok(Kept { by_head, unfiltered: unfiltered.finish() })
+}
