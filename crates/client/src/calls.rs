@@ -182,7 +182,7 @@ impl Client {
     /// What all tries of a request name, so that none undoes a later cancellation.
     pub fn last_cancellation(&self) -> Result<u64, Error> {
         match self.get(&["runs", "last-cancellation"]) {
-            // Release 0.4 has no such route. If it is the token that is refused, the request itself should be, and so be in the audit log.
+            // If it is the token that is refused, the request itself should be, and so be in the audit log.
             Err(error) if matches!(error.status(), Some(400..=403)) => Ok(u64::MAX),
             answer => answer,
         }

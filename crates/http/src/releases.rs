@@ -273,7 +273,11 @@ impl Publication<'_> {
         let (mut sizes, drops_any) =
             (Vec::new(), batches.iter().any(|(id, it)| it.source.part(id) == Part::Dropped));
         for &(id, batch) in batches {
-            if batch.source.delivery.as_ref().is_some_and(|it| it.tenth) {
+            // Release 0.4 did not record whether a file was forced. One without triples is checked like a `DROP`.
+            let source = &batch.source;
+            let may_be_unforced =
+                !source.traces.numbers_by_graph && source.kind == BatchKind::Replace && batch.triples() > 0;
+            if source.delivery.as_ref().map_or(may_be_unforced, |it| it.tenth) {
                 let few = if drops_any { 0 } else { 10 * batch.distinct_triples() };
                 sizes.push((id, batch, self.reads.batches.size(&self.before(catalog, batch), few).await?));
             }

@@ -222,6 +222,10 @@ fn its_drafts_undo_no_later_live_change() {
                 false => drop(cluster.tessera(&["draft", "publish", draft])),
             }
         }
+        if is_overtaken {
+            let seen = get(&cluster, "/versions/latest")["version"].to_string();
+            refused(&cluster, &["draft", "publish", "stub", "--if-match", &seen], 2, "under a tenth");
+        }
     }
 }
 
