@@ -249,6 +249,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 
 ## Trying to break it
 - [A review of the tests that differences and corrections changed](review-of-changed-tests.md)
+- [An independent test of nights, under failures](independent-test-of-nights.md)
 - [An independent test of differences, corrections and folds](independent-test-of-differences-and-corrections.md)
 - [An independent test of erasure and the archive](an-independent-test-of-erasure-and-the-archive.md)
 - [An independent test of loading and reading](independent-test-of-loading-and-reading.md)

@@ -49,7 +49,7 @@ The leader records the result only if it has as many rows as the chain adds, les
 
 The catalog's simulation folds at random from old copies of the catalog, and catches two planted bugs: collecting what a version needs, and withdrawing a base.
 At seed 77 it found a real one: a release that was withdrawn from the middle of a chain was missing from a base that older versions shared with it. Such a rewrite is now refused.
-A third planted bug, folding while a run loads the old chunks, went unnoticed in 100 seeds, since the simulated releases have no facts. So that guard has no test.
+A third planted bug, folding while a run loads the old chunks, went unnoticed in 100 seeds, since the simulated releases have no facts. It is caught now that the simulation compares the chunks of what an attempt loads before and after each fold.
 
 ## Figures
 Thirty nights of `generate --dump blank --triples 2M`, on three nodes of one worker with eight partitions and `keep-changes 0s`. It is one run of a test build on a crowded machine, so trust the bytes.

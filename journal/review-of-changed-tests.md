@@ -3,7 +3,9 @@
 Somebody who wrote none of them read the changes to existing tests from 3f7a689b to 15f8f2df, and ran nothing. None hides a loss or a wrong closure. Eleven were justified and as strict as before.
 Two expect what the product should not do, and are [known issues](../docs/known-issues.md) now: the needless refusals of drafts, and what `verify` excused after an edit that names no graph. The latter is mended, and its test is strict again.
 
-## Weaker than before, and not yet mended
+## Weaker than before
+All are strict again: [what that showed](independent-test-of-nights.md#strict-again).
+
 | test | what it would miss | to make it strict |
 |---|---|---|
 | `drafts histories` | That every draft is refused. | Publish with `--if-match`, allow only conflicts of heads, and count the publications. |
@@ -15,6 +17,7 @@ Two expect what the product should not do, and are [known issues](../docs/known-
 | the catalog's `zones` and `placement` | An uneven placement with three copies on 200 machines. | Add that case. |
 
 ## Other gaps that the authors reported
+These have been closed since.
 - Seeds 264 and 356 of the catalog's simulation with folds break "progress". They are not diagnosed. The suite has seeds 0 to 150.
 - No test catches one planted bug: a fold during a load. Two others, of the engine, now fail `engine/tests/shortcuts.rs`.
 - `faults/` has no scenario with differences or folds. Cluster tests with failpoints cover them.

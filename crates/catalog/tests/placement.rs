@@ -413,3 +413,18 @@ fn a_run_that_is_loading_goes_on_with_other_shares_only_if_a_member_stays_much_s
         assert!(current(&catalog).nodes().iter().all(|node| partitions_of(&catalog, *node) <= 20), "{case}");
     }
 }
+
+#[test]
+fn with_a_spare_copy_200_machines_still_share_the_partitions_evenly() {
+    for (nodes_each, workers) in [(1, 4), (2, 2)] {
+        let nodes = (0..200 * nodes_each).map(|node| profile(node, node / nodes_each, workers));
+        let mut catalog = Catalog::default();
+        catalog.apply(&Command::Create { nodes: nodes.collect(), rules: Rules::default() }).unwrap();
+        let homes = policy::place(&catalog, None, &catalog.usable_nodes()).unwrap().homes;
+        assert!(homes.iter().all(|it| it.len() == 3 && catalog.machines(it.iter().copied()) == 3));
+        let nodes = 200 * nodes_each;
+        assert_eq!(most(homes.iter().map(|it| it[0])), homes.len().div_ceil(nodes));
+        let (fullest, due) = (most(homes.iter().flatten()), (3 * homes.len()).div_ceil(nodes));
+        assert!(fullest <= due + due / 4, "{nodes_each} a machine: {fullest} copies, not {due}");
+    }
+}

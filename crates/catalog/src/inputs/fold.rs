@@ -113,7 +113,7 @@ impl Catalog {
     /// Refuses while something goes by the present chunks of published batches.
     pub fn check_may_fold(&self) -> Result<(), Refusal> {
         let is_replayed = self.files.jobs().values().any(|job| job.purpose == Purpose::Replay);
-        let is_loaded = self.loads_old_batches();
+        let is_loaded = self.loads_old_batches() && !planted("fold-during-load");
         let is_rewritten = self.inputs.purge.is_some() || self.is_restoring() || self.is_incomplete();
         if is_replayed || is_loaded || is_rewritten { Err(Refusal::Busy) } else { Ok(()) }
     }

@@ -116,12 +116,33 @@ impl Process {
     }
 }
 
+/// An attempt names the chunks that it loads by their positions, so those of its releases must stay as they are.
+fn check_loads(before: &Catalog, now: &Catalog, command: &Command) -> Result<(), Broken> {
+    let loaded = before.attempts().flat_map(|attempt| &attempt.changesets).flat_map(|it| &it.batches);
+    for id in loaded.filter(|id| is_release(id)) {
+        let rows = |catalog: &Catalog| {
+            let chunks = catalog.inputs.batches().get(id)?.chunks_in(before.next_version());
+            Some(Vec::from_iter(chunks.iter().map(|chunk| chunk.triples)))
+        };
+        ensure(rows(before) == rows(now), "folded", || format!("{command:?} changed {id} during its load"))?;
+    }
+    Ok(())
+}
+
 /// Each version that can be read, each draft's base and the next version get the rows that their releases were sent with.
-pub fn check_command(state: &State, command: &Command, was_accepted: bool) -> Result<(), Broken> {
+pub fn check_command(
+    state: &State,
+    before: &Catalog,
+    command: &Command,
+    was_accepted: bool,
+) -> Result<(), Broken> {
     if state.releases.is_empty() || !was_accepted {
         return Ok(());
     }
     let now = state.whole(&state.catalog);
+    if matches!(command, Command::Inputs(InputCommand::Collect { .. } | InputCommand::Fold(_))) {
+        check_loads(before, &now, command)?;
+    }
     let all = releases(&now);
     let mut counts = FOLDED.get();
     match command {

@@ -156,7 +156,7 @@ fn no_order_of_events_with_folds_breaks_a_promise() {
 
 #[test]
 fn planted_bugs_of_folding_are_caught() {
-    for bug in ["collect-kept-release", "withdrawn-base"] {
+    for bug in ["collect-kept-release", "withdrawn-base", "fold-during-load"] {
         PLANTED.set(bug);
         let is_caught = |seed| simulate(Sim::with_releases(seed)).is_err_and(|it| it.promise == "folded");
         assert!((0..1000).any(is_caught), "{bug} went unnoticed");

@@ -247,7 +247,7 @@ impl World {
                 let purges = super::purge::check_command(&mut state, &before, &command, result.is_ok());
                 promises::check_command(&state, &before, &command, &result)
                     .and(purges)
-                    .and_then(|()| super::folds::check_command(&state, &command, result.is_ok()))
+                    .and_then(|()| super::folds::check_command(&state, &before, &command, result.is_ok()))
                     .and_then(|()| super::drafts::check_command(&state, &before, &command))
                     .and_then(|()| super::datasets::check_command(&state, &before, &command))
             });

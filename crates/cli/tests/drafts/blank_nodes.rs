@@ -1,6 +1,8 @@
 //! To keep the labels of a graph's blank nodes never joins the nodes of two files.
 
-use crate::Site;
+use tessera_testkit::cluster::{Cluster, retried};
+
+use crate::{Site, TESSERA};
 
 const NOTE: &str = "INSERT { GRAPH :consents { ?s :donor :ada } } WHERE { ?s a :Sample }";
 
@@ -162,4 +164,36 @@ fn nor_do_labels_follow_the_order_of_the_solutions() {
         site.select("", "?visit :of ?donor ; :at ?place BIND(IF(?donor IN (:donor0, :donor7), ?visit, ?place) AS ?x) FILTER(?donor IN (:donor0, :donor3, :donor7))")
     };
     assert_eq!(labels(false), labels(true));
+}
+
+#[test]
+fn a_release_that_cannot_read_its_head_for_now_is_not_saved_with_new_nodes() {
+    let mut site = Site(Cluster::stopped(TESSERA, 5));
+    site.environment.push(("TESSERA_GONE_AFTER".into(), "1h".into()));
+    site.start_all();
+    site.ok("init --nodes 5 --batch-copies 2", "");
+    let release = |site: &Site, day: u8| {
+        let (path, text) = (
+            format!("/batches/{day}?graph=x:lab&replace=true"),
+            format!("<x:day> <x:is> {day} . [] a <x:Sample> ."),
+        );
+        site.send(site.running()[0], "PUT", &path, "text/turtle", &text)
+    };
+    assert_eq!(retried(|| release(&site, 1)).status, 201);
+    site.wait_for_copies();
+    // As yet the head is all that the disks have.
+    let rows =
+        (0..5).flat_map(|node| site.files(node)).max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    let has_rows = |node: &usize| site.files(*node).iter().any(|it| it.file_name() == rows.file_name());
+    let holders = Vec::from_iter((0..5).filter(has_rows));
+    assert_eq!(holders.len(), 2);
+    site.ok("run", "");
+    holders.iter().for_each(|node| site.kill(*node));
+    retried(|| site.get(site.running()[0], "/batches/1"));
+    assert_eq!(release(&site, 2).status, 503);
+    holders.iter().for_each(|node| site.start_node(*node, &[]));
+    assert_eq!(retried(|| release(&site, 2)).status, 201);
+    site.ok("run", "");
+    assert!(!site.ok("diff", "").contains("_:"));
+    assert_eq!(site.select("", ":day :is ?x"), "2");
 }

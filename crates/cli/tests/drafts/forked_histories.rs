@@ -82,8 +82,15 @@ impl Story {
             earlier.filter(|it| withdraws && *it > side.purged_at && !is_withdrawn(changes, *it))
         {
             let answer = site.ask("DELETE", &format!("/batches/{batch}?{query}"), "text/plain", "");
-            if answer.text.contains("only the latest release") {
-                return;
+            let is_release =
+                |it: &usize| matches!(self.rows[it], Rows::Replace) && !is_withdrawn(changes, *it);
+            if is_release(&batch)
+                && batches(changes).skip_while(|it| *it != batch).skip(1).any(|it| is_release(&it))
+            {
+                return assert!(
+                    answer.status == 409 && answer.text.contains("only the latest release"),
+                    "{answer:?}"
+                );
             }
             assert!(answer.status < 300, "{answer:?}");
             return changes.push(Change::Withdrawal(batch, step));

@@ -62,10 +62,10 @@ pub fn seeds() -> std::ops::Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-/// A random withdrawal may be refused only because its batch is a release that has been superseded.
-pub fn is_withdrawn_by(answer: &tessera_testkit::cluster::Answer) -> bool {
-    let is_superseded = answer.status == 409 && answer.text.contains("only the latest release");
-    assert!(answer.status == 202 || is_superseded, "{answer:?}");
+/// A random withdrawal may be refused only if its batch is a release that a later one `has_replaced`.
+pub fn is_withdrawn_by(answer: &tessera_testkit::cluster::Answer, has_replaced: bool) -> bool {
+    let is_refused = answer.status == 409 && answer.text.contains("only the latest release");
+    assert!(answer.status == 202 || is_refused && has_replaced, "{answer:?}");
     answer.status == 202
 }
 
@@ -102,6 +102,7 @@ struct History {
     /// How many of them each draft's base has, and the draft's own.
     drafts: BTreeMap<String, (usize, Vec<Change>)>,
     step: usize,
+    publications: usize,
 }
 
 impl History {
@@ -159,8 +160,15 @@ impl History {
                 &format!(r#"[{{"name": "{name}"}}]"#),
             ),
         };
-        if matches!(change, Change::Withdrawal(_)) && !is_withdrawn_by(&answer) {
-            return;
+        if let Change::Withdrawal(id) = &change {
+            let own = draft.and_then(|name| self.drafts.get(name)).into_iter().flat_map(|it| &it.1);
+            let releases = self.live.iter().chain(own).filter_map(|it| match it {
+                Change::Batch(id, graph, true, _) => Some((id, graph)),
+                _ => None,
+            });
+            if !is_withdrawn_by(&answer, has_successor(releases, id)) {
+                return;
+            }
         }
         assert!(answer.status < 300, "step {}: {answer:?}", self.step);
         match draft {
@@ -203,15 +211,13 @@ impl History {
                 self.drafts.get_mut(name).unwrap().0 = self.published;
             }
             17 | 18 if self.drafts.contains_key(name) => {
-                // The model of writes says which drafts conflict.
-                let answer = self.site.ask("POST", &format!("/drafts/{name}/publish?force=true"), "", "");
-                let own = self.drafts.remove(name).unwrap().1;
-                match answer.status {
-                    200 => self.live.extend(own),
-                    _ if is_unseen(&answer.text) => _ = self.site.ok("draft discard", name),
-                    _ => panic!("{answer:?}"),
+                // The model of writes says which drafts conflict. Here each is meant to overwrite what it meets.
+                if self.site.ask("POST", &format!("/drafts/{name}/publish"), "", "").status != 200 {
+                    self.site.publish_over(name);
                 }
+                self.live.extend(self.drafts.remove(name).unwrap().1);
                 self.published = self.live.len();
+                self.publications += 1;
             }
             19 if self.drafts.remove(name).is_some() => _ = self.site.ok("draft discard", name),
             _ => self.change(Some(name)),
@@ -230,10 +236,11 @@ impl History {
 
 #[test]
 fn drafts_and_versions_are_the_closures_of_their_changes() {
+    let mut publications = 0;
     for seed in seeds() {
         println!("seed {seed}");
         let (site, random, (live, drafts)) = (Site::start(3), Rng::with_seed(seed), Default::default());
-        let mut history = History { site, random, live, published: 0, drafts, step: 0 };
+        let mut history = History { site, random, live, published: 0, drafts, step: 0, publications };
         for step in 0..STEPS {
             history.step = step;
             history.take_step();
@@ -244,7 +251,9 @@ fn drafts_and_versions_are_the_closures_of_their_changes() {
         history.site.ok("verify", "");
         history.site.ok("run --rebuild", "");
         assert_eq!(history.site.lines("export"), history.closure(&history.live, ""));
+        publications = history.publications;
     }
+    assert!(publications >= seeds().count(), "only {publications} drafts were published");
 }
 
 /// The parameters by which a batch has just the effect of its rows, after it `clears` its graph or not.
@@ -255,4 +264,20 @@ pub fn meaning(clears: bool) -> &'static str {
 /// Whether a publication was refused with this `text` for a live change that its draft had not seen.
 pub fn is_unseen(text: &str) -> bool {
     text.contains("has not seen")
+}
+
+/// Whether `id` is among these `releases`, each an id with its graph, and a later one is of the same graph.
+pub fn has_successor<'a>(releases: impl Iterator<Item = (&'a String, &'a String)>, id: &str) -> bool {
+    let mut from_it = releases.skip_while(|(other, _)| *other != id);
+    from_it.next().is_some_and(|(_, graph)| from_it.any(|(_, other)| other == graph))
+}
+
+/// A graph and a triple that a change writes. `None` stands for all.
+pub type Written = (Option<String>, Option<String>);
+
+/// Whether some live changes and a draft's write one row, without which they cannot conflict.
+pub fn meet(live: &[Written], own: &[Written]) -> bool {
+    let overlap =
+        |one: &Option<String>, other: &Option<String>| one.is_none() || other.is_none() || one == other;
+    live.iter().any(|one| own.iter().any(|other| overlap(&one.0, &other.0) && overlap(&one.1, &other.1)))
 }

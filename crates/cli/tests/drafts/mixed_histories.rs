@@ -6,8 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use fastrand::Rng;
 
 use crate::Site;
-use crate::histories::seeds;
-use crate::mixed_model::{Change, NEW, Quads, Rows, Update, blank_nodes, is_withdrawn, quad, replay};
+use crate::histories::{has_successor, is_unseen, is_withdrawn_by, meet, seeds};
+use crate::mixed_model::{
+    Change, NEW, Quads, Rows, Update, blank_nodes, is_withdrawn, quad, replay, written,
+};
 
 const STEPS: usize = 50;
 /// A draft with so many rows catches up with live changes.
@@ -20,6 +22,8 @@ struct History {
     /// How many of those each version has.
     versions: BTreeMap<u64, usize>,
     drafts: BTreeMap<String, Vec<Change>>,
+    /// How many live changes there were when each draft began.
+    begun: BTreeMap<String, usize>,
     /// All that the cluster has given.
     labels: BTreeSet<String>,
     step: usize,
@@ -99,15 +103,17 @@ impl History {
             (format!("batch-{}", self.step), draft.map(|it| format!("--draft {it}")).unwrap_or_default());
         let before = self.seen_from(draft);
         let is_first = draft.is_some_and(|it| !self.drafts.contains_key(it));
+        self.begun.extend(draft.filter(|_| is_first).map(|name| (name.to_owned(), self.live.len())));
         let change = match (self.random.u8(..10), self.random.choice(&before)) {
             (0, Some(Change::Batch(other, ..))) => {
                 let query = draft.map(|it| format!("draft={it}")).unwrap_or_default();
-                if !crate::histories::is_withdrawn_by(&self.site.ask(
-                    "DELETE",
-                    &format!("/batches/{other}?{query}"),
-                    "",
-                    "",
-                )) {
+                let own = draft.and_then(|name| self.drafts.get(name)).into_iter().flatten();
+                let releases = self.live.iter().chain(own).filter_map(|it| match it {
+                    Change::Batch(id, rows, _) => Some((id, rows.cleared.as_ref()?)),
+                    Change::Withdrawal(_) => None,
+                });
+                let answer = self.site.ask("DELETE", &format!("/batches/{other}?{query}"), "", "");
+                if !is_withdrawn_by(&answer, has_successor(releases, other)) {
                     return;
                 }
                 self.site.ok("run", "");
@@ -171,7 +177,9 @@ impl History {
         }
         if published.is_none() {
             let is_stale = (first..=self.live.len()).any(|count| self.is_stale(&self.live[..count], &own));
-            assert!(is_stale || crate::histories::is_unseen(&answer.text), "a sound draft is refused");
+            let all = [&self.live[..], &own].concat();
+            let may_conflict = meet(&written(&self.live[self.begun[name]..], &all), &written(&own, &all));
+            assert!(is_stale || may_conflict && is_unseen(&answer.text), "a sound draft is refused");
         }
         self.verdicts[usize::from(published.is_none())] +=
             usize::from(own.iter().any(|it| matches!(it, Change::Batch(_, _, Some(_)))));
@@ -212,11 +220,11 @@ fn a_draft_is_published_as_it_was_shown_exactly_if_its_updates_still_fit() {
     let mut verdicts = [0; 2];
     for seed in seeds() {
         println!("seed {seed}");
-        let (site, random, (live, versions, drafts, labels)) =
+        let (site, random, (live, versions, drafts, begun, labels)) =
             (Site::sealing(1), Rng::with_seed(seed), Default::default());
         site.ok("dataset create part --graphs x:g0 x:g2", "");
         site.ok("run", "");
-        let mut history = History { site, random, live, versions, drafts, labels, step: 0, verdicts };
+        let mut history = History { site, random, live, versions, drafts, begun, labels, step: 0, verdicts };
         history.versions.insert(history.site.latest(), 0);
         for step in 0..STEPS {
             history.step = step;

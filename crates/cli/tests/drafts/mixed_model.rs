@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 
-use crate::histories::triple;
+use crate::histories::{Written, triple};
 
 const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 /// Begins the label of a new blank node, until the cluster has said what it calls that.
@@ -155,4 +155,22 @@ pub fn replay(changes: &[Change]) -> Quads {
         }
     }
     quads
+}
+
+/// What some `changes` write. A withdrawal writes what its batch did, which is among `all`.
+pub fn written(changes: &[Change], all: &[Change]) -> Vec<Written> {
+    let is_meant = |id: &String| {
+        changes.iter().any(|(Change::Batch(other, ..) | Change::Withdrawal(other))| other == id)
+    };
+    let mut found = Vec::new();
+    for change in all {
+        let Change::Batch(id, Rows { cleared, deleted, added }, _) = change else { continue };
+        if is_meant(id) {
+            let row = |it: &Quad| ((it[3] != EVERY_GRAPH).then(|| it[3].clone()), Some(it[..3].join(" ")));
+            found.extend(
+                deleted.iter().chain(added).map(row).chain(cleared.clone().map(|it| (Some(it), None))),
+            );
+        }
+    }
+    found
 }

@@ -30,7 +30,11 @@ impl Site {
                 let answer = retried(|| {
                     self.send(self.running()[0], "DELETE", &format!("/batches/{}", id(number)), "", "")
                 });
-                history.batches[number].is_withdrawn = answer.status == 202;
+                assert!(
+                    answer.status == 409 && answer.text.contains("only the latest release"),
+                    "{answer:?}"
+                );
+                history.batches[number].is_withdrawn = false;
                 return;
             }
             return drop(self.ask("DELETE", &format!("/batches/{}", id(number)), &[]));

@@ -173,16 +173,27 @@ fn each_query_is_timed_once() {
 #[test]
 fn the_example_alerts_name_metrics_that_exist() {
     let cluster = Cluster::start(TESSERA, 1);
+    let release = |id_and_draft: &str, text: &str| {
+        let path = format!("/batches/{id_and_draft}graph=x:lab&replace=true&again=true");
+        assert_eq!(retried(|| cluster.send(0, "PUT", &path, "text/turtle", text)).status, 201);
+    };
+    cluster.tessera(&["admin", "expect", "x:lab", "--every", "1h"]);
+    release("drafted?draft=night&", "<x:day> <x:is> 1 .");
+    release("live?", "<x:day> <x:is> 2 .");
+    assert_eq!(retried(|| cluster.send(0, "POST", "/drafts/night/publish", "", "")).status, 409);
     let metrics = cluster.get(0, "/metrics").text;
     let words =
         include_str!("../../../../deploy/alerts.yml").split(|it: char| !it.is_alphanumeric() && it != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("tessera_")).collect();
     assert!(!names.is_empty());
     for name in names {
-        // These have a sample for each batch, source or draft that they are about.
-        let is_series =
-            ["tessera_lost_batch", "tessera_source_overdue", "tessera_refused_draft"].contains(&name);
-        let line = if is_series { format!("\n# TYPE {name} ") } else { format!("\n{name} ") };
+        let line = match name {
+            // `refills` has its sample, which needs a lost batch.
+            "tessera_lost_batch" => format!("\n# TYPE {name} "),
+            "tessera_source_overdue" => format!("\n{name}{{source=\"x:lab\"}} 0\n"),
+            "tessera_refused_draft" => format!("\n{name}{{draft=\"night\"}} 1\n"),
+            _ => format!("\n{name} "),
+        };
         assert!(metrics.contains(&line), "{name}");
     }
 }

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tessera_api::GraphPatterns;
 
 use crate::Site;
-use crate::histories::triple;
+use crate::histories::{Written, triple};
 
 pub const GRAPHS: [&str; 4] = ["x:open/a", "x:open/b", "x:shared", "x:secret"];
 
@@ -28,15 +28,41 @@ pub enum Change {
 }
 
 impl Change {
-    /// Names each graph in its deletions from every graph. In a draft those would miss the graphs that have gained the triple meanwhile.
-    pub fn naming_graphs(self) -> Self {
+    /// How it is saved beside a source: a deletion that names no graph is of those that hold the triple after the `earlier` changes.
+    pub fn after(self, earlier: &[Change]) -> Self {
         let Self::Batch(id, rows) = self else { return self };
-        let named = rows.into_iter().flat_map(|row| match row {
-            Row::DeleteEverywhere(triple) => GRAPHS.map(|graph| Row::Delete(triple.clone(), graph)).to_vec(),
-            row => vec![row],
-        });
-        Self::Batch(id, named.collect())
+        let mut saved = Vec::new();
+        for row in rows {
+            let Row::DeleteEverywhere(triple) = row else {
+                saved.push(row);
+                continue;
+            };
+            let held = replay(&[earlier, &[Self::Batch(id.clone(), saved.clone())]].concat(), "*");
+            let graphs = GRAPHS.into_iter().filter(|it| held.contains(&(triple.clone(), it.to_string())));
+            saved.extend(graphs.map(|graph| Row::Delete(triple.clone(), graph)));
+        }
+        Self::Batch(id, saved)
     }
+
+    pub fn deletes_everywhere(&self) -> bool {
+        matches!(self, Self::Batch(_, rows) if rows.iter().any(|it| matches!(it, Row::DeleteEverywhere(_))))
+    }
+}
+
+/// What some `changes` write. A withdrawal writes what its batch did, which is among `all`.
+pub fn written(changes: &[Change], all: &[Change]) -> Vec<Written> {
+    let is_meant =
+        |id| changes.iter().any(|(Change::Batch(other, _) | Change::Withdrawal(other))| other == id);
+    let rows = all.iter().flat_map(|change| match change {
+        Change::Batch(id, rows) if is_meant(id) => &rows[..],
+        _ => &[],
+    });
+    let row = |row: &Row| match row.clone() {
+        Row::Add(triple, graph) | Row::Delete(triple, graph) => (Some(graph.into()), Some(triple)),
+        Row::DeleteEverywhere(triple) => (None, Some(triple)),
+        Row::Clear(graph) => (Some(graph.into()), None),
+    };
+    rows.map(row).collect()
 }
 
 /// What some changes leave in the graphs of these patterns, which have spaces between them.

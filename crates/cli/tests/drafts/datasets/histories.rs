@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::changes::{Change, GRAPHS, is_replaced, random_rows, replay};
+use super::changes::{Change, GRAPHS, is_replaced, random_rows, replay, written};
 use crate::Site;
-use crate::histories::{patch, seeds};
+use crate::histories::{is_unseen, meet, patch, seeds};
 
 const STEPS: usize = 70;
 const PATTERNS: [&str; 4] = ["x:open/*", "x:open/a x:shared", "x:secret", "x:s*"];
@@ -28,6 +28,11 @@ struct History {
     /// How many of those a purge has made final.
     purged: usize,
     drafted: Vec<Change>,
+    /// How many live changes the latest version has, and how many the draft's first base had.
+    published: usize,
+    base: usize,
+    /// The draft's changes that were saved for the graphs that then held a triple, as they were sent.
+    reading: Vec<Change>,
     rules: &'static str,
     datasets: BTreeMap<String, Dataset>,
 }
@@ -61,15 +66,18 @@ impl History {
                 live.push(Change::Withdrawal(id.clone()));
                 site.save(live.last().unwrap(), "");
             }
-            6..9 => {
-                let batch = batch.naming_graphs();
-                site.save(&batch, "--draft edit");
-                site.ok("run --draft edit", "");
-                drafted.push(batch);
-            }
+            6..9 => self.draft(batch),
             9..12 if !drafted.is_empty() => {
+                let (unseen, all) = (&live[self.base..], [&live[..], drafted].concat());
+                let own = [written(drafted, &all), written(&self.reading, &self.reading)].concat();
+                let may_conflict = meet(&written(unseen, &all), &own);
                 live.append(drafted);
-                self.publish(&["draft", "publish", "edit"]);
+                if let Err(said) = self.attempt(&["draft", "publish", "edit"]) {
+                    let is_stale = !self.reading.is_empty() && said.contains("another effect");
+                    assert!(may_conflict && (is_unseen(&said) || is_stale), "{said}");
+                    return self.publish(&["draft", "publish", "edit", "--force"]);
+                }
+                self.check();
             }
             choice => {
                 site.save(&batch, "");
@@ -81,8 +89,33 @@ impl History {
         }
     }
 
-    /// A node may be killed meanwhile.
+    fn draft(&mut self, mut batch: Change) {
+        if batch.deletes_everywhere() {
+            // So the draft reads all that the model has.
+            self.publish(&["run"]);
+            (!self.drafted.is_empty()).then(|| self.site.ok("run --draft edit", ""));
+        }
+        let sources = if self.drafted.is_empty() { "/sources" } else { "/sources?draft=edit" };
+        let has_sources = self.site.json("GET", sources)[0].is_object();
+        if self.drafted.is_empty() {
+            (self.base, self.reading) = (self.published, Vec::new());
+        }
+        self.site.save(&batch, "--draft edit");
+        self.site.ok("run --draft edit", "");
+        if has_sources && batch.deletes_everywhere() {
+            self.reading.push(batch.clone());
+            batch = batch.after(&[&self.live[..], &self.drafted].concat());
+        }
+        self.drafted.push(batch);
+    }
+
     fn publish(&mut self, command: &[&str]) {
+        self.attempt(command).unwrap_or_else(|said| panic!("{command:?}: {said}"));
+        self.check();
+    }
+
+    /// A node may be killed meanwhile.
+    fn attempt(&mut self, command: &[&str]) -> Result<(), String> {
         // A purge drops some of a draft's deletions, which this model knows nothing of.
         if command[0] == "admin" && !std::mem::take(&mut self.drafted).is_empty() {
             self.site.ok("draft discard edit", "");
@@ -95,16 +128,11 @@ impl History {
             self.site.start_node(victim, &[]);
         }
         let ended = client.wait_with_output().unwrap();
-        let said = String::from_utf8_lossy(&ended.stderr);
-        // The model of writes says which drafts conflict.
-        if crate::histories::is_unseen(&said) {
-            return self.publish(&[command, &["--force"]].concat());
-        }
-        assert!(ended.status.success(), "{command:?}: {said}");
-        self.check();
+        if ended.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&ended.stderr).into()) }
     }
 
     fn check(&mut self) {
+        self.published = self.live.len();
         let (site, version) = (&self.site, self.site.latest());
         let expected =
             |patterns, rules| site.reference(&replay(&self.live, patterns), &format!("--rules {rules}"));
@@ -129,9 +157,20 @@ impl History {
 #[test]
 fn each_dataset_is_the_closure_of_its_graphs_alone() {
     for seed in seeds() {
-        let (site, random, (live, drafted, datasets)) =
+        let (site, random, (live, drafted, reading, datasets)) =
             (Site::sealing(3), Rng::with_seed(seed), Default::default());
-        let mut history = History { site, random, live, purged: 0, drafted, rules: RULES[0], datasets };
+        let mut history = History {
+            site,
+            random,
+            live,
+            purged: 0,
+            drafted,
+            published: 0,
+            base: 0,
+            reading,
+            rules: RULES[0],
+            datasets,
+        };
         for step in 0..STEPS {
             println!("seed {seed}, step {step}");
             history.take_step(step);

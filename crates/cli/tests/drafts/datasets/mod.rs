@@ -45,7 +45,7 @@ impl Site {
         all.as_array().unwrap().iter().find(|it| it["dataset"] == name).cloned().unwrap_or_default()
     }
 
-    fn wait_for_copies(&self) {
+    pub fn wait_for_copies(&self) {
         wait_until("all files have their copies", || self.json("GET", "/status")["under_replicated"] == 0);
     }
 }
