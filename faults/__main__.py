@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from . import check, data, history, report
+from . import data, history, report
 from .progress import Progress, Unmet
-from .runner import ROOT, run
+from .runner import ROOT, judge, run
 from .scenarios import PLANTED, SCENARIOS, SUITE
 from .workload import Workload
 
@@ -76,7 +76,7 @@ def load(options):
 def recheck(options):
     """check a history that was kept"""
     events = history.load(options.folder)
-    found = check.check(events, check.by_reference(options.binary, options.folder, options.jobs))
+    found = judge(events, options.binary, options.folder, options.jobs)
     print(report.figures(events), report.violations(found) if found else "every promise was kept", sep="\n")
     return not found
 

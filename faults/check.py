@@ -405,6 +405,13 @@ def by_reference(binary, folder, processes):
     return expected
 
 
+def check_without_contents(events):
+    """For a history whose versions have batches that only another checker knows."""
+    record = Record(events)
+    checks = [("rising", versions_only_rise(record)), ("delayed, never wrong", answers_are_documented(record))]
+    return [Violation(promise, *it) for promise, found in checks for it in found] + demands_are_met(record)
+
+
 def check(events, expected):
     record = Record(events)
     checks = [

@@ -31,6 +31,8 @@ def figures(events):
     lines = [
         "faults: " + listed(Counter(event["fault"] for event in events if event["kind"] == "fault")),
         "operations: " + listed(Counter(event["kind"] for event in requests)),
+        "commands: " + listed(Counter(f"{e['words'][0]} with {e['code']}" for e in events if e["kind"] == "command")),
+        "looks at all graphs: " + listed(Counter(str(e["status"]) for e in events if e["kind"] == "look")),
         "answers: " + listed(outcomes),
         f"compared with the reference: {sum('digest' in event for event in requests)}",
         "nodes that ended unkilled: " + listed(Counter(e["last_words"] for e in events if e["kind"] == "exit")),

@@ -13,6 +13,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from . import check, history, report
+from .nights import check as nights
 from .progress import Unmet
 from .scenarios import SCENARIOS
 from .trial import Trial
@@ -24,6 +25,12 @@ ROOT = Path(__file__).resolve().parent.parent
 class Outcome:
     events: list
     violations: list
+
+
+def judge(events, binary, folder, processes):
+    if nights.is_of_nights(events):
+        return nights.check(events, folder)
+    return check.check(events, check.by_reference(binary, folder, processes))
 
 
 def play(binary, folder, name, seed):
@@ -53,10 +60,12 @@ def play(binary, folder, name, seed):
             fault(trial)
         scenario.ending(trial)
     trial.workload.stop()
+    if trial.nights:
+        trial.nights.stop()
     with suppress(Unmet):
         trial.read_records()
     trial.cluster.keep_disks()
-    found = check.check(record.events, check.by_reference(binary, folder, processes=3))
+    found = judge(record.events, binary, folder, processes=3)
     (folder / "violations.json").write_text(json.dumps([asdict(violation) for violation in found]))
 
 

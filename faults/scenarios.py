@@ -28,6 +28,7 @@ from .kinds import (
     upper,
     zones,
 )
+from .nights import scenes as nights
 from .trial import Trial
 
 
@@ -54,6 +55,10 @@ def at_failpoints(part, parts):
     return [
         failpoints.fault_at(name, action) for name in failpoints.names()[part::parts] for action in ("crash", "stop")
     ]
+
+
+def of_nights(nodes, faults):
+    return Scenario(nodes, faults, load=False, beginning=nights.begin, ending=nights.conclude)
 
 
 PROCESSES = [
@@ -244,6 +249,10 @@ SUITE = {
         beginning=datasets.begin,
         ending=Trial.conclude_updates,
     ),
+    "nights": of_nights(5, [processes.kill, processes.pause, processes.storm, partitions.partition]),
+    "nights-and-disks": of_nights(4, [disks.empty_disk, disks.old_disk, disks.flipped_bits, processes.stop_all]),
+    "nights-at-failpoints": of_nights(4, [failpoints.fault_at(name, "crash") for name in nights.FAILPOINTS]),
+    "nights-in-turn": Scenario(3, [nights.each_in_turn], load=False, beginning=nights.prepare, ending=Trial.ranked),
     "negations": Scenario(3, [upper.negations], load=False, beginning=upper.begin),
     "wide-rounds": Scenario(3, [arranged.wide_rounds], load=False),
     "only-loaded": Scenario(3, [arranged.attempt_that_has_only_loaded], load=False),
@@ -307,6 +316,7 @@ SCENARIOS |= {
     f"heavy-{part}": Scenario(10, SCENARIOS["everything"].faults[part::3], inquiries=True, triples=80_000)
     for part in range(3)
 }
+SCENARIOS["nights-and-everything"] = of_nights(6, PROCESSES + OUTAGES + PARTITIONS + DISKS + CORRUPTION + CONFUSION)
 # Beyond nine nodes, some hear of the catalog only through others.
 SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping] * 3, look_ups=True)
 
@@ -328,4 +338,7 @@ PLANTED = {
     "swapped-batches": ("opposite-batches", {"exact"}),
     "stale-where": ("counters", {"exact"}),
     "unforeseen-inference": ("counters", {"exact"}),
+    "release-ends-edits": ("nights-in-turn", {"exact"}),
+    "release-skips-filter": ("nights-in-turn", {"erased"}),
+    "fold-loses-chunk": ("nights-in-turn", {"exact"}),
 }

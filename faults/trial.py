@@ -33,6 +33,8 @@ class Trial:
         self.progress = Progress(history, self.cluster.token)
         self.client = self.progress.client
         self.workload = Workload(binary, history, self.cluster.token, self.cluster.addresses, seed, pace, triples)
+        # Other clients, which only the scenarios of nights have.
+        self.nights = None
 
     def begin(self):
         everyone = self.others()

@@ -178,6 +178,7 @@ impl Catalog {
             Remaining::Kept(kept) if self.files.recorded().contains_key(&kept.file) => Ok(*kept),
             Remaining::Kept(_) | Remaining::Packed(_) => Err(Refusal::Superseded),
         };
+        let chunks = &chunks[..chunks.len() - usize::from(planted("fold-loses-chunk"))];
         let chunks = chunks.iter().map(record).collect::<Result<Vec<_>, _>>()?;
         let (triples_left, batch) = (chunks.iter().map(|it| it.triples).sum(), self.record_to_fold(id));
         *batch.folded_mut() = Folded { triples_left, is_rewritten: true, ..*batch.folded_mut() };

@@ -122,7 +122,8 @@ impl Uploads {
             check_room(&self.node).map_err(Error::unavailable)?;
         }
         let mut content = Content::new(BatchKind::Replace, new.scope()?.default_graph());
-        if has_part && !(screen.filter.is_empty() && screen.masks.is_empty()) {
+        let is_screened = !(screen.filter.is_empty() && screen.masks.is_empty());
+        if has_part && is_screened && !tessera_failpoints::planted("release-skips-filter") {
             // The nodes exchange what their sieves have found.
             let seed = xxhash_rust::xxh3::xxh3_64(&key);
             content.sieve = Some(

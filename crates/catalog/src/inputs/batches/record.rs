@@ -186,6 +186,7 @@ impl Batch {
     pub fn band(&self, id: &str) -> Band {
         let is_empty = || self.source.kind != BatchKind::Add && self.triples() == 0;
         match self.source.keeps_edits() {
+            true if crate::planted("release-ends-edits") => Band::Reset,
             true => Band::Release,
             false if self.source.is_replacing_file(id) || is_empty() => Band::Reset,
             false => Band::Edit,

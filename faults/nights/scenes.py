@@ -1,0 +1,93 @@
+"""How a trial of nights begins and ends, and one that plays each kind of request in turn."""
+
+import random
+from pathlib import Path
+
+from ..kinds import purges
+from ..trial import Trial
+from . import dumps
+from .clients import DATASET, Clients
+
+FAILPOINTS = ["release-while-reading", "release-after-picking", "fold-before-commit", "draft-after-publication"]
+
+
+def prepare(t: Trial) -> Clients:
+    t.begin()
+    t.nights = clients = Clients(t)
+    clients.must("admin", "archive", str(archive(t)))
+    clients.begin()
+    return clients
+
+
+def clients_of(t: Trial) -> Clients:
+    assert isinstance(t.nights, Clients)
+    return t.nights
+
+
+def archive(t: Trial) -> Path:
+    return t.cluster.scratch / "archive"
+
+
+def begin(t: Trial) -> None:
+    prepare(t).start()
+
+
+def look_everywhere(t: Trial) -> None:
+    for node in t.others():
+        for dataset in (None, DATASET):
+            t.progress.answer(
+                "a query is answered", [node], lambda it, dataset=dataset: clients_of(t).look(it, dataset)
+            )
+
+
+def nights_until_a_fold(t: Trial, rng: random.Random) -> None:
+    marks = {node: node.log.stat().st_size for node in t.nodes}
+
+    def is_folded(_: None) -> bool:
+        clients_of(t).lab_night(rng, "files")
+        return any(b"wrote a release whole" in node.log.read_bytes()[mark:] for node, mark in marks.items())
+
+    t.progress.demand("a chain of releases is folded", [None], is_folded)
+
+
+def conclude(t: Trial) -> None:
+    """Whatever the clients have not got to is made up for. Then only the batches are left to go by, and then only a backup."""
+    clients, rng = clients_of(t), t.side_rng()
+    clients.stop()
+    t.ranked()
+    if not clients.erased:
+        clients.erase(rng)
+    clients.clinic_night(rng)
+    nights_until_a_fold(t, rng)
+    look_everywhere(t)
+    t.conclude()
+    look_everywhere(t)
+    clients.must("verify")
+    backup = t.cluster.scratch / "backup"
+    clients.must("backup", str(backup))
+    for folder in (*(node.data for node in t.nodes), archive(t), backup):
+        purges.is_erased(t, folder.name, folder, clients.erased)
+    kept = next(it for it in map(dumps.donor, range(dumps.DONORS)) if it not in clients.erased)
+    t.require("the test itself", "the search finds a donor who is not erased", purges.files_with(backup, [kept]))
+
+    t.read_records()
+    last = t.progress.latest(t.others())
+    t.cluster.replace(3)
+    t.progress.demand("the cluster is created", t.others(), lambda node: t.cluster.command(node, "init", "--nodes=3"))
+    clients.must("restore", str(backup), "--last-seen", str(last))
+    look_everywhere(t)
+    clients.lab_night(rng, "parts")
+    clients.clinic_night(rng)
+    look_everywhere(t)
+    t.progress.read_records(t.others())
+
+
+def each_in_turn(t: Trial) -> None:
+    """For planted bugs: a correction and an erased donor are each followed by a release, and a fold by a rebuild."""
+    clients, rng = clients_of(t), t.side_rng()
+    name = dumps.donor(1)
+    clients.edit("lab", [(False, dumps.row(name, "name", f'"{name}"')), (True, dumps.row("reading0", "is", '"0"'))])
+    clients.erase(rng)
+    nights_until_a_fold(t, rng)
+    t.progress.finish(t.others(), t.progress.start_run(t.others(), rebuild=True))
+    look_everywhere(t)
