@@ -85,6 +85,32 @@ fn cases(count: u32) -> ProptestConfig {
 }
 
 proptest! {
+    #![proptest_config(cases(500))]
+
+    /// A bad or oddly spelled line must leave nothing behind, wherever it is among others.
+    #[test]
+    fn many_lines_give_the_rows_that_each_gives_alone(
+        lines in vec((line(), 0..40_usize, prop_oneof![9 => Just(Vec::new()), 1 => damage()]), 0..150),
+    ) {
+        let numbered = |(line, number, damage): &(String, _, _)| damaged(line.replacen('a', &format!("a{number}"), 1), damage);
+        let text = Vec::from_iter(lines.iter().flat_map(numbered));
+        for (format, ending) in [(Format::NTriples, ".nt"), (Format::NQuads, ".nq")] {
+            let file = tempfile::NamedTempFile::with_suffix(ending).unwrap();
+            std::fs::write(&file, [b"#\n", &text[..]].concat()).unwrap();
+            let source = tessera_rdf::Source::open(&[file.path().into()], tessera_rdf::BadLines::Skip).unwrap();
+            let chunk = source.next_chunk().unwrap().unwrap_or_default();
+            let alone = text.split(|byte| b"\r\n".contains(byte)).filter_map(|line| parse_document(line, format).ok());
+            let rows = |chunk: &Chunk| {
+                let graphs = chunk.changes().flat_map(|it| it.2.iter().map(move |_| chunk.graph_iri(it.1).into_owned()));
+                Vec::from_iter(chunk.iter().map(|it| it.map(<[u8]>::to_vec)).zip(graphs))
+            };
+            prop_assert_eq!(rows(&chunk), Vec::from_iter(alone.flat_map(|it| rows(&it))));
+            prop_assert_eq!(std::collections::HashSet::<_>::from_iter(chunk.terms.iter()).len(), chunk.terms.len());
+        }
+    }
+}
+
+proptest! {
     #![proptest_config(cases(50_000))]
 
     /// The good lines come first, so that the damaged ones meet their terms in the table.
