@@ -224,6 +224,9 @@ fn the_senders_of_a_release_that_is_not_saved_never_all_succeed() {
     assert!(site.ok(&part(1, ""), "").contains(": saved as batch night"));
     site.assert_holds(0);
     assert!(!site.ok("sources", "").contains("not saved"));
+    assert!(site.ok(&part(1, ""), "").contains("already saved"));
+    site.send_dump(1, "");
+    assert!(site.fails(&part(1, ""), "").contains("has since been replaced"));
 }
 
 #[test]

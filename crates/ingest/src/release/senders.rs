@@ -34,7 +34,7 @@ impl Sender {
 }
 
 fn lost(parts: &[u32]) -> Error {
-    Error::Conflict(format!(
+    Error::Gone(format!(
         "nothing was saved, as files of these parts are no longer on any node that answers: {}. Send those parts again",
         Vec::from_iter(parts.iter().map(u32::to_string)).join(", ")
     ))

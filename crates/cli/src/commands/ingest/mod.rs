@@ -99,6 +99,7 @@ pub struct Args {
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.files = args.pipes.inputs(&args.files)?;
     args.graph = args.source.clone().or(args.graph);
+    args.id = args.release.clone().or(args.id);
     let is_patch = |path: &PathBuf| args.patch || Format::of_path(path).is_ok_and(|it| it.0 == Format::Patch);
     let source = Source::open(&args.files, BadLines::Refuse)?;
     let (has_pipe, has_several) = (source.bytes().is_none(), args.files.len() > 1);

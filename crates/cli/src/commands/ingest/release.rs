@@ -17,7 +17,7 @@ use crate::parallel::in_parallel;
 /// How often a release is judged anew, because a fault or another command has come between its steps.
 const TRIES_MAX: usize = 20;
 
-enum Choice {
+pub(super) enum Choice {
     /// Under this id.
     Send(String),
     /// The files are the head, which has this id.
@@ -49,7 +49,8 @@ impl Ingest {
         )
     }
 
-    fn choose(&self, upload: &Upload) -> anyhow::Result<Choice> {
+    /// Refuses an id whose release is no longer the head.
+    pub(super) fn choose(&self, upload: &Upload) -> anyhow::Result<Choice> {
         let (first, saved) = (self.first_id(upload)?, self.saved_batches(upload)?);
         let source = self.client.sources(Some(upload.graph_iri()))?.pop();
         // Only the nodes know what a mixed head has, and whether an erasure has decided about unclear nodes since.
@@ -59,7 +60,7 @@ impl Ingest {
         match head.filter(|id| saved.iter().any(|it| it.batch.batch == *id)) {
             None if upload.id.is_some() && saved.iter().any(|it| it.source.kind == BatchKind::Replace) => {
                 Err(bad_input(format!(
-                    "{}: batch {first} was saved before, and has since been replaced, dropped or withdrawn. To go back, give a new --id",
+                    "{}: batch {first} was saved before, and has since been replaced, dropped or withdrawn. To go back, give a new --id or --release",
                     upload.title()
                 )))
             }

@@ -104,6 +104,7 @@ impl Ingest {
         if !self.is_staged(upload) {
             return Err(bad_input(format!("a part of a release is up to {FILES_MAX} files, and no pipe")));
         }
+        self.choose(upload)?;
         if !self.args.force {
             self.check_tenths(upload, &[upload], &[])?;
         }
