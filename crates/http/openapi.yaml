@@ -470,17 +470,18 @@ paths:
     parameters: [$ref: "#/components/parameters/Draft"]
     get:
       x-confined: [graphs, datasets]
-      summary: The closure of a version
+      summary: The closure of a version, or what it asserts or infers
       description: A stream that cannot be completed is broken off, never ended cleanly.
       parameters:
         - $ref: "#/components/parameters/VersionOrTag"
         - $ref: "#/components/parameters/At"
-        - { name: form, in: query, schema: { enum: [expanded, canonical], default: expanded } }
+        - { name: form, in: query, schema: { enum: [expanded, canonical, asserted, inferred], default: expanded }, description: "`asserted` has the quads as they were written. `inferred` has the rest of `expanded`." }
+        - { name: graphs, in: query, schema: { type: array, items: { type: string } }, description: "With `asserted`: only this graph, or those that begin so if it ends in `*`. The unnamed graph is `urn:tessera:unnamed`." }
       responses:
         "200":
-          description: Each triple once, in no order.
+          description: Each triple or quad once, on a line of its own, in no order. It is N-Triples, but for `asserted`, which is N-Quads unless `Accept` asks otherwise.
           headers: { Tessera-Version: { $ref: "#/components/headers/Version" } }
-          content: { application/n-triples: {} }
+          content: { application/n-triples: {}, application/n-quads: {}, application/trig: {}, text/turtle: {} }
         "404": { $ref: "#/components/responses/Unpublished" }
         "410": { $ref: "#/components/responses/Dropped" }
         default: { $ref: "#/components/responses/Problem" }

@@ -79,12 +79,30 @@ class Closure(ABC):
         If it is a folder, imports may lie there too, and not only in or below that of their input.
         """
 
-    def export(self, path: Path, *, canonical: bool = False) -> None:
-        """Writes N-Triples, compressed if `path` ends in .gz, .zst, .bz2 or .xz. The ending of another format is an `InputError`.
+    def export(
+        self,
+        path: Path,
+        *,
+        canonical: bool = False,
+        asserted: bool = False,
+        inferred: bool = False,
+        graphs: str | Iterable[str] | None = None,
+    ) -> None:
+        """Writes to a file or to s3://, as .nt or .parquet. Text is compressed if `path` ends in .gz, .zst, .bz2 or .xz.
 
-        With `canonical`, equal terms are written as one.
+        With `canonical`, equal terms are written as one. Or write only what is `inferred`, or what is `asserted`, perhaps only in
+        the `graphs` of some patterns. That has its graphs in .nq, .trig and .parquet. The ending of another format is an `InputError`.
         """
-        self._export(os.path.abspath(path), canonical)
+        patterns = [str(it) for it in ([graphs] if isinstance(graphs, str) else graphs or ())]
+        if graphs is not None and not patterns:
+            raise InputError("the list of graphs is empty")
+        if canonical + inferred + (asserted or bool(patterns)) > 1:
+            raise InputError("give only one of canonical, inferred, and asserted or graphs")
+        self._export(_place(path), canonical, (asserted, inferred, patterns))
+
+    def save(self, sparql: str, path: Path, *, infer: bool = True, canonical: bool = False) -> None:
+        """Writes the answer to a file or to s3://, without holding it: as .parquet with typed columns, .csv, .tsv, .json, .xml or .nt."""
+        self._save(sparql, _place(path), infer, canonical)
 
     def to_rdflib(self, *, canonical: bool = False) -> rdflib.Graph:
         """What `export` would write, as a graph."""
@@ -103,7 +121,7 @@ class Closure(ABC):
     def _exported(self, canonical: bool) -> Iterator[Iterable[str]]:
         with TemporaryDirectory() as folder:
             path = os.path.join(folder, "closure.nt")
-            self._export(path, canonical)
+            self._export(path, canonical, (False, False, []))
             with open(path, encoding="utf-8", newline="\n") as lines:
                 yield lines
 
@@ -120,7 +138,16 @@ class Closure(ABC):
         """The report as Turtle."""
 
     @abstractmethod
-    def _export(self, path: str, canonical: bool) -> None: ...
+    def _export(self, path: str, canonical: bool, part: tuple[bool, bool, list[str]]) -> None:
+        """The `part` is whether only asserted, whether only inferred, and the patterns of graphs."""
+
+    @abstractmethod
+    def _save(self, sparql: str, path: str, infer: bool, canonical: bool) -> None: ...
+
+
+def _place(path: Path) -> str:
+    """An address stays as it is."""
+    return path if isinstance(path, str) and re.match(r"(s3|https?)://", path) else os.path.abspath(path)
 
 
 def as_list(data: Data) -> list[Path | rdflib.Graph]:

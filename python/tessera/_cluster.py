@@ -324,8 +324,13 @@ class Cluster(Closure):
     def _take_effect(self) -> None:
         self.run()
 
-    def _export(self, path: str, canonical: bool) -> None:
-        self._printed("export", *self._version, *_options(output=path, canonical=canonical))
+    def _export(self, path: str, canonical: bool, part: tuple[bool, bool, list[str]]) -> None:
+        options = _options(output=path, canonical=canonical, asserted=part[0], inferred=part[1])
+        self._printed("export", *self._version, *options, *(f"--graphs={pattern}" for pattern in part[2]))
+
+    def _save(self, sparql: str, path: str, infer: bool, canonical: bool) -> None:
+        options = _options(output=path, timeout=self._timeout, no_infer=not infer, canonical=canonical)
+        self._run(["query", "-", *self._version, *options], sparql)
 
     def _change(self, arguments: list[str], stdin: str = "") -> subprocess.CompletedProcess[bytes]:
         if self._version:

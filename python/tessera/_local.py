@@ -73,8 +73,11 @@ class _Local(Closure):
         for notice in notices:
             warnings.warn(notice, stacklevel=3)
 
-    def _export(self, path: str, canonical: bool) -> None:
-        self._native.export(path, canonical)
+    def _export(self, path: str, canonical: bool, part: tuple[bool, bool, list[str]]) -> None:
+        self._native.export(path, canonical, part)
+
+    def _save(self, sparql: str, path: str, infer: bool, canonical: bool) -> None:
+        self._native.save(sparql, path, infer, canonical)
 
 
 def _identity(file: str) -> object:

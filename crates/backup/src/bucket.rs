@@ -34,6 +34,11 @@ impl HttpConnector for Connector {
 /// A bucket for all but long writes, and for those.
 type Stores = [Box<dyn ObjectStore>; 2];
 
+/// Opens the bucket of this `name`, as the variables `AWS_*` say: once for all but long writes, and once for those.
+pub fn open_bucket(name: &str) -> anyhow::Result<Stores> {
+    Ok(open(name)?.0)
+}
+
 /// Opens `BUCKET/PREFIX`. `AWS_TIMEOUT` and `AWS_READ_TIMEOUT` override the limits.
 pub fn open(name_and_prefix: &str) -> anyhow::Result<(Stores, Option<Versions>)> {
     let (name, prefix) = name_and_prefix.split_once('/').unwrap_or((name_and_prefix, ""));

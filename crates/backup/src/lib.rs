@@ -10,5 +10,6 @@ mod store;
 mod versions;
 
 pub use archiver::Archiver;
+pub use bucket::open_bucket;
 pub use manifest::{Chunks, Manifest, Place, StoredChunk};
 pub use store::Archive;

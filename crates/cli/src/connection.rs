@@ -31,7 +31,7 @@ pub struct Connection {
     /// Trust the certificates in this PEM file instead of the system's. A URL without a scheme is then https
     #[arg(long, env = "TESSERA_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// Whether to compress plain files for upload [default: large N-Triples and N-Quads, and all others unless the cluster is on this machine]
+    /// Whether to compress plain files for upload, and long answers [default: large uploads of N-Triples and N-Quads, and all else unless the cluster is on this machine]
     #[arg(long, env = "TESSERA_COMPRESS", value_name = "BOOL")]
     compress: Option<bool>,
     /// How long to go on retrying while the cluster is busy or out of reach

@@ -13,6 +13,7 @@ pub mod output;
 pub mod parallel;
 mod pipes;
 mod progress;
+mod remote;
 pub mod shapes;
 pub mod table;
 mod terminal;

@@ -1,4 +1,4 @@
-//! Where a command's data goes: stdout, or a file that appears only once it is whole.
+//! Where a command's data goes: stdout, or a file or an object in a bucket that appears only once it is whole.
 
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, BufWriter, IsTerminal, Write};
@@ -14,10 +14,12 @@ use liblzma::write::XzEncoder;
 use rustix::fs::{FileType, XattrFlags, fremovexattr, fsetxattr, fstat, getxattr};
 use tempfile::TempPath;
 use tessera_rdf::{Compression, END_LINE};
+use tessera_tables::ParquetWriter;
 
 pub use crate::endings::Content;
 use crate::exit::{STDOUT_CLOSED, bad_input};
 use crate::progress::above_the_bar;
+use crate::remote::{Upload, in_bucket};
 use crate::terminal::Harmless;
 use crate::unended::Unended;
 
@@ -60,8 +62,6 @@ pub fn can_be_taken_back(path: &Path) -> bool {
 /// A buffered writer. Dropped without [`Output::finish`], it leaves no file and keeps any older one.
 pub struct Output {
     sink: BufWriter<Unended<Sink>>,
-    /// The file being written, and the name that it gets at the end.
-    rename: Option<(TempPath, PathBuf)>,
     /// Whether it is RDF for a pipe, whose reader needs a last line to know that it is whole.
     is_framed: bool,
 }
@@ -69,33 +69,30 @@ pub struct Output {
 impl Output {
     /// Writes to stdout. If its reader goes away, the error ends the command quietly.
     pub fn stdout() -> Self {
-        let stdout = io::stdout();
-        // `Stdout` itself would pass on only whole lines.
-        let sink: Box<dyn Write + Send> = match stdout.as_fd().try_clone_to_owned() {
-            _ if stdout.is_terminal() => Box::new(Harmless::new(stdout)),
-            Ok(descriptor) => Box::new(File::from(descriptor)),
-            Err(_) => Box::new(stdout),
-        };
-        Self::new(Sink::Stdout(sink), None)
+        Self::new(Sink::Plain(Place::stdout()), false)
     }
 
-    /// Writes `content` to `path`, compressed as its name says. `-` is stdout.
+    /// Writes `content` to `path`, compressed as its name says. `-` is stdout, and `s3://BUCKET/NAME` an object.
     pub fn create(path: &Path, content: Content) -> anyhow::Result<Self> {
-        if path == Path::new("-") {
-            return Ok(Self { is_framed: content.is_rdf() && is_pipe(io::stdout()), ..Self::stdout() });
-        }
         let compression = content.compression_in(path)?;
-        let (file, rename) =
-            open(path).map_err(|error| bad_input(format!("cannot write {}: {error}", path.display())))?;
-        let is_framed = content.is_rdf() && compression == Compression::None && is_pipe(&file);
-        let sink = match compression {
-            Compression::None => Sink::Plain(file),
-            Compression::Gzip => Sink::Gzip(Box::new(GzEncoder::new(file, flate2::Compression::fast()))),
-            Compression::Zstd => Sink::Zstd(zstd::Encoder::new(file, 1)?),
-            Compression::Bzip2 => Sink::Bzip2(BzEncoder::new(file, bzip2::Compression::fast())),
-            Compression::Xz => Sink::Xz(Box::new(XzEncoder::new(file, 1))),
+        let place = match in_bucket(path) {
+            _ if path == Path::new("-") => Ok(Place::stdout()),
+            Some(name) => Upload::new(name).map(|it| Place::Object(Box::new(it))),
+            None => open(path).map(|(file, rename)| Place::File(file, rename)).map_err(anyhow::Error::from),
         };
-        Ok(Self { is_framed, ..Self::new(sink, rename) })
+        let place = place.map_err(|error| bad_input(format!("cannot write {}: {error}", path.display())))?;
+        let is_framed = content.is_rdf() && compression == Compression::None && place.is_pipe();
+        let sink = match compression {
+            _ if let Content::Parquet(rows) = content => {
+                Sink::Parquet(Box::new(ParquetWriter::new(rows, place)?))
+            }
+            Compression::None => Sink::Plain(place),
+            Compression::Gzip => Sink::Gzip(Box::new(GzEncoder::new(place, flate2::Compression::fast()))),
+            Compression::Zstd => Sink::Zstd(zstd::Encoder::new(place, 1)?),
+            Compression::Bzip2 => Sink::Bzip2(BzEncoder::new(place, bzip2::Compression::fast())),
+            Compression::Xz => Sink::Xz(Box::new(XzEncoder::new(place, 1))),
+        };
+        Ok(Self::new(sink, is_framed))
     }
 
     /// Writes what is still buffered, and gives the file its name.
@@ -103,20 +100,24 @@ impl Output {
         if self.is_framed {
             writeln!(self, "{END_LINE}")?;
         }
-        let file = match self.sink.into_inner().map_err(io::IntoInnerError::into_error)?.end()? {
-            Sink::Plain(file) => file,
+        let place = match self.sink.into_inner().map_err(io::IntoInnerError::into_error)?.end()? {
+            Sink::Plain(place) => place,
             Sink::Gzip(encoder) => encoder.finish()?,
             Sink::Zstd(encoder) => encoder.finish()?,
             Sink::Bzip2(encoder) => encoder.finish()?,
             Sink::Xz(encoder) => encoder.finish()?,
-            mut stdout @ Sink::Stdout(_) => return Ok(stdout.flush()?),
+            Sink::Parquet(table) => table.finish()?,
         };
-        let Some((partial, path)) = self.rename else { return Ok(()) };
-        put_in_place(&file, partial, &path).with_context(|| format!("cannot write {}", path.display()))
+        match place {
+            Place::File(file, Some((partial, path))) => put_in_place(&file, partial, &path)
+                .with_context(|| format!("cannot write {}", path.display())),
+            Place::Object(upload) => upload.finish().context("cannot write to the bucket"),
+            mut other => Ok(other.flush()?),
+        }
     }
 
-    fn new(sink: Sink, rename: Option<(TempPath, PathBuf)>) -> Self {
-        Self { sink: BufWriter::with_capacity(BUFFER_BYTES, Unended::new(sink)), rename, is_framed: false }
+    fn new(sink: Sink, is_framed: bool) -> Self {
+        Self { sink: BufWriter::with_capacity(BUFFER_BYTES, Unended::new(sink)), is_framed }
     }
 }
 
@@ -190,37 +191,82 @@ fn put_in_place(file: &File, partial: TempPath, path: &Path) -> io::Result<()> {
     }
 }
 
-enum Sink {
+enum Place {
     Stdout(Box<dyn Write + Send>),
-    Plain(File),
-    Gzip(Box<GzEncoder<File>>),
-    Zstd(zstd::Encoder<'static, File>),
-    Bzip2(BzEncoder<File>),
-    Xz(Box<XzEncoder<File>>),
+    /// With the name that it has now, and the one that it gets at the end.
+    File(File, Option<(TempPath, PathBuf)>),
+    Object(Box<Upload>),
 }
 
-impl Sink {
+impl Place {
+    fn stdout() -> Self {
+        let stdout = io::stdout();
+        // `Stdout` itself would pass on only whole lines.
+        Self::Stdout(match stdout.as_fd().try_clone_to_owned() {
+            _ if stdout.is_terminal() => Box::new(Harmless::new(stdout)),
+            Ok(descriptor) => Box::new(File::from(descriptor)),
+            Err(_) => Box::new(stdout),
+        })
+    }
+
+    fn is_pipe(&self) -> bool {
+        match self {
+            Self::Stdout(_) => is_pipe(io::stdout()),
+            Self::File(file, _) => is_pipe(file),
+            Self::Object(_) => false,
+        }
+    }
+
     fn with<T>(&mut self, action: impl FnOnce(&mut dyn Write) -> io::Result<T>) -> io::Result<T> {
         match self {
             Self::Stdout(stdout) => action(stdout).inspect_err(|error| {
                 STDOUT_CLOSED.fetch_or(error.kind() == io::ErrorKind::BrokenPipe, Relaxed);
             }),
-            Self::Plain(file) => action(file),
-            Self::Gzip(encoder) => action(encoder),
-            Self::Zstd(encoder) => action(encoder),
-            Self::Bzip2(encoder) => action(encoder),
-            Self::Xz(encoder) => action(encoder),
+            Self::File(file, _) => action(file),
+            Self::Object(upload) => action(upload),
         }
     }
 }
 
-impl Write for Sink {
+impl Write for Place {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.with(|writer| writer.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
         self.with(|writer| writer.flush())
+    }
+}
+
+enum Sink {
+    Plain(Place),
+    Gzip(Box<GzEncoder<Place>>),
+    Zstd(zstd::Encoder<'static, Place>),
+    Bzip2(BzEncoder<Place>),
+    Xz(Box<XzEncoder<Place>>),
+    Parquet(Box<ParquetWriter<Place>>),
+}
+
+impl Sink {
+    fn writer(&mut self) -> &mut dyn Write {
+        match self {
+            Self::Plain(place) => place,
+            Self::Gzip(encoder) => encoder,
+            Self::Zstd(encoder) => encoder,
+            Self::Bzip2(encoder) => encoder,
+            Self::Xz(encoder) => encoder,
+            Self::Parquet(table) => table,
+        }
+    }
+}
+
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.writer().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer().flush()
     }
 }
 

@@ -23,7 +23,7 @@ impl<W: Write> Unended<W> {
 
 impl<W: Write> Write for Unended<W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let is_within_line = |byte: &u8| !b" .\r\n".contains(byte);
+        let is_within_line = |byte: &u8| !b" .}\r\n".contains(byte);
         let mut rest = bytes;
         if let Some((first, last)) =
             bytes.iter().position(is_within_line).zip(bytes.iter().rposition(is_within_line))

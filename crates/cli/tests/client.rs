@@ -107,9 +107,12 @@ fn a_file_gets_the_format_that_its_name_promises_or_is_not_written() {
     };
     assert!(run("ingest in.nt".into()).status.success() && run("run".into()).status.success());
     let triples =
-        "x.nq x.trig x.jsonld x.parquet x.RDF x.owl.gz x.rdfp x.nt.zip x.nt.gzip x.tar.gz x.nt.gz.xz";
+        "x.nq x.trig x.jsonld x.parquet.gz x.RDF x.owl.gz x.rdfp x.nt.zip x.nt.gzip x.tar.gz x.nt.gz.xz";
     for (command, refused, taken) in [
         ("export -o", triples, "x.nt x.ttl.xz x.NT.GZ x.nt.bz2"),
+        ("export --asserted -o", "x.csv x.jsonld", "x.nq.zst x.trig x.nt x.parquet x.txt"),
+        ("query ASK{} -o", "x.nt x.xlsx x.nq", "x.csv.gz x.tsv x.json x.srx x.parquet x.txt"),
+        ("reason in.nt -o", "x.parquet", "x.nt"),
         ("reason in.nt -o", triples, "x.nt x.ttl.zst"),
         ("reference in.nt -o", triples, "x.nt"),
         ("diff -o", "x.nt x.ttl.gz x.csv", "x.rdfp x.rdfp.gz x.patch"),

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::{ACCEPT, IF_MATCH};
+use reqwest::header::{ACCEPT, ACCEPT_ENCODING, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -242,6 +242,21 @@ impl Client {
         self.open(Method::GET, &path, |request| request.query(&[("form", form)]))?.of_a_version()
     }
 
+    /// The closure of `version` in any `form`. What is asserted may be only that of some `graphs`, and comes in the syntax to `accept`.
+    pub fn dump(
+        &self,
+        version: u64,
+        form: PatchForm,
+        graphs: &[String],
+        accept: &str,
+    ) -> Result<Stream<'_>, Error> {
+        let graphs = Vec::from_iter(graphs.iter().map(|pattern| ("graphs", pattern)));
+        self.open(Method::GET, &["versions", &version.to_string(), "triples"], |request| {
+            request.query(&[("form", form)]).query(&graphs).header(ACCEPT, accept)
+        })?
+        .of_a_version()
+    }
+
     /// The RDF Patch that turns the export of `since`, by default the version before, into that of `version`.
     pub fn changes(&self, since: Option<u64>, version: u64, form: PatchForm) -> Result<Stream<'_>, Error> {
         let path = ["versions", &version.to_string(), "changes"];
@@ -389,6 +404,7 @@ impl Client {
     ) -> Result<Stream<'_>, Error> {
         self.retrying(self.preferred.load(Relaxed), |node| {
             let request = after(cancellation, prepare(self.request(node, method.clone(), path)));
+            let request = if self.compresses() { request.header(ACCEPT_ENCODING, "zstd") } else { request };
             let response = self.runtime.block_on(self.while_alive(
                 node,
                 Leaving::of(&method, path),

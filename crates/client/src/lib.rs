@@ -34,7 +34,7 @@ pub struct Settings {
     pub token: Option<String>,
     /// Certificates to trust instead of the system's, in PEM.
     pub authorities: Option<Vec<u8>>,
-    /// Whether text is compressed for upload. By default it is, unless the cluster is on this machine.
+    /// Whether uploads and long answers are compressed. By default they are, unless the cluster is on this machine.
     pub compress: Option<bool>,
     /// The draft that changes go to, and that reads see.
     pub draft: Option<String>,
@@ -210,6 +210,12 @@ impl Client {
             Some(token) => request.bearer_auth(token.trim()),
             None => request,
         }
+    }
+
+    fn compresses(&self) -> bool {
+        let is_local = |host: &str| matches!(host, "localhost" | "[::1]") || host.starts_with("127.");
+        let is_remote = || !self.nodes.iter().all(|url| url.host_str().is_some_and(is_local));
+        self.settings.compress.unwrap_or_else(is_remote)
     }
 
     fn avoid(&self, node: usize) {

@@ -1,9 +1,10 @@
 //! An answer that is read as it arrives.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, Read, Write};
 
 use bytes::{Buf, Bytes};
 use reqwest::Response;
+use zstd::stream::write::Decoder;
 
 use crate::Client;
 use crate::retry::{Failure, Leaving};
@@ -14,12 +15,17 @@ pub struct Stream<'a> {
     client: &'a Client,
     node: usize,
     response: Response,
+    /// If it comes compressed.
+    unpacker: Option<Decoder<'static, Vec<u8>>>,
     unread: Result<Bytes, String>,
 }
 
 impl<'a> Stream<'a> {
     pub(crate) fn start(client: &'a Client, node: usize, response: Response) -> Result<Self, Failure> {
-        let mut stream = Self { client, node, response, unread: Ok(Bytes::new()) };
+        let mut stream = Self { client, node, response, unpacker: None, unread: Ok(Bytes::new()) };
+        if stream.header("content-encoding") == Some("zstd") {
+            stream.unpacker = Some(Decoder::new(Vec::new()).map_err(|error| Failure::Final(error.into()))?);
+        }
         stream.unread = Ok(stream.receive()?);
         Ok(stream)
     }
@@ -43,6 +49,12 @@ impl<'a> Stream<'a> {
         self.response.headers().get(name)?.to_str().ok()
     }
 
+    fn unpacked(&mut self, bytes: Bytes) -> io::Result<Bytes> {
+        let Some(unpacker) = &mut self.unpacker else { return Ok(bytes) };
+        unpacker.write_all(&bytes).and_then(|()| unpacker.flush())?;
+        Ok(std::mem::take(unpacker.get_mut()).into())
+    }
+
     /// More bytes, or none at the end.
     fn receive(&mut self) -> Result<Bytes, Failure> {
         loop {
@@ -51,8 +63,11 @@ impl<'a> Stream<'a> {
                 Leaving::Late,
                 self.response.chunk(),
             ))?? {
-                Some(bytes) if bytes.is_empty() => {}
-                bytes => return Ok(bytes.unwrap_or_default()),
+                None => return Ok(Bytes::new()),
+                Some(bytes) => match self.unpacked(bytes).map_err(|error| Failure::Final(error.into()))? {
+                    bytes if bytes.is_empty() => {}
+                    bytes => return Ok(bytes),
+                },
             }
         }
     }

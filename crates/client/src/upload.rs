@@ -104,9 +104,7 @@ impl Client {
         format: Format,
         mut text: impl FnMut(&mut dyn Write) -> io::Result<()>,
     ) -> Result<Saved, Error> {
-        let is_local = |host: &str| matches!(host, "localhost" | "[::1]") || host.starts_with("127.");
-        let is_remote = || !self.nodes.iter().all(|url| url.host_str().is_some_and(is_local));
-        if !self.settings.compress.unwrap_or_else(is_remote) {
+        if !self.compresses() {
             return self.upload(target, (format, Compression::None), text);
         }
         self.upload(target, (format, Compression::Zstd), |body| {

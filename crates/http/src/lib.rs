@@ -14,6 +14,7 @@ mod blocking;
 mod body;
 mod body_room;
 mod command_release;
+mod compression;
 mod confinement;
 mod connection;
 mod console;
@@ -155,9 +156,12 @@ pub fn routes(
             body_room::BodyRoom::new(node.config.memory().query_bodies()),
             body_room::make_room,
         ))
-        .layer(middleware::from_fn_with_state(
-            unread::UnreadAnswers::new(node.config.memory().answers()),
-            unread::make_room,
+        .layer((
+            middleware::from_fn_with_state(
+                unread::UnreadAnswers::new(node.config.memory().answers()),
+                unread::make_room,
+            ),
+            middleware::from_fn(compression::compress),
         ))
         .layer((
             middleware::map_request(command_release::check),

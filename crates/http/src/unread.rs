@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -30,6 +30,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::Problem;
+use crate::compression::COMPRESSOR_BYTES;
 use crate::connection::ClientConnection;
 
 /// These are never refused, so long ones cannot hold them up.
@@ -196,7 +197,12 @@ pub(crate) async fn make_room(
     next: Next,
 ) -> Result<Response, Problem> {
     let answer = next.run(request).await;
-    let bytes = answer.body().size_hint().upper().map_or(Output::STREAMED_BYTES_MAX, |bytes| bytes as usize);
+    let added_bytes = if answer.headers().contains_key(CONTENT_ENCODING) { COMPRESSOR_BYTES } else { 0 };
+    let bytes = answer
+        .body()
+        .size_hint()
+        .upper()
+        .map_or(Output::STREAMED_BYTES_MAX + added_bytes, |bytes| bytes as usize);
     if bytes <= SHORT_ANSWER_BYTES || answer.extensions().get::<HasRoom>().is_some() {
         return Ok(answer);
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, http};
@@ -16,14 +17,15 @@ use serde::Deserialize;
 use tessera_api::{Graphs, PatchForm, Verifying};
 use tessera_catalog::InputCommand;
 use tessera_node::{Node, shortened};
-use tessera_query::Form;
-use tessera_read::{ProofFormat, Reads};
+use tessera_query::{Exported, Form, Syntax};
+use tessera_read::{ProofFormat, Reads, negotiate};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::admin::WithCaller;
 use crate::output::{body, version_headers};
-use crate::parameters::TIME_LIMIT_MAX;
+use crate::parameters::{TIME_LIMIT_MAX, header};
+use crate::protection::patterns;
 use crate::server::Closing;
 use crate::tags::named;
 use crate::{InDraft, Problem, Reading};
@@ -46,37 +48,62 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
 }
 
 #[derive(Deserialize)]
-struct ExportOptions<F> {
+struct ExportOptions {
     #[serde(default)]
-    form: F,
+    form: PatchForm,
     since: Option<String>,
     /// Seconds.
     wait: Option<f64>,
     at: Option<String>,
 }
 
+/// The first is the default.
+const QUAD_SYNTAXES: [(&str, Syntax); 4] = [
+    ("application/n-quads", Syntax::NQuads),
+    ("application/trig", Syntax::TriG),
+    ("application/n-triples", Syntax::NTriples),
+    ("text/turtle", Syntax::NTriples),
+];
+
 async fn triples(
     reads: WithReads,
     Path(version): Path<String>,
-    Query(options): Query<ExportOptions<Form>>,
+    Query(options): Query<ExportOptions>,
     caller: WithCaller,
     reading: Reading,
-    http: http::Version,
+    head: Parts,
 ) -> Result<Response, Problem> {
-    let (name, output) = reads
-        .versions
-        .export(reading.wanted(named(Some(&version), options.at.as_deref())?), options.form)
-        .await?;
-    let output = caller.audit.counting_lines(output);
-    Ok((version_headers(&name), [(CONTENT_TYPE, "application/n-triples")], body(output, http)?)
-        .into_response())
+    let parameters = form_urlencoded::parse(head.uri.query().unwrap_or_default().as_bytes());
+    let graphs = patterns(parameters.filter(|it| it.0 == "graphs").map(|it| it.1.into_owned()).collect())?;
+    let as_triples = |what| ("application/n-triples", what);
+    let (media_type, what) = match options.form {
+        PatchForm::Asserted => {
+            let offers = QUAD_SYNTAXES.map(|it| it.0).join(", ");
+            let refusal = || Problem::new(StatusCode::NOT_ACCEPTABLE, format!("quads come as {offers}"));
+            let (media_type, syntax) =
+                *negotiate(header(&head, ACCEPT), &QUAD_SYNTAXES).ok_or_else(refusal)?;
+            (media_type, Exported::Asserted(graphs, syntax))
+        }
+        _ if !graphs.0.is_empty() => {
+            return Err(Problem::bad_request(
+                "`graphs` needs form=asserted, since what is inferred is in no graph",
+            ));
+        }
+        PatchForm::Inferred => as_triples(Exported::Inferred),
+        PatchForm::Expanded => as_triples(Exported::Closure(Form::Expanded)),
+        PatchForm::Canonical => as_triples(Exported::Closure(Form::Canonical)),
+    };
+    let wanted = reading.wanted(named(Some(&version), options.at.as_deref())?);
+    let (name, output) = reads.versions.export(wanted, what).await?;
+    let output = body(caller.audit.counting_lines(output), head.version)?;
+    Ok((version_headers(&name), [(CONTENT_TYPE, media_type)], output).into_response())
 }
 
 async fn changes(
     (State(node), Extension(Closing(closing))): (State<Arc<Node>>, Extension<Closing>),
     reads: WithReads,
     Path(version): Path<String>,
-    Query(options): Query<ExportOptions<PatchForm>>,
+    Query(options): Query<ExportOptions>,
     caller: WithCaller,
     reading: Reading,
     http: http::Version,

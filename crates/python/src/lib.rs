@@ -5,7 +5,9 @@
 
 mod interrupt;
 
+use std::cell::Cell;
 use std::collections::HashMap;
+use std::io::{BufWriter, Seek, Write};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,10 +16,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::bail;
 use pyo3::prelude::*;
 use tessera_api::Prefixes;
-use tessera_cli::commands::in_n_triples;
+use tessera_cli::commands::{Destination, Part, in_n_triples};
 use tessera_cli::exit::bad_input;
 use tessera_cli::host;
-use tessera_cli::output::{Content, Output};
 use tessera_engine::Tuning;
 use tessera_proof::{Fact, Origin, Verdict};
 use tessera_query::sparql::{Dataset, Limits, Query, ResultKind};
@@ -118,27 +119,28 @@ impl PyClosure {
     /// The answer as tab-separated values, or as N-Triples if it is a graph.
     fn query(&self, py: Python, text: String, infer: bool, canonical: bool) -> PyResult<String> {
         self.with(py, move |this, stop| {
-            let view = match (infer, canonical) {
-                (true, false) => View::Expanded,
-                (true, true) => View::Canonical,
-                (false, false) => View::Asserted,
-                (false, true) => {
-                    return Err(bad_input("infer=False sees no cliques, so it excludes canonical=True"));
-                }
-            };
-            let text = &Prefixes::well_known().declare_in(&text);
-            let query =
-                Query { text, base_iri: Some(tessera_query::BASE_IRI), view, dataset: &Dataset::default() };
-            let memory_bytes = host::memory_budget_bytes() as usize;
-            let choose = |shape: ResultKind| {
-                let is_wanted = |name| matches!(name, "text/tab-separated-values" | "application/n-triples");
-                Ok(shape.formats().iter().find(|(name, _)| is_wanted(name)).expect("each shape has one").1)
-            };
-            let (limits, mut answer) = (Limits { memory_bytes, proceed: &|| stop.check() }, Vec::new());
-            match query.answer(&this.reader(stop), limits, choose, &mut answer) {
-                Err(tessera_query::Error::BadQuery(why)) => Err(bad_input(why)),
-                outcome => Ok(outcome.map(|()| String::from_utf8(answer))??),
-            }
+            let mut answer = Vec::new();
+            this.answer(
+                stop,
+                &text,
+                view(infer, canonical)?,
+                Destination::new("-".as_ref()).accept(),
+                &mut answer,
+            )?;
+            Ok(String::from_utf8(answer)?)
+        })
+    }
+
+    /// Writes the answer in the format that the name of `path` says.
+    fn save(&self, py: Python, text: String, path: PathBuf, infer: bool, canonical: bool) -> PyResult<()> {
+        self.with(py, move |this, stop| {
+            let (destination, mut answer) = (Destination::new(&path), tempfile::tempfile()?);
+            let media_type =
+                this.answer(stop, &text, view(infer, canonical)?, destination.accept(), &mut answer)?;
+            let mut output = destination.open(media_type)?;
+            answer.rewind()?;
+            std::io::copy(&mut answer, &mut stop.watch(&mut output))?;
+            output.finish()
         })
     }
 
@@ -176,17 +178,58 @@ impl PyClosure {
         })
     }
 
-    fn export(&self, py: Python, path: PathBuf, canonical: bool) -> PyResult<()> {
+    fn export(
+        &self,
+        py: Python,
+        path: PathBuf,
+        canonical: bool,
+        part: (bool, bool, Vec<String>),
+    ) -> PyResult<()> {
         self.with(py, move |this, stop| {
-            let form = if canonical { Form::Canonical } else { Form::Expanded };
-            let mut output = Output::create(&path, Content::Triples)?;
-            this.reader(stop).export(form, this.workers(), &mut stop.watch(&mut output))?;
-            output.finish()
+            let (form, (asserted, inferred, graphs)) =
+                (if canonical { Form::Canonical } else { Form::Expanded }, part);
+            Part { asserted, inferred, graphs }.write(form, &path, |what, output| {
+                Ok(this.reader(stop).dump(what, this.workers(), &mut stop.watch(output)).map(drop)?)
+            })
         })
     }
 }
 
+fn view(infer: bool, canonical: bool) -> anyhow::Result<View> {
+    match (infer, canonical) {
+        (true, false) => Ok(View::Expanded),
+        (true, true) => Ok(View::Canonical),
+        (false, false) => Ok(View::Asserted),
+        (false, true) => Err(bad_input("infer=False sees no cliques, so it excludes canonical=True")),
+    }
+}
+
 impl PyClosure {
+    /// Writes the answer in a format to `accept`, and names that.
+    fn answer(
+        &self,
+        stop: &Stop,
+        text: &str,
+        view: View,
+        accept: &str,
+        out: impl Write,
+    ) -> anyhow::Result<&'static str> {
+        let text = &Prefixes::well_known().declare_in(text);
+        let query =
+            Query { text, base_iri: Some(tessera_query::BASE_IRI), view, dataset: &Dataset::default() };
+        let (memory_bytes, chosen) = (host::memory_budget_bytes() as usize, Cell::new(""));
+        let choose = |shape: ResultKind| {
+            let found = shape.formats().iter().find(|it| accept.split(", ").any(|name| name == it.0));
+            let unfit = || tessera_query::Error::BadQuery(format!("this query has no answer in {accept}"));
+            found.inspect(|it| chosen.set(it.0)).map(|it| it.1).ok_or_else(unfit)
+        };
+        let (limits, mut out) = (Limits { memory_bytes, proceed: &|| stop.check() }, BufWriter::new(out));
+        match query.answer(&self.reader(stop), limits, choose, &mut out) {
+            Err(tessera_query::Error::BadQuery(why)) => Err(bad_input(why)),
+            outcome => Ok(outcome.map(|()| out.flush())?.map(|()| chosen.get())?),
+        }
+    }
+
     fn with<T: Send + 'static>(
         &self,
         py: Python,

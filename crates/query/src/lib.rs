@@ -17,6 +17,7 @@ mod request;
 mod shards;
 pub mod sparql;
 
+pub use closure::dump::{Exported, Syntax};
 pub use closure::{
     Closure,
     ages::{Ages, Bases},

@@ -1,4 +1,4 @@
-//! A whole version as N-Triples, and the difference between two as an RDF Patch.
+//! A whole version, or its asserted or inferred part, and the difference between two as an RDF Patch.
 
 use std::io::Write;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tessera_failpoints::failpoint;
 use tessera_node::Error;
 use tessera_node::priority::in_background;
 use tessera_peer::Throttle;
-use tessera_query::{Closure, Error as QueryError, Form, VersionPair};
+use tessera_query::{Closure, Error as QueryError, Exported, Form, VersionPair};
 
 use crate::admission::QUEUE_TIME_MAX;
 use crate::change_log::NetChanges;
@@ -29,12 +29,12 @@ impl Versions {
     pub async fn export(
         self: &Arc<Self>,
         wanted: Wanted,
-        form: Form,
+        what: Exported,
     ) -> Result<(ClosureName, Output), Error> {
         let reader = self.open(wanted).await?;
         let name = reader.name.clone();
         let output = self.stream(vec![reader], move |closures, threads, mut out| {
-            closures[0].export(form, threads, &mut out).map(drop)
+            closures[0].dump(&what, threads, &mut out).map(drop)
         });
         Ok((name, output.await?))
     }

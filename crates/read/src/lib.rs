@@ -38,7 +38,7 @@ pub use self::{
     explain::ProofFormat,
     queries::{
         Chunks, Digests, EarlierClosure, Principal, Queries, QueryOutput, QueryRequest, Running,
-        UpdateRequest, unpack_shapes,
+        UpdateRequest, negotiate, unpack_shapes,
     },
     stream::Output,
     validation::Failing,

@@ -3,6 +3,7 @@
 //! Both are optional, so a fresh clone passes its tests. A suite that goes without says so, and with
 //! `TESSERA_REQUIRE_SHARED=1` it fails instead, so that continuous integration cannot skip it unnoticed.
 
+pub mod bucket;
 pub mod cluster;
 pub mod collisions;
 

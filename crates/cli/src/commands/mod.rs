@@ -44,6 +44,8 @@ mod validate;
 mod verify;
 mod withdraw;
 
+pub use self::export::Part;
+pub use self::query::Destination;
 pub use explain::in_n_triples;
 
 /// A distributed reasoner: computes every fact that a rule set implies over an RDF graph.
@@ -96,8 +98,8 @@ pub enum Command {
     Search(search::Args),
     /// Measure latency under a steady load of checked queries, on a cluster that holds generated data
     QueryLoad(query_load::Args),
-    /// Write the closure of a version as N-Triples
-    Export(export::Args),
+    /// Write the closure of a version, or what it asserts or infers
+    Export(export::ExportArgs),
     /// Write what changed between two versions, as an RDF Patch
     Diff(export::DiffArgs),
     /// Show why a fact holds, down to asserted triples and their batches

@@ -7,6 +7,7 @@ use std::time::Instant;
 use tessera_api::Prefixes;
 use tessera_client::{Client, Form, PlanDetail, Query, Stream};
 use tessera_rdf::Piping;
+use tessera_tables::Rows;
 
 use crate::connection::ReadConnection;
 use crate::exit::bad_input;
@@ -27,7 +28,10 @@ pub struct Args {
     /// Read the query from a file
     #[arg(short, long, conflicts_with = "query")]
     file: Option<PathBuf>,
-    /// [default: a table on a terminal; in a pipe tsv, or ntriples for CONSTRUCT and DESCRIBE]
+    /// Write the answer to a file or to s3://BUCKET/NAME, in the format that the name says. It appears only once it is whole
+    #[arg(short, long, value_name = "FILE", conflicts_with_all = ["plan", "analyze"])]
+    output: Option<PathBuf>,
+    /// [default: a table on a terminal; otherwise tsv, or ntriples for CONSTRUCT and DESCRIBE]
     #[arg(long)]
     format: Option<Format>,
     #[command(flatten)]
@@ -60,6 +64,64 @@ enum Format {
     Tsv,
     Turtle,
     Ntriples,
+    Parquet,
+}
+
+/// Where an answer goes, and in which format.
+pub struct Destination<'a> {
+    path: &'a Path,
+    format: Option<Format>,
+}
+
+impl<'a> Destination<'a> {
+    /// In the format that its name says.
+    pub fn new(path: &'a Path) -> Self {
+        let contents = [
+            (Format::Json, Content::Json),
+            (Format::Xml, Content::Xml),
+            (Format::Csv, Content::Csv),
+            (Format::Tsv, Content::Tsv),
+            (Format::Turtle, Content::Turtle),
+            (Format::Ntriples, Content::Triples),
+            (Format::Parquet, Content::Parquet(Rows::Solutions)),
+        ];
+        Self { path, format: contents.into_iter().find(|it| it.1.is_named_by(path)).map(|it| it.0) }
+    }
+
+    /// The media types that will do.
+    pub fn accept(&self) -> &'static str {
+        accept(self.format)
+    }
+
+    /// For an answer of this `media_type`.
+    pub fn open(&self, media_type: &str) -> anyhow::Result<Output> {
+        let content = match (media_type, self.format) {
+            (TSV, Some(Format::Parquet)) => Content::Parquet(Rows::Solutions),
+            (_, Some(Format::Parquet)) => Content::Parquet(Rows::Quads),
+            (_, Some(Format::Json)) => Content::Json,
+            (_, Some(Format::Xml)) => Content::Xml,
+            ("application/n-triples", _) => Content::Triples,
+            ("text/turtle", _) => Content::Turtle,
+            ("text/csv", _) => Content::Csv,
+            _ => Content::Tsv,
+        };
+        Output::create(self.path, content)
+    }
+
+    fn copy(&self, mut answer: Stream) -> anyhow::Result<()> {
+        let (mut output, mut last) = (self.open(answer.media_type())?, b'\n');
+        while let piece @ [.., end] = answer.fill_buf()? {
+            output.write_all(piece)?;
+            let length;
+            (last, length) = (*end, piece.len());
+            answer.consume(length);
+        }
+        // The formats of results have no line end after a boolean, or after their last bracket.
+        if last != b'\n' {
+            writeln!(output)?;
+        }
+        output.finish()
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -72,11 +134,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         plan: args.analyze.then_some(PlanDetail::Found).or(args.plan.then_some(PlanDetail::Expected)),
         timeout: args.timeout,
     };
-    let format = args.format.or_else(|| io::stdout().is_terminal().then_some(Format::Table));
-    if format == Some(Format::Table) {
-        show(&client, &query)
-    } else {
-        copy(client.query(&query, accept(format))?)
+    let named = Destination::new(args.output.as_deref().unwrap_or("-".as_ref()));
+    let is_seen = args.output.is_none() && io::stdout().is_terminal();
+    match args.format.or(named.format).or(is_seen.then_some(Format::Table)) {
+        Some(Format::Table) if args.output.is_some() => Err(bad_input("--format table is for the terminal")),
+        Some(Format::Table) => show(&client, &query),
+        format => Destination { format, ..named }.copy(client.query(&query, accept(format))?),
     }
 }
 
@@ -134,26 +197,14 @@ pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyh
 }
 
 /// Writes an answer to stdout as it is.
-pub fn copy(mut answer: Stream) -> anyhow::Result<()> {
-    let is_rdf = ["application/n-triples", "text/turtle"].contains(&answer.media_type());
-    let mut output = if is_rdf { Output::create("-".as_ref(), Content::Triples)? } else { Output::stdout() };
-    let mut last = b'\n';
-    while let piece @ [.., end] = answer.fill_buf()? {
-        output.write_all(piece)?;
-        let length;
-        (last, length) = (*end, piece.len());
-        answer.consume(length);
-    }
-    // The formats of results have no line end after a boolean, or after their last bracket.
-    if last != b'\n' {
-        writeln!(output)?;
-    }
-    output.finish()
+pub fn copy(answer: Stream) -> anyhow::Result<()> {
+    Destination::new("-".as_ref()).copy(answer)
 }
 
 fn accept(format: Option<Format>) -> &'static str {
     match format {
         None | Some(Format::Table) => "text/tab-separated-values, application/n-triples, */*;q=0.1",
+        Some(Format::Parquet) => "text/tab-separated-values, application/n-triples",
         Some(Format::Json) => "application/sparql-results+json",
         Some(Format::Xml) => "application/sparql-results+xml, application/rdf+xml",
         Some(Format::Csv) => "text/csv",

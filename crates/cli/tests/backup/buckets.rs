@@ -2,56 +2,13 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+pub use tessera_testkit::bucket::{Bucket, environment};
 use tessera_testkit::cluster::{Cluster, request, retried};
 
 use crate::{TESSERA, back_up, save, there_and_back};
-
-pub struct Bucket {
-    server: Child,
-    pub ports: Cluster,
-}
-
-impl Bucket {
-    pub fn environment(&self) -> [(String, String); 4] {
-        environment(&self.ports.address(0))
-    }
-
-    pub fn start() -> Option<Self> {
-        let (mut moto, ports) = (Command::new(tessera_testkit::python()?), Cluster::stopped(TESSERA, 1));
-        moto.args([
-            "-m",
-            "moto.server",
-            "-H",
-            "127.0.0.1",
-            "-p",
-            &ports.address(0).replace("127.0.0.1:", ""),
-        ]);
-        let bucket =
-            Self { server: moto.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(), ports };
-        assert_eq!(retried(|| request("PUT", &bucket.ports.url(0, "/bucket"), &[], &[])).status, 200);
-        Some(bucket)
-    }
-}
-
-impl Drop for Bucket {
-    fn drop(&mut self) {
-        let _ = self.server.kill().and_then(|()| self.server.wait());
-    }
-}
-
-pub fn environment(address: &str) -> [(String, String); 4] {
-    [
-        ("AWS_ENDPOINT", format!("http://{address}").as_str()),
-        ("AWS_ALLOW_HTTP", "true"),
-        ("AWS_ACCESS_KEY_ID", "hush-id"),
-        ("AWS_SECRET_ACCESS_KEY", "hush-key"),
-    ]
-    .map(|(name, value)| (name.to_owned(), value.to_owned()))
-}
 
 #[test]
 fn a_backup_in_s3_restores_into_a_cluster_of_another_size() {

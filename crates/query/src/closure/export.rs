@@ -136,7 +136,11 @@ impl Closure {
     }
 
     /// Hands `take` the expanded lines of a triple whose cliques are too large to hold.
-    fn expand_in_portions(&self, [subject, predicate, object]: [Id; 3], take: TakeLine) -> Result<()> {
+    pub(super) fn expand_in_portions(
+        &self,
+        [subject, predicate, object]: [Id; 3],
+        take: TakeLine,
+    ) -> Result<()> {
         self.for_each_portion(predicate, |predicates| {
             self.for_each_portion(subject, |subjects| {
                 self.for_each_portion(object, |objects| {

@@ -19,7 +19,7 @@ use crate::request::quads::{
 use crate::request::stride::Stride;
 use crate::{Closure, Error, Pattern, Reply, Request, View};
 
-const FETCH_QUADS_MAX: usize = 1 << 17;
+pub(super) const FETCH_QUADS_MAX: usize = 1 << 17;
 /// Each takes some hundred bytes, between its request and its reply.
 const STANDINGS_AT_ONCE: usize = 1 << 14;
 /// The most named graphs that a query may go through.

@@ -6,6 +6,7 @@ mod blank_nodes;
 pub(crate) mod cache;
 mod cliques;
 pub(crate) mod corrections;
+pub(crate) mod dump;
 mod edges;
 mod effect;
 pub(crate) mod export;

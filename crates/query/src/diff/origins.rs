@@ -62,23 +62,11 @@ impl VersionPair<'_> {
             let (here, missing) = (direction.from.1, MissingLines::new(direction, Form::Expanded));
             let candidates = ChangedTriples::find(direction, Form::Expanded, threads)?;
             count += write_rows(&here.all_partitions(), threads, out, |partition, rows| {
-                let mut write = |terms: Terms| {
-                    let terms = Vec::from_iter(terms.iter());
-                    let lines = terms.as_chunks().0;
-                    let mut inferred =
-                        lines.iter().zip(here.asserts(lines)?).filter(|(_, is_asserted)| !is_asserted);
-                    inferred.try_for_each(|(line, _)| rows.push(code, line, ".\n"))
-                };
                 let mut waiting = Terms::default();
                 candidates.for_each(partition, &mut |triples| {
-                    missing.lines(triples, &mut |line| {
-                        line.into_iter().for_each(|term| waiting.push(term));
-                        let is_full = waiting.len() >= 3 * FETCH_ROWS
-                            || waiting.text_bytes() >= here.names_bytes_max / 2;
-                        if is_full { write(std::mem::take(&mut waiting)) } else { Ok(()) }
-                    })
+                    missing.lines(triples, &mut |line| here.write_when_many(line, &mut waiting, code, rows))
                 })?;
-                write(waiting)
+                here.write_unasserted(&waiting, code, rows)
             })?;
         }
         Ok(count)
@@ -165,7 +153,7 @@ impl Closure {
     }
 
     /// For each of `lines`, whether some graph holds it in these very terms.
-    fn asserts(&self, lines: &[Line]) -> Result<Vec<bool>> {
+    pub(crate) fn asserts(&self, lines: &[Line]) -> Result<Vec<bool>> {
         let triples = self.keys_of_lines(View::Asserted, lines)?;
         let patterns = Vec::from_iter(triples.iter().flatten().map(|triple| triple.map(Some)));
         let mut matches = self.triples(View::Asserted, &patterns, None)?.into_iter();

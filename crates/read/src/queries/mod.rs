@@ -23,6 +23,7 @@ use tessera_sandbox::{Entry, entry};
 pub use self::{
     answer::{QueryOutput, QueryRequest},
     interference::EarlierClosure,
+    negotiate::negotiate,
     running::{Principal, Running},
     shapes::unpack_shapes,
     shared::Queries,

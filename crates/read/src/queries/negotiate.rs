@@ -3,10 +3,7 @@
 use std::cmp::Reverse;
 
 /// The offer that `accept` rates highest. Of equals, one that it names outright wins, then the first.
-pub(super) fn negotiate<'a, T>(
-    accept: &str,
-    offers: &'a [(&'static str, T)],
-) -> Option<&'a (&'static str, T)> {
+pub fn negotiate<'a, T>(accept: &str, offers: &'a [(&'static str, T)]) -> Option<&'a (&'static str, T)> {
     let accept = if accept.trim().is_empty() { "*/*" } else { accept };
     let rated = offers.iter().filter_map(|offer| {
         let (precision, quality) = accept.split(',').filter_map(|range| rate(range, offer.0)).max()?;
