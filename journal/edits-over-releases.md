@@ -65,20 +65,20 @@ Blank nodes are refused too: a deletion could never name one, and would do nothi
 Only a source's head can be withdrawn, unless it is lost. A later release counts on the ones before it, for its unchanged rows and for having ended older edits.
 The model found the case across drafts: one withdraws the head, and another publishes a release on top of it. The first is then refused.
 
+## Sources of several graphs
+| a release of quads is | outcome |
+|---|---|
+| a replacement for each graph, held and saved together | All that works for one graph works. But the command must split the files by graph, a blank node cannot span two graphs, and the filter cannot follow a record across them. Dropped on paper. |
+| one replacement, with the hashes of its graphs | The earlier plan, since a graph's IRI may spell out a person. But heads, corrections and clearings all need the IRIs, and a purge drops the chunk that has them. Not built. |
+| **one replacement under an IRI that stands for the source, with the IRIs of its graphs** | Built. Chains, senders, ids, withdrawals and folds go by that IRI, and needed no line. The release is also the head of each of its graphs, so corrections, plain files and drafts treat those as any source's. |
+
+- The graphs are known only once all rows have come. So such a release is always staged, and rights, protection and owners are checked then, and owners again with the commit and with a draft's publication.
+- A graph that a release lacks has no source any more, but keeps its corrections, since the next release may have it again.
+- Once a `DROP` has taken one graph from it, the next release is saved whole. The comparison would find that graph unchanged.
+- A base does not clear a graph that an earlier release has emptied, since that may be another source's by now. So it covers all earlier releases or none.
+- The names stay in the records, as that of a single graph does, and `erase` says so. Each record has all of them, which is why there are 1,000 at most.
+
 ## What is left
 - A purge forgets a draft's deletion of a row that no live graph has. Its hash holds for later releases, but not for one that went live before the draft did.
 
 - A deletion that 0.5 has purged left no hash, so the next release brings its row back.
-
-### Sources of several graphs
-`--source NAME` for quads is not built.
-
-| a release of quads is | outcome |
-|---|---|
-| a replacement for each graph, held and saved together | All that works for one graph works. But the command must split the files by graph, a blank node cannot span two graphs, and the filter cannot follow a record across them. Dropped on paper. |
-| **a replacement whose `graph` is the source's name, with the hashes of its graphs** | The plan. Heads, chains, comparisons and withdrawals go by that name already, and the comparison hashes each row's graph. |
-
-- These take a replacement to reach only `source.graph`: `may_reach` after a purge, `Reloading`, `Content::opening`, the fold's `Clear`, protection, confinement, `adds_to`, `Senders` and the check of withdrawals for blocked terms.
-- A graph's IRI may spell out a person, so the record gets only hashes. The IRIs are in the opening chunk, which a purge must then keep for the graphs that still have rows.
-- The commit must check that no other source has any of the graphs, and a draft's publication too.
-- Once a `DROP` has taken one graph from it, the next release must be whole, or the comparison would find that graph unchanged.

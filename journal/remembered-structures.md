@@ -29,5 +29,6 @@ So volumes, drafts, backups, the archive and salvage needed no line, a withdrawa
 - An edit that is made after the release which drops its structure was compared is not seen by that release. The return is then a conflict. So is that of a structure beyond the first million edited labels.
 - A purge finds the structures on the leader alone. It looks at each chunk of the head, if a blank node has been corrected since the last purge.
 - A structure that was corrected, purged, and later cut by an erasure with `--unclear keep` counts as changed.
+- Once a correction has been purged, a structure that *changes* brings the masked row back without a conflict, since that row is only a hash.
 - A blank record that only an edit had linked stays out until `--again`, even if the person's block is lifted.
 - Each comparison of a head with blank nodes reads the chunks of that source's corrections.

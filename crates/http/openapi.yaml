@@ -43,7 +43,7 @@ paths:
         - { name: Content-Encoding, in: header, schema: { enum: [gzip, zstd] } }
         - { name: graph, in: query, schema: { type: string, maxLength: 2048 }, description: The IRI of the graph for triples that name none. }
         - { name: replace, in: query, schema: { type: boolean }, description: "It is the new release of the source that owns that graph, of which only the difference from the head is stored. If the source's head has the same rows, the id gets an empty batch, and the answer is a 200 that names the head." }
-        - { name: source, in: query, schema: { type: string }, description: "In place of `graph`, the IRI of a source's graph. The body is that source's own RDF Patch, without blank nodes. It makes the next release of the head, and is no edit." }
+        - { name: source, in: query, schema: { type: string }, description: "In place of `graph`, the name of a source of quads, or the IRI of a source's one graph. With `replace`, the body is a release, and the source owns each graph in it. Otherwise it is that source's own RDF Patch, without blank nodes. It makes the next release of the head, and is no edit." }
         - { name: again, in: query, schema: { type: boolean }, description: "With `replace`: it ends the edits of the graph, which then holds exactly this." }
         - $ref: "#/components/parameters/Reason"
         - { name: edit, in: query, schema: { type: boolean }, description: "It may add to a source's graph. A patch is an edit without this." }
@@ -1506,7 +1506,7 @@ components:
         saved_ms: { type: integer, description: Unix time. }
         prefixes: { type: object, additionalProperties: { type: string }, description: Those that it was the first to declare. }
         imports: { $ref: "#/components/schemas/Names", description: "What a replacement imports: the graphs that were replaced along with it, and the other objects of its owl:imports." }
-        delivery: { type: [object, "null"], description: "The parameters `part`, `release`, `files` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, `is_edit` if it came through /store, and `keeps_edits` if it left the edits of its graph in force. A release may have its `rows`, and the `difference` that was stored: the `base` that it was compared with, and how many rows `came` and `went`." }
+        delivery: { type: [object, "null"], description: "The parameters `part`, `release`, `files` and `tenth` of a replacement, the `repeats` that `tenth` has not counted, `is_edit` if it came through /store, and `keeps_edits` if it left the edits of its graph in force. A release may have its `rows`, and the `difference` that was stored: the `base` that it was compared with, and how many rows `came` and `went`. One of quads has its `graphs`: those that it has `named`, and those that it has `emptied`." }
         traces: { type: object, description: "Only in a backup, to be restored as it is. What later requests need to know of the batch, such as a keyed hash of its rows." }
     Dataset:
       type: object

@@ -134,6 +134,17 @@ class Cluster(Closure):
             self._ingest(files, str(graph), imports, options)
         self._take_effect()
 
+    def release(
+        self, source: str, data: Data, *, force: bool = False, again: bool = False, one_scope: bool = False
+    ) -> None:
+        """As `replace`, for quads. The source of this name owns each graph that `data` has, and one that it lacks is emptied."""
+        with as_files(data) as files:
+            if not files:
+                raise InputError("there is no file for the release")
+            options = _options(replace=True, source=source, force=force, again=again, one_scope=one_scope)
+            self._ingest(files, None, False, options)
+        self._take_effect()
+
     def patch(self, source: str, data: Data, *, force: bool = False, again: bool = False) -> None:
         """Makes the next releases of `source` from the publisher's own RDF Patches. They are no edits, so curators' corrections stay.
 

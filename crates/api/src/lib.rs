@@ -14,6 +14,7 @@ mod names;
 mod owning;
 mod patterns;
 mod prefixes;
+mod quads;
 mod queries;
 mod releases;
 mod run;
@@ -38,6 +39,7 @@ pub use names::check_name;
 pub use owning::{OwningPath, OwningStep};
 pub use patterns::GraphPatterns;
 pub use prefixes::Prefixes;
+pub use quads::{ReleasedGraphs, source_iri, source_of_quads};
 pub use queries::{RunningQueries, RunningQuery};
 pub use releases::{
     Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Holdings, ListedSource, PARTS_WAIT_MS, Part, Parted,

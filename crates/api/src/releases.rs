@@ -40,6 +40,8 @@ pub struct Delivery {
     pub rows: Option<u64>,
     /// If only this has been stored of it.
     pub difference: Option<Difference>,
+    /// If it is a release of quads.
+    pub graphs: Option<crate::ReleasedGraphs>,
 }
 
 /// How a release differs from the one before. Its chunks delete the rows that went and add those that came, and clear nothing.
@@ -143,7 +145,7 @@ impl std::fmt::Display for SenderNumber {
 /// One of the sources that `GET /sources` lists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedSource {
-    /// Its name, which is the IRI of its graph.
+    /// Its name. That of a source of one graph is the IRI of that graph.
     pub source: String,
     /// The IRIs of the graphs that it owns.
     pub graphs: Vec<String>,

@@ -33,7 +33,9 @@ impl Caller {
     pub fn knows(&self, source: &Source) -> bool {
         self.datasets.is_none()
             || self.has_sent(source)
-            || (source.kind == BatchKind::Replace && self.readable.has(source.graph.as_deref()))
+            || (source.kind == BatchKind::Replace
+                && self.readable.has(source.graph.as_deref())
+                && source.graphs_of_quads().all(|it| self.readable.has(Some(it))))
     }
 
     /// The record of a batch that it knows, live or in a `draft`.

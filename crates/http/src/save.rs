@@ -28,7 +28,7 @@ const LIST_BYTES_MAX: usize = 256 << 10;
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub(crate) struct Options {
     graph: Option<String>,
-    /// The name of the source whose own patch it is.
+    /// The name of the source whose release it is, or without `replace` whose own patch.
     source: Option<String>,
     replace: bool,
     again: bool,
@@ -60,24 +60,24 @@ impl Options {
     /// A source's patch is a release of its graph.
     fn with_source_as_release(self) -> Result<Self, Problem> {
         let Some(name) = &self.source else { return Ok(self) };
-        let has_others = self.replace
-            || self.again
-            || self.graph.is_some()
-            || self.file.is_some()
-            || self.sender.is_some();
+        let graph = Some(tessera_api::source_iri(name).map_err(Problem::bad_request)?);
+        if self.replace && self.graph.is_none() {
+            return Ok(Self { graph, source: None, ..self });
+        }
+        let has_others = self.again || self.graph.is_some() || self.file.is_some() || self.sender.is_some();
         if has_others || self.erasure || self.part != Part::Own || self.with.is_some() {
             return Err(Problem::bad_request(
-                "`source` is for one patch, and excludes the parameters of a whole release",
+                "`source` excludes `graph`, and without `replace` the parameters of a whole release",
             ));
         }
-        Ok(Self { graph: Some(name.clone()), replace: true, ..self })
+        Ok(Self { graph, replace: true, ..self })
     }
 
     fn check(&self) -> Result<(), Problem> {
         let Self { replace, part, .. } = *self;
         let is_held_import = self.release.is_some() && part == Part::Import && self.with.is_none();
         let faults = [
-            (replace && self.graph.is_none(), "`replace` needs a `graph`"),
+            (replace && self.graph.is_none(), "`replace` needs a `graph` or a `source`"),
             (
                 self.again && !replace,
                 "`again` is for `replace`. To apply any other file anew, give it a new id",

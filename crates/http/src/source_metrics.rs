@@ -62,7 +62,7 @@ pub(crate) async fn ages(uploads: &Uploads) -> Result<Vec<(String, u64, bool)>, 
         return Ok(ages);
     }
     let sources = uploads.sources(&catalog, None).await?;
-    for head in Vec::from_iter(sources.heads()) {
+    for head in Vec::from_iter(sources.heads().filter(|it| it.is_of_source())) {
         let Some(expected) = catalog.expectation_of(&head.graph) else { continue };
         let saved_ms =
             uploads.node.with_batch(catalog.clone(), &head.batch).await?.batch(&head.batch)?.source.saved_ms;

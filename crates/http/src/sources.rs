@@ -1,6 +1,6 @@
 //! Lists the sources, and keeps a draft's plain files out of their graphs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use axum::extract::Query;
@@ -41,13 +41,15 @@ pub(crate) async fn list(
         (uploads.sources(&catalog, draft.name()).await?, catalog.clone().with_draft(draft.name()));
     let heads = match graph.as_deref() {
         Some(iri) => Vec::from_iter(sources.head(if means_unnamed_graph(iri) { UNNAMED_GRAPH } else { iri })),
-        None => sources.heads().collect(),
+        None => sources.heads().filter(|it| it.is_of_source()).collect(),
     };
     let (sequences, mut listed) = (Sequences::of(&caller, node, view.clone(), 0).await?, Vec::new());
     let mut counts = HashMap::<String, StateCounts>::new();
     if corrections {
         let count = |it: Correction| {
-            it.graphs.into_iter().for_each(|graph| counts.entry(graph).or_default().add(it.state));
+            let own =
+                BTreeSet::from_iter(it.graphs.iter().filter_map(|it| Some(sources.head(it)?.source.clone())));
+            own.into_iter().for_each(|source| counts.entry(source).or_default().add(it.state));
             true
         };
         let asker = Asker {
@@ -65,16 +67,23 @@ pub(crate) async fn list(
     for head in heads {
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
-            let (source, graphs) = (head.graph.clone(), vec![head.graph.clone()]);
-            let named = Some(&*head.graph).filter(|it| *it != UNNAMED_GRAPH);
+            let graphs = match batch.source.released_graphs() {
+                Some(_) => BTreeSet::from_iter(sources.graphs_of(&head.source, u64::MAX).cloned())
+                    .into_iter()
+                    .collect(),
+                None => vec![head.graph.clone()],
+            };
+            let named = Some(&*head.source).filter(|it| *it != UNNAMED_GRAPH);
             listed.push(ListedSource {
-                mixed: !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?),
-                source,
+                mixed: !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?)
+                    || (batch.source.released_graphs().is_some()
+                        && sources.taken_from(&head.source, u64::MAX).is_some()),
+                source: head.source_name().to_owned(),
                 graphs,
                 is_overdue: view
-                    .expectation_of(&head.graph)
+                    .expectation_of(&head.source)
                     .is_some_and(|it| it.is_overdue(batch.source.saved_ms, tessera_node::now_ms())),
-                corrections: corrections.then(|| counts.get(&head.graph).copied().unwrap_or_default()),
+                corrections: corrections.then(|| counts.get(&head.source).copied().unwrap_or_default()),
                 older_files: older.remove(&head.graph).unwrap_or_default(),
                 unclear: batch.source.traces.unclear_nodes(),
                 head: caller.view_of(found.listed(&head.batch, batch), &sequences),

@@ -147,7 +147,10 @@ impl Uploads {
         if !is_replacement && catalog.is_batch_lost(batch) {
             return self.blocked_rows_before(catalog, batch.sequence).await;
         }
-        let mut emptied = BTreeSet::from_iter(is_replacement.then(|| batch.source.graph.clone()));
+        let of_quads =
+            batch.source.graphs_of_quads().map(|it| Some(it.clone()).filter(|it| it != UNNAMED_GRAPH));
+        let replaced = Vec::from_iter(of_quads.chain([batch.source.graph.clone()]));
+        let mut emptied = BTreeSet::from_iter(replaced.iter().filter(|_| is_replacement).cloned());
         for chunk in batch.chunks.iter().filter(|_| !is_replacement) {
             let blocked = blocked.clone();
             let read = move |chunk: Chunk| {
@@ -160,7 +163,7 @@ impl Uploads {
             let (deleted, cleared) = self.with_chunk(chunk, read).await?;
             // An erasure may have deleted the row before the difference did.
             match batch.is_difference() {
-                true => emptied.extend(deleted.first().map(|_| batch.source.graph.clone())),
+                true => emptied.extend(replaced.iter().filter(|_| !deleted.is_empty()).cloned()),
                 false => rows.extend(deleted),
             }
             emptied.extend(cleared);

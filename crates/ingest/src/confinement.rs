@@ -69,9 +69,14 @@ impl Graphs {
         if kind == BatchKind::Replace || graph.is_some() { self.check(graph) } else { Ok(()) }
     }
 
+    /// For what may reach any graph.
+    pub(crate) fn check_all(&self) -> Result<(), Error> {
+        if self.is_all() { Ok(()) } else { Err(self.refusal("every graph", Self::is_all)) }
+    }
+
     pub(crate) fn check_rows(&self, chunk: &Chunk) -> Result<(), Error> {
         chunk.changes().take_while(|_| !self.is_all()).try_for_each(|(action, graph, _)| match action {
-            Action::DeleteEverywhere => Err(self.refusal("every graph", Self::is_all)),
+            Action::DeleteEverywhere => self.check_all(),
             _ => self.check(crate::protection::iri_of(chunk, graph).as_deref()),
         })
     }
@@ -92,6 +97,7 @@ impl Graphs {
     /// For a batch that has been saved. Withdrawing or publishing it changes the graphs that it changes.
     pub async fn check_batch(&self, node: &Node, batch: &Batch) -> Result<(), Error> {
         self.check_target(batch.source.kind, batch.source.graph.as_deref())?;
+        batch.source.released_graphs().map_or(Ok(()), |_| self.check_all())?;
         if self.is_all() || batch.source.kind == BatchKind::Replace {
             return Ok(());
         }

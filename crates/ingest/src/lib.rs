@@ -208,6 +208,19 @@ pub enum Condition {
 pub type LaterTest = Box<dyn Fn(u64, &Upload) -> BoxFuture<'static, Result<u64, Error>> + Send + Sync>;
 
 impl NewBatch {
+    /// The IRI that stands for its source, if it is to be a release of quads.
+    fn source_of_quads(&self) -> Option<&str> {
+        self.graph.as_deref().filter(|it| tessera_api::source_of_quads(it).is_some())
+    }
+
+    fn content(&self) -> Result<content::Content, Error> {
+        let scope = self.scope()?;
+        Ok(match self.source_of_quads() {
+            Some(source) => content::Content::of(self.kind, Some(source)),
+            None => content::Content::new(self.kind, scope.default_graph()),
+        })
+    }
+
     /// Checks the id and the graph.
     fn scope(&self) -> Result<Scope, Error> {
         check_id(&self.id)?;
@@ -217,6 +230,15 @@ impl NewBatch {
             Body::File(name) => check_id(name).map(|()| Scope::of_batch(&format!("{}\n{name}", self.id)))?,
             _ => Scope::of_batch(self.again.as_ref().unwrap_or(&self.id)).sent_as(self.sent_as.as_deref()),
         };
+        if self.source_of_quads().is_some() {
+            if !self.is_release() || self.delivery.part != tessera_api::Part::Own || !self.imports.is_empty()
+            {
+                return Err(Error::bad_input(
+                    "that IRI stands for a source of quads, which is no graph and has no imports",
+                ));
+            }
+            return self.writable.check_all().map(|()| scope);
+        }
         let scope = scope.in_graph(self.graph.as_deref())?;
         self.writable.check_target(self.kind, self.graph.as_deref()).map(|()| scope)
     }
@@ -371,8 +393,9 @@ impl Uploads {
         let others = catalog.listed_drafts().filter(|(name, _)| Some(*name) != own);
         others.flat_map(|(_, draft)| draft.contents().batches).any(|(_, batch)| {
             let graph = batch.source.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
+            let mut graphs = batch.source.graphs_of_quads().map(String::as_str).chain([graph]);
             batch.source.kind == BatchKind::Replace
-                && transfer.copied.contains(&tessera_rdf::graph_hash(graph))
+                && graphs.any(|it| transfer.copied.contains(&tessera_rdf::graph_hash(it)))
         })
     }
 

@@ -50,7 +50,9 @@ pub(crate) async fn edited_labels(
     among: Option<&Labels>,
 ) -> Result<Labels, Error> {
     let (mut pages, mut all) = (uploads.node.pages(catalog.clone(), after), Labels::default());
-    let graph = graph.map(|it| GraphPatterns(vec![it.to_owned()]));
+    let graph = graph
+        .filter(|it| tessera_api::source_of_quads(it).is_none())
+        .map(|it| GraphPatterns(vec![it.to_owned()]));
     while let Some(page) = pages.next().await? {
         let edits = page.iter().filter(|(id, it)| {
             (it.band(id), it.withdrawn.is_none()) == (Band::Edit, true)
@@ -210,7 +212,10 @@ pub(crate) async fn at_purge(
     let is_any = sought.is_anywhere || !sought.scopes.is_empty();
     for place in places.iter_mut().take(if is_any { usize::MAX } else { 0 }) {
         let before = if place.draft.is_some() { u64::MAX } else { through + 1 };
-        let heads = place.sources.heads_before(before).filter(|it| seen.insert(it.batch.clone()));
+        let heads = place
+            .sources
+            .heads_before(before)
+            .filter(|it| it.is_of_source() && seen.insert(it.batch.clone()));
         for graph in Vec::from_iter(heads.map(|it| it.graph.clone())) {
             let head =
                 uploads.head_batches_before(catalog, place.draft.as_deref(), Some(&graph), before).await?;

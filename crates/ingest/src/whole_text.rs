@@ -15,11 +15,14 @@ use tokio::task::spawn_blocking;
 use crate::pace::{Pace, Timed};
 use crate::{NewBatch, Turn, Uploads, obo_iris};
 
-/// Refuses a chunk that does not suit a request for the `graph`, which `is_patch` or else only adds.
-fn check(chunk: &Chunk, graph: Option<&[u8]>, is_patch: bool) -> Result<(), Error> {
+/// Refuses a chunk that does not suit a request for the `graph`, if it is for one. It `is_patch` or else only adds.
+fn check(chunk: &Chunk, graph: Option<Option<&[u8]>>, is_patch: bool) -> Result<(), Error> {
     let may = |action| action == Action::Add || (is_patch && action == Action::Delete);
     let why = match () {
-        () if !chunk.changes().all(|(action, its, _)| may(action) && chunk.graph(its) == graph) => {
+        () if !chunk
+            .changes()
+            .all(|(action, its, _)| may(action) && graph.is_none_or(|it| it == chunk.graph(its))) =>
+        {
             match is_patch {
                 true => "a source's patch may only add to that source's graph and delete from it",
                 false => "a replacement is of one graph, and only adds",
@@ -47,7 +50,7 @@ impl Uploads {
         if format.may_be_obo() {
             scope.obo_iris = obo_iris::in_force(&self.node).await?;
         }
-        let graph = scope.default_graph().map(<[u8]>::to_vec);
+        let graph = new.source_of_quads().is_none().then(|| scope.default_graph().map(<[u8]>::to_vec));
         let (bytes_max, pace) = (self.node.config.memory().uploads as usize / 2, Pace::default());
         let pieces = Pieces::with_charset(
             Timed(text, pace.clone()),
@@ -62,7 +65,7 @@ impl Uploads {
             let mut content = Content::default();
             for piece in pieces {
                 let chunk = piece?.parse()?;
-                check(&chunk, graph.as_deref(), is_patch)?;
+                check(&chunk, graph.as_ref().map(Option::as_deref), is_patch)?;
                 content.push(chunk);
                 if content.bytes() > bytes_max {
                     let advice = if is_patch {
@@ -110,6 +113,16 @@ impl Uploads {
                     new.graph.as_deref().unwrap_or(UNNAMED_GRAPH)
                 )));
             };
+            if let Some(named) = head.source.released_graphs().map(|it| it.named.clone()) {
+                let mut graphs =
+                    chunks.iter().flat_map(|chunk| chunk.changes().map(|it| chunk.graph_iri(it.1)));
+                if let Some(other) = graphs.find(|graph| !named.iter().any(|it| it == graph)) {
+                    return Err(Error::bad_input(format!(
+                        "nothing was saved: the source does not own <{other}>. Only a whole release gives it a graph"
+                    )));
+                }
+                new.delivery.graphs = Some(tessera_api::ReleasedGraphs { named, emptied: Vec::new() });
+            }
             // Its rows are counted once the filter has passed them.
             new.delivery.rows = Some(head.distinct_triples());
             new.delivery.difference = Some(Difference { base, is_patch: true, ..Difference::default() });

@@ -143,7 +143,8 @@ impl Versions {
             for (id, batch) in page.into_iter().filter(|it| is_new(&it.1)) {
                 match batch.band(&id) {
                     Band::Release => {
-                        _ = released.insert(batch.source.graph.clone().unwrap_or(UNNAMED_GRAPH.into()))
+                        released.insert(batch.source.graph.clone().unwrap_or(UNNAMED_GRAPH.into()));
+                        released.extend(batch.source.graphs_of_quads().cloned());
                     }
                     Band::Edit if may_mask(&batch) && batch.triples() <= FRESH_TRIPLES_MAX => {
                         edits.push((id, batch))

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use tessera_api::{BatchKind, HashedMasks, Part, Source};
+use tessera_api::{BatchKind, HashedMasks, Part, Source, source_of_quads};
 use tessera_rdf::{UNNAMED_GRAPH, graph_hash};
 
 use crate::Masks;
@@ -16,10 +16,26 @@ use crate::Masks;
 pub struct Head {
     /// The id of its batch.
     pub batch: String,
-    /// The IRI of its graph.
+    /// The IRI of its graph. A release of quads is the head of each of its graphs, and of the IRI that stands for its source.
     pub graph: String,
+    /// The IRI of its source, which is that of the graph unless it is of quads.
+    pub source: String,
+    /// Whether it lacks the graph, which then has no source, but keeps its corrections.
+    is_lacking: bool,
     /// Whether it has left the edits of that graph in force.
     keeps_edits: bool,
+}
+
+impl Head {
+    /// Whether it stands for its source, and not for one of several graphs.
+    pub fn is_of_source(&self) -> bool {
+        self.graph == self.source
+    }
+
+    /// As users say it.
+    pub fn source_name(&self) -> &str {
+        source_of_quads(&self.source).unwrap_or(&self.source)
+    }
 }
 
 /// What one batch does to the sources.
@@ -45,9 +61,20 @@ impl SourceChange {
         let only = |head| vec![(graph_hash(graph), head)];
         let (graphs, ends_named) = match record.kind {
             BatchKind::Replace if record.is_replacing_file(id) && record.part(id) != Part::Dropped => {
-                let head =
-                    Head { batch: id.to_owned(), graph: graph.to_owned(), keeps_edits: record.keeps_edits() };
-                (only(Some(Arc::new(head))), false)
+                let head = |iri: &str, is_lacking| {
+                    let (batch, source, keeps_edits) =
+                        (id.to_owned(), graph.to_owned(), record.keeps_edits());
+                    (
+                        graph_hash(iri),
+                        Some(Head { batch, graph: iri.to_owned(), source, is_lacking, keeps_edits }.into()),
+                    )
+                };
+                let mut heads = vec![head(graph, false)];
+                for graphs in record.released_graphs().iter() {
+                    heads.extend(graphs.named.iter().map(|it| head(it, false)));
+                    heads.extend(graphs.emptied.iter().map(|it| head(it, true)));
+                }
+                (heads, false)
             }
             BatchKind::Replace if triples == 0 => (only(None), false),
             BatchKind::Patch if let Some(whole) = &record.traces.transfer => {
@@ -105,7 +132,7 @@ impl Sources {
         let is_ended = |head: &Head| {
             head.graph != UNNAMED_GRAPH && self.ends_of_named.range(since..sequence).next().is_some()
         };
-        head.as_deref().filter(|head| head.graph == graph && !is_ended(head))
+        head.as_deref().filter(|head| head.graph == graph && !head.is_lacking && !is_ended(head))
     }
 
     /// That head, and then the releases before it, back to when the graph became a source's.
@@ -134,7 +161,9 @@ impl Sources {
 
     /// Whether a mask of the batch with this `sequence`, in the `graph` with this hash, holds for the next release.
     pub fn is_correction(&self, sequence: u64, graph: u64) -> bool {
-        self.owns(graph) && sequence > self.last_reset_of(graph)
+        let last =
+            self.changes.range((graph, 0)..=(graph, u64::MAX)).next_back().and_then(|it| it.1.as_ref());
+        (self.owns(graph) || last.is_some_and(|it| it.is_lacking)) && sequence > self.last_reset_of(graph)
     }
 
     /// Whether the `graph` with this hash is a source's.
@@ -151,6 +180,39 @@ impl Sources {
             holding.for_each(|it| masks.add(it));
         }
         masks
+    }
+
+    /// The same for the next release of the `source` with this IRI.
+    pub fn masks_of(&self, source: &str) -> Masks {
+        let (has_head, is_of_quads) = (self.head(source).is_some(), source_of_quads(source).is_some());
+        self.masks(|it| has_head && (is_of_quads || it == graph_hash(source)))
+    }
+
+    /// The IRIs of the graphs that the `source` of quads with this IRI owns, just before the batch with this `sequence`.
+    pub fn graphs_of<'a>(&'a self, source: &'a str, sequence: u64) -> impl Iterator<Item = &'a String> {
+        self.heads_before(sequence)
+            .filter(move |it| it.source == source && !it.is_of_source())
+            .map(|it| &it.graph)
+    }
+
+    /// A graph that the head of that `source` names, and that has been taken from it before this `sequence`. No difference can follow that head.
+    pub fn taken_from(&self, source: &str, sequence: u64) -> Option<&String> {
+        let (batch, all) = (&self.head_before(source, sequence)?.batch, self.changes.values().flatten());
+        let mut named = all.filter(|it| it.batch == *batch && !it.is_lacking).map(|it| &it.graph);
+        named.find(|graph| self.head_before(graph, sequence).is_none_or(|it| it.batch != *batch))
+    }
+
+    /// A graph for which a `release` of quads is not right in the place of this `sequence`, since that graph's source has changed.
+    pub fn misfit(&self, release: &Source, sequence: u64) -> Option<String> {
+        let (graphs, source) = (release.released_graphs()?, release.graph.as_deref()?);
+        let is_foreign =
+            |graph: &&String| self.head_before(graph, sequence).is_some_and(|it| it.source != source);
+        let is_forgotten = |graph: &&String| !graphs.named.contains(graph) && !graphs.emptied.contains(graph);
+        let found = release
+            .graphs_of_quads()
+            .find(is_foreign)
+            .or_else(|| self.graphs_of(source, sequence).find(is_forgotten));
+        found.or_else(|| release.difference().and_then(|_| self.taken_from(source, sequence))).cloned()
     }
 
     /// What the releases of the `graph` with this hash remember of corrected structures, since its edits were last ended.

@@ -99,7 +99,8 @@ impl Catalog {
         for (id, ours) in self.all_batches().filter(|(_, it)| it.is_difference() && it.withdrawn.is_none()) {
             let base = &ours.source.difference().expect("it is one").base;
             let base_sequence = self.inputs.batches.get(base).map_or(0, |it| it.sequence);
-            let graph = GraphPatterns(Vec::from_iter(ours.source.graph.clone()));
+            let graph =
+                GraphPatterns(ours.source.graphs_of_quads().chain(&ours.source.graph).cloned().collect());
             for (lost, theirs) in &fork.lost {
                 let changes_head = match &theirs.source.traces.transfer {
                     Some(whole) => {
@@ -146,6 +147,8 @@ impl Catalog {
                 let is_replace = |batch: &Batch| batch.source.kind == BatchKind::Replace;
                 let (is_same_graph, are_replacements) =
                     (theirs.source.graph == ours.source.graph, is_replace(ours) && is_replace(theirs));
+                let is_of_quads = [ours, *theirs].iter().any(|it| it.source.released_graphs().is_some());
+                let are_replacements = are_replacements && (is_same_graph || !is_of_quads);
                 let is_replaced =
                     is_replace(ours) && is_same_graph && (are_replacements || ours.source.graph.is_some());
                 if ours.source.keeps_edits() && theirs.band(lost) == tessera_rdf::Band::Edit {

@@ -96,6 +96,7 @@ impl Reloading {
             _ if batch.folded.is_some() => true,
             BatchKind::Add => false,
             BatchKind::Replace if batch.is_difference() => false,
+            BatchKind::Replace if batch.source.released_graphs().is_some() => true,
             BatchKind::Replace => self.replaced.insert((band, batch.source.graph.clone())),
             BatchKind::Patch => true,
         }

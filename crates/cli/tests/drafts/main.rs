@@ -22,6 +22,7 @@ mod nights;
 mod pipes;
 mod protection;
 mod publishing;
+mod quads;
 mod releases;
 mod remembering;
 mod repeats;

@@ -57,17 +57,22 @@ impl Uploads {
         draft: &str,
     ) -> Result<Option<(HeadConflict, bool)>, Error> {
         let own = Vec::from_iter(self.own_batches(catalog, draft).await?.into_iter().map(|it| it.0));
-        if !own.iter().any(|(_, it)| it.is_difference()) {
+        if !own.iter().any(|(_, it)| it.is_difference() || it.source.released_graphs().is_some()) {
             return Ok(None);
         }
         let (sources, view) =
             (self.sources(catalog, Some(draft)).await?, catalog.clone().with_draft(Some(draft)));
         for (at, ours @ (id, batch)) in own.iter().enumerate() {
+            if let Some(graph) = sources.misfit(&batch.source, view.batch(id)?.sequence) {
+                return Ok(Some((HeadConflict { graph, batch: id.clone(), is_withdrawal: false }, false)));
+            }
             let Some(difference) = batch.source.difference() else { continue };
             let graph = batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
             let before = sources.head_before(graph, view.batch(id)?.sequence).map(|it| &it.batch);
             if before != Some(&difference.base) {
-                let patterns = GraphPatterns(vec![graph.to_owned()]);
+                let patterns = GraphPatterns(
+                    batch.source.graphs_of_quads().cloned().chain([graph.to_owned()]).collect(),
+                );
                 let is_last = !own[at + 1..].iter().any(|(_, it)| it.may_reach(&patterns));
                 let theirs = self.head_of(catalog, None, Some(graph)).await?;
                 let is_live = theirs.is_some_and(|it| before == Some(&it.0) && is_same_release(ours, &it));
@@ -131,6 +136,7 @@ impl Uploads {
             if batch.is_difference() {
                 // It has been compared with the head, which it is known to follow.
                 settled.insert(batch.source.graph.clone().unwrap_or(UNNAMED_GRAPH.into()));
+                settled.extend(batch.source.graphs_of_quads().cloned());
                 continue;
             }
             // A release is judged as it begins to come in, which may be before its draft begins.

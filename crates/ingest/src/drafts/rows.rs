@@ -101,7 +101,9 @@ fn may_clear(record @ (_, batch): &Record) -> bool {
 fn reach_of<'a>(batches: impl IntoIterator<Item = &'a Record>) -> GraphPatterns {
     let graphs = batches.into_iter().flat_map(|(_, it)| match (&it.source.traces.reach, &it.source.graph) {
         (Some(reach), _) if reach.everywhere.is_none() => reach.graphs.0.clone(),
-        (None, Some(graph)) if it.source.kind == BatchKind::Replace => vec![graph.clone()],
+        (None, Some(graph)) if it.source.kind == BatchKind::Replace => {
+            it.source.graphs_of_quads().chain([graph]).cloned().collect()
+        }
         _ => vec!["*".to_owned()],
     });
     GraphPatterns(BTreeSet::from_iter(graphs).into_iter().collect())

@@ -8,11 +8,12 @@ use std::time::Duration;
 use tessera_catalog::{Catalog, FileId, Fold, Purpose, Refusal, Remaining, Rewritten};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
-use tessera_rdf::{ChunkBuilder, UNNAMED_GRAPH};
+use tessera_rdf::UNNAMED_GRAPH;
 
 use super::holder::{self, Placed, Scatter, Sift, Work};
 use super::rows::{Deletions, Pass, Survey};
 use crate::Uploads;
+use crate::content::clearing;
 use crate::holders::Holders;
 
 /// Chunks are put together up to this size in memory.
@@ -65,14 +66,14 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
     if rows > added || (is_exact && rows + deleted != added) {
         return Err(Error::internal(format!("{rows} rows are left of {added}, but {deleted} were deleted")));
     }
-    let mut opening = ChunkBuilder::default();
-    opening.clear(
-        graph.filter(|it| *it != UNNAMED_GRAPH).map(|iri| format!("<{iri}>")).as_deref().map(str::as_bytes),
-    );
+    let base = &chain[chain.len() - 1].1.source;
+    let opening = match base.released_graphs() {
+        Some(_) => clearing(base.graphs_of_quads().map(String::as_str)),
+        None => clearing([graph.unwrap_or(UNNAMED_GRAPH)].into_iter()),
+    };
     left.insert(
         0,
-        holder::write(uploads, FileId { job: job.id(), number: groups.len() as u64 }, opening.finish())
-            .await?,
+        holder::write(uploads, FileId { job: job.id(), number: groups.len() as u64 }, opening).await?,
     );
     let from = chain.iter().map(|(id, batch)| (id.clone(), catalog.digest_of_chunks(batch))).collect();
     tracing::info!(

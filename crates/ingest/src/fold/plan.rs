@@ -146,9 +146,11 @@ pub(super) fn steps<'a>(
     let of_each = sources.into_iter().filter(|(_, all)| all.len() > 1).filter_map(|(graph, mut releases)| {
         releases.retain(|it| it.changed_in <= latest);
         releases.sort_by_key(|it| it.sequence);
-        let hash = hash_of(graph.as_deref());
-        let sweeps =
-            sweeps.iter().filter(|it| it.graphs.as_ref().is_none_or(|graphs| graphs.contains(&hash)));
+        let (hash, is_of_quads) =
+            (hash_of(graph.as_deref()), graph.as_deref().and_then(tessera_api::source_of_quads).is_some());
+        let sweeps = sweeps
+            .iter()
+            .filter(|it| it.graphs.as_ref().is_none_or(|graphs| is_of_quads || graphs.contains(&hash)));
         let source = Source {
             live: releases
                 .iter()
@@ -160,6 +162,7 @@ pub(super) fn steps<'a>(
             sweeps: sweeps.map(|it| it.sequence).collect(),
             // A release that the latest versions have is not made final, since its rows would stay all the same.
             oldest_kept: catalog.oldest_kept(),
+            is_of_quads,
         };
         Some((
             graph.clone(),
@@ -176,6 +179,7 @@ struct Source<'a> {
     live: Vec<&'a Release>,
     sweeps: BTreeSet<u64>,
     oldest_kept: u64,
+    is_of_quads: bool,
 }
 
 impl Source<'_> {
@@ -193,7 +197,14 @@ impl Source<'_> {
     /// With the live release in this `place` as the base, if so many `later` ones follow, and it covers enough.
     fn fold(&self, place: usize, later: usize) -> Option<Fold> {
         let (base, later) = (self.live[place], self.live.get(place + 1..place + 1 + later)?);
-        let sweep = self.sweeps.range(..base.sequence).next_back().filter(|_| !base.ends_edits);
+        let sweep =
+            self.sweeps.range(..base.sequence).next_back().filter(|_| !base.ends_edits || self.is_of_quads);
+        // Such a base does not clear a graph that an earlier release has emptied, so it covers all before it or none.
+        let earlier =
+            self.releases.iter().filter(|it| it.sequence < base.sequence && it.covered_in().is_none());
+        let is_all = earlier.clone().all(|it| Some(&it.sequence) > sweep)
+            && earlier.count() <= RELEASES_PER_COMMAND_MAX;
+        (is_all || !self.is_of_quads).then_some(())?;
         let beneath = self
             .releases
             .iter()

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tessera_api::BatchKind;
+
 use tessera_catalog::Catalog;
 use tessera_difference::{Hasher, Part};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
-use tessera_rdf::{Piece, UNNAMED_GRAPH, graph_hash};
+use tessera_rdf::{Piece, UNNAMED_GRAPH};
 use tessera_writes::Masks;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
@@ -81,12 +81,12 @@ impl Intake {
 
 impl Uploads {
     pub(super) async fn screen(&self, catalog: &Arc<Catalog>, name: &Name) -> Result<Screen, Error> {
-        let graph = graph_hash(name.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
-        let masks = self
-            .sources(catalog, name.draft.as_deref())
-            .await?
-            .masks(|it| it == graph && !name.resets)
-            .into();
+        let (sources, graph) = (self.sources(catalog, name.draft.as_deref()).await?, name.graph.as_deref());
+        let masks = if name.resets {
+            Arc::default()
+        } else {
+            sources.masks_of(graph.unwrap_or(UNNAMED_GRAPH)).into()
+        };
         Ok(Screen { filter: self.filter(catalog), masks, last_purge: catalog.inputs.last_purge().version })
     }
 
@@ -121,7 +121,7 @@ impl Uploads {
         if has_part {
             check_room(&self.node).map_err(Error::unavailable)?;
         }
-        let mut content = Content::new(BatchKind::Replace, new.scope()?.default_graph());
+        let mut content = new.content()?;
         let is_screened = !(screen.filter.is_empty() && screen.masks.is_empty());
         if has_part && is_screened && !tessera_failpoints::planted("release-skips-filter") {
             // The nodes exchange what their sieves have found.

@@ -103,14 +103,18 @@ impl Uploads {
             }
             _ => {}
         }
+        if saved.is_none() && new.is_release() {
+            let graph = new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH);
+            super::quads::check_owners(&self.sources(catalog, draft).await?, graph, [graph].into_iter())?;
+        }
         if saved.map_or(new.is_release() && !new.intent.resets, |it| it.source.keeps_edits()) {
             let graph = new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH).to_owned();
-            let masks = self.sources(catalog, draft).await?.masks(|it| it == graph_hash(&graph)).into();
+            let masks = self.sources(catalog, draft).await?.masks_of(&graph).into();
             meaning.release = Some(Release { graph, masks, purged_in: OnceLock::new() });
         }
         meaning.is_compared = match saved {
             _ if !new.is_release() || new.intent.is_patch => false,
-            _ if matches!(new.body, Body::Staged(_)) => true,
+            _ if matches!(new.body, Body::Staged(_)) || new.source_of_quads().is_some() => true,
             Some(saved) => saved.source.delivery.as_ref().is_some_and(|it| it.rows.is_some()),
             None => {
                 let head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
@@ -154,7 +158,7 @@ impl Uploads {
         let Some(Release { graph, masks, purged_in }) = &state.meaning.release else { return Ok(false) };
         let catalog = self.node.catalog().await?;
         let now = self.sources(&catalog, state.draft.as_deref()).await?;
-        if now.masks(|it| it == graph_hash(graph)) != **masks {
+        if now.masks_of(graph) != **masks {
             return Err(Error::unavailable(
                 "the graph's purged corrections have changed meanwhile, so the release must be sent again",
             ));

@@ -4,6 +4,7 @@ mod conditions;
 mod digest;
 mod guards;
 mod meaning;
+mod quads;
 mod releases;
 mod saving;
 mod sifting;
@@ -115,7 +116,7 @@ impl Uploads {
         if let Body::File(name) = &new.body {
             return Ok((true, self.stage_file(&new, name, pieces).boxed().await?));
         }
-        let mut content = Content::new(new.kind, new.scope()?.default_graph());
+        let mut content = new.content()?;
         content.has_one_graph |= new.has_one_graph;
         content.is_patch = new.intent.is_patch;
         let state = self.begin(&new.id, content, Some(&new)).boxed().await?;
@@ -305,8 +306,7 @@ impl Uploads {
         chunks: impl Iterator<Item = Result<Chunk, Error>> + Send + 'static,
     ) -> Result<(bool, Batch), Error> {
         let tessera_catalog::Batch { source, content_hash: recorded, purged, withdrawn, folded, .. } = record;
-        let graph = source.graph.as_ref().map(|iri| format!("<{iri}>").into_bytes());
-        let mut content = Content::new(source.kind, graph.as_deref());
+        let mut content = Content::of(source.kind, source.graph.as_deref());
         content.survivors = survivors;
         let _turn = self.turns.take("a restore").await?;
         let state = self.begin(&id, content, None).await?;
@@ -366,6 +366,7 @@ impl Uploads {
             Some(saved) if !self.can_read(&catalog, id, saved).await? => Some(saved.clone()),
             _ => None,
         };
+        unreadable.iter().for_each(|it| content.clear_graphs(it.source.graphs_of_quads()));
         let is_repeat = saved.is_some() && unreadable.is_none();
         let job = if is_repeat {
             None

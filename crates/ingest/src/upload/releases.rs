@@ -53,8 +53,7 @@ impl Uploads {
     ) -> Result<(bool, tessera_api::Batch), Error> {
         let is_new = !state.is_repeat && state.unreadable.is_none();
         // It stands for all rows in the checks of the graph.
-        let clearing = state.content.opening();
-        clearing.iter().try_for_each(|chunk| state.check_rows(chunk))?;
+        state.content.opening().iter().try_for_each(|chunk| state.check_rows(chunk))?;
         if is_new {
             self.check_new(&new)?;
         }
@@ -64,7 +63,7 @@ impl Uploads {
         }
 
         let mut tries = 0;
-        let (head, compared, repeats) = loop {
+        let ((head, wanted), compared, repeats) = loop {
             tries += 1;
             match self.compare_release(&mut new, &mut comparison, &state).await {
                 Err(Error::Unavailable(why)) if comparison.has_own_file() && tries < TRIES_MAX => {
@@ -76,7 +75,8 @@ impl Uploads {
         Box::pin(self.teach_filter(&state)).await?;
         let Compared { chunks: [came, went], rows, remembered } = compared;
         let [came_rows, went_rows] = [&came, &went].map(|it| it.iter().map(|it| it.triples).sum::<u64>());
-        let base = head.last().filter(|_| !new.intent.resets);
+        let (base, clearing) =
+            (head.last().filter(|_| wanted == Wanted::Difference), state.content.opening());
         let unclear = state.content.filtered().map_or(0, |it| it.unclear);
         // One that has kept unclear nodes is replaced once the operator has decided about some of them.
         let unchanged = base.filter(|(_, base)| {
@@ -114,13 +114,13 @@ impl Uploads {
         Ok(outcome)
     }
 
-    /// Gives the head that it has read, and how many rows of the release are repeats.
+    /// Gives the head that it has read, what it has written, and how many rows of the release are repeats.
     async fn compare_release(
         &self,
         new: &mut NewBatch,
         comparison: &mut Comparison,
         state: &UploadState,
-    ) -> Result<(Head, Compared, u64), Error> {
+    ) -> Result<((Head, Wanted), Compared, u64), Error> {
         let catalog = self.node.catalog().await?;
         let mut head = self.head_batches(&catalog, state.draft.as_deref(), new.graph.as_deref()).await?;
         if !head.last().is_some_and(|(id, it)| new.may_compare_with(id, it)) {
@@ -135,8 +135,14 @@ impl Uploads {
             }
             head.clear();
         }
-        let wanted = if new.intent.resets { Wanted::Whole } else { Wanted::Difference };
+        let sources = self.sources(&catalog, state.draft.as_deref()).await?;
+        let lacks_a_graph =
+            new.source_of_quads().is_some_and(|it| sources.taken_from(it, u64::MAX).is_some());
+        let wanted = if new.intent.resets || lacks_a_graph { Wanted::Whole } else { Wanted::Difference };
         let (repeats, sent) = (comparison.open(state, &head, wanted).await?, comparison.sent().rows);
+        if let Some(source) = new.source_of_quads() {
+            new.delivery.graphs = Some(self.released_graphs(state, source).await?);
+        }
         // To delete nearly all of a head would be the dearest way to find that a download has failed. One of the head's size may be unchanged.
         let has_size =
             |it: &(_, Arc<Batch>)| it.1.delivered_triples() + it.1.source.traces.filtered_triples() == sent;
@@ -144,7 +150,7 @@ impl Uploads {
             test(sent - repeats).await?;
         }
         let compared = comparison.carry_out(state, &head).await?;
-        Ok((head, compared, repeats))
+        Ok(((head, wanted), compared, repeats))
     }
 
     /// A comparison has read all chunks of a head but the one that clears its graph.
@@ -264,7 +270,7 @@ impl Uploads {
 }
 
 impl NewBatch {
-    pub(super) fn is_release(&self) -> bool {
+    pub(crate) fn is_release(&self) -> bool {
         self.kind == BatchKind::Replace && !self.delivery.is_edit && self.delivery.part != Part::Dropped
     }
 

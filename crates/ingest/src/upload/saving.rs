@@ -70,7 +70,8 @@ impl Uploads {
         let (has_condition, mut tries) =
             (after.is_some() || batch.upload.if_match.is_some() || batch.upload.if_at.is_some(), 0);
         loop {
-            let known = self.check_base(batch).boxed().await?;
+            let of_graphs = self.check_graphs(&batch.state, &batch.upload.source).boxed().await?;
+            let known = self.check_base(batch).boxed().await?.into_iter().chain(of_graphs).min();
             batch.upload.if_replacements =
                 self.check_still_plain(&batch.state, &batch.upload.source).boxed().await?;
             let may_retry = !has_condition && (known.is_some() || batch.upload.if_replacements.is_some());

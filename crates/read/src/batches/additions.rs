@@ -46,7 +46,8 @@ impl Batches {
     /// Whether a `batch` adds to any of the `graphs`.
     pub async fn adds_to(&self, batch: &Batch, graphs: &[&str]) -> Result<bool, Error> {
         if batch.source.kind == BatchKind::Replace {
-            let is_of_one = graphs.contains(&batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH));
+            let is_of_one = graphs.contains(&batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH))
+                || batch.source.graphs_of_quads().any(|it| graphs.contains(&&**it));
             return Ok(
                 is_of_one && (batch.is_difference() || batch.chunks.iter().any(|chunk| chunk.triples > 0))
             );

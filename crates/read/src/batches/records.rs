@@ -20,7 +20,11 @@ pub(super) async fn records_with(
     let (mut pages, mut records) = (node.pages(catalog.clone(), 0), Vec::new());
     while let Some(mut page) = pages.next().await? {
         page.retain(|(id, it)| {
-            [id].into_iter().chain(&it.source.graph).chain(&it.source.imports).any(is_wanted)
+            [id].into_iter()
+                .chain(&it.source.graph)
+                .chain(&it.source.imports)
+                .chain(it.source.graphs_of_quads())
+                .any(is_wanted)
         });
         records.extend(page.iter().map(|(id, _)| format!("the record of batch {id}")));
     }
@@ -52,7 +56,11 @@ pub(super) async fn records_spelling(
 ) -> Result<Places, Error> {
     let (mut pages, mut places) = (node.pages(catalog.clone(), 0), Places::default());
     let mut note = |id: &String, Batch { source, .. }: &Batch| {
-        let texts = [id, &source.sender].into_iter().chain(&source.graph).chain(&source.imports);
+        let texts = [id, &source.sender]
+            .into_iter()
+            .chain(&source.graph)
+            .chain(&source.imports)
+            .chain(source.graphs_of_quads());
         places.note(spellings.in_any(texts), || format!("the record of batch {id}"));
     };
     catalog.draft_batches().for_each(|(id, batch)| note(id, batch));

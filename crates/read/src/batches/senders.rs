@@ -33,11 +33,17 @@ impl Senders {
             .only_from(|it| it.has_replacements);
         while let Some(page) = pages.next().await? {
             for (id, batch) in page.iter().filter(|(_, batch)| batch.source.kind == BatchKind::Replace) {
-                let Some(last) = senders.replaced.get_mut(&batch.source.graph) else { continue };
-                if !batch.is_difference() {
-                    last[usize::from(batch.source.keeps_edits())..].fill(batch.sequence);
+                let of_quads = batch
+                    .source
+                    .graphs_of_quads()
+                    .map(|it| Some(it.clone()).filter(|it| it != tessera_rdf::UNNAMED_GRAPH));
+                for graph in of_quads.chain([batch.source.graph.clone()]) {
+                    let Some(last) = senders.replaced.get_mut(&graph) else { continue };
+                    if !batch.is_difference() {
+                        last[usize::from(batch.source.keeps_edits())..].fill(batch.sequence);
+                    }
+                    senders.releases.extend(batch.source.is_replacing_file(id).then_some(batch.sequence));
                 }
-                senders.releases.extend(batch.source.is_replacing_file(id).then_some(batch.sequence));
             }
         }
         let wanted = BTreeSet::from_iter(held.iter().map(|(graph, since)| senders.sequence(graph, *since)));

@@ -218,6 +218,7 @@ impl Batch {
             .chain(imports)
             .chain(self.source.delivery.iter().flat_map(|it| &it.release))
             .chain(self.source.difference().map(|it| &it.base))
+            .chain(self.source.graphs_of_quads())
             .chain(&traces.request)
             .chain(&traces.reason)
             .chain(traces.masks.iter().flat_map(|it| [&it.triples, &it.structures]))

@@ -76,7 +76,9 @@ impl Batch {
     pub fn may_reach(&self, graphs: &GraphPatterns) -> bool {
         match (&self.source.traces.reach, &self.source.graph) {
             (Some(reach), _) => reach.everywhere.is_some() || reach.graphs.overlaps(graphs),
-            (None, Some(graph)) if self.source.kind == BatchKind::Replace => graphs.covers(graph),
+            (None, Some(graph)) if self.source.kind == BatchKind::Replace => {
+                self.source.graphs_of_quads().chain([graph]).any(|it| graphs.covers(it))
+            }
             (None, _) => true,
         }
     }

@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
+use tessera_api::source_of_quads;
 use tessera_rdf::{BadLines, Error, Imports, OboIris, Source, UNNAMED_GRAPH, means_unnamed_graph};
 
 use super::Args;
@@ -89,14 +90,16 @@ impl Upload {
         let paths = Vec::from_iter(self.files.iter().map(|it| it.path.clone()));
         let source = Source::open(&paths, bad_lines)?.with_piping(args.pipes.piping());
         let source = source.with_obo_iris(*self.obo_iris.get().unwrap_or(&OboIris::Current));
-        if self.is_one_scope { source.in_one_scope() } else { source }.in_graph(self.graph.as_deref())
+        if self.is_one_scope { source.in_one_scope() } else { source }
+            .in_graph(self.graph.as_deref().filter(|it| source_of_quads(it).is_none()))
     }
 }
 
 /// The imports come first, so that a patch among the files may change them.
 pub(super) fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
     let files = Vec::from_iter(args.files.iter().cloned().map(Input::new));
-    let Imports { found, missing } = args.imports.follow(&args.files)?;
+    let is_of_quads = args.graph.as_deref().and_then(source_of_quads).is_some();
+    let Imports { found, missing } = args.imports.follow(if is_of_quads { &[] } else { &args.files })?;
     let imports = Vec::from_iter(found.iter().filter(|_| args.replace).map(|(iri, _)| iri.clone()));
     let imported = found.into_iter().map(|(iri, path)| {
         let graph = if args.replace { Some(iri) } else { args.graph.clone() };

@@ -33,6 +33,7 @@ use crate::units::count;
 use crate::{imports, pipes};
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("makes_release").multiple(true)), group(clap::ArgGroup::new("target").args(["graph", "source"])))]
 pub struct Args {
     /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv) or patches (.rdfp), perhaps .gz,
     /// .zst, .bz2 or .xz, or - for N-Triples on stdin.
@@ -47,7 +48,7 @@ pub struct Args {
     graph: Option<String>,
     /// The files together are the new release of the source that owns the graph. Each of their imports replaces the graph
     /// of its own IRI, and one that they no longer have is emptied
-    #[arg(long, requires = "graph", group = "makes_release")]
+    #[arg(long, requires = "target", group = "makes_release")]
     replace: bool,
     /// Replace even if under a tenth of the graph's triples would be left, or more is lost than `admin expect` allows
     #[arg(long, requires = "makes_release")]
@@ -61,8 +62,9 @@ pub struct Args {
     /// This command sends part I of K of that release, counted from 0. The last to finish saves it
     #[arg(long, value_name = "I/K", requires = "release")]
     part: Option<tessera_api::SenderNumber>,
-    /// The files are the patches of the source that owns this graph. Each makes its next release, and is no edit
-    #[arg(long, value_name = "IRI", group = "makes_release", conflicts_with_all = ["graph", "edit", "skip_bad_lines"])]
+    /// With --replace, the files are quads, and the source of this name owns each graph that they have. Otherwise they are the
+    /// source's own patches, each of which makes its next release. A graph's IRI names the source of that one graph
+    #[arg(long, value_name = "NAME", group = "makes_release", conflicts_with = "edit")]
     source: Option<String>,
     /// The files are edits, and so may add to the graph of a source
     #[arg(long, conflicts_with = "replace")]
@@ -98,8 +100,10 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.files = args.pipes.inputs(&args.files)?;
-    args.graph = args.source.clone().or(args.graph);
     args.id = args.release.clone().or(args.id);
+    args.graph =
+        args.source.as_deref().map(tessera_api::source_iri).transpose().map_err(bad_input)?.or(args.graph);
+    args.source.take_if(|_| args.replace);
     let is_patch = |path: &PathBuf| args.patch || Format::of_path(path).is_ok_and(|it| it.0 == Format::Patch);
     let source = Source::open(&args.files, BadLines::Refuse)?;
     let (has_pipe, has_several) = (source.bytes().is_none(), args.files.len() > 1);
@@ -120,8 +124,9 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         ),
         (
             args.source.is_some() && !args.files.iter().all(is_patch),
-            "--source is for patches (.rdfp, or a pipe with --patch). Send a whole release with --replace --graph",
+            "--source is for patches (.rdfp, or a pipe with --patch). Send a whole release with --replace",
         ),
+        (args.source.is_some() && args.skip_bad_lines, "--skip-bad-lines is not for the patches of a source"),
         (args.replace && has_patch, "a patch cannot replace a graph"),
     ];
     faults.into_iter().find(|it| it.0).map_or(Ok(()), |it| Err(bad_input(it.1)))?;
