@@ -163,7 +163,7 @@ class Clients:
         """Only the lab's corrections can come into conflict, which would stop the clinic's drafts."""
         graph, number = rng.choice(list(self.heads)), rng.randrange(dumps.DONORS // 2)
         name, is_undone = dumps.donor(number), rng.random() < 0.3
-        choices = [(name, "name", f'"{name}"')]
+        choices = [(name, "name", f'"{name}"'), (f"_:{graph}-home-{name}", "zip", '"sent"')]
         if graph == "lab":
             choices.append((name, "age", f'"{self.heads[graph].ages[number]}"'))
         subject, predicate, sent = rng.choice(choices)
