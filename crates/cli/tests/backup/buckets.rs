@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 pub use tessera_testkit::bucket::{Bucket, environment};
-use tessera_testkit::cluster::{Cluster, request, retried};
+use tessera_testkit::cluster::Cluster;
 
 use crate::{TESSERA, back_up, save, there_and_back};
 
