@@ -21,16 +21,28 @@ Keys of one functional or inverse functional property are still all taken, since
 No key exists for a blank node that is erased by its label, or whose rows in the proof make a cycle. `erase` then stops until it is given `--unclear`, and says `purged`.
 
 ## Records that a release shows
-The sieve now gives the filter each IRI that it has found, before the release is saved, and also when nothing is left to save. It goes into a list of the person from whom the way to it began, so `--undo` lifts it.
+The sieve now notes each IRI that it has found, in a list of the person from whom the way to it began, so `--undo` lifts it.
 The same leak had three more forms:
 
 | form | now |
 |---|---|
 | One source has `:visit :patient :ada`, and another `:visit :result :r`. | The filter keeps *waypoints*: the hash of a node with the steps that led to it. One bit for "some path was here" would have let one path's step continue another's, and taken other people's rows. |
-| The values come before the link. | They leave with their source's next release. A repeated `erase` has the holders of the chunks look for the learnt hashes, and takes them at once. No chunk is read for a person for whom nothing was learnt. |
+| The values come before the link. | They leave with their source's next changed release. A repeated `erase` has the holders of the chunks look for the learnt hashes, and takes them at once. No chunk is read for a person for whom nothing was learnt. |
 | `--unclear erase` took the alias of an unclear node, and did not block it. | It is blocked. |
 
 To delete those earlier values at the moment of the release was dropped on paper: a writer's file would erase from other graphs what no operator has seen.
 For the same reason a confined sender's release blocks nothing. `<x:hospital> :patient :ada` in its own graph would take the hospital out of everybody's. Its findings get an entry without marks, which a repeated `erase` lists as unclear.
 
-**The cost.** A release that teaches changes the filter, so other uploads that are under way are checked and sent again, as after any block. That happens only in a night that has new records of an erased person.
+### Where the lists are
+The first version (72f23cb7) added them to the filter's settings. An independent test lost a living person that way within ten minutes: a draft's release said `:ben owl:sameAs :ann`, the draft was discarded, and the next sound release came without Ben.
+A publisher's wrong link for one night did the same for good, and so did any writer's junk graph to a protected one. I had weighed the confined sender, and taken every other for trusted.
+
+| option | outcome |
+|---|---|
+| only note them, until `erase` is repeated | The leak again. |
+| refuse other writes that have them, until the operator decides | Nothing is lost or leaked, but one wrong link stops every source's night. |
+| count them only while that release is the head | A hospital that drops the person, as it was told to, lets the laboratory's values in. |
+| **in the release's record, carried from head to head for the terms that a release lacks** | Chosen. Drafts, withdrawals and backups needed no line. A source that sends the record without the link takes the lesson back. |
+
+An alias is learnt only from the filter itself, and not from another lesson, or two sources that both link two names would keep a corrected mistake alive. A repeated `erase` shows the lessons to the operator, and makes them final.
+Until then each release of that source repeats them, at 16 bytes each. A release whose lessons differ is saved even if no row does.

@@ -69,6 +69,8 @@ pub struct Traces {
     pub masks: Vec<HashedMasks>,
     /// If it is the base of its source: what the states of corrections need to know of the releases beneath it, as sorted hashes.
     pub ages: std::sync::Arc<[u64]>,
+    /// If it is a release: what it and those before it have shown to belong to erased people, as lists of the filter.
+    pub learnt: Vec<std::sync::Arc<crate::Setting>>,
 }
 
 impl Traces {

@@ -103,6 +103,7 @@ async fn change(
 pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<Sought, Problem> {
     let (catalog, (mut terms, records)) = (uploads.node.catalog().await?, split(all)?);
     let (records, mut owners) = (records.into_values().flatten().collect(), BTreeMap::new());
+    let mut learnt = Vec::new();
     let mut known = Known { paths: catalog.owning_paths(), records, ..Known::default() };
     for LaterTerm { owner, term, marks, steps } in uploads.later_terms(&catalog, &terms).await? {
         match steps {
@@ -111,7 +112,10 @@ pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<
                 owners.insert(term, owner);
             }
             None if marks.contains(Marks::BLOCKED) => terms.push(term),
-            None if marks.contains(Marks::RECORD) => known.records.push(term),
+            None if marks.contains(Marks::RECORD) => {
+                known.records.push(term.clone());
+                learnt.push([owner, term]);
+            }
             None => known.unclear.push(term),
         }
     }
@@ -121,7 +125,7 @@ pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<
         let with = |marks| terms.iter().filter(move |it| filter.marks(it.as_bytes()).contains(marks));
         let (erased, is_any_blocked) =
             (with(Marks::ERASED).cloned().collect(), with(Marks::BLOCKED).next().is_some());
-        Sought { terms, known, owners, erased, is_any_blocked }
+        Sought { terms, known, owners, learnt, erased, is_any_blocked }
     };
     spawn_blocking(find).await.map_err(Problem::internal)
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::Setting;
 use tessera_catalog::Catalog;
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{Error, Node};
@@ -13,7 +14,7 @@ use tessera_rdf::erasure::waypoint_iri;
 use tessera_rdf::{Chunk, Kind};
 
 use crate::Uploads;
-use crate::filter::{Change, Filter, Marks};
+use crate::filter::{Filter, Marks};
 use crate::holders::Holders;
 
 /// One such term that some batch still has.
@@ -32,7 +33,7 @@ pub struct LaterTerm {
 #[derive(Clone, Serialize, Deserialize)]
 struct Find {
     /// Each after its owner.
-    lists: Arc<Vec<(String, Change)>>,
+    lists: Arc<Vec<(String, Arc<Setting>)>>,
     open_steps: Arc<BTreeSet<String>>,
     chunk: tessera_catalog::Chunk,
 }
@@ -56,9 +57,8 @@ pub(crate) fn start(node: &Arc<Node>) {
 
 impl Find {
     fn among(&self, chunk: &Chunk) -> Vec<LaterTerm> {
-        let filter_of = |lists: &[(String, Change)]| {
-            Filter::default().after(lists.iter().map(|it| it.1.clone()).collect())
-        };
+        let filter_of =
+            |lists: &[(String, Arc<Setting>)]| Filter::of(lists.iter().map(|it| it.1.clone()), Vec::new());
         let (all, mut of_owners, mut found) = (filter_of(&self.lists), BTreeMap::new(), Vec::new());
         let has_waypoints = |steps: &&String| all.is_record(&waypoint_iri(steps, b""));
         let steps = Vec::from_iter(self.open_steps.iter().filter(has_waypoints).map(Some).chain([None]));
@@ -68,7 +68,9 @@ impl Find {
             for lists in self.lists.chunk_by(|a, b| a.0 == b.0).take_while(|_| !all.marks(&entry).is_empty())
             {
                 let marks = of_owners.entry(&lists[0].0).or_insert_with(|| filter_of(lists)).marks(&entry);
-                if !marks.is_empty() {
+                if !marks.is_empty()
+                    && (steps.is_some() || !marks.contains(Marks::WAYPOINT) || marks.contains(Marks::RECORD))
+                {
                     let (owner, term) = (lists[0].0.clone(), String::from_utf8_lossy(term).into_owned());
                     found.push(LaterTerm { owner, term, marks, steps: steps.cloned() });
                 }
@@ -85,16 +87,26 @@ impl Uploads {
         catalog: &Arc<Catalog>,
         owners: &[String],
     ) -> Result<BTreeSet<LaterTerm>, Error> {
-        let (filter, owners, node) = (self.filter(catalog), owners.to_vec(), &*self.node);
-        let open_steps =
-            filter.paths.iter().flat_map(|path| (0..path.0.len()).filter_map(|it| path.open_after(it)));
-        let open_steps = Arc::new(BTreeSet::from_iter(open_steps));
+        let (filter, owners, node, mut lists) =
+            (self.filter(catalog), owners.to_vec(), &*self.node, Vec::new());
+        let drafts = catalog.drafts.open().keys().map(|it| Some(it.as_str())).chain([None]);
+        for draft in Vec::from_iter(drafts.filter(|_| !filter.is_empty())) {
+            lists.extend(
+                self.sources(catalog, draft)
+                    .await?
+                    .heads_that_learnt()
+                    .iter()
+                    .flat_map(|it| it.learnt.clone()),
+            );
+        }
+        let (open_steps, learnt) = (Arc::new(filter.open_steps()), Filter::of(lists.into_iter(), Vec::new()));
         let mut lists =
-            spawn_in_background(move || filter.learnt_for(&owners)).await.map_err(Error::internal)?;
+            spawn_in_background(move || learnt.lists_of(&owners)).await.map_err(Error::internal)?;
         if lists.is_empty() {
             return Ok(BTreeSet::new());
         }
-        lists.sort();
+        lists.sort_by_cached_key(|(owner, list)| (owner.clone(), list.name.clone()));
+        lists.dedup();
         let (lists, mut pages) = (Arc::new(lists), node.pages(catalog.clone(), 0));
         let mut chunks = Vec::from_iter(catalog.draft_batches().flat_map(|(_, it)| it.chunks.clone()));
         while let Some(page) = pages.next().await? {

@@ -24,6 +24,8 @@ pub struct Head {
     is_lacking: bool,
     /// Whether it has left the edits of that graph in force.
     keeps_edits: bool,
+    /// What it knows to belong to erased people.
+    pub learnt: Vec<Arc<tessera_api::Setting>>,
 }
 
 impl Head {
@@ -62,11 +64,15 @@ impl SourceChange {
         let (graphs, ends_named) = match record.kind {
             BatchKind::Replace if record.is_replacing_file(id) && record.part(id) != Part::Dropped => {
                 let head = |iri: &str, is_lacking| {
+                    let learnt = if iri == graph { record.traces.learnt.clone() } else { Vec::new() };
                     let (batch, source, keeps_edits) =
                         (id.to_owned(), graph.to_owned(), record.keeps_edits());
                     (
                         graph_hash(iri),
-                        Some(Head { batch, graph: iri.to_owned(), source, is_lacking, keeps_edits }.into()),
+                        Some(
+                            Head { batch, graph: iri.to_owned(), source, is_lacking, keeps_edits, learnt }
+                                .into(),
+                        ),
                     )
                 };
                 let mut heads = vec![head(graph, false)];
@@ -219,6 +225,18 @@ impl Sources {
     pub fn remembered(&self, graph: u64) -> impl Iterator<Item = &str> {
         let records = self.masks.range(self.last_reset_of(graph)..).flat_map(|it| it.1.iter());
         records.filter(move |it| it.graph == graph && !it.structures.is_empty()).map(|it| &*it.structures)
+    }
+
+    /// The heads that have learnt anything. It looks at no earlier release.
+    pub fn heads_that_learnt(&self) -> Vec<&Head> {
+        let (mut heads, mut end) = (Vec::new(), u64::MAX);
+        while let Some((&(graph, _), last)) = self.changes.range(..(end, 0)).next_back() {
+            heads
+                .extend(last.as_ref().filter(|it| !it.learnt.is_empty()).and_then(|it| self.head(&it.graph)));
+            end = graph;
+        }
+        heads.sort_by_key(|it| &it.batch);
+        heads
     }
 
     /// The heads of all sources, in no useful order.

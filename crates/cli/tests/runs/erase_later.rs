@@ -78,7 +78,7 @@ fn a_record_that_one_release_shows_stays_out_of_all_other_writes() {
     ]);
     release(&cluster, "ward-1?graph=x:ward", ":ben :age 1 . :old :patient :ben . :ann :says 'kept' .");
     assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
-    // Nothing is left of the new rows, so the release changes nothing.
+    // Nothing is left of the new rows, and yet the release is saved.
     let ward = format!("{OWL} :visit :patient :ben . :ben owl:sameAs :alias . :ann :says 'kept' .");
     assert!(release(&cluster, "ward-2?graph=x:ward", &ward).contains(". 2 records or aliases"));
     let lab = ":visit :says 'canary' ; :result :r1 . :old :result :r2 . :r2 :value :v2 . :v2 :says 'canary' .
@@ -95,6 +95,44 @@ fn a_record_that_one_release_shows_stays_out_of_all_other_writes() {
     let edit = |id: &str| cluster.put_batch(0, id, format!("<x:{id}> <x:says> \"again\" .")).status;
     assert_eq!(["visit", "alias", "v1", "bit"].map(edit), [400; 4]);
     assert_eq!(cluster.tessera(&["admin", "block", "--undo", "<x:ben>"]).trim(), "0 terms are blocked");
+    assert_eq!(["visit", "alias", "v1", "bit"].map(edit), [201; 4]);
+}
+
+#[test]
+fn what_a_release_shows_holds_only_while_that_release_does() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "^<x:patient>", "^<x:patient>/<x:result>"]);
+    release(&cluster, "first?graph=x:ward", ":ann :age 1 . :ben :age 2 .");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 0, "erased:");
+    let night = std::cell::Cell::new(0);
+    let send = |target: &str, text: &str| {
+        night.set(night.get() + 1);
+        release(
+            &cluster,
+            &format!("{}?graph={target}", night.get()),
+            &format!("{OWL} {text} :night :is {} .", night.get()),
+        )
+    };
+    let is_ben_whole = |target| send(target, ":ben :says 1 . :visit :result :r . :r :says 1 .").is_empty();
+    let (wrong, right) = (":visit :patient :ann . :ben owl:sameAs :ann .", ":visit :patient :ben .");
+
+    send("x:ward&draft=d", wrong);
+    assert!(is_ben_whole("x:lab") && !is_ben_whole("x:lab&draft=d"));
+    cluster.tessera(&["draft", "discard", "d"]);
+    assert!(is_ben_whole("x:lab"));
+
+    send("x:ward", wrong);
+    cluster.tessera(&["withdraw", &night.get().to_string()]);
+    assert!(is_ben_whole("x:lab"));
+
+    send("x:ward", wrong);
+    cluster.tessera(&["admin", "protect", "x:safe"]);
+    assert!(!is_ben_whole("x:lab") && is_ben_whole("x:safe&draft=e"));
+    // The ward drops the person, as it has been told to.
+    send("x:ward", "");
+    assert!(!is_ben_whole("x:lab"));
+    assert_eq!(send("x:ward", right), "");
+    assert!(is_ben_whole("x:lab"));
 }
 
 #[test]
@@ -112,6 +150,11 @@ fn a_repeated_erasure_takes_what_came_before_the_link() {
     assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
     assert_only_kept(&cluster, 2);
     (0..3).for_each(|node| assert_eq!(files_with(&cluster.data(node), "canary"), [] as [PathBuf; 0]));
+    // What the erasure has found no longer depends on the release.
+    assert!(
+        release(&cluster, "ward-3?graph=x:ward", ":visit :patient :ann . :ann :says 'kept' .")
+            .starts_with("1 triples")
+    );
     assert_eq!(cluster.put_batch(0, "edit", "<x:r> <x:says> \"again\" .").status, 400);
     assert_eq!(cluster.tessera(&["admin", "block", "--undo", "<x:ben>"]).trim(), "0 terms are blocked");
 }

@@ -87,7 +87,8 @@ impl Uploads {
         } else {
             sources.masks_of(graph.unwrap_or(UNNAMED_GRAPH)).into()
         };
-        Ok(Screen { filter: self.filter(catalog), masks, last_purge: catalog.inputs.last_purge().version })
+        let filter = self.filter_for(catalog, name.draft.as_deref(), Some((graph, true))).await?;
+        Ok(Screen { filter, masks, last_purge: catalog.inputs.last_purge().version })
     }
 
     /// Stages the `pieces` as the file of a release with that name. The acknowledgement is of no batch.

@@ -1,9 +1,11 @@
 //! What the filter learns from a release: the IRIs that have turned out to be an erased person's. The rows that show it are dropped,
 //! so no other release, and no later patch, could tell.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::Setting;
 use tessera_rdf::Kind;
 use tessera_rdf::erasure::waypoint_iri;
 
@@ -17,6 +19,8 @@ pub(super) struct Trail {
     names: HashMap<u128, String>,
     /// For each node, the entry of the filter from which the way to it began.
     causes: HashMap<u128, u128>,
+    /// The terms of which the head had learnt something, and which the release has.
+    pub doubt: BTreeSet<String>,
 }
 
 impl Trail {
@@ -34,12 +38,13 @@ impl Trail {
 
     pub fn merge(&mut self, other: Self) {
         self.names.extend(other.names);
+        self.doubt.extend(other.doubt);
         other.causes.into_iter().for_each(|(node, cause)| _ = self.causes.entry(node).or_insert(cause));
     }
 
     /// As many nodes as take its memory.
     pub fn nodes(&self) -> usize {
-        2 * self.names.len() + self.causes.len() / 2
+        2 * (self.names.len() + self.doubt.len()) + self.causes.len() / 2
     }
 }
 
@@ -67,45 +72,44 @@ impl Sieve {
         }
     }
 
-    /// Once all passes have been made: what the filter lacks, after the entry that has led to it, and how many records and aliases those are.
-    /// Unless it `may_block` them, they get no marks.
-    pub fn lessons(&self, may_block: bool) -> (BTreeMap<String, Vec<(String, Marks)>>, u64) {
-        let (found, mut lessons, mut records) = (self.found.lock(), BTreeMap::<_, Vec<_>>::new(), 0);
-        let Trail { names, causes } = &found.trail;
-        let (cause_of, mut signs) =
-            (|node: &u128| causes.get(node).and_then(|it| names.get(it)).unwrap_or(&names[node]), Vec::new());
-        let mut learn = |node: &u128, term: String, marks: Marks| {
-            let (marks, known) =
-                (if may_block { marks } else { Marks::LATER }, self.filter.marks(term.as_bytes()));
-            let is_new = match may_block {
-                true => !known.intersects(Marks::BLOCKED | (marks & Marks::RECORD)),
-                false => known.is_empty(),
-            };
-            if is_new {
-                lessons.entry(cause_of(node).clone()).or_default().push((term, marks));
-            }
-            is_new
-        };
+    /// Once all passes have been made: the lists for the release's record, and how many records and aliases are new in them.
+    /// Unless it `may_block` those, they get no marks.
+    pub fn lessons(&self, may_block: bool) -> (Vec<Arc<Setting>>, u64) {
+        let (found, mut lessons, mut new) = (self.found.lock(), BTreeMap::<_, Vec<_>>::new(), 0);
+        let Trail { names, causes, doubt } = &found.trail;
+        let cause_of = |node: &u128| causes.get(node).and_then(|it| names.get(it)).unwrap_or(&names[node]);
         for (node, name) in names {
             let mut marks = found.aliases.get(node).copied().unwrap_or_default();
-            marks |= if found.records.contains(node) { Marks::RECORD } else { Marks::empty() };
             marks |= if found.going.contains(node) {
                 Marks::RECORD | Marks::ERASE_UNCLEAR
             } else {
                 Marks::empty()
             };
-            records += u64::from(!marks.is_empty() && learn(node, name.clone(), marks));
+            // Otherwise two sources could keep each other's mistake alive. A path leads only one way.
+            if self.filter.base().marks(cause_of(node).as_bytes()).is_empty() {
+                marks = Marks::empty();
+            }
+            marks |= if found.records.contains(node) { Marks::RECORD } else { Marks::empty() };
+            let is_known =
+                self.filter.marks(name.as_bytes()).intersects(Marks::BLOCKED | (marks & Marks::RECORD));
+            if !marks.is_empty() && !is_known {
+                let marks = if may_block { marks } else { Marks::empty() };
+                lessons.entry(cause_of(node).clone()).or_default().push((name.clone(), marks));
+                new += u64::from(!self.filter.has_learnt(name.as_bytes()));
+            }
         }
         for (step, node) in found.reached.iter().filter(|it| may_block && names.contains_key(&it.1)) {
             let steps = self.steps.open_after(step).expect("a path goes on from what it has reached");
-            // The sign goes with each waypoint's list, since another person's may be lifted.
-            if learn(&node, waypoint_iri(steps, names[&node].as_bytes()), Marks::RECORD) {
-                signs.push((node, waypoint_iri(steps, b"")));
+            let [waypoint, sign] = [names[&node].as_bytes(), b""].map(|it| waypoint_iri(steps, it));
+            if !self.filter.is_record(&waypoint) {
+                let entries = [
+                    (waypoint, Marks::RECORD),
+                    (sign, Marks::RECORD),
+                    (names[&node].clone(), Marks::WAYPOINT),
+                ];
+                lessons.entry(cause_of(&node).clone()).or_default().extend(entries);
             }
         }
-        for (node, sign) in signs {
-            lessons.entry(cause_of(&node).clone()).or_default().push((sign, Marks::RECORD));
-        }
-        (lessons, records)
+        (self.filter.learning(&lessons, doubt), new)
     }
 }

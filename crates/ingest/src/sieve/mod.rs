@@ -11,7 +11,7 @@
 //! | `--unclear keep` | nothing |
 //! | none | the blank nodes below the term that nothing else links to |
 //!
-//! The filter then [learns](lessons) the IRIs among them, so that they stay out of every other write too.
+//! The release then [records](lessons) the IRIs among them, so that they stay out of other writes too.
 //!
 //! A row also goes if a purge has left a [mask](crate::masks) of it. What is left depends only on the rows, the filter and those masks, and not on their order or their chunks.
 
@@ -139,6 +139,8 @@ impl Sieve {
         // A link that a curator has taken away leads to no record.
         let unmasked = self.without_masked(chunk);
         let left = unmasked.as_ref().unwrap_or(chunk);
+        let doubt = Vec::from_iter(self.filter.in_doubt(chunk));
+        self.found.lock().trail.doubt.extend(doubt);
         self.note_waypoints(left);
         let mut marked = self.filter.marks_of_terms(left);
         self.note_keys(left, Begun::new())

@@ -25,8 +25,7 @@ impl UploadState {
 impl Uploads {
     /// Refuses the batch of `source` once other terms are blocked, a graph that it may reach has become protected, or a purge may have hashed masks of its rows.
     pub(super) fn guard(self: &Arc<Self>, state: &UploadState, source: &Source) -> GuardCheck {
-        let (uploads, blocked, protection) =
-            (self.clone(), state.passed().cloned(), state.protection.clone());
+        let (uploads, blocked, protection) = (self.clone(), state.blocked.clone(), state.protection.clone());
         let batch = tessera_catalog::Batch { source: source.clone(), ..Default::default() };
         let last_purge = state.meaning.last_purge();
         Arc::new(move |now| {
@@ -39,7 +38,7 @@ impl Uploads {
                     .filter(|it| before.patterns.binary_search(it).is_err());
                 new.any(|pattern| batch.may_reach(&GraphPatterns(vec![pattern.clone()])))
             });
-            let is_blocked = blocked.as_ref().is_some_and(|before| *before != uploads.filter(now));
+            let is_blocked = blocked.as_ref().is_some_and(|before| *before.base() != *uploads.filter(now));
             let is_purged = last_purge.is_some_and(|it| it != now.inputs.last_purge().version);
             if is_protected || is_blocked || is_purged { Err(Refusal::GuardsChanged) } else { Ok(()) }
         })

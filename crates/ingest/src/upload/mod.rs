@@ -64,8 +64,8 @@ pub(crate) struct UploadState {
     writable: Graphs,
     /// The terms that it must not add, unless it was saved before or is being restored.
     blocked: Option<Arc<Filter>>,
-    /// That filter with what this release has added to it, and the number of those records.
-    taught: OnceCell<(Arc<Filter>, u64)>,
+    /// What a release knows of the records of erased people, and how many of those are new.
+    learnt: OnceCell<(Vec<Arc<tessera_api::Setting>>, u64)>,
     has_blocked_term: Arc<AtomicBool>,
     /// What the filter left out when it was first saved.
     filtered_before: Option<tessera_api::Filtered>,
@@ -170,7 +170,7 @@ impl Uploads {
         *state.sent.whole.lock() = Some(sent);
         chunks.extend(admitted);
         self.finish_sifting(&state, &mut chunks).boxed().await?;
-        self.teach_filter(&state).boxed().await?;
+        self.note_lessons(&state).boxed().await?;
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let (keyed_hash, repeats) = (state.sent.keyed_hash(sent), state.sent.distinct.lock().repeats());
         self.record(
@@ -254,7 +254,8 @@ impl Uploads {
                 reach: Some(reach),
                 is_erasure: state.is_erasure,
                 follows_block: state.is_erasure,
-                blocked_digest: state.passed().map_or(0, |it| it.short_digest()),
+                blocked_digest: state.blocked.as_ref().map_or(0, |it| it.short_digest()),
+                learnt: state.learnt().to_vec(),
                 filtered: state.filtered().map(Box::new),
                 is_plain: intent.is_plain && kind == BatchKind::Add,
                 ages: Default::default(),
@@ -390,8 +391,12 @@ impl Uploads {
             None => Meaning::default(),
         };
         let sent = SentRows::new(content.kind, saved.map(Arc::as_ref), &self.node.config.data);
-        let (filter, filtered_before) =
-            (self.filter(&catalog), saved.and_then(|it| it.source.traces.filtered.as_deref().copied()));
+        let release = new.filter(|it| it.kind == BatchKind::Replace && !it.delivery.is_edit);
+        let release = release.map(|it| (it.graph.as_deref(), !it.intent.is_patch));
+        let (filter, filtered_before) = (
+            self.filter_for(&catalog, draft.as_deref(), release).boxed().await?,
+            saved.and_then(|it| it.source.traces.filtered.as_deref().copied()),
+        );
         // A refill has to give the rows that were saved, whatever has been erased since.
         let masks = meaning.masks();
         let is_sifted = if saved.is_some() {
@@ -419,7 +424,7 @@ impl Uploads {
             is_erasure: new.is_some_and(|new| new.is_erasure),
             blocked: (new.is_some() && saved.is_none()).then_some(filter),
             filtered_before,
-            taught: OnceCell::new(),
+            learnt: OnceCell::new(),
             has_blocked_term: Arc::default(),
             writable: new.map_or(Graphs::ALL, |new| new.writable.clone()),
             draft,

@@ -3,51 +3,39 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tessera_api::{Filtered, SettingKind};
-use tessera_catalog::{Catalog, NewChunk, Refusal, SettingCommand};
-use tessera_consensus::guarded;
-use tessera_node::{Error, now_ms};
+use tessera_api::{Filtered, Setting};
+use tessera_catalog::NewChunk;
+use tessera_node::Error;
 use tessera_rdf::Chunk;
 use tokio::task::spawn_blocking;
 
 use super::UploadState;
+use crate::Uploads;
 use crate::sieve::{Pass, Sieve};
-use crate::{Filter, Uploads};
 
 impl UploadState {
-    /// The filter that its rows have passed.
-    pub(super) fn passed(&self) -> Option<&Arc<Filter>> {
-        self.taught.get().map(|it| &it.0).or(self.blocked.as_ref())
+    /// What its record is to say of the records of erased people.
+    pub(super) fn learnt(&self) -> &[Arc<Setting>] {
+        self.learnt.get().map_or(&[], |it| &it.0)
     }
 
     /// What has been left out of it.
     pub(super) fn filtered(&self) -> Option<Filtered> {
-        Some(Filtered { new_records: self.taught.get().map_or(0, |it| it.1), ..self.content.filtered()? })
+        Some(Filtered { new_records: self.learnt.get().map_or(0, |it| it.1), ..self.content.filtered()? })
     }
 }
 
 impl Uploads {
-    /// Adds to the filter what the sieve has found, before the release is saved without the rows that show it.
-    /// A sender who may change only some graphs must not decide what the others lose, so those findings wait for `tessera erase`.
-    pub(super) async fn teach_filter(self: &Arc<Self>, state: &UploadState) -> Result<(), Error> {
-        let (Some(sieve), Some(before)) = (state.content.sieve.clone(), state.blocked.clone()) else {
+    /// Notes what the sieve has found. A sender who may change only some graphs must not decide what the others lose, so those
+    /// findings wait for `tessera erase`.
+    pub(super) async fn note_lessons(&self, state: &UploadState) -> Result<(), Error> {
+        let (Some(sieve), may_block) = (state.content.sieve.clone(), state.writable.is_all()) else {
             return Ok(());
         };
-        let (filter, may_block) = (before.clone(), state.writable.is_all());
-        let learn = move || {
-            let (lessons, records) = sieve.lessons(may_block);
-            (!lessons.is_empty()).then(|| (filter.learning(&lessons), records))
-        };
-        let Some((changes, records)) = spawn_blocking(learn).await.map_err(Error::internal)? else {
-            return Ok(());
-        };
-        let (uploads, after) = (self.clone(), Arc::new(before.after(changes.clone())));
-        _ = state.taught.set((after.clone(), records));
-        let is_same = move |now: &Catalog| {
-            [&before, &after].contains(&&uploads.filter(now)).then_some(()).ok_or(Refusal::GuardsChanged)
-        };
-        let command = SettingCommand::Set { kind: SettingKind::Blocked, changes, at_ms: now_ms() };
-        guarded(Arc::new(is_same), self.node.propose(command.into())).await.map(drop)
+        _ = state
+            .learnt
+            .set(spawn_blocking(move || sieve.lessons(may_block)).await.map_err(Error::internal)?);
+        Ok(())
     }
 
     /// Takes the nodes that belong to erased terms out of the chunks that are `written`. The files that they no longer use go with the

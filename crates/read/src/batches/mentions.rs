@@ -73,6 +73,8 @@ pub struct Sought {
     pub known: Known,
     /// The person, for each waypoint among that.
     pub owners: BTreeMap<String, String>,
+    /// The records among that which only releases have shown, each after the person.
+    pub learnt: Vec<[String; 2]>,
     /// Those of the terms that an erasure has found before, and that are not called unknown.
     pub erased: BTreeSet<String>,
     /// Whether releases have been losing the links to any of the terms.
@@ -85,7 +87,7 @@ impl Batches {
     pub async fn mentions(
         &self,
         queries: Arc<Queries>,
-        Sought { terms: asked, known: belonging, owners, erased, is_any_blocked }: Sought,
+        Sought { terms: asked, known: belonging, owners, learnt, erased, is_any_blocked }: Sought,
         draft: Option<String>,
         lists_unclear: bool,
     ) -> Result<Output, Error> {
@@ -140,7 +142,9 @@ impl Batches {
                 let wanted = Wanted { version: None, draft: draft.clone(), dataset };
                 Handle::current().block_on(queries.keys(wanted, nodes))
             };
-            let (owned, without_key) = entries(&closure, (&terms, &found), &owners, (&closures, find_keys))?;
+            let (mut owned, without_key) =
+                entries(&closure, (&terms, &found), &owners, (&closures, find_keys))?;
+            owned.extend(learnt);
             let catalog = node.consensus.local().with_draft(draft.as_deref());
             let batches = senders.iter().map(|id| {
                 let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;

@@ -6,6 +6,8 @@
 //!
 //! A list of records begins with the term that they belong to, and goes when the block of that term is lifted.
 
+mod learnt;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 
@@ -39,6 +41,8 @@ bitflags::bitflags! {
         const ERASE_UNCLEAR = 16;
         /// A release has shown it to belong to an erased person, so other graphs may still have its rows.
         const LATER = 32;
+        /// A release has led a path to it, which goes on from there.
+        const WAYPOINT = 64;
     }
 }
 
@@ -46,7 +50,7 @@ bitflags::bitflags! {
 type Hash = (u64, u32);
 /// The owner of a list of records has no marks there.
 type Entry = (Hash, Marks);
-pub(crate) type Change = (String, Option<String>);
+type Change = (String, Option<String>);
 
 fn hash(key: u128, term: &[u8]) -> Hash {
     (SipHash(key).of(term), second_hash(SipHash(!key).of(term)))
@@ -130,6 +134,10 @@ pub struct Filter {
     /// Tells it from other filters.
     digest: u64,
     indexes: OnceLock<BTreeMap<u128, Index>>,
+    /// That of the catalog, if its own lists are only what releases have [learnt].
+    base: Option<Arc<Self>>,
+    /// If it is for a release: what the head of that source has learnt, and whether the release is whole, and so has to show that again.
+    own: Option<(Arc<Self>, bool)>,
 }
 
 impl PartialEq for Filter {
@@ -157,23 +165,23 @@ impl LastFilter {
 }
 
 impl Filter {
-    fn of(settings: impl Iterator<Item = Arc<Setting>>, paths: Vec<OwningPath>) -> Self {
+    pub(crate) fn of(settings: impl Iterator<Item = Arc<Setting>>, paths: Vec<OwningPath>) -> Self {
         let lists =
             Vec::from_iter(settings.filter(|it| it.kind == SettingKind::Blocked && it.value.is_some()));
         let names = lists.iter().map(|it| xxh3_64(it.name.as_bytes()));
         let digest =
             names.chain(paths.iter().map(|it| xxh3_64(it.to_string().as_bytes()))).fold(0, u64::wrapping_add);
-        Self { lists, paths, digest, indexes: OnceLock::new() }
+        Self { lists, paths, digest, indexes: OnceLock::new(), base: None, own: None }
     }
 
     /// Whether it passes every row.
     pub fn is_empty(&self) -> bool {
-        self.lists.is_empty()
+        self.base().lists.is_empty()
     }
 
     /// What the record of a batch that has passed it says. That is 0 only if it has nothing.
     pub(crate) fn short_digest(&self) -> u32 {
-        (self.digest as u32).max(u32::from(!self.is_empty()))
+        (self.base().digest as u32).max(u32::from(!self.is_empty()))
     }
 
     fn indexes(&self) -> &BTreeMap<u128, Index> {
@@ -186,6 +194,11 @@ impl Filter {
         })
     }
 
+    /// Its own and those of its base, each after its key.
+    fn all_indexes(&self) -> impl Iterator<Item = (&u128, &Index)> {
+        self.base.iter().flat_map(|it| it.indexes()).chain(self.indexes())
+    }
+
     /// How many terms it has.
     pub fn terms(&self) -> usize {
         self.indexes().values().map(|it| it.entries.len()).sum()
@@ -193,8 +206,7 @@ impl Filter {
 
     /// Those of a `term` in canonical text.
     pub fn marks(&self, term: &[u8]) -> Marks {
-        let indexes = self.indexes().iter();
-        indexes.filter_map(|(&key, index)| index.marks(key, SipHash(key).of(term), term)).collect()
+        self.all_indexes().filter_map(|(&key, index)| index.marks(key, SipHash(key).of(term), term)).collect()
     }
 
     pub(crate) fn is_record(&self, term: &str) -> bool {
@@ -218,7 +230,7 @@ impl Filter {
             .take_while(|_| !self.is_empty())
             .filter_map(|(at, it)| Some((at, iri_spelt_by(it)?)));
         let spelt = Vec::from_iter(spelt);
-        for (&key, index) in self.indexes() {
+        for (&key, index) in self.all_indexes() {
             let datatypes = terms.clone().filter_map(|(at, term)| Some((at, datatype_of(term)?)));
             let texts = Vec::from_iter(
                 terms.clone().chain(datatypes).chain(spelt.iter().map(|(at, iri)| (*at, &iri[..]))),
@@ -233,7 +245,7 @@ impl Filter {
             }
         }
         found.retain(|_, marks| {
-            *marks -= Marks::LATER;
+            *marks -= Marks::LATER | Marks::WAYPOINT;
             !marks.is_empty()
         });
         found
@@ -246,63 +258,11 @@ impl Filter {
     }
 
     fn key_for_new_lists(&self) -> u128 {
-        self.indexes().keys().next().copied().unwrap_or_else(|| fastrand::u128(..))
+        self.all_indexes().next().map(|it| *it.0).unwrap_or_else(|| fastrand::u128(..))
     }
 
     fn all_lists(&self) -> impl Iterator<Item = List> {
         self.lists.iter().filter_map(|it| List::of(it))
-    }
-
-    /// The changes of settings that add the terms which a release has shown to belong to some of its entries. They go into lists of
-    /// whomever that entry belongs to, so that they are lifted with that person's block.
-    pub(crate) fn learning(&self, lessons: &BTreeMap<String, Vec<(String, Marks)>>) -> Vec<Change> {
-        let (key, mut causes) = (self.key_for_new_lists(), BTreeMap::new());
-        let mut owners = Vec::from_iter(lessons.keys().map(|it| (key, hash(key, it.as_bytes()))));
-        for List { key, entries } in self.all_lists().filter(|it| it.entries[0].1.is_empty()) {
-            let hashes = || lessons.keys().map(|it| hash(key, it.as_bytes())).zip(0..).collect();
-            let causes: &HashMap<_, usize> = causes.entry(key).or_insert_with(hashes);
-            entries
-                .iter()
-                .filter_map(|it| causes.get(&it.0))
-                .for_each(|&at| owners[at] = (key, entries[0].0));
-        }
-        let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for (terms, (key, owner)) in lessons.values().zip(owners) {
-            let entries =
-                terms.iter().map(|(term, marks)| (hash(key, term.as_bytes()), *marks | Marks::LATER));
-            lists.entry((key, owner)).or_default().extend(entries);
-        }
-        let mut changes = Vec::new();
-        for ((key, owner), mut entries) in lists {
-            entries.sort_unstable();
-            entries.dedup();
-            let lists =
-                entries.chunks(LIST_ENTRIES_MAX).map(|some| [&[(owner, Marks::empty())], some].concat());
-            changes.extend(lists.filter_map(|entries| List { key, entries }.added()));
-        }
-        changes
-    }
-
-    /// Those of its lists that releases have added for any of these `owners`.
-    pub(crate) fn learnt_for(&self, owners: &[String]) -> Vec<(String, Change)> {
-        let (mut wanted, mut found) = (BTreeMap::new(), Vec::new());
-        for list in
-            self.all_lists().filter(|it| it.entries.last().is_some_and(|it| it.1.contains(Marks::LATER)))
-        {
-            let hashes = || owners.iter().map(|it| (hash(list.key, it.as_bytes()), it)).collect();
-            let wanted: &HashMap<_, _> = wanted.entry(list.key).or_insert_with(hashes);
-            found.extend(wanted.get(&list.entries[0].0).map(|it| (*it).clone()).zip(list.added()));
-        }
-        found
-    }
-
-    /// What it is once some `changes` have been made.
-    pub(crate) fn after(&self, changes: Vec<Change>) -> Self {
-        let mut lists = BTreeMap::from_iter(self.lists.iter().map(|it| (it.name.clone(), it.clone())));
-        let (kind, seen) = (SettingKind::Blocked, tessera_api::VersionVector::default);
-        let setting = |(name, value)| Arc::new(Setting { kind, name, number: 1, value, seen: seen() });
-        lists.extend(changes.into_iter().map(setting).map(|it| (it.name.clone(), it)));
-        Self::of(lists.into_values(), self.paths.clone())
     }
 
     /// The changes of settings that give these `terms` some `marks`, and filter the `records` of each owner. All are in canonical text.
@@ -371,6 +331,15 @@ fn iri_spelt_by(term: &[u8]) -> Option<Vec<u8>> {
     let quoted = term.strip_suffix(b"^^<http://www.w3.org/2001/XMLSchema#anyURI>").unwrap_or(term);
     let text = quoted.strip_prefix(b"\"")?.strip_suffix(b"\"")?;
     (text.contains(&b':') && !text.contains(&b' ')).then(|| [b"<", text, b">"].concat())
+}
+
+#[cfg(test)]
+impl Filter {
+    pub(crate) fn after(&self, changes: Vec<Change>) -> Self {
+        let mut lists = BTreeMap::from_iter(self.lists.iter().map(|it| (it.name.clone(), it.value.clone())));
+        lists.extend(changes);
+        Self::of(lists.into_iter().map(learnt::setting), Vec::new())
+    }
 }
 
 #[test]
