@@ -59,7 +59,7 @@ Suppose that a share `x` of a night passes at a third of the speed before the mo
 3. A run has two moves for free. The next needs the run to be four times as old as all moves have cost, and that factor doubles each time (`runs/moves`). The count is in the catalog, so a new leader keeps it.
 4. Waiting for a core is no stall. With 72 nodes on three cores, each new leader took itself for stalled and handed over, five times in one night.
 
-The limits for heartbeats and elections do not yet stretch on a crowded cluster. The list of nodes that are avoided for a fault still lives in the leader.
+The limits for heartbeats and elections [stretch on a crowded cluster](strain.md). The list of nodes that are avoided for a fault still lives in the leader.
 
 ## A change of epoch
 It is a new attempt, with new processes. A node that gets SIGTERM first waits up to five seconds for the next checkpoint, so that little is redone.
