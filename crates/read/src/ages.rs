@@ -22,10 +22,17 @@ fn keep_latest(bases: &mut Bases, graph: &str, ages: &Ages) {
     }
 }
 
+/// The IRIs of the graphs that a `release` may have rows for.
+fn graphs_of(release: &Batch) -> impl Iterator<Item = &str> {
+    let own = release.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH);
+    release.source.graphs_of_quads().map(String::as_str).chain([own])
+}
+
 fn note_base(bases: &mut Bases, batch: &Batch) {
     if batch.folded.is_some_and(|it| it.covered_in.is_none()) {
-        let ages = Ages { base: batch.sequence, hashes: batch.source.traces.ages.clone() };
-        keep_latest(bases, batch.source.graph.as_deref().unwrap_or(UNNAMED_GRAPH), &ages);
+        for graph in graphs_of(batch) {
+            keep_latest(bases, graph, &Ages::new(graph, batch.sequence, batch.source.traces.ages.clone()));
+        }
     }
 }
 
@@ -47,13 +54,15 @@ impl Versions {
         Ok(bases)
     }
 
-    /// The hashes for a new `base` of the graph with this `iri`. They cover the edits in drafts too.
-    pub async fn find_ages(self: Arc<Self>, iri: String, base: u64) -> Result<Arc<[u64]>, Error> {
-        let (catalog, graphs) = (self.node.catalog().await?, BTreeSet::from([iri.clone()]));
-        let earlier = Arc::new(self.bases(&catalog).await?.remove(&iri).unwrap_or_default());
+    /// The hashes for the release with this `id`, which is to be a base. They cover the edits in drafts too.
+    pub async fn find_ages(self: Arc<Self>, id: String) -> Result<Arc<[u64]>, Error> {
+        let catalog = self.node.catalog().await?;
+        let release = self.node.with_batch(catalog.clone(), &id).await?.batch(&id)?.clone();
+        let (base, graphs) = (release.sequence, BTreeSet::from_iter(graphs_of(&release).map(String::from)));
+        let earlier = Arc::new(self.bases(&catalog).await?);
         let note = async |edited: Vec<EditedTriple>| {
-            let (iri, earlier) = (iri.clone(), earlier.clone());
-            self.open(Wanted::default()).await?.run(move |it| it.ages(&iri, base, &edited, &earlier)).await
+            let (graphs, earlier) = (graphs.clone(), earlier.clone());
+            self.open(Wanted::default()).await?.run(move |it| it.ages(&graphs, base, &edited, &earlier)).await
         };
         let (mut pages, mut hashes, mut edited) =
             (self.node.pages(catalog.clone(), 0), BTreeSet::new(), Vec::new());

@@ -56,7 +56,7 @@ async fn live(config: Config, mut stop: LocalBoxFuture<'_, ()>) -> anyhow::Resul
     let uploads = Uploads::start(
         &node,
         Box::new(move |chunks| Box::pin(searched.clone().find_graphs(chunks))),
-        Box::new(move |graph, base| Box::pin(aged.clone().find_ages(graph, base))),
+        Box::new(move |base| Box::pin(aged.clone().find_ages(base))),
     );
     files::start(&node, reads.clone());
     let archiver = tessera_backup::Archiver::start(&uploads, tessera_http::past_shapes);

@@ -209,13 +209,23 @@ fn a_backup_begins_again_if_a_release_goes_while_it_is_copied() {
 
 #[test]
 fn corrections_keep_their_states_through_folds_rebuilds_and_a_restore() {
+    fold_corrected(["--graph", "x:lab"], "dump.ttl", |triples| triples);
+}
+
+#[test]
+fn so_do_those_of_a_source_of_several_graphs() {
+    let in_graphs = |triples| format!(":lab {{ {triples} }} :other {{ :ben :phone 3 . :di :phone 3 }}");
+    fold_corrected(["--source", "lab"], "dump.trig", in_graphs);
+}
+
+fn fold_corrected([option, source]: [&str; 2], name: &str, body: fn(String) -> String) {
     let cluster = cluster(1);
     cluster.tessera(&["admin", "keep-versions", "2"]);
     let night = |number: usize, turtle: &str| {
-        let (file, id) = (cluster.directory().join("dump.ttl"), format!("night-{number}"));
+        let (file, id) = (cluster.directory().join(name), format!("night-{number}"));
         let readings = String::from_iter((0..7000).map(|it| format!(":sensor :read '{number}-{it}' .\n")));
-        fs::write(&file, format!("PREFIX : <x:> {turtle} {readings}")).unwrap();
-        cluster.tessera(&["ingest", "--replace", "--graph", "x:lab", "--id", &id, file.to_str().unwrap()]);
+        fs::write(&file, format!("PREFIX : <x:> {}", body(format!("{turtle} {readings}")))).unwrap();
+        cluster.tessera(&["ingest", "--replace", option, source, "--id", &id, file.to_str().unwrap()]);
         cluster.tessera(&["run"]);
     };
     let mask = |name: &str| {

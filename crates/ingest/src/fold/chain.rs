@@ -87,11 +87,11 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
     );
     fold.rewritten = Some(Rewritten { job: job.id(), from, chunks: left });
     drop((catalog, chain));
-    record(uploads, graph, fold).await
+    record(uploads, fold).await
 }
 
 /// So much work is worth waiting for, and so are the copies that a node has taken with it meanwhile.
-async fn record(uploads: &Uploads, graph: Option<&str>, mut fold: Fold) -> Result<(), Error> {
+async fn record(uploads: &Uploads, mut fold: Fold) -> Result<(), Error> {
     let node = &uploads.node;
     failpoint("fold-before-commit");
     loop {
@@ -104,7 +104,7 @@ async fn record(uploads: &Uploads, graph: Option<&str>, mut fold: Fold) -> Resul
         let short =
             new.filter(|file| !crate::copies::are_enough(&catalog, &crate::copies::counted(&catalog, file)));
         uploads.read_back(short.collect()).await?;
-        match super::commit(uploads, graph, fold.clone()).await {
+        match super::commit(uploads, fold.clone()).await {
             Err(Error::Refused(Refusal::Busy | Refusal::ShortOfCopies(_))) => {
                 tokio::time::sleep(TRY_AGAIN_AFTER).await
             }

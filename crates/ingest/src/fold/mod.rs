@@ -16,7 +16,6 @@ use futures::future::BoxFuture;
 use tessera_catalog::{Catalog, Command, FileId, Fold, InputCommand, Outcome, Records, Refusal};
 use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
-use tessera_rdf::UNNAMED_GRAPH;
 use tokio::time::sleep;
 
 use self::plan::{Notes, Step};
@@ -26,8 +25,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// After a failure a source is left alone for twice as long as the last time, within these bounds. The others go on.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(3600));
 
-/// Gives the [ages](tessera_api::Traces::ages) of the release with this sequence, in the graph with this IRI.
-pub type FindAges = Box<dyn Fn(String, u64) -> BoxFuture<'static, Result<Arc<[u64]>, Error>> + Send + Sync>;
+/// Gives the [ages](tessera_api::Traces::ages) of the release with this id.
+pub type FindAges = Box<dyn Fn(String) -> BoxFuture<'static, Result<Arc<[u64]>, Error>> + Send + Sync>;
 
 pub(crate) fn start(uploads: &Arc<Uploads>) {
     holder::start(uploads);
@@ -93,7 +92,7 @@ impl Folder {
                     failpoint("fold-before-collecting");
                     propose(node, &releases, InputCommand::Collect { releases: releases.clone() }).await
                 }
-                Step::Cover(fold) => commit(uploads, graph.as_deref(), fold).await,
+                Step::Cover(fold) => commit(uploads, fold).await,
                 Step::Rewrite(fold) => Box::pin(chain::rewrite(uploads, graph.as_deref(), fold)).await,
             };
             match outcome {
@@ -112,8 +111,8 @@ impl Folder {
     }
 }
 
-async fn commit(uploads: &Uploads, graph: Option<&str>, mut fold: Fold) -> Result<(), Error> {
-    fold.ages = (uploads.find_ages)(graph.unwrap_or(UNNAMED_GRAPH).to_owned(), fold.base.1).await?;
+async fn commit(uploads: &Uploads, mut fold: Fold) -> Result<(), Error> {
+    fold.ages = (uploads.find_ages)(fold.base.0.clone()).await?;
     propose(&uploads.node, &fold.releases(), InputCommand::Fold(fold)).await
 }
 

@@ -3,10 +3,10 @@
 //! A base has the rows of all releases beneath it, so a closure that is built from it takes them for equally old, and knows of none that has left.
 //! Each fold therefore first notes, as hashes, in which order the rows near the corrections came and went.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tessera_rdf::{IdentityHash, UNNAMED_GRAPH};
+use tessera_rdf::{IdentityHash, UNNAMED_GRAPH, graph_hash};
 use tessera_store::Id;
 
 use super::corrections::{EditedTriple, Left, Suspect};
@@ -20,7 +20,9 @@ pub struct Ages {
     /// The sequence of the base.
     pub base: u64,
     /// In order.
-    pub hashes: Arc<[u64]>,
+    hashes: Arc<[u64]>,
+    /// The hash of a graph's IRI. All the graphs of a source share the other hashes.
+    graph: u64,
 }
 
 /// By the IRIs of the sources' graphs.
@@ -38,7 +40,7 @@ pub(super) enum Age<'a> {
 }
 
 impl Age<'_> {
-    fn hash(self) -> u64 {
+    fn hash(self, graph: u64) -> u64 {
         let of_triple = |triple: &[&[u8]; 3]| IdentityHash::of(&[&triple.join(&b' ')]);
         let of_row = |row: &EditedTriple| of_triple(&row.terms.each_ref().map(String::as_bytes));
         let parts = match self {
@@ -46,13 +48,18 @@ impl Age<'_> {
             Self::CameAsItLeft(row, value) => [1, of_row(row), of_triple(value)],
             Self::CameBefore(row, value) => [2, row.batch.into(), of_triple(value)],
         };
-        IdentityHash::of(&[parts.map(u128::to_le_bytes).as_flattened()]) as u64
+        IdentityHash::of(&[&graph.to_le_bytes(), parts.map(u128::to_le_bytes).as_flattened()]) as u64
     }
 }
 
 impl Ages {
+    /// For the graph with this `iri`.
+    pub fn new(iri: &str, base: u64, hashes: Arc<[u64]>) -> Self {
+        Self { base, hashes, graph: graph_hash(iri) }
+    }
+
     pub(super) fn has(&self, age: Age) -> bool {
-        !self.hashes.is_empty() && self.hashes.binary_search(&age.hash()).is_ok()
+        !self.hashes.is_empty() && self.hashes.binary_search(&age.hash(self.graph)).is_ok()
     }
 
     /// Of a masked `row`.
@@ -66,23 +73,47 @@ impl Ages {
 }
 
 impl Closure {
-    /// The hashes that a new `base` of the graph with this `iri` needs for some `edited` triples, given the `earlier` base's.
-    pub fn ages(&self, iri: &str, base: u64, edited: &[EditedTriple], earlier: &Ages) -> Result<Vec<u64>> {
-        let graph = match iri {
-            UNNAMED_GRAPH => Some(Id::UNNAMED_GRAPH),
-            _ => self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0],
-        };
-        let Some(graph) = graph else { return Ok(Vec::new()) };
-        let known = self.known_triples(edited)?;
+    /// The hashes that a new `base` of some `graphs` needs for some `edited` triples, given the `earlier` bases.
+    pub fn ages(
+        &self,
+        graphs: &BTreeSet<String>,
+        base: u64,
+        edited: &[EditedTriple],
+        earlier: &Bases,
+    ) -> Result<Vec<u64>> {
+        let (known, unfolded, mut hashes) = (self.known_triples(edited)?, Ages::default(), Vec::new());
+        for iri in graphs {
+            let graph = match &**iri {
+                UNNAMED_GRAPH => Some(Id::UNNAMED_GRAPH),
+                _ => self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0],
+            };
+            if let Some(graph) = graph {
+                let (rows, earlier) = ((edited, &known[..]), earlier.get(iri).unwrap_or(&unfolded));
+                self.ages_in(graph, base, rows, earlier, |age| hashes.push(age.hash(graph_hash(iri))))?;
+            }
+        }
+        Ok(hashes)
+    }
+
+    fn ages_in(
+        &self,
+        graph: Id,
+        base: u64,
+        (edited, known): (&[EditedTriple], &[(usize, [Id; 3])]),
+        earlier: &Ages,
+        mut note: impl FnMut(Age),
+    ) -> Result<()> {
         let mut standings = vec![StoredStanding::default(); known.len()];
         for (at, _, standing) in self.standings(known.iter().map(|it| (it.1, WhichGraphs::One(graph))))? {
             standings[at] = standing;
         }
         let has_left = |left| matches!(left, Left::With(left) if left <= base) || left == Left::Folded;
-        let (mut hashes, mut suspects) = (Vec::new(), Vec::new());
-        for ((at, triple), standing) in known.into_iter().zip(standings) {
+        let mut suspects = Vec::new();
+        for (&(at, triple), standing) in known.iter().zip(standings) {
             let (row, left) = (&edited[at], earlier.left(&edited[at], standing));
-            hashes.extend(has_left(left).then(|| Age::Left(row).hash()));
+            if has_left(left) {
+                note(Age::Left(row));
+            }
             if has_left(left) || row.sequence < base {
                 suspects.extend(Suspect::of(at, (triple, graph), left, row, earlier));
             }
@@ -90,12 +121,12 @@ impl Closure {
         self.for_each_value(&suspects, |suspect, value, since, _| {
             let (row, is_named) = (suspect.edited, suspect.pattern[0].is_some());
             if since <= base && suspect.came_as_it_left(value, since) {
-                hashes.push(Age::CameAsItLeft(row, value).hash());
+                note(Age::CameAsItLeft(row, value));
             }
             if is_named && row.sequence < base && !suspect.came_after_edit(value, since) {
-                hashes.push(Age::CameBefore(row, value).hash());
+                note(Age::CameBefore(row, value));
             }
         })?;
-        Ok(hashes)
+        Ok(())
     }
 }
