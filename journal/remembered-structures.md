@@ -25,10 +25,15 @@ So volumes, drafts, backups, the archive and salvage needed no line, a withdrawa
 - **Labels can now come back,** so a deletion kills only the rows of earlier batches.
 - **An erasure** may cut a structure that has a correction. What the filter will leave of it is remembered. If the filter would leave all of it, the erasure's own masks stay too.
 
+## What an independent test found
+- **A purged correction whose structure then changed** had its row back without a conflict, since the closure cannot look up a hash. I had listed that as a limit. Now the purge also keeps a hash of each masked row without its labels.
+  If a remembered structure is absent and such a row comes, the release's record names the correction. To call every absent structure a conflict would have been simpler, but a missed night would stop its draft.
+- **`--again` brought an erased record back,** since it ends masks and memory alike. An erased structure now lists its erased rows itself, and outlives resets. A source that has one is compared even without a head.
+
 ## What is left
 - An edit that is made after the release which drops its structure was compared is not seen by that release. The return is then a conflict. So is that of a structure beyond the first million edited labels.
 - A purge finds the structures on the leader alone. It looks at each chunk of the head, if a blank node has been corrected since the last purge.
-- A structure that was corrected, purged, and later cut by an erasure with `--unclear keep` counts as changed.
-- Once a correction has been purged, a structure that *changes* brings the masked row back without a conflict, since that row is only a hash.
-- A blank record that only an edit had linked stays out until `--again`, even if the person's block is lifted.
+- A purged correction stays in conflict until its structure is back, even if a curator deletes the row again. Its draft needs `--force`.
+- The rows that a `CLEAR` inside an edit has masked give no conflict after a purge.
+- A blank record that only an edit had linked stays out of its source for good, even if the person's block is lifted. It is known only while it is unchanged.
 - Each comparison of a head with blank nodes reads the chunks of that source's corrections.

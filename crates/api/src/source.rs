@@ -86,7 +86,8 @@ impl Traces {
 }
 
 /// Triples that an edit masks in one graph, as keyed hashes. A release has the structures of blank nodes that such masks are about.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct HashedMasks {
     /// That of the hashes.
     pub key: u64,
@@ -95,8 +96,11 @@ pub struct HashedMasks {
     /// 16 bytes for each, in Base64.
     pub triples: String,
     /// What is remembered of corrected structures, in Base64.
-    #[serde(default)]
     pub structures: String,
+    /// Whether any of those has been erased. That outlives the edits.
+    pub has_erased: bool,
+    /// The ids of the purged corrections that have a masked row back in a changed structure from this release on, or no longer.
+    pub conflicts: Vec<(String, bool)>,
 }
 
 impl HashedMasks {

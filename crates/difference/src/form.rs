@@ -1,5 +1,6 @@
 //! Whole structures in memory, and what each is without its labels. Records have these hashes, so they must never change.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use hashbrown::HashMap;
@@ -55,6 +56,13 @@ pub fn structures(chunks: &[Chunk]) -> Vec<Chunk> {
     each.map(|rows| chunk_of(rows.iter().map(|it| it.1))).collect()
 }
 
+/// For each row with a blank node, the hash of one such label, and that of the row without its labels.
+pub(crate) fn unlabelled(chunk: &Chunk) -> io::Result<impl Iterator<Item = [u64; 2]>> {
+    let (rows, own) =
+        (lasting_hasher().hash_parsed(chunk, Age::NEW)?.blank.rows, Vec::from_iter(labels(chunk)));
+    Ok(rows.into_iter().map(move |it| [crate::search::label_hash(own[it.first_node()]), it.rest[0]]))
+}
+
 pub(crate) struct Form<'a> {
     /// As a [`Search`](crate::Search) finds it.
     pub shape: u64,
@@ -62,6 +70,8 @@ pub(crate) struct Form<'a> {
     pub hash: u128,
     /// By their ranks.
     pub labels: Vec<&'a [u8]>,
+    /// Its distinct rows, in an order that does not depend on the labels.
+    pub rows: Vec<Quad<'a>>,
 }
 
 impl<'a> Form<'a> {
@@ -81,9 +91,8 @@ impl<'a> Form<'a> {
         let line = |(graph, triple): Quad| {
             [&triple.map(ranked).join(&b' '), graph.unwrap_or_default(), b"\n"].concat()
         };
-        let mut lines = Vec::from_iter(quads(structure).map(line));
-        lines.sort_unstable();
-        lines.dedup();
+        let (lines, ordered): (Vec<_>, _) =
+            BTreeMap::from_iter(quads(structure).map(|it| (line(it), it))).into_iter().unzip();
         let shape = shapes(&hasher, &mut rows, &vec![0; own.len()])[0].1;
         let mut labels = own;
         labels.sort_by_key(|it| ranks[it]);
@@ -91,6 +100,7 @@ impl<'a> Form<'a> {
             shape: Entry::of_structure(shape, false, 0).key,
             hash: IdentityHash::of(&[&lines.concat()]),
             labels,
+            rows: ordered,
         })
     }
 }
@@ -102,7 +112,7 @@ fn a_form_is_that_of_earlier_releases_whatever_the_labels() {
             [["<e:s>", "<e:p>", a], [a, "<e:p>", b], [a, "<e:p>", c], [b, "<e:q>", c], [c, "<e:p>", "\"7\""]];
         rows.sort_unstable();
         let chunk = chunk_of(rows.iter().map(|it| (Some(&b"<e:g>"[..]), it.map(str::as_bytes))));
-        let Form { shape, hash, labels } = Form::of(&chunk).unwrap();
+        let Form { shape, hash, labels, .. } = Form::of(&chunk).unwrap();
         assert_eq!(
             (shape, hash, labels),
             (

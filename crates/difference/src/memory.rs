@@ -5,14 +5,16 @@
 //!
 //! Invariant: no two living structures share a label. A label is remembered once at most, and whatever the head has under a remembered
 //! label is taken to have gone, in each comparison. If the same rows then come, the two cancel out.
+//!
+//! A structure that has changed matches nothing. If it has a row like one that a purge has *cut* from the remembered one, that is a conflict.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use tessera_rdf::{Action, Chunk, IdentityHash};
 
-use crate::form::{Form, chunk_of, labels, quads, structures};
+use crate::form::{Form, chunk_of, labels, quads, structures, unlabelled};
 use crate::search::label_hash;
 use crate::share::with_action;
 use crate::{Hasher, Labels, Watch};
@@ -26,7 +28,12 @@ struct Remembered {
     nodes: Vec<[u8; 8]>,
     /// In the order of their ranks: how much each has in common with the one before, and the rest.
     labels: Vec<u8>,
+    /// The positions of the rows that have been erased, in the order of the form. No filter would know them.
+    erased: Vec<u32>,
 }
+
+/// A masked row that a purge has erased: the id of its correction, and the hashes of a label and of the row without labels.
+type Cut = (String, [u64; 2]);
 
 /// The remembered structures of one source.
 #[derive(Default)]
@@ -36,6 +43,8 @@ pub struct Memory {
     owners: HashMap<u64, usize>,
     /// So many of them are on record.
     recorded: usize,
+    /// Each with whether it is on record.
+    cuts: BTreeMap<Cut, bool>,
 }
 
 /// A chunk for each structure.
@@ -44,6 +53,8 @@ pub struct Settled {
     pub came: Vec<Chunk>,
     /// They delete.
     pub went: Vec<Chunk>,
+    /// The ids of the purged corrections that are found in conflict, and of those whose structures are all there.
+    pub conflicts: BTreeMap<String, bool>,
 }
 
 impl Form<'_> {
@@ -73,7 +84,7 @@ impl Remembered {
         }));
         let nodes = Vec::from_iter(form.labels.iter().map(|it| label_hash(it).to_le_bytes()));
         let labels = form.cipher(nodes[0], postcard::to_stdvec(&rests).map_err(io::Error::other)?);
-        Ok(Self { shape: form.shape.to_le_bytes(), check: form.check(), nodes, labels })
+        Ok(Self { shape: form.shape.to_le_bytes(), check: form.check(), nodes, labels, erased: Vec::new() })
     }
 
     /// The `structure` under these labels, given that its `form` is the same.
@@ -85,18 +96,23 @@ impl Remembered {
             label.extend(rest);
             Some(label.clone())
         });
+        let erased = BTreeSet::from_iter(self.erased.iter().map(|at| form.rows[*at as usize]));
         let old = HashMap::<_, _>::from_iter(form.labels.iter().copied().zip(old));
         Ok(chunk_of(
-            quads(structure).map(|(graph, triple)| (graph, triple.map(|it| old.get(it).map_or(it, |it| it)))),
+            quads(structure)
+                .filter(|it| !erased.contains(it))
+                .map(|(graph, triple)| (graph, triple.map(|it| old.get(it).map_or(it, |it| it)))),
         ))
     }
 }
 
 impl Memory {
-    /// Adds what [`Memory::take_news`] has given for a record.
-    pub fn read(&mut self, record: &[u8]) -> io::Result<()> {
-        let some: Vec<Remembered> = postcard::from_bytes(record).map_err(io::Error::other)?;
-        some.into_iter().for_each(|it| self.insert(it));
+    /// Adds what [`Memory::take_news`] has given for a record. Once the edits `are_ended`, only erasures count.
+    pub fn read(&mut self, record: &[u8], are_ended: bool) -> io::Result<()> {
+        let (some, cuts): (Vec<Remembered>, Vec<Cut>) =
+            postcard::from_bytes(record).map_err(io::Error::other)?;
+        some.into_iter().filter(|it| !are_ended || !it.erased.is_empty()).for_each(|it| self.insert(it));
+        self.cuts.extend(cuts.into_iter().filter(|_| !are_ended).map(|it| (it, true)));
         self.recorded = self.all.len();
         Ok(())
     }
@@ -114,17 +130,50 @@ impl Memory {
         Remembered::of(&Form::of(structure)?).map(|it| self.insert(it))
     }
 
-    /// What is not on record yet, if anything.
-    pub fn take_news(&mut self) -> io::Result<Option<Vec<u8>>> {
+    /// The same for one of which an erasure has `left` only some rows.
+    pub fn remember_erased(&mut self, structure: &Chunk, left: &Chunk) -> io::Result<()> {
+        let (form, left) = (Form::of(structure)?, BTreeSet::from_iter(quads(left)));
+        let erased = (0..).zip(&form.rows).filter(|it| !left.contains(it.1)).map(|it| it.0).collect();
+        Remembered::of(&form).map(|it| self.insert(Remembered { erased, ..it }))
+    }
+
+    /// Notes those `rows` of remembered structures that a purge takes from the `correction` with this id. Gives their labels.
+    pub fn note_cut(&mut self, correction: &str, rows: &Chunk) -> io::Result<Labels> {
+        let mut labels = Labels::default();
+        for cut in unlabelled(&chunk_of(quads(rows)))?.filter(|it| self.owners.contains_key(&it[0])) {
+            self.cuts.entry((correction.to_owned(), cut)).or_default();
+            labels.0.insert(cut[0]);
+        }
+        Ok(labels)
+    }
+
+    /// Whether no structure is remembered.
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    /// What is not on record yet, if anything, and whether that has an erased structure.
+    pub fn take_news(&mut self) -> io::Result<Option<(Vec<u8>, bool)>> {
+        let cuts = self
+            .cuts
+            .iter_mut()
+            .filter_map(|(cut, is_recorded)| (!std::mem::replace(is_recorded, true)).then_some(cut));
+        let cuts = Vec::from_iter(cuts);
         let news = &self.all[std::mem::replace(&mut self.recorded, self.all.len())..];
-        (!news.is_empty()).then(|| postcard::to_stdvec(news)).transpose().map_err(io::Error::other)
+        let record = postcard::to_stdvec(&(news, &cuts)).map_err(io::Error::other)?;
+        Ok((news.len() + cuts.len() > 0).then(|| (record, news.iter().any(|it| !it.erased.is_empty()))))
     }
 
     /// For a comparison with a head of which edits name these labels.
     pub fn watch(&self, edited: Labels) -> Watch {
         let mut shapes = HashMap::new();
         self.all.iter().for_each(|it| *shapes.entry(u64::from_le_bytes(it.shape)).or_default() += 1);
-        Watch { held: Labels(self.owners.keys().copied().collect()), edited, shapes }
+        Watch {
+            held: Labels(self.owners.keys().copied().collect()),
+            edited,
+            shapes,
+            cut: self.cuts.keys().map(|it| it.1[1]).collect(),
+        }
     }
 
     fn owner(&self, structure: &Chunk) -> Option<usize> {
@@ -132,13 +181,17 @@ impl Memory {
     }
 
     /// Decides about all watched rows that `came` and `went`, and remembers those that go. `sift` takes out of the relabelled rows what masks hide.
+    /// Among the other rows that came, the nodes have [found](Watch::cut_among) some `hashes`.
     pub fn settle(
         &mut self,
         [came, went]: [&[Chunk]; 2],
+        mut hashes: BTreeSet<u64>,
         sift: impl FnOnce(Chunk) -> io::Result<Chunk>,
     ) -> io::Result<Settled> {
-        let (mut settled, mut sides) =
-            (Settled { came: Vec::new(), went: Vec::new() }, HashMap::<_, [Vec<_>; 2]>::new());
+        let (mut settled, mut sides) = (
+            Settled { came: Vec::new(), went: Vec::new(), conflicts: BTreeMap::new() },
+            HashMap::<_, [Vec<_>; 2]>::new(),
+        );
         for structure in structures(went) {
             match self.owner(&structure) {
                 Some(owner) => sides.entry(owner).or_default()[1].push(structure),
@@ -157,6 +210,16 @@ impl Memory {
                 None => settled.came.push(structure),
             }
         }
+        for structure in &settled.came {
+            hashes.extend(unlabelled(structure)?.map(|it| it[1]));
+        }
+        let (absent, mut unsure) = (BTreeSet::from_iter(free.values().flatten()), BTreeSet::new());
+        for (id, [label, row]) in self.cuts.keys() {
+            let is_absent = self.owners.get(label).is_some_and(|it| absent.contains(it));
+            *settled.conflicts.entry(id.clone()).or_default() |= is_absent && hashes.contains(row);
+            unsure.extend(is_absent.then_some(id));
+        }
+        settled.conflicts.retain(|id, is_found| *is_found || !unsure.contains(id));
         for structure in structures(&[sift(chunk_of(back.iter().flat_map(quads)))?]) {
             let owner = self.owner(&structure).expect("it has remembered labels");
             sides.entry(owner).or_default()[0].push(structure);

@@ -9,7 +9,7 @@ use tessera_rdf::{Action, Chunk};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bits::Bits;
-use crate::form::{labels, lasting_hasher};
+use crate::form::{labels, lasting_hasher, unlabelled};
 use crate::hashed::is_blank;
 use crate::share::with_action;
 use crate::{Age, Entry, Hasher, Part};
@@ -59,9 +59,19 @@ pub struct Watch {
     pub edited: Labels,
     /// How many of each shape are remembered.
     pub(crate) shapes: HashMap<u64, usize>,
+    /// The hashes of the rows that purges have cut from those, without their labels.
+    pub(crate) cut: HashSet<u64>,
 }
 
 impl Watch {
+    /// The hashes of those `rows` that came and look like one that a purge has cut.
+    pub fn cut_among(&self, rows: &Chunk) -> io::Result<Vec<u64>> {
+        if self.cut.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(unlabelled(rows)?.map(|it| it[1]).filter(|it| self.cut.contains(it)).collect())
+    }
+
     /// Whether any may be among the rows of the head, or else of the release.
     pub fn concerns(&self, is_head: bool) -> bool {
         self.held.count() > 0 || (is_head && self.edited.count() > 0)

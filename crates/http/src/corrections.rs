@@ -177,7 +177,7 @@ impl Publication<'_> {
         );
         Ok((new.count > 0).then(|| {
             format!(
-                "{} new conflict{} with corrections{examples}. In the draft, retire such a correction or delete the source's value",
+                "{} new conflict{} with corrections{examples}. In the draft, retire such a correction or delete the source's value. A purged correction of a blank node then needs --force",
                 new.count,
                 if new.count == 1 { "" } else { "s" }
             )

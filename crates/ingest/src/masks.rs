@@ -117,7 +117,7 @@ pub(crate) async fn find(
             old.iter().filter(|it| sources.is_correction(sequence, it.graph)).for_each(|it| masks.add(it));
             let mut new = masks.to_record();
             new.extend(
-                old.iter().filter(|it| !it.structures.is_empty()).cloned().chain(kept.by_head.remove(&id)),
+                old.iter().filter(|it| it.triples.is_empty()).cloned().chain(kept.by_head.remove(&id)),
             );
             if new == *old {
                 continue;

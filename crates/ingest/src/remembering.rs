@@ -26,18 +26,26 @@ const CHUNKS_AT_ONCE: usize = 16;
 /// A release remembers no structure for further labels. If one of those misses a release, its return is a conflict.
 const EDITED_LABELS_MAX: usize = 1 << 20;
 
-pub(crate) fn memory_of(sources: &Sources, graph: &str) -> Result<Memory, Error> {
+/// That for the next release of a `graph`, which perhaps `resets` its edits.
+pub(crate) fn memory_of(sources: &Sources, graph: &str, resets: bool) -> Result<Memory, Error> {
     let mut memory = Memory::default();
-    for record in sources.remembered(graph_hash(graph)) {
-        memory.read(&BASE64_STANDARD.decode(record).map_err(Error::internal)?).map_err(Error::internal)?;
+    for (record, is_ended) in sources.remembered(graph_hash(graph)).filter(|it| !it.0.structures.is_empty()) {
+        let record = BASE64_STANDARD.decode(&record.structures).map_err(Error::internal)?;
+        memory.read(&record, is_ended || resets).map_err(Error::internal)?;
     }
     Ok(memory)
 }
 
 /// What the record of a release of the `graph` is to get.
-pub(crate) fn news_of(memory: &mut Memory, graph: &str) -> io::Result<Option<HashedMasks>> {
-    let (graph, structures) = (graph_hash(graph), memory.take_news()?.map(|it| BASE64_STANDARD.encode(it)));
-    Ok(structures.map(|structures| HashedMasks { key: 0, graph, triples: String::new(), structures }))
+pub(crate) fn news_of(
+    memory: &mut Memory,
+    graph: &str,
+    conflicts: Vec<(String, bool)>,
+) -> io::Result<Option<HashedMasks>> {
+    let (record, has_erased) = memory.take_news()?.unwrap_or_default();
+    let (graph, structures) = (graph_hash(graph), BASE64_STANDARD.encode(record));
+    let is_any = !structures.is_empty() || !conflicts.is_empty();
+    Ok(is_any.then(|| HashedMasks { graph, structures, has_erased, conflicts, ..HashedMasks::default() }))
 }
 
 /// The labels in the edits `after` a sequence, which may reach a `graph`, and which are `among` some. Erasures do not count, and the
@@ -93,6 +101,8 @@ struct Sought {
     /// Those of all these nodes, unless an edit masks rows without naming them.
     scopes: BTreeSet<u64>,
     is_anywhere: bool,
+    /// For each correction, its draft, its id, and the rows with blank nodes that it masks by name.
+    cut: Vec<(Option<String>, String, Chunk)>,
 }
 
 impl Sought {
@@ -103,14 +113,31 @@ impl Sought {
                 let (Some(masks), is_erasure) = (place.by_batch.get(sequence), batch.is_erasure(id)) else {
                     continue;
                 };
+                let own = Arc::new(masks.clone());
                 let all = if is_erasure { &mut this.erased } else { &mut this.corrected };
                 masks.to_record().iter().for_each(|it| all.add(it));
                 for chunk in Vec::from_iter(batch.chunks.iter().filter(|it| batch.may_remove_in(it))) {
-                    let look = |chunk: Chunk| {
+                    let masks = own.clone();
+                    let look = move |chunk: Chunk| {
+                        let (hides, mut cut) = (masks.hides_in(&chunk), ChunkBuilder::default());
+                        for (_, graph, rows) in chunk.changes().filter(|it| it.0 != Action::Add) {
+                            for (row, text) in
+                                rows.iter().map(|it| (*it, it.map(|at| chunk.terms.get(at as usize))))
+                            {
+                                if !is_erasure
+                                    && text.iter().any(|it| it.starts_with(b"_"))
+                                    && hides(graph, row)
+                                {
+                                    cut.push(Action::Add, chunk.graph(graph), text);
+                                }
+                            }
+                        }
+                        drop(hides);
                         let clears = chunk.changes().any(|it| it.0 == Action::Clear);
-                        (clears, Labels::of(&chunk), scopes(&chunk.pack(false)))
+                        (clears, cut.finish(), Labels::of(&chunk), scopes(&chunk.pack(false)))
                     };
-                    let (clears, labels, scopes) = uploads.with_chunk(chunk, look).await?;
+                    let (clears, cut, labels, scopes) = uploads.with_chunk(chunk, look).await?;
+                    this.cut.extend((!cut.is_empty()).then(|| (place.draft.clone(), id.clone(), cut)));
                     this.is_anywhere |= clears;
                     if is_erasure { &mut erased_scopes } else { &mut this.scopes }
                         .extend(scopes.into_iter().flatten());
@@ -173,6 +200,30 @@ impl Sought {
         Ok(found)
     }
 
+    /// Notes what the corrections of a head's own place cut. `live` has the source, the id and the labels of each that cuts a live structure.
+    /// A draft's head that lacks such a one may have the row back, which could not be found out later. So that is given as a conflict.
+    fn note_cuts(
+        &self,
+        found: &[Chunk],
+        (source, draft): (&str, Option<String>),
+        memory: &mut Memory,
+        live: &mut Vec<(String, String, Labels)>,
+    ) -> io::Result<Vec<(String, bool)>> {
+        let (mut present, mut conflicts) = (Labels::default(), Vec::new());
+        found.iter().for_each(|it| present.merge(Labels::of(it)));
+        for (_, id, labels) in live.iter().filter(|it| draft.is_some() && it.0 == source) {
+            let mut left = labels.clone();
+            left.only(&present);
+            conflicts.extend((left.count() < labels.count()).then(|| (id.clone(), true)));
+        }
+        for (_, id, rows) in self.cut.iter().filter(|it| it.0 == draft) {
+            let mut labels = memory.note_cut(id, rows)?;
+            labels.only(&present);
+            live.extend(draft.is_none().then(|| (source.to_owned(), id.clone(), labels)));
+        }
+        Ok(conflicts)
+    }
+
     /// Remembers the structures that were `found`, as the `filter` will leave them in a release.
     fn remember(
         &self,
@@ -194,7 +245,10 @@ impl Sought {
                 let text = |row: [u32; 3]| row.map(|at| structure.terms.get(at as usize));
                 rows()
                     .for_each(|(graph, row)| unfiltered.push(Action::Add, structure.graph(graph), text(row)));
-                memory.remember(&structure)?;
+                memory.remember_erased(
+                    &structure,
+                    self.erased.sift(&structure).as_ref().unwrap_or(&structure),
+                )?;
             }
         }
         Ok(())
@@ -209,6 +263,7 @@ pub(crate) async fn at_purge(
 ) -> Result<Kept, Error> {
     let (sought, mut by_head) = (Arc::new(Sought::of(uploads, catalog, places).await?), BTreeMap::new());
     let (mut unfiltered, mut seen) = (ChunkBuilder::default(), BTreeSet::new());
+    let mut live = Vec::new();
     let is_any = sought.is_anywhere || !sought.scopes.is_empty();
     for place in places.iter_mut().take(if is_any { usize::MAX } else { 0 }) {
         let before = if place.draft.is_some() { u64::MAX } else { through + 1 };
@@ -221,14 +276,16 @@ pub(crate) async fn at_purge(
                 uploads.head_batches_before(catalog, place.draft.as_deref(), Some(&graph), before).await?;
             let Some((id, latest)) = head.last().cloned() else { continue };
             let (found, mut memory) =
-                (sought.find(uploads, &head).await?, memory_of(&place.sources, &graph)?);
-            let (sought, filter) = (sought.clone(), uploads.filter(catalog));
+                (sought.find(uploads, &head).await?, memory_of(&place.sources, &graph, false)?);
+            let (sought, filter, draft) = (sought.clone(), uploads.filter(catalog), place.draft.clone());
+            let mut in_live = std::mem::take(&mut live);
             let remember = move || {
                 sought.remember(&found, &filter, &mut memory, &mut unfiltered)?;
-                news_of(&mut memory, &graph).map(|news| (news, unfiltered))
+                let conflicts = sought.note_cuts(&found, (&graph, draft), &mut memory, &mut in_live)?;
+                news_of(&mut memory, &graph, conflicts).map(|news| (news, unfiltered, in_live))
             };
             let news;
-            (news, unfiltered) =
+            (news, unfiltered, live) =
                 spawn_blocking(remember).await.map_err(Error::internal)?.map_err(Error::internal)?;
             if let Some(news) = news {
                 by_head.insert(id.clone(), news);

@@ -88,6 +88,7 @@ impl Versions {
             (self.node.consensus.local(), BTreeMap::from_iter(graphs.iter().map(|it| (graph_hash(it), it))));
         // The sources number a draft's batches on from the live ones, and its closure may number them otherwise.
         let first_reset = first_reset.min(catalog.inputs.last_sequence());
+        let conflicts = sources.purged_conflicts();
         let mut pages = self.node.pages(catalog.clone(), after.max(first_reset)).held_by(reader.version);
         while let Some(mut page) = pages.next().await? {
             page.retain(|it| it.1.sequence > after && may_edit(it, &graphs) && knows(&it.1));
@@ -99,7 +100,11 @@ impl Versions {
                     for (graph, masks) in masks.filter_map(|it| Some((*by_hash.get(&it.graph)?, it))) {
                         correction.graphs.insert(graph.clone());
                         correction.purged_masks += masks.count();
-                        correction.state = CorrectionState::Applies;
+                        correction.state = if conflicts.contains(id) {
+                            CorrectionState::Conflict
+                        } else {
+                            CorrectionState::Applies
+                        };
                     }
                     correction
                 }));
@@ -139,12 +144,14 @@ impl Versions {
         let pages = || self.node.pages(catalog.clone(), checked).held_by(later);
         let (mut recent, mut released, mut edits) =
             (pages().only_from(|it| it.changed_in > since), BTreeSet::new(), Vec::new());
+        let mut purged = BTreeMap::new();
         while let Some(page) = recent.next().await? {
             for (id, batch) in page.into_iter().filter(|it| is_new(&it.1)) {
                 match batch.band(&id) {
                     Band::Release => {
                         released.insert(batch.source.graph.clone().unwrap_or(UNNAMED_GRAPH.into()));
                         released.extend(batch.source.graphs_of_quads().cloned());
+                        purged.extend(batch.source.traces.masks.iter().flat_map(|it| it.conflicts.clone()));
                     }
                     Band::Edit if may_mask(&batch) && batch.triples() <= FRESH_TRIPLES_MAX => {
                         edits.push((id, batch))
@@ -168,6 +175,7 @@ impl Versions {
                 .filter(|it| !is_new(&it.1) && may_mask(&it.1) && may_edit(it, &released))
                 .collect();
         }
+        let count = count + purged.values().filter(|it| **it).count() as u64;
         let mut new = NewConflicts { count, examples: Vec::new() };
         for some in conflicts.chunks(TRIPLES_AT_ONCE) {
             let edited = Vec::from_iter(some.iter().map(|it| it.0.clone()));

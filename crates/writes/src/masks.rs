@@ -83,7 +83,7 @@ impl Masks {
             record.extend(quads.chunk_by(|one, other| one.0 == other.0).map(|same| {
                 let bytes = Vec::from_iter(same.iter().flat_map(|it| it.1.to_le_bytes()));
                 let triples = BASE64_STANDARD.encode(bytes);
-                HashedMasks { key, graph: same[0].0, triples, structures: String::new() }
+                HashedMasks { key, graph: same[0].0, triples, ..HashedMasks::default() }
             }));
         }
         record

@@ -221,10 +221,27 @@ impl Sources {
         found.or_else(|| release.difference().and_then(|_| self.taken_from(source, sequence))).cloned()
     }
 
-    /// What the releases of the `graph` with this hash remember of corrected structures, since its edits were last ended.
-    pub fn remembered(&self, graph: u64) -> impl Iterator<Item = &str> {
-        let records = self.masks.range(self.last_reset_of(graph)..).flat_map(|it| it.1.iter());
-        records.filter(move |it| it.graph == graph && !it.structures.is_empty()).map(|it| &*it.structures)
+    /// What the releases of the `graph` with this hash remember of structures. The flag says whether its edits have been ended since.
+    pub fn remembered(&self, graph: u64) -> impl Iterator<Item = (&HashedMasks, bool)> {
+        let reset = self.last_reset_of(graph);
+        let records = self
+            .masks
+            .iter()
+            .flat_map(move |(sequence, all)| all.iter().map(move |it| (it, *sequence < reset)));
+        records.filter(move |(it, is_ended)| {
+            it.graph == graph && it.triples.is_empty() && (it.has_erased || !is_ended)
+        })
+    }
+
+    /// The ids of the purged corrections of which a release has brought a masked row back, in a changed structure.
+    pub fn purged_conflicts(&self) -> std::collections::BTreeSet<&String> {
+        let all = self.masks.iter().flat_map(|(sequence, all)| all.iter().map(move |it| (*sequence, it)));
+        let changes = all
+            .filter(|(sequence, it)| !it.conflicts.is_empty() && *sequence >= self.last_reset_of(it.graph));
+        let last = std::collections::BTreeMap::from_iter(
+            changes.flat_map(|it| &it.1.conflicts).map(|(id, is)| (id, *is)),
+        );
+        last.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
 
     /// The heads that have learnt anything. It looks at no earlier release.

@@ -91,4 +91,39 @@ fn an_erasure_keeps_out_a_record_that_only_an_edit_has_linked_and_undoes_no_corr
     assert_eq!(site.weigh("", &release), "50 70");
     assert_eq!(site.select("", "[] :value ?x"), "50 70");
     assert_eq!(site.select("", "[] :name ?x"), "\"secret\"");
+    let again = format!("{REPLACE} --again");
+    for before in ["CLEAR GRAPH :other", "DROP GRAPH :lab"] {
+        site.update("", before);
+        site.ok(&again, &site.file("lab.ttl", &release.join("\n")));
+        site.ok("admin purge", "");
+        assert_eq!(site.select("", "[] :value ?x"), "5 7", "{before}");
+    }
+}
+
+#[test]
+fn a_purged_correction_is_in_conflict_while_its_row_is_back_in_a_changed_structure() {
+    let (site, changed) = (Site::start(1), ANN.replace("secret", "other"));
+    let state = |options: &str| {
+        let listed: serde_json::Value =
+            site.ok(&format!("corrections --json {options}"), "").parse().unwrap();
+        listed["state"].as_str().unwrap().to_owned()
+    };
+    site.weigh("", &[ANN, BEN]);
+    site.update("", "DELETE { GRAPH :lab { ?it :value 7 } } WHERE { :ann :weight ?it }");
+    for draft in ["early", "late"] {
+        site.weigh(&format!("--draft {draft}"), &[&changed, BEN]);
+        site.ok("admin purge", "");
+        assert!(site.fails(&format!("draft publish {draft}"), "").contains("1 new conflict"), "{draft}");
+        assert_eq!([state(""), state(&format!("--draft {draft}"))], ["applies", "conflict"]);
+        site.ok(&format!("draft discard {draft}"), "");
+    }
+    for (structures, expected) in [
+        (&[BEN][..], "applies"),
+        (&[&changed, BEN], "conflict"),
+        (&[&changed], "conflict"),
+        (&[ANN, BEN], "applies"),
+    ] {
+        site.weigh("", structures);
+        assert_eq!(state(""), expected, "{structures:?}");
+    }
 }

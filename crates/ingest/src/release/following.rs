@@ -12,7 +12,7 @@ use serde::Serialize;
 use tessera_catalog::{FileId, NewChunk, NewFile};
 use tessera_consensus::addressee;
 use tessera_difference::{
-    Entry, Gather, Hasher, Labels, Message, Part, Read, SealedPart, Search, Share, Watch, scopes,
+    Entry, Gather, Hasher, Labels, Message, Part, Read, SealedPart, Search, Share, Wanted, Watch, scopes,
 };
 use tessera_failpoints::failpoint;
 use tessera_node::Error;
@@ -357,10 +357,16 @@ impl Follower {
             for (read, stored) in parts {
                 // A chunk with the blank nodes of two parts of the head would make them one part for good.
                 let mut of_head = Gather::new(|chunk| this.write(&chunk));
-                let mut keep =
-                    |rows| if stored.is_empty() { of_files.push(rows) } else { of_head.push(rows) };
-                let mut search = watch
-                    .concerns(!stored.is_empty())
+                let mut keep = |rows| match stored.is_empty() {
+                    true => watch
+                        .cut_among(&rows)
+                        .map(|cut| this.written.lock().cut.extend(cut))
+                        .and_then(|()| of_files.push(rows)),
+                    false => of_head.push(rows),
+                };
+                // The head gives a whole release only the structures that have paired.
+                let is_searched = stored.is_empty() || this.open.plan.wanted == Wanted::Difference;
+                let mut search = (is_searched && watch.concerns(!stored.is_empty()))
                     .then(|| Search::new(&node.config.data, memory_bytes(node)));
                 let take = |rows| match &mut search {
                     Some(search) => search.push_picked(rows, &watch),

@@ -254,21 +254,23 @@ impl Comparison {
         let passed = || sent - state.content.filtered().map_or(0, |it| it.triples);
         let (stored, mut all, rows) = (chunks_of(head), Written::default(), passed());
         let mut recall = Recall::of(&self.uploads, &self.name).await?;
-        for Written { tally, chunks, aside } in match head.is_empty() {
+        let is_compared = !head.is_empty() || recall.remembers_any();
+        for Written { tally, chunks, aside, cut } in match !is_compared {
             true => self.all(|_| Step::WriteAll).await?,
             false => self.compare(&stored, &mut recall).await?,
         } {
             all.tally.merge(tally);
+            all.cut.extend(cut);
             all.aside.iter_mut().zip(aside).for_each(|(all, more)| all.extend(more));
             all.chunks.iter_mut().zip(chunks).for_each(|(all, more)| all.extend(more));
         }
         let [came, went] = all.chunks.each_ref().map(|it| it.iter().map(|it| it.triples).sum::<u64>());
-        if !head.is_empty() {
+        if is_compared {
             all.tally.check(rows_of(&stored), rows).map_err(Error::unavailable)?;
         } else if came != rows {
             return Err(Error::internal("not all rows of a release were written"));
         }
-        let remembered = recall.settle(&self.uploads, state, all.aside, &mut all.chunks).await?;
+        let remembered = recall.settle(&self.uploads, state, (all.aside, all.cut), &mut all.chunks).await?;
         let (Tally { entries, suspects, oversized, .. }, nodes) = (all.tally, self.members.len());
         tracing::info!(
             batch = self.name.id,

@@ -86,6 +86,8 @@ pub(super) struct Written {
     pub chunks: [Vec<NewChunk>; 2],
     /// The same for the watched structures, about which the leader decides.
     pub aside: [Vec<NewChunk>; 2],
+    /// See [`Watch::cut_among`].
+    pub cut: BTreeSet<u64>,
 }
 
 /// The bytes of one step on one node, for the log.

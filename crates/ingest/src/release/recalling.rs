@@ -1,6 +1,6 @@
 //! The leader's part in giving [corrected structures](Memory) their labels back. These few are the only rows that it handles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -25,6 +25,8 @@ pub(super) struct Recall {
     /// The later edits are corrections. There are none for a release that ends them.
     last_reset: Option<u64>,
     memory: Memory,
+    /// The ids of the purged corrections that are in conflict so far.
+    conflicts: BTreeSet<String>,
 }
 
 impl Recall {
@@ -36,8 +38,13 @@ impl Recall {
             catalog: catalog.with_draft(draft),
             graph: graph.to_owned(),
             last_reset: (!name.resets).then(|| sources.last_reset(graph)),
-            memory: if name.resets { Memory::default() } else { memory_of(&sources, graph)? },
+            memory: memory_of(&sources, graph, name.resets)?,
+            conflicts: sources.purged_conflicts().into_iter().cloned().collect(),
         })
+    }
+
+    pub fn remembers_any(&self) -> bool {
+        !self.memory.is_empty()
     }
 
     /// No edit is read for a head that `has_blank_nodes` nowhere.
@@ -53,10 +60,10 @@ impl Recall {
         mut self,
         uploads: &Uploads,
         state: &UploadState,
-        aside: [Vec<NewChunk>; 2],
+        (aside, cut): ([Vec<NewChunk>; 2], BTreeSet<u64>),
         chunks: &mut [Vec<NewChunk>; 2],
     ) -> Result<Option<HashedMasks>, Error> {
-        if aside.iter().all(Vec::is_empty) {
+        if aside.iter().all(Vec::is_empty) && cut.is_empty() {
             return Ok(None);
         }
         let mut read = [Vec::new(), Vec::new()];
@@ -68,8 +75,13 @@ impl Recall {
         let sieve = state.content.sieve.clone();
         let settle = move || {
             let sift = |rows| sifted(sieve.as_deref(), rows).map_err(io::Error::other);
-            let Settled { came, went } = self.memory.settle([&read[0], &read[1]], sift)?;
-            Ok::<_, io::Error>(([encoded(came)?, encoded(went)?], news_of(&mut self.memory, &self.graph)?))
+            let Settled { came, went, mut conflicts } =
+                self.memory.settle([&read[0], &read[1]], cut, sift)?;
+            conflicts.retain(|id, is| *is != self.conflicts.contains(id));
+            Ok::<_, io::Error>((
+                [encoded(came)?, encoded(went)?],
+                news_of(&mut self.memory, &self.graph, conflicts.into_iter().collect())?,
+            ))
         };
         let (contents, news) =
             spawn_blocking(settle).await.map_err(Error::internal)?.map_err(Error::internal)?;

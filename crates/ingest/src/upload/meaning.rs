@@ -118,7 +118,11 @@ impl Uploads {
             Some(saved) => saved.source.delivery.as_ref().is_some_and(|it| it.rows.is_some()),
             None => {
                 let head = self.head_of(catalog, draft, new.graph.as_deref()).await?;
-                head.is_some_and(|(id, head)| new.may_compare_with(&id, &head))
+                let graph = graph_hash(new.graph.as_deref().unwrap_or(tessera_rdf::UNNAMED_GRAPH));
+                // Only a comparison finds the structures that have been erased.
+                let has_erased =
+                    self.sources(catalog, draft).await?.remembered(graph).any(|it| it.0.has_erased);
+                has_erased || head.is_some_and(|(id, head)| new.may_compare_with(&id, &head))
             }
         };
         // A difference deletes rows that a later purge may have erased.

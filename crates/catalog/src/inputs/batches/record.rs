@@ -222,6 +222,7 @@ impl Batch {
             .chain(&traces.request)
             .chain(&traces.reason)
             .chain(traces.masks.iter().flat_map(|it| [&it.triples, &it.structures]))
+            .chain(traces.masks.iter().flat_map(|it| &it.conflicts).map(|it| &it.0))
             .chain(names)
             .chain(traces.reach.iter().flat_map(|it| it.texts()));
         let chunks = self.chunks.len() * size_of::<(Chunk, FileId, crate::File)>();
