@@ -28,6 +28,7 @@ So volumes, drafts, backups, the archive and salvage needed no line, a withdrawa
 ## What an independent test found
 - **A purged correction whose structure then changed** had its row back without a conflict, since the closure cannot look up a hash. I had listed that as a limit. Now the purge also keeps a hash of each masked row without its labels.
   If a remembered structure is absent and such a row comes, the release's record names the correction. To call every absent structure a conflict would have been simpler, but a missed night would stop its draft.
+- **A row that was deleted and added again** has no mask, but a purge takes it from the head all the same. So any deletion now has its structure remembered.
 - **`--again` brought an erased record back,** since it ends masks and memory alike. An erased structure now lists its erased rows itself, and outlives resets. A source that has one is compared even without a head.
 
 ## What is left

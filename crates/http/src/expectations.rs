@@ -45,8 +45,17 @@ pub(crate) async fn change(
     list(State(node)).await
 }
 
-fn limit_of(catalog: &Catalog, graph: Option<&str>) -> Option<Expectation> {
-    catalog.expectation_of(graph.unwrap_or(UNNAMED_GRAPH)).filter(|it| it.max_loss_percent.is_some())
+/// That for the source of a `graph`. One of quads that has none is held to the strictest for any of its `graphs`.
+fn limit_of<'a>(
+    catalog: &Catalog,
+    graph: Option<&str>,
+    graphs: impl Iterator<Item = &'a String>,
+) -> Option<Expectation> {
+    let of = |iri: &str| catalog.expectation_of(iri).filter(|it| it.max_loss_percent.is_some());
+    let stricter = |one: Expectation, other: Expectation| {
+        if other.max_loss_percent < one.max_loss_percent { other } else { one }
+    };
+    of(graph.unwrap_or(UNNAMED_GRAPH)).or_else(|| graphs.filter_map(|it| of(it)).reduce(stricter))
 }
 
 /// What a `caller` is told of a `loss` in a `graph`.
@@ -58,7 +67,12 @@ impl Target {
     /// Refuses a release that loses more than its source may, if it `is_judged` now. A source's patch is counted even if not.
     pub async fn loss_test(self, is_judged: bool, is_patch: bool) -> Result<Option<LossTest>, Error> {
         let limit = match is_judged {
-            true => limit_of(&*self.uploads.node.catalog().await?, self.graph.as_deref()),
+            true => {
+                let (catalog, graph) = (self.uploads.node.catalog().await?, self.graph.as_deref());
+                let sources = self.uploads.sources(&catalog, self.draft.name()).await?;
+                let of_quads = graph.filter(|it| tessera_api::source_of_quads(it).is_some());
+                limit_of(&catalog, graph, of_quads.into_iter().flat_map(|it| sources.graphs_of(it, u64::MAX)))
+            }
             false => None,
         };
         let test = move |release, chunks| async move {
@@ -97,7 +111,9 @@ impl Publication<'_> {
         {
             let (source, graph) = (&batch.source, batch.source.graph.as_deref());
             let is_judged = source.delivery.as_ref().is_some_and(|it| it.tenth && it.part != Part::Dropped);
-            let Some(limit) = limit_of(catalog, graph).filter(|_| is_judged) else { continue };
+            let Some(limit) = limit_of(catalog, graph, source.graphs_of_quads()).filter(|_| is_judged) else {
+                continue;
+            };
             let head = self
                 .uploads
                 .head_batches_before(catalog, Some(self.name), graph, view.batch(id)?.sequence)

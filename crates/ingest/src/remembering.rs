@@ -98,6 +98,8 @@ struct Sought {
     erased: Masks,
     /// The erased nodes that another edit names. Perhaps only that has linked them to the person.
     linked: Labels,
+    /// The nodes of the corrections that delete.
+    edited: Labels,
     /// Those of all these nodes, unless an edit masks rows without naming them.
     scopes: BTreeSet<u64>,
     is_anywhere: bool,
@@ -109,13 +111,16 @@ impl Sought {
     async fn of(uploads: &Uploads, catalog: &Arc<Catalog>, places: &[Place]) -> Result<Self, Error> {
         let (mut this, mut erased, mut erased_scopes) = (Self::default(), Labels::default(), BTreeSet::new());
         for place in places {
+            let owned = GraphPatterns(place.sources.heads().map(|it| it.graph.clone()).collect());
             for (sequence, id, batch) in &place.batches {
-                let (Some(masks), is_erasure) = (place.by_batch.get(sequence), batch.is_erasure(id)) else {
-                    continue;
-                };
-                let own = Arc::new(masks.clone());
+                // The head loses a deleted row even if a later edit has added it again.
+                let (masks, is_erasure) = (place.by_batch.get(sequence).cloned(), batch.is_erasure(id));
+                let may_cut = batch.band(id) == Band::Edit && batch.may_reach(&owned);
+                let Some(masks) = masks.or(may_cut.then(Masks::default)) else { continue };
+
                 let all = if is_erasure { &mut this.erased } else { &mut this.corrected };
                 masks.to_record().iter().for_each(|it| all.add(it));
+                let own = Arc::new(masks);
                 for chunk in Vec::from_iter(batch.chunks.iter().filter(|it| batch.may_remove_in(it))) {
                     let masks = own.clone();
                     let look = move |chunk: Chunk| {
@@ -141,7 +146,7 @@ impl Sought {
                     this.is_anywhere |= clears;
                     if is_erasure { &mut erased_scopes } else { &mut this.scopes }
                         .extend(scopes.into_iter().flatten());
-                    erased.merge(if is_erasure { labels } else { Labels::default() });
+                    if is_erasure { &mut erased } else { &mut this.edited }.merge(labels);
                 }
             }
         }
@@ -149,6 +154,9 @@ impl Sought {
             let after = if place.draft.is_some() { catalog.inputs.last_sequence() } else { 0 };
             let view = catalog.clone().with_draft(place.draft.as_deref());
             this.linked.merge(edited_labels(uploads, &view, after, None, Some(&erased)).await?);
+        }
+        if this.is_anywhere {
+            this.edited.merge(edited_labels(uploads, catalog, 0, None, None).await?);
         }
         this.scopes.extend(erased_scopes.into_iter().filter(|_| this.linked.count() > 0));
         Ok(this)
@@ -160,7 +168,12 @@ impl Sought {
         let rows = chunk.changes().flat_map(|(_, graph, rows)| rows.iter().map(move |it| (graph, *it)));
         let corrected = rows.filter(|&(graph, row)| hides(graph, row)).flat_map(|(_, row)| [row[0], row[2]]);
         corrected
-            .chain((0..).zip(chunk.terms.iter()).filter(|it| self.linked.has(it.1)).map(|it| it.0))
+            .chain(
+                (0..)
+                    .zip(chunk.terms.iter())
+                    .filter(|it| self.linked.has(it.1) || self.edited.has(it.1))
+                    .map(|it| it.0),
+            )
             .collect()
     }
 

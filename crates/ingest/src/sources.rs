@@ -95,12 +95,17 @@ impl Uploads {
     ) -> Result<(), Error> {
         let view = catalog.clone().with_draft(draft);
         let batch = view.batch(id)?;
-        let Some(own) = change_of(id, batch).and_then(|it| it.head()) else { return Ok(()) };
+        let Some(change) = change_of(id, batch) else { return Ok(()) };
         // The catalog says why a final one cannot be.
         if batch.withdrawn.is_some() || batch.is_final() || view.is_batch_lost(batch) {
             return Ok(());
         }
-        match self.sources(&self.node.consensus.local(), draft).await?.head(&own.graph) {
+        let sources = self.sources(&self.node.consensus.local(), draft).await?;
+        if let Some(later) = sources.taken_after(batch.sequence, &change) {
+            return Err(Refusal::RestedOn { batch: id.to_owned(), later: later.batch.clone() }.into());
+        }
+        let Some(own) = change.head() else { return Ok(()) };
+        match sources.head(&own.graph) {
             Some(head) if head.batch == id => Ok(()),
             Some(head) => Err(Refusal::RestedOn { batch: id.to_owned(), later: head.batch.clone() }.into()),
             None => Err(Error::Conflict(format!(

@@ -208,6 +208,17 @@ impl Sources {
         named.find(|graph| self.head_before(graph, sequence).is_none_or(|it| it.batch != *batch))
     }
 
+    /// A release that has kept the edits of a graph which the `change` at this `sequence` had left without a source. It counts on that for
+    /// the graph to have no other source's rows.
+    pub fn taken_after(&self, sequence: u64, change: &SourceChange) -> Option<&Head> {
+        let ended =
+            change.graphs.iter().filter(|it| it.1.as_ref().is_none_or(|it| it.is_lacking)).map(|it| it.0);
+        let next = |graph| self.changes.range((graph, sequence + 1)..=(graph, u64::MAX)).next()?.1.as_deref();
+        let all =
+            self.released_graphs().filter(|graph| change.ends_named && *graph != graph_hash(UNNAMED_GRAPH));
+        ended.chain(all).filter_map(next).find(|it| it.keeps_edits && !it.is_of_source())
+    }
+
     /// A graph for which a `release` of quads is not right in the place of this `sequence`, since that graph's source has changed.
     pub fn misfit(&self, release: &Source, sequence: u64) -> Option<String> {
         let (graphs, source) = (release.released_graphs()?, release.graph.as_deref()?);

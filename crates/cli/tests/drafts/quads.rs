@@ -146,3 +146,19 @@ fn a_chain_of_quads_is_written_whole() {
     }
     site.ok("verify", "");
 }
+
+#[test]
+fn what_has_freed_a_graph_for_a_source_of_quads_stays_and_that_graphs_limit_holds() {
+    let site = Site::start(1);
+    site.ok("ingest --replace --graph x:b", &site.quad_file("own.nt", "", "-/zoe"));
+    site.feed("", "a/ann");
+    site.update("--id drop", "DROP GRAPH :b");
+    site.ok("withdraw --draft undo", "drop");
+    let many = Vec::from_iter((0..200).map(|it| format!("b/p{it}"))).join(" ");
+    site.feed("--id taken", &many);
+    assert!(site.fails("withdraw", "drop").contains("taken"));
+    site.fails("draft publish undo", "");
+    site.ok("admin expect --max-loss 5%", "x:*");
+    let fewer = site.quad_file("feed.nq", "", &many[..many.find(" b/p100").unwrap()]);
+    assert!(site.fails(FEED, &fewer).contains("would lose"));
+}

@@ -127,3 +127,17 @@ fn a_purged_correction_is_in_conflict_while_its_row_is_back_in_a_changed_structu
         assert_eq!(state(""), expected, "{structures:?}");
     }
 }
+
+#[test]
+fn a_row_that_was_deleted_and_added_again_leaves_its_structure_its_labels_after_a_purge() {
+    let site = Site::start(1);
+    site.weigh("", &[ANN, BEN]);
+    site.update("", "DELETE { GRAPH :lab { ?it :value 7 } } WHERE { :ann :weight ?it }");
+    site.update("", "INSERT { GRAPH :lab { ?it :value 7 } } WHERE { :ann :weight ?it }");
+    site.ok("admin purge", "");
+    let before = site.lines("export");
+    for structures in [[BEN, ANN], [ANN, BEN]] {
+        assert_eq!((site.weigh("", &structures), site.lines("export")), ("7 7".into(), before.clone()));
+    }
+    site.ok("verify", "");
+}

@@ -175,6 +175,17 @@ impl Uploads {
     ) -> Result<Option<HeadConflict>, Error> {
         let (after_live, mut sources) = (catalog.inputs.last_sequence() + 1, None);
         for id in catalog.draft(draft)?.contents().withdrawn {
+            if let Some(batch) = catalog.batch(id).ok().filter(|it| it.withdrawn.is_none())
+                && let Some(change) = change_of(id, batch)
+                && let Some(later) =
+                    self.sources(catalog, Some(draft)).await?.taken_after(batch.sequence, &change)
+            {
+                return Ok(Some(HeadConflict {
+                    graph: later.graph.clone(),
+                    batch: id.clone(),
+                    is_withdrawal: true,
+                }));
+            }
             let is_release = |it: &&Batch| it.source.is_replacing_file(id) && it.source.part(id) == Part::Own;
             let Some(release) = catalog.batch(id).ok().filter(is_release).filter(|it| it.withdrawn.is_none())
             else {
