@@ -126,6 +126,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Purge](purge.md)
 - [An erasure reaches the followers](erasure-and-followers.md)
 - [A late follower gets the deletion from its own copy](late-followers.md)
+- [Data comes in and goes out as people have it](in-and-out.md)
 - [Dividing a node's memory](memory.md)
 - [Slow links, silent cuts and restless withdrawals](slow-links.md)
 - [A busy node is not a broken one](busy-nodes.md)

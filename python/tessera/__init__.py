@@ -5,7 +5,7 @@
 """
 
 from ._closure import Closure, Data
-from ._cluster import Cluster, Dataset, Draft, connect
+from ._cluster import Cluster, Dataset, Draft, connect, map_tables
 from ._local import reason, validate
 from ._native import Error, InputError
 from ._proof import Proof
@@ -22,6 +22,7 @@ __all__ = [
     "Proof",
     "Report",
     "connect",
+    "map_tables",
     "reason",
     "validate",
 ]

@@ -163,7 +163,7 @@ def as_files(data: Data) -> Iterator[list[str]]:
 
 def _to_file(item: Path | rdflib.Graph, folder: str) -> str:
     if not isinstance(item, rdflib.Graph):
-        return os.path.abspath(item)
+        return _place(item)
     syntax, extension = ("nquads", "nq") if item.context_aware else ("nt", "nt")
     # In order, so that a cluster knows the same graph when it is sent again.
     lines = sorted(item.serialize(format=syntax, encoding="utf-8").splitlines(keepends=True))

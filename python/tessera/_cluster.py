@@ -55,6 +55,15 @@ def connect(
     return Cluster(environment, pinned, timeout) if dataset is None else Dataset(dataset, environment, pinned, timeout)
 
 
+def map_tables(mapping: Path, output: Path, *, tables: Path | None = None, limit: int | None = None) -> None:
+    """Writes the triples that an RML `mapping` makes of its tables, or of the first `limit` rows of each. It needs no cluster.
+
+    `tables` is the folder or address in which they lie, if that is not where the mapping says.
+    """
+    places = [os.fspath(it) for it in (mapping, tables) if it is not None]
+    connect()._change(["map", *_options(output=_path(output), limit=limit), "--", *places])
+
+
 class Cluster(Closure):
     """What `connect` gives. `extend` saves each file as a batch, and returns once a version has them all."""
 
@@ -97,8 +106,9 @@ class Cluster(Closure):
         again: bool = False,
         edit: bool = False,
         reason: str | None = None,
+        mapping: Path | None = None,
     ) -> None:
-        """Adds `data`, as `Closure.extend` does.
+        """Adds `data`, as `Closure.extend` does. It may also be folders and addresses, or the place of the tables of an RML `mapping`.
 
         Rows for a graph that `replace` has filled are an `InputError`, unless they are an `edit`, which may have a `reason`.
         So is a file that has been saved before and is no longer all asserted, unless `again`.
@@ -106,7 +116,7 @@ class Cluster(Closure):
         """
         items = as_list(data)
         with as_files(items) as files:
-            options = _options(again=again, edit=edit, reason=reason) + _again_for(items, files)
+            options = _options(again=again, edit=edit, reason=reason, map=_path(mapping)) + _again_for(items, files)
             self._ingest(files, None if graph is None else str(graph), imports, options)
         self._take_effect()
 
@@ -119,30 +129,38 @@ class Cluster(Closure):
         force: bool = False,
         again: bool = False,
         one_scope: bool = False,
+        mapping: Path | None = None,
     ) -> None:
         """Makes all of `data` together the release of the source `graph`. Each of its imports replaces the graph of its own IRI.
 
         Unless `force`, data that would leave under a tenth of a graph is taken for a failed download, and is an `InputError`.
         So is data that loses more than `expect` allows.
         Edits of the graph outlive its releases, unless `again` ends them.
-        With `one_scope`, a blank node's label means the same node in all files.
+        With `one_scope`, a blank node's label means the same node in all files. `data` and `mapping` are as for `extend`.
         """
         with as_files(data) as files:
-            if not files:
+            if not files and mapping is None:
                 raise InputError("there is no file to replace the graph with. To empty it, force an empty rdflib.Graph")
-            options = _options(replace=True, force=force, again=again, one_scope=one_scope)
+            options = _options(replace=True, force=force, again=again, one_scope=one_scope, map=_path(mapping))
             self._ingest(files, str(graph), imports, options)
         self._take_effect()
 
     def release(
-        self, source: str, data: Data, *, force: bool = False, again: bool = False, one_scope: bool = False
+        self,
+        source: str,
+        data: Data,
+        *,
+        force: bool = False,
+        again: bool = False,
+        one_scope: bool = False,
+        mapping: Path | None = None,
     ) -> None:
         """As `replace`, for quads. The source of this name owns each graph that `data` has, and one that it lacks is emptied."""
         with as_files(data) as files:
-            if not files:
+            if not files and mapping is None:
                 raise InputError("there is no file for the release")
             options = _options(replace=True, source=source, force=force, again=again, one_scope=one_scope)
-            self._ingest(files, None, False, options)
+            self._ingest(files, None, False, options + _options(map=_path(mapping)))
         self._take_effect()
 
     def patch(self, source: str, data: Data, *, force: bool = False, again: bool = False) -> None:
@@ -434,6 +452,10 @@ def _again_for(items: list[Path | rdflib.Graph], files: list[str]) -> list[str]:
         if isinstance(item, rdflib.Graph) or (options and re.search(r"\.rdfp(\.\w+)?$", file, re.IGNORECASE)):
             options.append(f"--again-for={file}")
     return options
+
+
+def _path(path: Path | None) -> str | None:
+    return None if path is None else os.fspath(path)
 
 
 def _options(**values: str | int | bool | None) -> list[str]:

@@ -26,6 +26,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
 pub fn is_bad_input(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
         cause.is::<BadInput>()
+            || matches!(cause.downcast_ref(), Some(tessera_tables::Error::BadInput(_)))
             || cause.downcast_ref().is_some_and(tessera_rdf::Error::is_bad_input)
             || cause.downcast_ref().is_some_and(tessera_client::Error::is_bad_input)
     })

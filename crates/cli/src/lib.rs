@@ -12,6 +12,7 @@ mod imports;
 pub mod output;
 pub mod parallel;
 mod pipes;
+mod places;
 mod progress;
 mod remote;
 pub mod shapes;

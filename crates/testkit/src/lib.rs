@@ -70,7 +70,13 @@ pub struct Suite {
 impl Suite {
     /// Unpacks the suite `name`, such as `rdf-turtle`, or gives `None` if the calling test has to be skipped.
     pub fn unpack(name: &str) -> Option<Self> {
-        let archive = File::open(shared(&format!("data/w3c/{name}.tar.gz"))?).expect("a readable archive");
+        Self::unpack_from("w3c", name)
+    }
+
+    /// The same for a suite in another `folder` of the shared data.
+    pub fn unpack_from(folder: &str, name: &str) -> Option<Self> {
+        let archive =
+            File::open(shared(&format!("data/{folder}/{name}.tar.gz"))?).expect("a readable archive");
         let parent = TempDir::new().expect("a temporary folder");
         let mut archive = tar::Archive::new(flate2::read::GzDecoder::new(archive));
         archive.unpack(&parent).expect("a whole archive");

@@ -25,6 +25,7 @@ mod ingest;
 mod init;
 mod inputs;
 mod machine;
+mod map;
 mod node;
 mod queries;
 mod query;
@@ -66,6 +67,8 @@ pub enum Command {
     Init(init::Args),
     /// Save files in a cluster, each as one batch or all as one release
     Ingest(ingest::Args),
+    /// Turn tables into triples by an RML mapping, without a cluster
+    Map(map::Args),
     /// List the batches in the order in which they take effect, with sizes, dates and senders; or show what one contained
     Batches(batches::Args),
     /// List the graphs of a version, with their sizes and the batches that last named them
@@ -161,6 +164,7 @@ impl Command {
             Self::Tag(args) => tag::run(args),
             Self::Search(args) => search::run(args),
             Self::QueryLoad(args) => query_load::run(args),
+            Self::Map(args) => map::run(args),
             Self::Export(args) => export::run(args),
             Self::Diff(args) => export::diff(args),
             Self::Explain(args) => explain::run(args),

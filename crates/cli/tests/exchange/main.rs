@@ -1,6 +1,7 @@
 //! Data comes in and goes out as people have it: from folders, addresses and tables, and as quads and Parquet.
 
 mod dumps;
+mod places;
 
 use std::collections::BTreeSet;
 

@@ -117,6 +117,7 @@ pages! {
     querying: "guides/querying" on_a_cluster,
     shapes: "guides/shapes" on_a_cluster,
     sparql_rl: "guides/sparql-rl" on_a_cluster,
+    tables: "guides/tables" on_a_cluster,
     access: "operating/access" with_a_secret,
     backup: "operating/backup" on_a_cluster,
     maintenance: "operating/maintenance" on_a_cluster,

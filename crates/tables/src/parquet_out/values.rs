@@ -6,23 +6,8 @@ use oxrdf::vocab::{rdf, xsd};
 use oxsdatatypes::{Boolean, Date, DateTime, DayTimeDuration};
 
 use super::columns::Type;
+use crate::xsd::{INTEGERS, XSD, is_double};
 
-pub const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
-const INTEGERS: [&str; 13] = [
-    "integer",
-    "long",
-    "int",
-    "short",
-    "byte",
-    "nonNegativeInteger",
-    "positiveInteger",
-    "nonPositiveInteger",
-    "negativeInteger",
-    "unsignedLong",
-    "unsignedInt",
-    "unsignedShort",
-    "unsignedByte",
-];
 /// The most that readers of Parquet take.
 pub const DECIMAL_DIGITS: u32 = 38;
 
@@ -85,10 +70,7 @@ impl<'a> Cell<'a> {
         let value = || match self.datatype?.strip_prefix(XSD)? {
             "string" => None,
             "decimal" => exact(text, false),
-            "double" | "float" => {
-                let is_word = text.contains(['n', 'N']) && !["INF", "+INF", "-INF", "NaN"].contains(&text);
-                text.parse().ok().filter(|_| !is_word).map(Value::Double)
-            }
+            "double" | "float" => text.parse().ok().filter(|_| is_double(text)).map(Value::Double),
             "boolean" => Some(Value::Boolean(text.parse::<Boolean>().ok()?.into())),
             "date" => {
                 let date = text.parse::<Date>().ok().filter(|it| it.timezone_offset().is_none())?;

@@ -1,5 +1,7 @@
 //! Tables in and out, without a cluster.
 
+mod mappings;
 mod parquet_out;
+mod suites;
 
 const XSD: &str = "http://www.w3.org/2001/XMLSchema#";

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use tessera_api::source_of_quads;
 use tessera_rdf::{BadLines, Error, Imports, OboIris, Source, UNNAMED_GRAPH, means_unnamed_graph};
@@ -10,6 +10,7 @@ use tessera_rdf::{BadLines, Error, Imports, OboIris, Source, UNNAMED_GRAPH, mean
 use super::Args;
 use super::stamp::Stamp;
 use super::tenth::Tally;
+use crate::places::Listings;
 
 /// A file or a pipe.
 pub(super) struct Input {
@@ -27,6 +28,8 @@ pub(super) struct Upload {
     pub name: PathBuf,
     /// Only a release has several.
     pub files: Vec<Input>,
+    /// If it is a release, the folders that they are from.
+    pub listings: Option<Arc<Listings>>,
     /// Whether those share their blank node labels.
     pub is_one_scope: bool,
     /// The one that the user gave.
@@ -82,6 +85,7 @@ impl Upload {
 
     /// To be called once all of it has been read.
     pub fn check_unchanged(&self) -> io::Result<()> {
+        self.listings.iter().try_for_each(|it| it.check_unchanged())?;
         self.files.iter().try_for_each(|it| it.stamp.check_path(&it.path))
     }
 
@@ -111,6 +115,7 @@ pub(super) fn uploads(args: &Args) -> anyhow::Result<Vec<Upload>> {
             is_one_scope: args.one_scope && files.len() > 1,
             is_of_source: args.source.is_some(),
             id: args.id.clone(),
+            listings: args.replace.then(|| args.listings.clone()),
             imports: imports.clone(),
             missing_imports: missing.iter().map(|(iri, _)| iri.clone()).collect(),
             ..Upload::of(files, args.graph.clone())

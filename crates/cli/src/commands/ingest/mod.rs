@@ -4,6 +4,7 @@
 
 mod digest;
 mod dropped;
+mod gather;
 mod ids;
 mod inputs;
 mod parsed;
@@ -36,10 +37,13 @@ use crate::{imports, pipes};
 #[command(group(clap::ArgGroup::new("makes_release").multiple(true)), group(clap::ArgGroup::new("target").args(["graph", "source"])))]
 pub struct Args {
     /// Files (.nt, .ttl, .nq, .trig, .rdf, .jsonld, .owl, .ofn, .owx, .omn, .obo or .sssom.tsv) or patches (.rdfp), perhaps .gz,
-    /// .zst, .bz2 or .xz, or - for N-Triples on stdin.
+    /// .zst, .bz2 or .xz, or - for N-Triples on stdin. A folder, https://, http:// or s3:// stands for the files that lie there.
     /// Stdin is kept, compressed, in the temporary folder until it is saved, in case it must be sent again
-    #[arg(required_unless_present = "exec", value_name = "FILE")]
+    #[arg(required_unless_present_any = ["exec", "map"], value_name = "FILE")]
     files: Vec<PathBuf>,
+    /// Send the triples that this RML mapping makes of its tables. FILE is then the folder or address in which those lie
+    #[arg(long, value_name = "MAPPING", conflicts_with_all = ["exec", "patch", "skip_bad_lines"])]
+    map: Option<PathBuf>,
     /// The id of the one batch; stdin needs it [default: from the file's name and content]
     #[arg(long)]
     id: Option<String>,
@@ -93,12 +97,17 @@ pub struct Args {
     #[command(flatten)]
     imports: imports::Options,
     #[command(flatten)]
+    places: crate::places::Options,
+    #[arg(skip)]
+    listings: std::sync::Arc<crate::places::Listings>,
+    #[command(flatten)]
     pipes: pipes::Options,
     #[command(flatten)]
     connection: ReadConnection,
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<()> {
+    let _files_last = gather::gather(&mut args)?;
     args.files = args.pipes.inputs(&args.files)?;
     args.id = args.release.clone().or(args.id);
     args.graph =

@@ -1,0 +1,153 @@
+//! Turns folders and addresses into files on this machine.
+//!
+//! No file of a folder is passed over unless it is hidden, or the user has said so. If a listing changes meanwhile, the command fails.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use object_store::ObjectMeta;
+use tokio::runtime::Runtime;
+use walkdir::WalkDir;
+
+use crate::exit::bad_input;
+use crate::parallel::in_parallel;
+use crate::remote::{Mirror, Objects, fetch, in_bucket, on_the_web};
+
+const FETCHES_AT_ONCE: usize = 8;
+const CHANGED: &str = "has changed while it was being read, so nothing more is saved. Run the command again";
+
+/// Where a command finds its files.
+#[derive(clap::Args, Clone, Default)]
+#[group(id = "places")]
+pub struct Options {
+    /// Of a folder or a prefix, take only the files whose names end so, such as .nt.gz; may be repeated
+    #[arg(long, value_name = "ENDING")]
+    only: Vec<String>,
+    /// Where fetched files stay until the job's next command, which fetches only those that have changed [default: ~/.cache/tessera]
+    #[arg(long, env = "TESSERA_CACHE", value_name = "DIR")]
+    cache: Option<PathBuf>,
+}
+
+impl Options {
+    /// Whether a file is wanted, by its `path` below a folder. That is empty if it has been named itself.
+    fn takes(&self, path: &str) -> bool {
+        // Spark marks its work with files such as _SUCCESS.
+        let is_mark = |name: &str| name.starts_with('_') && !name.contains('.');
+        let name = path.rsplit('/').next().unwrap_or(path);
+        let is_hidden =
+            path.split('/').any(|it| it.starts_with('.')) || is_mark(name) || name == "catalog-v001.xml";
+        path.is_empty()
+            || (!is_hidden && (self.only.is_empty() || self.only.iter().any(|it| path.ends_with(it))))
+    }
+
+    /// In order, each with its size and time.
+    fn list(&self, folder: &Path) -> io::Result<Vec<(PathBuf, u64, SystemTime)>> {
+        let walk = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
+        let mut found = Vec::new();
+        for entry in
+            walk.filter_entry(|it| it.depth() == 0 || !it.file_name().as_encoded_bytes().starts_with(b"."))
+        {
+            let entry = entry?;
+            let below = entry.path().strip_prefix(folder).expect("it lies there").to_string_lossy();
+            if !entry.file_type().is_dir() && self.takes(&below) {
+                let about = entry.metadata()?;
+                found.push((entry.into_path(), about.len(), about.modified()?));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// What some folders and files on this machine had when they were listed.
+#[derive(Clone, Default)]
+pub struct Listings {
+    options: Options,
+    listed: Vec<(PathBuf, Vec<(PathBuf, u64, SystemTime)>)>,
+}
+
+impl Listings {
+    /// To be called once all of the files have been read.
+    pub fn check_unchanged(&self) -> io::Result<()> {
+        self.listed.iter().try_for_each(|(place, files)| match self.options.list(place)? == *files {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("{} {CHANGED}", place.display()))),
+        })
+    }
+}
+
+/// Finds the files of one command. Those that it has fetched stay as they are until it is dropped.
+pub struct Finder {
+    pub listings: Listings,
+    job: String,
+    is_unframed: bool,
+    fetching: Option<(Mirror, Runtime)>,
+    buckets: Vec<(Objects, Vec<(String, ObjectMeta)>)>,
+}
+
+/// Whether `place` has to be listed or fetched.
+pub fn is_folder_or_address(place: &Path) -> bool {
+    in_bucket(place).or(on_the_web(place)).is_some() || (place.is_dir() && place != Path::new("-"))
+}
+
+impl Finder {
+    /// The commands of one `job` share what they fetch.
+    pub fn new(options: &Options, job: String, is_unframed: bool) -> Self {
+        let listings = Listings { options: options.clone(), listed: Vec::new() };
+        Self { listings, job, is_unframed, fetching: None, buckets: Vec::new() }
+    }
+
+    /// The files at `place`, of which there must be some. Before any is fetched, `check` gets the name of each that was not named itself.
+    pub fn files_at(
+        &mut self,
+        place: &Path,
+        check: impl Fn(&Path) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Vec<PathBuf>> {
+        let options = &self.listings.options;
+        let none = || bad_input(format!("there is no file at {}", place.display()));
+        if in_bucket(place).or(on_the_web(place)).is_none() {
+            let listed = options
+                .list(place)
+                .map_err(|error| bad_input(format!("cannot read {}: {error}", place.display())))?;
+            let files = Vec::from_iter(listed.iter().map(|it| it.0.clone()));
+            files.iter().filter(|it| *it != place).try_for_each(|it| check(it))?;
+            self.listings.listed.push((place.into(), listed));
+            return if files.is_empty() { Err(none()) } else { Ok(files) };
+        }
+        let (mirror, runtime) = match &mut self.fetching {
+            Some(both) => &*both,
+            none => {
+                let runtime =
+                    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+                &*none.insert((Mirror::open(options.cache.as_deref(), &self.job)?, runtime))
+            }
+        };
+        if let Some(address) = on_the_web(place) {
+            return Ok(vec![fetch(runtime, mirror, address, self.is_unframed)?]);
+        }
+        let objects = Objects::at(in_bucket(place).expect("it is an address"))?;
+        let mut listed = objects.list(runtime)?;
+        listed.retain(|it| options.takes(&it.0));
+        listed.iter().filter(|it| !it.0.is_empty()).try_for_each(|it| check(&place.join(&it.0)))?;
+        let fetched = Vec::from_iter(listed.iter().map(|it| (&it.1, OnceLock::new())));
+        in_parallel(&fetched, FETCHES_AT_ONCE, |(object, file)| {
+            objects.fetch(runtime, mirror, object).map(|path| _ = file.set(path))
+        })?;
+        let files = Vec::from_iter(fetched.into_iter().filter_map(|it| it.1.into_inner()));
+        self.buckets.push((objects, listed));
+        if files.is_empty() { Err(none()) } else { Ok(files) }
+    }
+
+    /// To be called once all files have been found. It checks that those of buckets were there together.
+    pub fn finish(&self) -> anyhow::Result<()> {
+        let Some((mirror, runtime)) = &self.fetching else { return Ok(()) };
+        let state = |it: &(String, ObjectMeta)| (it.0.clone(), it.1.e_tag.clone(), it.1.size);
+        for (objects, listed) in &self.buckets {
+            let now = objects.list(runtime)?.into_iter().filter(|it| self.listings.options.takes(&it.0));
+            ensure!(now.map(|it| state(&it)).eq(listed.iter().map(state)), "{} {CHANGED}", objects.address());
+        }
+        mirror.prune().context("cannot delete the files that were fetched earlier")
+    }
+}

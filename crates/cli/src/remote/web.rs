@@ -1,0 +1,121 @@
+//! Fetches one file by HTTP. A download counts only if it shows that it is whole. No message has an address's user, password or query.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use percent_encoding::percent_decode_str;
+use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, IF_NONE_MATCH, TRANSFER_ENCODING};
+use reqwest::redirect::Policy;
+use reqwest::{Client, Response, StatusCode, Url, Version};
+use tessera_rdf::{Compression, Format};
+use tokio::runtime::Runtime;
+
+use super::mirror::{Mirror, Slot};
+use crate::exit::{bad_input, is_bad_input};
+use crate::output::tell;
+
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// Before each further try.
+const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
+/// For an address whose name does not tell the format.
+const ENDINGS: [&str; 10] = ["nt", "nq", "ttl", "trig", "rdf", "jsonld", "ofn", "owx", "obo", "rdfp"];
+
+/// The file at `address`, in the mirror. With `is_unframed`, the end of a connection is taken for the end of the file.
+pub fn fetch(
+    runtime: &Runtime,
+    mirror: &Mirror,
+    address: &str,
+    is_unframed: bool,
+) -> anyhow::Result<PathBuf> {
+    let url = Url::parse(address).map_err(|error| bad_input(format!("an address is no URL: {error}")))?;
+    let shown = format!("{}{}", url.origin().ascii_serialization(), url.path());
+    let slot = mirror.slot(&format!("{shown}?{}", url.query().unwrap_or_default()), shown.clone());
+    let mut pauses = PAUSES.into_iter();
+    loop {
+        let outcome = fetch_once(runtime, &slot, &url, is_unframed);
+        match (&outcome, pauses.next()) {
+            (Err(error), Some(pause)) if !is_bad_input(error) => {
+                tell(format_args!("fetching {shown} again: {error:#}"));
+                std::thread::sleep(pause);
+            }
+            _ => return outcome.with_context(|| format!("cannot fetch {shown}, so nothing is saved")),
+        }
+    }
+}
+
+fn client() -> anyhow::Result<Client> {
+    // This fails only if the process has chosen a provider already.
+    let _ = std::sync::Arc::unwrap_or_clone(tessera_peer::crypto_provider()).install_default();
+    let redirects = Policy::custom(|attempt| {
+        match attempt.url().scheme() == "http" && attempt.previous().iter().any(|it| it.scheme() == "https") {
+            true => attempt.error("it leads from https to http"),
+            false => Policy::default().redirect(attempt),
+        }
+    });
+    let builder = Client::builder().user_agent(concat!("tessera/", env!("CARGO_PKG_VERSION")));
+    Ok(builder
+        .redirect(redirects)
+        .referer(false)
+        .connect_timeout(SILENCE_MAX)
+        .read_timeout(SILENCE_MAX)
+        .build()?)
+}
+
+fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> anyhow::Result<PathBuf> {
+    let request = client()?.get(url.clone());
+    let request = slot.etag().into_iter().fold(request, |it, etag| it.header(IF_NONE_MATCH, etag));
+    let mut answer = runtime.block_on(async { request.send().await }).map_err(reqwest::Error::without_url)?;
+    let (status, etag) = (answer.status(), header(&answer, ETAG).map(str::to_owned));
+    let now = match status {
+        StatusCode::NOT_MODIFIED => slot.etag(),
+        StatusCode::OK => etag.as_deref(),
+        _ if status.is_server_error() || [408, 429].contains(&status.as_u16()) => {
+            return Err(anyhow!("HTTP {status}"));
+        }
+        _ => return Err(bad_input(format!("HTTP {status}"))),
+    };
+    if let Some(file) = slot.unchanged(now) {
+        return Ok(file);
+    }
+    let name = name_of(url, &answer);
+    let has_end = answer.version() >= Version::HTTP_2
+        || answer.headers().contains_key(CONTENT_LENGTH)
+        || header(&answer, TRANSFER_ENCODING).is_some_and(|it| it.eq_ignore_ascii_case("chunked"))
+        || Compression::of_name(&name.to_ascii_lowercase()).0 != Compression::None;
+    if status != StatusCode::OK {
+        return Err(bad_input(format!("HTTP {status}")));
+    } else if !has_end && !is_unframed {
+        return Err(bad_input(
+            "the server does not say how long the file is, so a download that is cut short would look whole. \
+             Fetch a compressed file, or pass --unframed",
+        ));
+    }
+    slot.fill(&name, etag, |file| {
+        while let Some(piece) =
+            runtime.block_on(async { answer.chunk().await }).map_err(reqwest::Error::without_url)?
+        {
+            file.write_all(&piece)?;
+        }
+        Ok(())
+    })
+}
+
+fn header(answer: &Response, name: HeaderName) -> Option<&str> {
+    answer.headers().get(name)?.to_str().ok()
+}
+
+/// The last part of the address that was asked for or has answered, whichever tells a format. Else the `Content-Type` adds an ending.
+fn name_of(url: &Url, answer: &Response) -> String {
+    let last = |url: &Url| {
+        let last = url.path().trim_end_matches('/').rsplit('/').next().unwrap_or_default();
+        percent_decode_str(last).decode_utf8_lossy().into_owned()
+    };
+    let format_of = |name: &str| Format::of_path(Path::new(name)).ok().map(|it| it.0);
+    [url, answer.url()].into_iter().map(last).find(|name| format_of(name).is_some()).unwrap_or_else(|| {
+        let told = header(answer, CONTENT_TYPE).and_then(Format::from_media_type);
+        let mut names = ENDINGS.iter().map(|ending| format!("{}.{ending}", last(url)));
+        names.find(|name| format_of(name) == told).unwrap_or_else(|| last(url))
+    })
+}

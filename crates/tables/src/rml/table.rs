@@ -1,0 +1,86 @@
+//! One thread reads a table's files into batches of rows, and any thread then takes a batch apart.
+
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use tessera_rdf::Compression;
+
+use super::row::Row;
+use super::{Result, delimited, json, parquet_in};
+
+/// A batch ends at whichever comes first.
+pub const BATCH_ROWS: usize = 2048;
+pub const BATCH_BYTES: usize = 256 << 10;
+
+/// What RML calls a logical source.
+#[derive(PartialEq)]
+pub struct Table {
+    pub path: String,
+    pub root: PathBuf,
+    pub kind: Kind,
+    pub encoding: Option<&'static Encoding>,
+    pub nulls: Vec<String>,
+    /// Whether its source is a string, as in the older vocabulary.
+    pub is_older: bool,
+    pub references: Vec<String>,
+}
+
+#[derive(PartialEq)]
+pub enum Kind {
+    Columns,
+    Json { iterator: String },
+}
+
+/// Some rows of one file.
+pub trait Batch: Send {
+    /// How many records it has. One record of JSON may have many rows.
+    fn records(&self) -> usize;
+
+    /// Hands `take` each row of one record. The record is the one with this `number` in its table.
+    fn rows(
+        &self,
+        record: usize,
+        number: u64,
+        row: &mut Row,
+        take: &mut dyn FnMut(&Row) -> Result<()>,
+    ) -> Result<()>;
+
+    /// Where a record is, for its user.
+    fn place(&self, record: usize) -> String;
+}
+
+impl Table {
+    /// Hands `take` the batches of one file, for as long as that wants more. Gives what the user should be told.
+    pub fn read<'a>(
+        &'a self,
+        path: &Path,
+        take: &mut dyn FnMut(Box<dyn Batch + 'a>) -> bool,
+    ) -> Result<Option<String>> {
+        let name = path.to_string_lossy().to_ascii_lowercase();
+        let (compression, name) = Compression::of_name(&name);
+        let (ending, file) = (name.rsplit('.').next().unwrap_or_default(), File::open(path)?);
+        let text = |file| -> Box<dyn Read> {
+            let mut decoder = DecodeReaderBytesBuilder::new();
+            // So that what is not UTF-8 is an error, and no U+FFFD.
+            decoder
+                .encoding(self.encoding.filter(|it| *it != encoding_rs::UTF_8))
+                .utf8_passthru(true)
+                .strip_bom(true);
+            Box::new(decoder.bom_override(true).build(compression.unpack(file)))
+        };
+        match &self.kind {
+            Kind::Columns if ["parquet", "pq"].contains(&ending) => {
+                parquet_in::read(self, file, take).map(|()| None)
+            }
+            Kind::Columns => delimited::read(self, text(file), ["tsv", "tab"].contains(&ending), take),
+            Kind::Json { iterator } => {
+                let has_lines = ["jsonl", "ndjson"].contains(&ending);
+                json::read(self, iterator, BufReader::with_capacity(BATCH_BYTES, text(file)), has_lines, take)
+                    .map(|()| None)
+            }
+        }
+    }
+}

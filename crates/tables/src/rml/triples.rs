@@ -1,0 +1,98 @@
+//! The triples of a mapping, with the terms of all editions of RML under their local names.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use oxrdf::Term;
+use oxttl::TurtleParser;
+
+use super::{Error, Result, bad};
+
+const NAMESPACES: [&str; 6] = [
+    "http://w3id.org/rml/",
+    "http://www.w3.org/ns/r2rml#",
+    "http://semweb.mmlab.be/ns/rml#",
+    "http://semweb.mmlab.be/ns/ql#",
+    "http://semweb.mmlab.be/ns/fnml#",
+    "http://www.w3.org/ns/csvw#",
+];
+
+/// To pass over any other property of those namespaces would give other triples than were meant.
+const KNOWN: &str = "baseIRI child childMap class column compression constant datatype datatypeMap encoding graph graphMap \
+    inverseExpression iterator joinCondition language languageMap logicalSource null object objectMap parent parentMap \
+    parentTriplesMap path predicate predicateMap predicateObjectMap reference referenceFormulation root source subject subjectMap \
+    template termType";
+
+pub struct Triples {
+    /// In the order of the text.
+    pub subjects: Vec<Term>,
+    properties: HashMap<Term, Vec<(String, Term)>>,
+    /// The one that the text gives itself.
+    pub base: Option<String>,
+}
+
+/// The local name of a term of RML.
+pub fn name_of(term: &Term) -> Option<&str> {
+    let Term::NamedNode(iri) = term else { return None };
+    NAMESPACES.iter().find_map(|namespace| iri.as_str().strip_prefix(namespace))
+}
+
+impl Triples {
+    pub fn read(path: &Path) -> Result<Self> {
+        let unreadable = |error: &dyn std::fmt::Display| Error::BadInput(error.to_string());
+        let text = std::fs::read(path).map_err(|it| unreadable(&it))?;
+        let own = tessera_rdf::file_iri(path).unwrap_or_else(|| "file:///".into());
+        let parser = TurtleParser::new().with_base_iri(&own).map_err(|it| unreadable(&it))?;
+        let mut parser = parser.for_slice(text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text));
+        let (mut subjects, mut properties) = (Vec::new(), HashMap::<Term, Vec<_>>::new());
+        for triple in &mut parser {
+            let triple = triple.map_err(|it| unreadable(&it))?;
+            let (subject, predicate) = (Term::from(triple.subject), Term::from(triple.predicate));
+            let name = match name_of(&predicate) {
+                Some(name) if KNOWN.split(' ').any(|it| it == name) => name,
+                Some(_) => {
+                    return bad(format!("tessera does not apply {predicate}; see docs/reference/rml.md"));
+                }
+                None if name_of(&triple.object) == Some("TriplesMap") => "TriplesMap",
+                None => continue,
+            };
+            let own = properties.entry(subject.clone()).or_insert_with(|| {
+                subjects.push(subject);
+                Vec::new()
+            });
+            let pair = (name.to_owned(), triple.object);
+            own.extend((!own.contains(&pair)).then_some(pair));
+        }
+        let base = parser.base_iri().filter(|it| *it != own).map(str::to_owned);
+        Ok(Self { subjects, properties, base })
+    }
+
+    pub fn all<'a>(&'a self, node: &Term, name: &'a str) -> impl Iterator<Item = &'a Term> + use<'a> {
+        self.properties.get(node).into_iter().flatten().filter(move |it| it.0 == name).map(|it| &it.1)
+    }
+
+    /// Fails if there are several.
+    pub fn one<'a>(&'a self, node: &Term, name: &'a str) -> Result<Option<&'a Term>> {
+        let mut all = self.all(node, name);
+        let first = all.next();
+        if all.next().is_some() { bad(format!("there may be only one {name}")) } else { Ok(first) }
+    }
+
+    pub fn text<'a>(&'a self, node: &Term, name: &'a str) -> Result<Option<&'a str>> {
+        self.one(node, name)?.map(|term| text_of(term, name)).transpose()
+    }
+
+    /// The local name of a value that is a term of RML.
+    pub fn choice<'a>(&'a self, node: &Term, name: &'a str) -> Result<Option<&'a str>> {
+        let named = |term| name_of(term).map_or_else(|| bad(format!("{term} is no {name} of RML")), Ok);
+        self.one(node, name)?.map(named).transpose()
+    }
+}
+
+pub fn text_of<'a>(term: &'a Term, name: &str) -> Result<&'a str> {
+    if let Term::Literal(text) = term {
+        Ok(text.value())
+    } else {
+        bad(format!("a {name} is a string, and {term} is none"))
+    }
+}
