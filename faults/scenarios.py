@@ -251,7 +251,7 @@ SUITE = {
     ),
     "nights": of_nights(5, [processes.kill, processes.pause, processes.storm, partitions.partition]),
     "nights-and-disks": of_nights(4, [disks.empty_disk, disks.old_disk, disks.flipped_bits, processes.stop_all]),
-    "nights-at-failpoints": of_nights(4, [failpoints.fault_at(name, "crash") for name in nights.FAILPOINTS]),
+    "nights-at-failpoints": of_nights(4, [nights.crash_at(name) for name in nights.FAILPOINTS]),
     "nights-in-turn": Scenario(3, [nights.each_in_turn], load=False, beginning=nights.prepare, ending=Trial.ranked),
     "negations": Scenario(3, [upper.negations], load=False, beginning=upper.begin),
     "wide-rounds": Scenario(3, [arranged.wide_rounds], load=False),

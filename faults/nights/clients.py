@@ -37,6 +37,7 @@ class Clients:
         self.heads = {"lab": Dump("lab", dumps.READINGS), "clinic": Dump("clinic", 0)}
         self.erased: list[str] = []
         self.tags: list[str] = []
+        self.may_erase = True
         self._numbers = itertools.count(1)
         self._stopped = threading.Event()
         self._threads: list[threading.Thread] = []
@@ -175,7 +176,7 @@ class Clients:
     def erase(self, rng: random.Random) -> None:
         """Leaves most donors alone, so that no release looks like a failed download."""
         left = [it for it in map(dumps.donor, range(0, dumps.DONORS, 3)) if it not in self.erased]
-        for name in rng.sample(left, min(1, len(left))):
+        for name in rng.sample(left, 1) if left and self.may_erase else []:
             start = self.history.now()
             self.erased.append(name)
             try:

@@ -1,9 +1,10 @@
 """How a trial of nights begins and ends, and one that plays each kind of request in turn."""
 
 import random
+from collections.abc import Callable
 from pathlib import Path
 
-from ..kinds import purges
+from ..kinds import failpoints, purges
 from ..trial import Trial
 from . import dumps
 from .clients import DATASET, Clients
@@ -30,6 +31,17 @@ def archive(t: Trial) -> Path:
 
 def begin(t: Trial) -> None:
     prepare(t).start()
+
+
+def crash_at(name: str) -> Callable[[Trial], None]:
+    """Each purge shortens the chains of releases, so erasures wait while a fold is to be reached."""
+
+    def fault(t: Trial) -> None:
+        clients_of(t).may_erase = not name.startswith("fold")
+        failpoints.fault_at(name, "crash")(t)
+        clients_of(t).may_erase = True
+
+    return fault
 
 
 def look_everywhere(t: Trial) -> None:
