@@ -77,6 +77,7 @@ Equal hashes must mean equal structures, or a change would be lost. The converse
 A structure has gone if any row of it was deleted, so deletions need only their labels.
 
 ## On the nodes
+[A later entry](comparing-at-scale.md) has how they share the work.
 Each file goes as it is to some node, which parses, filters and hashes it into a scratch file. The request that names all files finds them by asking the nodes, and leads those through the steps. Only sums and lists of chunks pass through it.
 With `--release ID --part I/K`, each of K senders stages its files, and the last one leads.
 
@@ -87,8 +88,8 @@ With `--release ID --part I/K`, each of K senders stages its files, and the last
 - **The check for a failed download** has the count of the whole release before any head is read.
 
 ## The chance of a missed change
-Hashes are made of AES under a key that is new for each release, so no publisher can aim at a collision. A change is missed only if two units agree in 127 bits, or a subject's sum of 86 bits is 0 by chance.
-For two releases of 12 billion rows that is under one in 10^15, even if every row has changed. The next night has another key, and mends a miss.
+Hashes are made of AES under a key that is new for each release, so no publisher can aim at a collision. A change is missed only if two units agree in 102 bits, or a subject's sum of 72 bits is 0 by chance.
+For two releases of 12 billion rows that is under one in 10^10, even if every row has changed. The next night has another key, and mends a miss.
 
 `Tally::check` compares sums at both ends: the rows read with those on record, the entries sent with those sorted, and the answers with new hashes of the text that is given out. A structure is checked there by its place, and is not hashed again.
 

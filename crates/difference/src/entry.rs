@@ -1,7 +1,7 @@
 //! What the nodes send each other in the place of rows.
 //!
-//! A change is missed only if two units have the same 127 bits, or if the 86 bits of a subject's sum are 0 by chance. Among two
-//! releases of 12 billion rows, even if all have changed, that is under one in 10^15.
+//! A change is missed only if two units have the same 102 bits, or if the 72 bits of a subject's sum are 0 by chance. Among two
+//! releases of 12 billion rows, even if all have changed, that is under one in 10^10.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
@@ -9,10 +9,12 @@ use tessera_spill::HashedRecord;
 
 /// A *place* names a subject in a chunk, a structure or a suspect, for as long as one comparison lasts.
 pub(crate) const PLACE_BITS: u32 = 40;
-const IS_OLD: u64 = 1 << PLACE_BITS;
+pub(crate) const IS_OLD: u64 = 1 << PLACE_BITS;
 const DELETES: u64 = IS_OLD << 1;
-const SPARE_SHIFT: u32 = PLACE_BITS + 2;
-const SUM_BITS: u32 = 128 - SPARE_SHIFT;
+pub(crate) const SPARE_SHIFT: u32 = PLACE_BITS + 2;
+const SUM_BITS: u32 = 72;
+/// Those of a key that count in the first round. Two subjects with the same are only summed together.
+const SHORT_KEY: u64 = u64::MAX << 26 | 1;
 
 /// Which release a chunk is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,16 @@ impl Entry {
             key: row as u64 & !1,
             value: (row >> 64) as u64,
             tail: u64::from(age.batch) << SPARE_SHIFT | flags | place,
+        }
+    }
+
+    /// With only the bits that the first round needs, once its node has been chosen.
+    #[inline]
+    pub(crate) fn shortened(self) -> Self {
+        Self {
+            key: self.key & SHORT_KEY,
+            tail: self.tail & ((1 << (SPARE_SHIFT + SUM_BITS - 64)) - 1),
+            ..self
         }
     }
 

@@ -7,7 +7,7 @@ use tessera_rdf::{Action, Chunk};
 use crate::bits::Bits;
 use crate::hash::{Hasher, Secret, TermHashes};
 use crate::select::{Opened, lacking, terms_max};
-use crate::shapes::{NO_NODE, Row};
+use crate::shapes::{NO_NODE, Row, Shape};
 use crate::{Age, Entry, Labels, spool};
 
 /// A chunk of a release, as a [`Part`](crate::Part) takes it.
@@ -36,6 +36,9 @@ pub(crate) struct BlankRows {
     /// The nodes whose structures are paired with no other.
     pub held: Vec<u32>,
     pub batch: u32,
+    /// If it has been [settled](Self::settle): the root of each node within the chunk, and the structures whose rows it no longer has.
+    pub roots: Vec<u32>,
+    pub settled: Vec<Shape>,
 }
 
 impl Hashed {
@@ -55,7 +58,8 @@ impl Hasher {
     }
 
     pub(crate) fn hash_aged(&self, chunk: Chunk, age: Age) -> io::Result<Hashed> {
-        let hashed = self.hash_parsed(&chunk, age)?;
+        let mut hashed = self.hash_parsed(&chunk, age)?;
+        hashed.blank.settle(self);
         Ok(Hashed { text: spool::write(chunk)?, ..hashed })
     }
 

@@ -28,11 +28,13 @@ mod range;
 mod scopes;
 mod search;
 mod select;
+mod settling;
 mod shapes;
 mod share;
 mod spool;
 mod structures;
 mod tally;
+pub mod wire;
 
 pub use self::entry::{Age, Entry};
 pub use self::form::structures;

@@ -64,11 +64,18 @@ impl Part {
 
     /// Finds its structures, with the `hasher` of its chunks.
     pub fn seal(self, hasher: &Hasher) -> io::Result<SealedPart> {
-        self.seal_side(hasher, false)
+        self.seal_side(hasher, false, SealedPart::open)
     }
 
-    pub(crate) fn seal_side(self, hasher: &Hasher, is_old: bool) -> io::Result<SealedPart> {
-        let Self { mut sealed, structures } = self;
+    pub(crate) fn seal_side(
+        self,
+        hasher: &Hasher,
+        is_old: bool,
+        open: impl Fn(&SealedPart, usize) -> io::Result<Opened>,
+    ) -> io::Result<SealedPart> {
+        let Self { mut sealed, mut structures } = self;
+        structures
+            .join(|number, age| Ok(hasher.hash_parsed(&open(&sealed, number)?.whole()?, age)?.blank))?;
         sealed.node_count = structures.node_count();
         let SealedPart { file, roots: all_roots, shapes: all_shapes, held, .. } = &mut sealed;
         sealed.oversized = structures.find(hasher, |found| match found {

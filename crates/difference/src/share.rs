@@ -18,8 +18,9 @@ use crate::shapes::NO_NODE;
 use crate::tally::sum_of;
 use crate::{Age, Entry, Hasher, Labels, Part, SealedPart, Tally, spool};
 
-/// What one thread gathers for all nodes together, before it sends.
-const UNSENT_ENTRIES_MAX: usize = 1 << 16;
+/// One thread gathers this part of the memory for all nodes together, before it sends.
+const UNSENT_DIVISOR: usize = 16;
+const MESSAGE_ENTRIES: std::ops::RangeInclusive<usize> = 2048..=16384;
 
 /// What all who take part in one comparison agree on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,7 +51,7 @@ pub enum Message {
     Answer,
 }
 
-/// Takes entries to [`Share::receive`] on the node of that number, exactly once, and returns when that has.
+/// Takes entries to [`Share::receive`] on the node of that number, exactly once, and before the step has ended.
 pub trait Post: Fn(u32, Message, &[Entry]) -> io::Result<()> {}
 
 impl<F: Fn(u32, Message, &[Entry]) -> io::Result<()>> Post for F {}
@@ -99,11 +100,11 @@ impl<P: Post> Outbox<'_, P> {
         if unsent.len() >= self.unsent_max { self.send(node) } else { Ok(()) }
     }
 
-    /// For `entries` whose places count from the `first`.
+    /// For `entries` of the first round, whose places count from the `first`.
     fn ask(&mut self, entries: &[Entry], first: u64) -> io::Result<()> {
         let Plan { nodes, wanted, .. } = self.share.plan;
         let mut needed = entries.iter().filter(|it| wanted == Wanted::Difference || it.is_structure());
-        needed.try_for_each(|entry| self.push(entry.node(nodes), entry.moved_by(first)))
+        needed.try_for_each(|entry| self.push(entry.node(nodes), entry.shortened().moved_by(first)))
     }
 
     fn send(&mut self, node: u32) -> io::Result<()> {
@@ -164,7 +165,9 @@ impl Share {
 
     fn outbox<'a, P>(&'a self, message: Message, post: &'a P) -> Outbox<'a, P> {
         let nodes = self.plan.nodes as usize;
-        let (unsent, unsent_max) = (vec![Vec::new(); nodes], (UNSENT_ENTRIES_MAX / nodes).max(2048));
+        let fitting = self.memory_bytes / UNSENT_DIVISOR / size_of::<Entry>() / nodes;
+        let (unsent, unsent_max) =
+            (vec![Vec::new(); nodes], fitting.clamp(*MESSAGE_ENTRIES.start(), *MESSAGE_ENTRIES.end()));
         Outbox { share: self, post, message, unsent, unsent_max, tally: Tally::default() }
     }
 
@@ -198,10 +201,11 @@ impl Share {
     }
 
     /// Step 1, for the chunks of a [part](crate::parts) of the head. What they clear is ignored.
-    /// A structure with one of the `held` labels goes, whatever the release has.
+    /// A structure with one of the `held` labels goes, whatever the release has. A few chunks may be asked for `again`, by their numbers.
     pub fn read_old(
         &self,
         stored: impl Iterator<Item = io::Result<(PackedChunk, Age)>>,
+        again: impl Fn(usize) -> io::Result<PackedChunk>,
         held: &Labels,
         post: &impl Post,
     ) -> io::Result<Read> {
@@ -212,10 +216,11 @@ impl Share {
             let mut hashed = self.hasher.hash_stored(&Opened::new(chunk)?, age, held)?;
             let first = self.take_places(hashed.term_count)?;
             outbox.ask(&std::mem::take(&mut hashed.subjects), first)?;
+            hashed.blank.settle(&self.hasher);
             part.push(&hashed)?;
             chunks.push((first, age));
         }
-        let part = Arc::new(part.seal_side(&self.hasher, true)?);
+        let part = Arc::new(part.seal_side(&self.hasher, true, |_, number| Opened::new(again(number)?))?);
         outbox.tally.rows[1] = part.rows();
         self.send_shapes(part, chunks, outbox)
     }
@@ -281,15 +286,27 @@ impl Share {
             let chunk = if age.is_old() { Opened::new(stored(number)?)? } else { part.open(number)? };
             let is_plain =
                 |[subject, _, object]: [u32; 3]| !nodes.has(subject as usize) && !nodes.has(object as usize);
-            if has_suspects {
-                let suspects = chunk.select(|row| is_marked(first + u64::from(row[0])) && is_plain(row))?;
+            let is_picked = |row: [u32; 3]| picked.has(row[0] as usize) || picked.has(row[2] as usize);
+            // The terms are gone through once, for both kinds of rows.
+            let mut are_suspects = Vec::new();
+            let mut rows = chunk.select(|row| {
+                let is_suspect = has_suspects && is_marked(first + u64::from(row[0])) && is_plain(row);
+                let is_taken = is_suspect || is_picked(row) || (has_all && is_plain(row));
+                are_suspects.extend(is_taken.then_some(is_suspect));
+                is_taken
+            })?;
+            if are_suspects.contains(&true) {
+                let mut suspects = std::mem::take(&mut rows);
+                if are_suspects.contains(&false) {
+                    let both = Opened::new(suspects.pack(false))?;
+                    let only = |kind: bool| {
+                        let mut kinds = are_suspects.iter();
+                        both.select(|_| kinds.next() == Some(&kind))
+                    };
+                    (suspects, rows) = (only(true)?, only(false)?);
+                }
                 self.suspect(suspects, age, &mut outbox)?;
             }
-            let is_picked = |row: [u32; 3]| picked.has(row[0] as usize) || picked.has(row[2] as usize);
-            let rows = match has_all || !picked.0.is_empty() {
-                true => chunk.select(|row| is_picked(row) || (has_all && is_plain(row)))?,
-                false => Chunk::default(),
-            };
             take(if age.is_old() && !is_whole { as_deletions(rows) } else { rows })?;
         }
         outbox.finish()
@@ -305,7 +322,7 @@ impl Share {
             entries.push(Entry::of_suspect(hash, age, deletes, entries.len() as u64));
         });
         outbox.tally.suspects += entries.len() as u64;
-        outbox.ask(&entries, first)?;
+        entries.iter().try_for_each(|it| outbox.push(it.node(self.plan.nodes), it.moved_by(first)))?;
         let (text, (file, kept)) = (spool::write(chunk)?, &mut *self.suspects.write());
         file.append(&text).map(|extent| kept.push((extent, first, age)))
     }

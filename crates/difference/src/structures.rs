@@ -1,7 +1,7 @@
 //! Finds the structures of one part, though their rows may lie in any of its chunks.
 //!
 //! Each blank node of each chunk gets a number. Rows join numbers, and so do equal labels, which a sort brings together. The least
-//! number of a structure is its *root*. A structure within one chunk is shaped where it lies. The rows of the others are sorted by root.
+//! number of a structure is its *root*. A structure within one chunk is shaped where it lies, mostly [at once](crate::settling). The rows of the others are sorted by root.
 //!
 //! A structure is deleted whole. So if it has a node of a deleted row, all its rows of earlier batches are *dead*. Only the labels of a
 //! [remembered](crate::Memory) structure come back. That one is *held*: it gets a shape that no other has.
@@ -13,6 +13,7 @@ use bytemuck::{Pod, Zeroable};
 use hashbrown::HashMap;
 use tessera_spill::{Extent, HashSorter, HashedRecord, Scratch};
 
+use crate::Age;
 use crate::bits::Bits;
 use crate::hash::Hasher;
 use crate::hashed::BlankRows;
@@ -32,6 +33,10 @@ pub(crate) struct Structures {
     parents: Vec<u32>,
     deleted: Bits,
     held: Vec<u32>,
+    /// The least nodes of the structures that have been settled.
+    settled: Bits,
+    /// Once it is [joined](Self::join): the roots of the structures that span chunks, and of those that are held.
+    joined: [Bits; 2],
     file: Scratch,
     chunks: Vec<Waiting>,
 }
@@ -39,8 +44,12 @@ pub(crate) struct Structures {
 struct Waiting {
     nodes: std::ops::Range<usize>,
     batch: u32,
+    /// Those that have not been settled. Their ends are positions among the `names`.
     rows: Extent,
+    /// For each node of those, its number in the chunk and its name.
     names: Extent,
+    /// For each settled structure, its least node in the chunk and its shape.
+    settled: Extent,
 }
 
 /// A row of a structure that spans chunks. A node's name is 64 bits of its label's hash, and 0 is none.
@@ -82,6 +91,8 @@ impl Structures {
             parents: Vec::new(),
             deleted: Bits::default(),
             held: Vec::new(),
+            settled: Bits::default(),
+            joined: Default::default(),
             file,
             chunks: Vec::new(),
         }
@@ -91,57 +102,100 @@ impl Structures {
         self.parents.len()
     }
 
-    pub fn push(&mut self, BlankRows { labels, rows, deleted, held, batch }: &BlankRows) -> io::Result<()> {
+    pub fn push(
+        &mut self,
+        blank @ BlankRows { labels, rows, deleted, held, roots, settled, .. }: &BlankRows,
+    ) -> io::Result<()> {
         let nodes = self.parents.len()..self.parents.len() + labels.len();
         if nodes.end >= NO_NODE as usize {
             return Err(io::Error::other("a file has over four billion blank nodes. Split it"));
         }
         let (first, numbers) = (nodes.start as u32, nodes.start as u32..nodes.end as u32);
-        self.parents.extend(numbers.clone());
-        for row in rows.iter().filter(|row| !row.ends.contains(&NO_NODE)) {
+        self.parents.extend(roots.iter().map(|root| first + root).chain(numbers.clone().skip(roots.len())));
+        settled.iter().for_each(|(root, _)| _ = self.settled.insert((first + root) as usize));
+        for row in rows.iter().filter(|row| roots.is_empty() && !row.ends.contains(&NO_NODE)) {
             join(&mut self.parents, row.ends.map(|node| first + node));
         }
         deleted.iter().for_each(|node| _ = self.deleted.insert((first + node) as usize));
         self.held.extend(held.iter().map(|node| first + node));
         let numbered = labels.iter().zip(numbers).map(|(label, node)| label >> 32 << 32 | u128::from(node));
         self.labels.extend(&Vec::from_iter(numbered))?;
-        let names = Vec::from_iter(labels.iter().map(|label| (*label as u64).max(1)));
-        let (rows, names) = (self.file.append(rows)?, self.file.append(&names)?);
-        self.chunks.push(Waiting { nodes, batch: *batch, rows, names });
+        self.keep(nodes, blank).map(|it| self.chunks.push(it))
+    }
+
+    fn keep(&mut self, nodes: std::ops::Range<usize>, blank: &BlankRows) -> io::Result<Waiting> {
+        let (mut positions, mut names) = (vec![NO_NODE; blank.labels.len()], Vec::new());
+        let mut position = |node: u32| {
+            let Some(position) = positions.get_mut(node as usize) else { return NO_NODE };
+            if *position == NO_NODE {
+                *position = names.len() as u32;
+                names.push([node.into(), (blank.labels[node as usize] as u64).max(1)]);
+            }
+            *position
+        };
+        let rows =
+            Vec::from_iter(blank.rows.iter().map(|row| Row { ends: row.ends.map(&mut position), ..*row }));
+        let settled = Vec::from_iter(blank.settled.iter().map(|&(root, shape)| Row::new([root, 0], shape)));
+        let (rows, names, settled) =
+            (self.file.append(&rows)?, self.file.append::<[u64; 2]>(&names)?, self.file.append(&settled)?);
+        Ok(Waiting { nodes, batch: blank.batch, rows, names, settled })
+    }
+
+    /// Comes after the last chunk. If a structure was settled too soon, all rows of its chunk are read `again`, by its number and age.
+    pub fn join(&mut self, again: impl Fn(usize, Age) -> io::Result<BlankRows>) -> io::Result<()> {
+        let labels = std::mem::replace(&mut self.labels, HashSorter::new(&self.folder, 0));
+        let spans_chunks = join_labels(labels, &mut self.parents)?;
+        let mut held = bury(&self.chunks, &self.deleted, &mut self.parents);
+        let roots = self.held.iter().map(|node| self.parents[*node as usize]);
+        roots.filter(|root| *root != NO_NODE).for_each(|root| _ = held.insert(root as usize));
+        let is_open = |root: usize| spans_chunks.has(root) && !held.has(root);
+        let too_soon = self.settled.iter().filter(|node| is_open(self.parents[*node] as usize));
+        let mut numbers =
+            Vec::from_iter(too_soon.map(|node| self.chunks.partition_point(|it| it.nodes.end <= node)));
+        numbers.dedup();
+        for number in numbers {
+            let (nodes, age) =
+                (self.chunks[number].nodes.clone(), Age { batch: self.chunks[number].batch, is_exact: true });
+            let blank = again(number, age)?;
+            if blank.labels.len() != nodes.len() {
+                return Err(crate::select::lacking());
+            }
+            self.chunks[number] = self.keep(nodes, &blank)?;
+        }
+        self.joined = [spans_chunks, held];
         Ok(())
     }
 
     /// Gives `take` each living structure once, and says how many were too large. Such a one gets a shape that no other has.
-    pub fn find(mut self, hasher: &Hasher, mut take: impl FnMut(Found) -> io::Result<()>) -> io::Result<u64> {
-        let spans_chunks = join_labels(self.labels, &mut self.parents)?;
-        let mut held = bury(&self.chunks, &self.deleted, &mut self.parents);
-        let roots = self.held.iter().map(|node| self.parents[*node as usize]);
-        roots.filter(|root| *root != NO_NODE).for_each(|root| _ = held.insert(root as usize));
+    pub fn find(self, hasher: &Hasher, mut take: impl FnMut(Found) -> io::Result<()>) -> io::Result<u64> {
+        let [spans_chunks, held] = self.joined;
         let mut spanning = HashSorter::new(&self.folder, self.memory_bytes / SORTER_DIVISOR);
-        let (mut rows, mut names, mut named) = (Vec::<Row>::new(), Vec::<u64>::new(), Vec::new());
+        let counts = |root: u32| root != NO_NODE && !held.has(root as usize);
         for chunk in &self.chunks {
-            let roots = &self.parents[chunk.nodes.clone()];
-            take(Found::Roots(roots))?;
+            let (mut rows, mut names, mut settled, mut named) =
+                (Vec::<Row>::new(), Vec::<[u64; 2]>::new(), Vec::<Row>::new(), Vec::new());
+            let all = &self.parents[chunk.nodes.clone()];
+            take(Found::Roots(all))?;
             self.file.read_onto(chunk.rows, &mut rows)?;
             self.file.read_onto(chunk.names, &mut names)?;
+            self.file.read_onto(chunk.settled, &mut settled)?;
+            let roots = Vec::from_iter(names.iter().map(|[node, _]| all[*node as usize]));
             rows.retain(|&Row { ends, rest }| {
                 let root = roots[ends[0].min(ends[1]) as usize];
-                if held.has(root as usize) {
-                    return false;
-                }
                 let spans = spans_chunks.has(root as usize);
-                if spans {
-                    let names = ends.map(|node| names.get(node as usize).copied().unwrap_or(0));
+                if spans && counts(root) {
+                    let names = ends.map(|node| names.get(node as usize).map_or(0, |it| it[1]));
                     let root = u64::from(root.wrapping_mul(0x9e37_79b1)) << 32 | u64::from(root);
                     named.push(NamedRow { root, names, rest });
                 }
-                !spans && root != NO_NODE
+                !spans && counts(root)
             });
             spanning.extend(&named)?;
-            take(Found::Shapes(&shapes(hasher, &mut rows, roots)))?;
-            rows.clear();
-            names.clear();
-            named.clear();
+            let mut found = shapes(hasher, &mut rows, &roots);
+            found.extend(
+                settled.iter().map(|it| (all[it.ends[0] as usize], it.hash())).filter(|it| counts(it.0)),
+            );
+            take(Found::Shapes(&found))?;
         }
         let (rows_max, mut oversized) = (self.memory_bytes / ROW_BYTES, 0);
         drop((self.parents, self.file));

@@ -138,7 +138,15 @@ fn compare(
     let mut read = Vec::new();
     for part in parts(Vec::from_iter(old.iter().map(|it| scopes(&it.0).unwrap())).iter()) {
         let chunks = part.iter().filter(|_| fault != "the head is not read").map(|&at| Ok(old[at].clone()));
-        read.push((shares[read.len() % nodes].read_old(chunks, &Default::default(), &post)?, part));
+        read.push((
+            shares[read.len() % nodes].read_old(
+                chunks,
+                |at| Ok(old[part[at]].0.clone()),
+                &Default::default(),
+                &post,
+            )?,
+            part,
+        ));
     }
     for chunks in files {
         let mut part = Part::new(folder.path(), memory_bytes);
@@ -377,4 +385,24 @@ fn the_sums_notice_each_fault_between_the_two_ends() {
         compare((plan, 1 << 20), (&head, true), &[vec![chunk("<e:", "<e:a>")]], "other text is read")
             .is_err()
     );
+}
+
+#[test]
+fn a_structure_that_seems_whole_in_one_chunk_still_counts_its_rows_in_another() {
+    let (random, mut head) = (&mut Rng::with_seed(6), Head::new());
+    // (the value of the row that lies apart, whether it does, rows that came)
+    for (number, (value, is_apart, came)) in
+        [("a", true, 601), ("a", false, 0), ("a", true, 0), ("b", true, 3)].into_iter().enumerate()
+    {
+        let label = |it: usize| format!("_:tsrb{number:024}_{it}");
+        let whole = |it| [row(&format!("<e:{it}>"), "<e:p>", &label(it)), row(&label(it), "<e:q>", "<e:o>")];
+        let mut rows = Vec::from_iter((0..300).flat_map(whole));
+        rows.push(row(&label(150), "<e:r>", &format!("<e:{value}>")));
+        let file = rows.chunks(if is_apart { 600 } else { 601 }).map(chunk_of).collect();
+        let (batch, _) =
+            compare((plan(Wanted::Difference, random), 1 << 20), (&head, true), &[file], "").unwrap();
+        assert_eq!(rows_that(Action::Add, &batch).len(), came, "night {number}");
+        head.push(batch);
+        assert_eq!(stored(&head).len(), 601);
+    }
 }

@@ -19,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// A node that has failed, or was overtaken in this way, is asked last for this long.
 const SLOW_FOR: Duration = Duration::from_secs(10);
 
+/// Or two for each node, if that is more.
 const READS_AT_ONCE: usize = 8;
 /// How often the copies of a chunk are read, if each time one has to be replaced.
 const READS_MAX: usize = 3;
@@ -39,7 +40,8 @@ impl Uploads {
     /// Has the holders of new files read their copies from the disk, and replaces those that are gone or bad, or not read in time.
     pub(crate) async fn read_back(&self, files: Vec<&mut NewFile>) -> Result<(), Error> {
         let checks = Vec::from_iter(files.into_iter().map(|file| self.read_back_one(file)));
-        futures::stream::iter(checks).buffer_unordered(READS_AT_ONCE).try_collect().await
+        let at_once = READS_AT_ONCE.max(2 * self.node.consensus.local().usable_nodes().len());
+        futures::stream::iter(checks).buffer_unordered(at_once).try_collect().await
     }
 
     async fn read_back_one(&self, file: &mut NewFile) -> Result<(), Error> {

@@ -1,22 +1,23 @@
 //! Takes the nodes through one comparison. The leader is the node that got the request, and handles neither rows nor their hashes.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::HashedMasks;
-use tessera_catalog::{Batch, Catalog, FileId, NewChunk, NodeId};
+use tessera_catalog::{Batch, FileId, NewChunk, NodeId};
 use tessera_consensus::addressee;
-use tessera_difference::{Age, Plan, Tally, Wanted, parts};
+use tessera_difference::{Age, Plan, Tally, Wanted, Watch};
 use tessera_node::{Error, Node};
 use tessera_peer::Channel;
 use tessera_rdf::Piece;
 use tokio::time::timeout;
 
+use super::dealing::{KnownScopes, Tasks, rows_of};
 use super::messages::{Answer, CHANNEL, Effort, Open, SILENCE_MAX, Step, Stored, Summary, Written};
 use super::recalling::Recall;
 use super::staged::{File, Sent};
@@ -28,8 +29,6 @@ use crate::{NewBatch, Uploads};
 
 /// No node is asked to help for fewer rows of the head than this.
 const ROWS_FOR_A_NODE: u64 = 500_000;
-/// Smaller parts of the head are read together, so that what goes from them fills a chunk.
-const PART_ROWS_MIN: u64 = 250_000;
 
 /// The files of a release, on their way to becoming chunks.
 pub(crate) struct Comparison {
@@ -40,6 +39,7 @@ pub(crate) struct Comparison {
     own_file: Option<String>,
     /// While these are open, no other request compares the same release.
     members: Vec<Member>,
+    scopes: KnownScopes,
 }
 
 /// What the nodes have written.
@@ -55,6 +55,8 @@ pub(crate) struct Compared {
 struct Member {
     node: NodeId,
     channel: Channel,
+    /// Of its files.
+    rows: u64,
 }
 
 impl Member {
@@ -62,6 +64,7 @@ impl Member {
         &mut self,
         own: &Node,
         step: &(impl Serialize + Sync),
+        tasks: &Mutex<Tasks>,
     ) -> Result<(T, Effort), Error> {
         let (node, channel) = (self.node, &mut self.channel);
         let failed = |why: &dyn std::fmt::Display| {
@@ -79,6 +82,11 @@ impl Member {
                 let answer = timeout(SILENCE_MAX, channel.receiver.receive()).await;
                 match answer.map_err(|it| failed(&it))?.map_err(|it| failed(&it))? {
                     Answer::Busy => {}
+                    Answer::WantsTask => {
+                        let task = tasks.lock().next_for(node);
+                        let sent = timeout(SILENCE_MAX, channel.sender.send(&task)).await;
+                        sent.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
+                    }
                     Answer::Done(done, effort) => return Ok((done, effort)),
                     Answer::Failed(why, true) => return Err(Error::bad_input(why)),
                     Answer::Failed(why, false) => return Err(failed(&why)),
@@ -98,7 +106,14 @@ impl Uploads {
     ) -> Result<Comparison, Error> {
         let (uploads, name) = (self.clone(), Name::of(new));
         if let Body::Staged(located) = std::mem::take(&mut new.body) {
-            return Ok(Comparison { uploads, name, located, own_file: None, members: Vec::new() });
+            return Ok(Comparison {
+                uploads,
+                name,
+                located,
+                own_file: None,
+                members: Vec::new(),
+                scopes: KnownScopes::new(),
+            });
         }
         let catalog = self.node.with_batch(self.node.consensus.local(), &name.id).await?;
         let key = name.saved_key(&catalog).unwrap_or_else(|| self.staged.key_for(&name));
@@ -107,7 +122,7 @@ impl Uploads {
         let own_file = format!("\n{}", fastrand::u64(..));
         self.staged.insert(&name, &own_file, file)?;
         let (located, own_file) = (Located { key, files: BTreeMap::new(), sent }, Some(own_file));
-        Ok(Comparison { uploads, name, located, own_file, members: Vec::new() })
+        Ok(Comparison { uploads, name, located, own_file, members: Vec::new(), scopes: KnownScopes::new() })
     }
 }
 
@@ -129,10 +144,6 @@ pub(crate) fn chunks_of(head: &[(String, Arc<Batch>)]) -> Vec<Stored> {
         it.chunks.iter().filter(|chunk| chunk.triples > 0).map(move |chunk| (*chunk, age))
     });
     chunks.collect()
-}
-
-fn rows_of(chunks: &[Stored]) -> u64 {
-    chunks.iter().map(|it| it.0.triples).sum()
 }
 
 impl Comparison {
@@ -180,23 +191,30 @@ impl Comparison {
         let (comparison, job) = (fastrand::u64(..), uploads.job_of(state).await?);
         let plan = Plan { key: self.located.key, nodes: nodes.len() as u32, wanted };
         let (mut sent, mut distinct, mut found) = (Sent::default(), Distinct::default(), Found::default());
-        for (number, &node) in (0..).zip(&nodes) {
-            let to = addressee(&uploads.node.consensus.local(), node);
-            let channel = uploads.node.while_up(node, uploads.node.network.open(&to, CHANNEL)).await?;
-            let mut member = Member {
-                node,
-                channel: channel.map_err(|it| Error::unavailable(format!("{}: {it}", catalog.name(node))))?,
-            };
+        let (own, began) = (&uploads.node, Instant::now());
+        let connect = |node: NodeId| async move {
+            let to = addressee(&own.consensus.local(), node);
+            let channel = own.while_up(node, own.network.open(&to, CHANNEL)).await?;
+            let blame = |it| Error::unavailable(format!("{}: {it}", own.consensus.local().name(node)));
+            Ok::<_, Error>(Member { node, channel: channel.map_err(blame)?, rows: 0 })
+        };
+        let (members, mut ends) =
+            (try_join_all(Vec::from_iter(nodes.iter().copied().map(connect))).await?, Vec::new());
+        for (number, mut member) in (0..).zip(members) {
+            let node = member.node;
             let (first_chunk, name) = (FileId { job, number: state.many_file_numbers() }, self.name.clone());
             let (nodes, files) = (nodes.clone(), files.get(&node).cloned().unwrap_or_default());
             let open = Open { comparison, leader, plan, nodes, number, name, files, first_chunk };
-            let (summary, _): (Summary, _) = member.ask(&uploads.node, &open).await?;
-            self.members.push(member);
+            let (summary, effort): (Summary, _) = member.ask(own, &open, &Mutex::default()).await?;
+            ends.push((began.elapsed().as_millis() as u64, node, effort));
+            self.members.push(Member { rows: summary.sent.rows, ..member });
+            self.scopes.extend(summary.scopes);
             sent.add(summary.sent);
             distinct.merge(&summary.distinct);
             found.merge(summary.found);
             summary.imports.into_iter().for_each(|iri| state.content.note_import(iri));
         }
+        self.log_step("open", ends);
         if sent != self.located.sent || (state.content.sieve.is_none() && !found.is_empty()) {
             return Err(Error::unavailable("a file of the release, or the filter, has changed meanwhile"));
         }
@@ -204,17 +222,25 @@ impl Comparison {
         Ok(distinct.repeats())
     }
 
-    /// Has all nodes take a step, each with its position.
-    async fn all<T: DeserializeOwned>(
+    /// Has all nodes take a step, each given whether it may keep the chunks of its own files.
+    async fn all<T: DeserializeOwned>(&mut self, step: impl FnMut(bool) -> Step) -> Result<Vec<T>, Error> {
+        self.all_with(Tasks::default(), step).await
+    }
+
+    async fn all_with<T: DeserializeOwned>(
         &mut self,
-        mut step: impl FnMut(usize) -> Step,
+        tasks: Tasks,
+        mut step: impl FnMut(bool) -> Step,
     ) -> Result<Vec<T>, Error> {
-        let (node, began, mut name) = (&self.uploads.node, Instant::now(), "");
-        let steps = self.members.iter_mut().enumerate().map(|(number, member)| {
-            let step = step(number);
+        let (node, began, mut name, tasks) = (&self.uploads.node, Instant::now(), "", &Mutex::new(tasks));
+        // So the disks still fill alike.
+        let own_rows_max =
+            self.located.sent.rows * 3 / 2 / node.consensus.local().usable_nodes().len().max(1) as u64;
+        let steps = self.members.iter_mut().map(|member| {
+            let step = step(member.rows <= own_rows_max);
             name = step.name();
             async move {
-                let (done, effort) = member.ask(node, &step).await?;
+                let (done, effort) = member.ask(node, &step, tasks).await?;
                 Ok::<_, Error>((done, (began.elapsed().as_millis() as u64, member.node, effort)))
             }
         });
@@ -256,7 +282,7 @@ impl Comparison {
         let mut recall = Recall::of(&self.uploads, &self.name).await?;
         let is_compared = !head.is_empty() || recall.remembers_any();
         for Written { tally, chunks, aside, cut } in match !is_compared {
-            true => self.all(|_| Step::WriteAll).await?,
+            true => self.all(Step::WriteAll).await?,
             false => self.compare(&stored, &mut recall).await?,
         } {
             all.tally.merge(tally);
@@ -296,29 +322,30 @@ impl Comparison {
     }
 
     async fn compare(&mut self, stored: &[Stored], recall: &mut Recall) -> Result<Vec<Written>, Error> {
-        let (catalog, nodes) =
-            (self.uploads.node.consensus.local(), Vec::from_iter(self.members.iter().map(|it| it.node)));
-        let shares = deal(&catalog, &nodes, stored.iter().map(|it| vec![*it]).collect());
-        let blank: Vec<Vec<(Stored, BTreeSet<u64>)>> =
-            self.all(|number| Step::Read(shares[number].concat())).await?;
-        let (blank, mut joined) = (blank.concat(), Vec::<Vec<Stored>>::new());
-        let mut parts = Vec::from_iter(
-            parts(blank.iter().map(|it| &it.1))
-                .into_iter()
-                .map(|part| Vec::from_iter(part.into_iter().map(|at| blank[at].0))),
-        );
-        parts.sort_by_cached_key(|part| Reverse(rows_of(part)));
-        for part in parts {
-            match joined.last_mut().filter(|last| rows_of(last) < PART_ROWS_MIN) {
-                Some(last) => last.extend(part),
-                None => joined.push(part),
+        let (catalog, nodes) = (self.uploads.node.consensus.local(), self.members.len());
+        let (mut single, mut blank, mut is_all_known) = (Vec::new(), Vec::new(), true);
+        for &chunk in stored {
+            match self.scopes.remove(&chunk.0.file).filter(|_| chunk.0.part.is_none()) {
+                Some(scopes) if !scopes.is_empty() => blank.push((chunk, scopes)),
+                known => {
+                    is_all_known &= known.is_some();
+                    single.push(chunk);
+                }
             }
         }
-        let shares = deal(&catalog, &nodes, joined);
-        let watch = recall.watch(&self.uploads, !blank.is_empty()).await?;
-        self.all::<()>(|number| Step::ReadParts(shares[number].clone(), watch.clone())).await?;
+        if !is_all_known {
+            let tasks = Tasks::new(&catalog, nodes, std::mem::take(&mut single), &[]);
+            let found: Vec<Vec<(Stored, BTreeSet<u64>)>> =
+                self.all_with(tasks, |_| Step::Read(Watch::default())).await?;
+            blank.extend(found.into_iter().flatten());
+        }
+        let (watch, tasks) = (
+            recall.watch(&self.uploads, !blank.is_empty()).await?,
+            Tasks::new(&catalog, nodes, single, &blank),
+        );
+        self.all_with::<Vec<(Stored, BTreeSet<u64>)>>(tasks, |_| Step::Read(watch.clone())).await?;
         self.all::<()>(|_| Step::Pair).await?;
-        self.all::<()>(|_| Step::Pick).await?;
+        self.all::<()>(Step::Pick).await?;
         self.all::<()>(|_| Step::Pair).await?;
         self.all(|_| Step::Finish).await
     }
@@ -329,20 +356,4 @@ impl Comparison {
             _ = timeout(SILENCE_MAX, channel.sender.send(&Step::DropRows)).await;
         }
     }
-}
-
-/// Gives each of the `nodes` about as many rows. A part goes to a holder of its first chunk, unless that has more than it would make up for.
-fn deal(catalog: &Catalog, nodes: &[NodeId], mut parts: Vec<Vec<Stored>>) -> Vec<Vec<Vec<Stored>>> {
-    parts.sort_by_cached_key(|part| Reverse(rows_of(part)));
-    let (mut shares, mut loads) = (vec![Vec::new(); nodes.len()], vec![0; nodes.len()]);
-    for part in parts {
-        let (rows, file) = (rows_of(&part), catalog.files.recorded().get(&part[0].0.file));
-        let is_far = |at: usize| file.is_none_or(|it| !it.holders.contains(&nodes[at]));
-        let best =
-            (0..nodes.len()).min_by_key(|&at| loads[at] + u64::from(is_far(at)) * rows.min(ROWS_FOR_A_NODE));
-        let best = best.expect("some node takes part");
-        loads[best] += rows;
-        shares[best].push(part);
-    }
-    shares
 }

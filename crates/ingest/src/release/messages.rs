@@ -10,6 +10,7 @@ use tessera_difference::{Age, Message, Plan, Tally, Watch};
 use tessera_peer::Call;
 
 use super::Name;
+use super::dealing::KnownScopes;
 use super::staged::Sent;
 use crate::distinct::Distinct;
 use crate::sieve::{Found, Pass};
@@ -41,25 +42,34 @@ pub(super) struct Summary {
     pub distinct: Distinct,
     pub imports: BTreeSet<String>,
     pub found: Found,
+    pub scopes: KnownScopes,
 }
 
 /// A chunk of the head.
 pub(crate) type Stored = (Chunk, Age);
 
+/// Some chunks for one thread to read.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Task {
+    pub chunks: Vec<Stored>,
+    /// Whether they are whole parts. Otherwise those with blank nodes are left for theirs.
+    pub is_part: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Step {
     /// One pass of the sieve over its files. Without the flag, it concerns only blank nodes. Is answered with all that has been found.
     Sift(Pass, bool, Box<Found>),
-    /// Reads its files, and those of these chunks that have no blank nodes. Is answered with the others and their scopes.
-    Read(Vec<Stored>),
-    /// Reads these parts of the head. From now on it sets the watched structures aside.
-    ReadParts(Vec<Vec<Stored>>, Watch),
+    /// Reads its files, and then [tasks](Task) for as long as it gets any. From now on it sets the watched structures aside.
+    /// Is answered with the chunks that it has left for their parts, and their scopes.
+    Read(Watch),
     Pair,
-    Pick,
+    /// The flag says whether it is to keep a copy of the chunks of its files.
+    Pick(bool),
     /// Is answered with [`Written`].
     Finish,
     /// The same for a release without a head, in the place of all steps from `Read` on.
-    WriteAll,
+    WriteAll(bool),
     /// The release has been saved.
     DropRows,
 }
@@ -69,11 +79,11 @@ impl Step {
         match self {
             Self::Sift(..) => "sift",
             Self::Read(_) => "read",
-            Self::ReadParts(..) => "read parts",
+
             Self::Pair => "pair",
-            Self::Pick => "pick",
+            Self::Pick(_) => "pick",
             Self::Finish => "finish",
-            Self::WriteAll => "write all",
+            Self::WriteAll(_) => "write all",
             Self::DropRows => "drop rows",
         }
     }
@@ -105,6 +115,8 @@ pub(super) struct Effort {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer<T> {
     Busy,
+    /// The leader replies with the next [`Task`], if there is one.
+    WantsTask,
     Done(T, Effort),
     /// The flag says whether it is the release that is at fault.
     Failed(String, bool),

@@ -6,14 +6,18 @@
 //!
 //! Nothing but that batch is durable. A node that fails ends the comparison, and only the files that it had must be sent again.
 
+mod dealing;
 mod following;
 mod leading;
 mod locating;
 mod messages;
+mod placing;
 mod recalling;
 mod senders;
 mod staged;
 mod staging;
+mod steps;
+mod transfers;
 
 use std::sync::Arc;
 

@@ -31,6 +31,7 @@ pub(crate) struct Staged {
     keys: RandomState,
     /// This node's shares in the comparisons under way.
     pub(super) shares: Mutex<HashMap<u64, Arc<Share>>>,
+    pub(super) scopes: Mutex<super::dealing::KnownScopes>,
 }
 
 pub(super) struct Release {

@@ -1,0 +1,255 @@
+//! The steps that one node takes in a comparison, each on as many threads as it has cores.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tessera_difference::{Gather, Hasher, Part, Post, Read, SealedPart, Search, Wanted, Watch, scopes};
+use tessera_failpoints::failpoint;
+use tessera_node::Error;
+use tessera_rdf::PackedChunk;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+
+use super::messages::{Stored, Task, Written};
+use super::staging::{check_room, memory_bytes};
+use super::transfers::{HeadChunks, Place, Transfers, ended};
+use crate::sieve::{Found, Pass, Sieve};
+
+/// A node with fewer files gives each chunk other partners, or a few nodes would get all its further copies.
+const FILES_FOR_PARTNERS_MIN: usize = 8;
+
+/// Is answered with the leader's next task.
+pub(super) type Wish = oneshot::Sender<Option<Task>>;
+
+pub(super) struct Follower {
+    pub transfers: Transfers,
+    pub wishes: mpsc::UnboundedSender<Wish>,
+    /// That of any of its files.
+    pub sieve: Option<Arc<Sieve>>,
+    /// A part is replaced if the sieve takes rows out. The flag says whether its blank nodes may be among those that the sieve has found.
+    pub files: Mutex<Vec<(Arc<SealedPart>, bool)>>,
+    /// Each part that has been read, with its chunks if it is of the head.
+    pub read: Mutex<Vec<(Read, Option<HeadChunks>)>>,
+    pub watch: Mutex<Arc<Watch>>,
+}
+
+impl Follower {
+    /// One more than cores, since they wait for the disk.
+    fn threads(&self) -> usize {
+        self.transfers.uploads.node.config.workers + 1
+    }
+
+    /// Has each of some threads `work` on the `items` that no other has taken, and waits for what they have sent.
+    async fn on_threads<I: Send + 'static, T: Send + 'static>(
+        self: &Arc<Self>,
+        items: Vec<I>,
+        work: impl Fn(&Self, &mut dyn Iterator<Item = I>) -> io::Result<T> + Send + Sync + 'static,
+    ) -> Result<Vec<T>, Error> {
+        let threads = items.len().min(self.threads());
+        let shared = Arc::new((self.clone(), Mutex::new(items.into_iter()), work));
+        let tasks = (0..threads).map(|_| {
+            let shared = shared.clone();
+            let task = spawn_blocking(move || {
+                (shared.2)(&shared.0, &mut std::iter::from_fn(|| shared.1.lock().next()))
+            });
+            async {
+                task.await
+                    .map_err(Error::internal)?
+                    .map_err(|it| it.downcast().unwrap_or_else(Error::unavailable))
+            }
+        });
+        let done = try_join_all(Vec::from_iter(tasks)).await?;
+        self.transfers.finish().await.map(|()| done)
+    }
+
+    fn post(&self) -> impl Post {
+        |to, message, entries: &_| self.transfers.post(to, message, entries)
+    }
+
+    pub async fn sift(self: &Arc<Self>, pass: Pass, is_for_all: bool, found: Found) -> Result<Found, Error> {
+        let Some(sieve) = self.sieve.as_ref().map(|it| Arc::new(it.going_on_from(found))) else {
+            return Ok(Found::default());
+        };
+        self.files.lock().iter_mut().for_each(|(_, is_concerned)| *is_concerned |= is_for_all);
+        let (files, own) = (
+            Vec::from_iter(self.files.lock().clone().into_iter().enumerate().filter(|it| it.1.1)),
+            sieve.clone(),
+        );
+        let sift = self.on_threads(files, move |this, files| {
+            for (number, (part, _)) in files {
+                let left = this.sift_part(&own, pass, &part)?;
+                left.into_iter().for_each(|left| this.files.lock()[number].0 = left.into());
+            }
+            Ok(())
+        });
+        sift.await.map(|_| sieve.found())
+    }
+
+    /// Gives what is left of a `part`, if that is less.
+    fn sift_part(&self, sieve: &Sieve, pass: Pass, part: &SealedPart) -> io::Result<Option<SealedPart>> {
+        let (node, hasher, mut left) =
+            (&self.transfers.uploads.node, Hasher::new(self.transfers.open.plan.key), None::<Part>);
+        for (number, chunk) in part.chunks().enumerate() {
+            let chunk = self.transfers.may_go_on().and(chunk)?;
+            let sifted = sieve.pass(pass, &chunk).map_err(io::Error::other)?;
+            if sifted.is_some() && left.is_none() {
+                let left = left.insert(Part::new(&node.config.data, memory_bytes(node)));
+                part.chunks().take(number).try_for_each(|earlier| left.push(&hasher.hash(earlier?)?))?;
+            }
+            if let Some(left) = &mut left {
+                check_room(node)?;
+                left.push(&hasher.hash(sifted.unwrap_or(chunk))?)?;
+            }
+        }
+        left.map(|it| it.seal(&hasher)).transpose()
+    }
+
+    /// Reads its files, if it has not yet, and then the leader's tasks. Gives the chunks that must wait for their parts, with their scopes.
+    pub async fn read(self: &Arc<Self>, watch: Watch) -> Result<Vec<(Stored, BTreeSet<u64>)>, Error> {
+        *self.watch.lock() = watch.into();
+        let files = std::mem::take(&mut *self.files.lock());
+        let own = self.on_threads(files, |this, files| {
+            for (part, _) in files {
+                let read = this.transfers.share.read_new(part, &this.post())?;
+                this.read.lock().push((read, None));
+            }
+            Ok(())
+        });
+        own.await?;
+        failpoint("release-while-reading");
+        let read = self.on_threads(vec![(); self.threads()], |this, _| {
+            let mut waiting = Vec::new();
+            loop {
+                let (wish, task) = oneshot::channel();
+                this.wishes.send(wish).map_err(|_| ended())?;
+                let Some(task) = task.blocking_recv().map_err(|_| ended())? else { return Ok(waiting) };
+                this.read_task(task, &mut waiting)?;
+            }
+        });
+        Ok(read.await?.concat())
+    }
+
+    fn read_task(
+        &self,
+        Task { chunks, is_part }: Task,
+        waiting: &mut Vec<(Stored, BTreeSet<u64>)>,
+    ) -> io::Result<()> {
+        let (transfers, watch) = (&self.transfers, self.watch.lock().clone());
+        let head = RefCell::new(HeadChunks::new(transfers));
+        let mut take = |read: io::Result<(Stored, bytes::Bytes)>| {
+            let (stored @ (chunk, age), bytes) = read?;
+            let packed = PackedChunk::decode(&bytes).map_err(io::Error::other)?;
+            if !is_part {
+                let scopes = scopes(&packed).ok_or_else(|| io::Error::other("a chunk makes no sense"))?;
+                let known = chunk.part.is_none().then(|| (chunk.file, scopes.clone()));
+                transfers.uploads.staged.scopes.lock().extend(known);
+                if !scopes.is_empty() {
+                    waiting.push((stored, scopes));
+                    return Ok(None);
+                }
+            }
+            head.borrow_mut().push(transfers, stored, &bytes).map(|()| Some((packed, age)))
+        };
+        let (packed, again) = (transfers.read(chunks).filter_map(|it| take(it).transpose()), |number| {
+            head.borrow().get(transfers, number)
+        });
+        let read = transfers.share.read_old(packed, again, &watch.held, &self.post())?;
+        self.read.lock().push((read, Some(head.into_inner())));
+        Ok(())
+    }
+
+    pub async fn pair(self: &Arc<Self>) -> Result<(), Error> {
+        let pair = self.on_threads(vec![()], |this, _| {
+            this.transfers.share.pair(&this.post(), || this.transfers.may_go_on())
+        });
+        pair.await.map(drop)
+    }
+
+    /// Where a chunk of the file with this `number` is best kept. A part that lies on one copyset is read without the network.
+    fn homes(&self, keeps_own: bool, number: u64) -> Place {
+        let has_many = self.transfers.open.files.len() >= FILES_FOR_PARTNERS_MIN;
+        (Vec::from_iter(keeps_own.then(|| self.transfers.own())), (keeps_own && has_many).then_some(number))
+    }
+
+    pub async fn pick(self: &Arc<Self>, keeps_own: bool) -> Result<(), Error> {
+        let read = std::mem::take(&mut *self.read.lock());
+        let pick = self.on_threads(read, move |this, parts| {
+            let (transfers, watch, number) =
+                (&this.transfers, this.watch.lock().clone(), fastrand::u16(..).into());
+            let mut of_files = Gather::new(|chunk| {
+                transfers.write(&chunk, this.homes(keeps_own, number), |it| &mut it.chunks)
+            });
+            let mut aside =
+                Gather::new(|chunk| transfers.write(&chunk, Place::default(), |it| &mut it.aside));
+            for (read, head) in parts {
+                let holders = || {
+                    head.iter()
+                        .flat_map(|it| it.stored.first())
+                        .flat_map(|it| transfers.holders(it))
+                        .collect()
+                };
+                // A chunk with the blank nodes of two parts of the head would make them one part for good.
+                let mut of_head =
+                    Gather::new(|chunk| transfers.write(&chunk, (holders(), None), |it| &mut it.chunks));
+                let mut keep = |rows| match head {
+                    Some(_) => of_head.push(rows),
+                    None => watch
+                        .cut_among(&rows)
+                        .map(|cut| transfers.written.lock().cut.extend(cut))
+                        .and_then(|()| of_files.push(rows)),
+                };
+                // The head gives a whole release only the structures that have paired.
+                let is_searched = head.is_none() || transfers.open.plan.wanted == Wanted::Difference;
+                let node = &transfers.uploads.node;
+                let mut search = (is_searched && watch.concerns(head.is_some()))
+                    .then(|| Search::new(&node.config.data, memory_bytes(node)));
+                let take = |rows| match &mut search {
+                    Some(search) => search.push_picked(rows, &watch),
+                    None => keep(rows),
+                };
+                let again = |number| {
+                    head.as_ref().expect("only the head's chunks are asked for").get(transfers, number)
+                };
+                transfers.share.pick(&read, again, &this.post(), take)?;
+                search.map_or(Ok(()), |it| it.finish_picked(&watch, |rows| aside.push(rows), keep))?;
+                of_head.cut()?;
+            }
+            aside.cut().and_then(|()| of_files.cut())
+        });
+        pick.await.map(|_| failpoint("release-after-picking"))
+    }
+
+    pub async fn finish(self: &Arc<Self>) -> Result<Written, Error> {
+        let finish = self.on_threads(vec![()], |this, _| {
+            let mut gather =
+                Gather::new(|chunk| this.transfers.write(&chunk, Place::default(), |it| &mut it.chunks));
+            let tally = this.transfers.share.finish(|rows| gather.push(rows))?;
+            gather.cut().map(|()| tally)
+        });
+        Ok(Written { tally: finish.await?[0], ..std::mem::take(&mut *self.transfers.written.lock()) })
+    }
+
+    pub async fn write_all(self: &Arc<Self>, keeps_own: bool) -> Result<Written, Error> {
+        let files = Vec::from_iter((0..).zip(std::mem::take(&mut *self.files.lock())));
+        let write = self.on_threads(files, move |this, files| {
+            let file = Cell::new(0);
+            let mut gather = Gather::new(|chunk| {
+                this.transfers.write(&chunk, this.homes(keeps_own, file.get()), |it| &mut it.chunks)
+            });
+            for (number, (part, _)) in files {
+                file.set(number);
+                part.chunks().try_for_each(|chunk| gather.push(chunk?))?;
+                // Its last rows would join it to the next file's part.
+                if part.rows() >= super::dealing::TASK_ROWS_MIN {
+                    gather.cut()?;
+                }
+            }
+            gather.cut()
+        });
+        write.await.map(|_| std::mem::take(&mut *self.transfers.written.lock()))
+    }
+}
