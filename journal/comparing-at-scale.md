@@ -46,6 +46,6 @@ One night of `generate --dump blank --triples 20M` in 16 files, on eight nodes o
 
 ## What is left
 - A part is still read by one thread, so a release of one scope is not shared out.
-- A fold or a purge that writes a chunk anew gives it any copyset. Such a part is fetched again, once each night.
+- A fold keeps a chunk on its copyset, but a purge gives it any, and so does a change of the cluster's size. Such a part is fetched again, once each night.
 - A node picks from its own files, and pairs its share of the hashes, however slow it is.
 - A node that dies ends the comparison. Its files are sent again, and all steps are repeated.

@@ -32,7 +32,7 @@ So volumes, drafts, backups, the archive and salvage needed no line, a withdrawa
 - **`--again` brought an erased record back,** since it ends masks and memory alike. An erased structure now lists its erased rows itself, and outlives resets. A source that has one is compared even without a head.
 
 ## What is left
-- An edit that is made after the release which drops its structure was compared is not seen by that release. The return is then a conflict. So is that of a structure beyond the first million edited labels.
+- An edit that is made after the release which drops its structure was compared is not seen by that release. The return is then a conflict, even after a purge. So is that of a structure beyond the first million edited labels.
 - A purge finds the structures on the leader alone. It looks at each chunk of the head, if a blank node has been corrected since the last purge.
 - A purged correction stays in conflict until its structure is back, even if a curator deletes the row again. Its draft needs `--force`.
 - The rows that a `CLEAR` inside an edit has masked give no conflict after a purge.

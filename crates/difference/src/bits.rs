@@ -28,7 +28,18 @@ impl Bits {
 
     /// In rising order.
     pub fn iter(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().enumerate().flat_map(|(at, &word)| {
+        Self::of_words(&self.0)
+    }
+
+    /// Those among so many from the `first` on, less that.
+    pub fn within(&self, first: usize, count: usize) -> impl Iterator<Item = usize> {
+        let words =
+            self.0.get(first / 64..(first + count).div_ceil(64).min(self.0.len())).unwrap_or_default();
+        Self::of_words(words).filter_map(move |at| at.checked_sub(first % 64).filter(|it| *it < count))
+    }
+
+    fn of_words(words: &[u64]) -> impl Iterator<Item = usize> {
+        words.iter().enumerate().flat_map(|(at, &word)| {
             let rests = std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
             rests.take_while(|rest| *rest != 0).map(move |rest| 64 * at + rest.trailing_zeros() as usize)
         })

@@ -138,9 +138,17 @@ impl Memory {
     }
 
     /// Notes those `rows` of remembered structures that a purge takes from the `correction` with this id. Gives their labels.
-    pub fn note_cut(&mut self, correction: &str, rows: &Chunk) -> io::Result<Labels> {
+    /// If the labels that are `present` are given, the rows of any others count too: their structures went before anybody remembered them.
+    pub fn note_cut(
+        &mut self,
+        correction: &str,
+        rows: &Chunk,
+        present: Option<&Labels>,
+    ) -> io::Result<Labels> {
         let mut labels = Labels::default();
-        for cut in unlabelled(&chunk_of(quads(rows)))?.filter(|it| self.owners.contains_key(&it[0])) {
+        for cut in unlabelled(&chunk_of(quads(rows)))?.filter(|it| {
+            self.owners.contains_key(&it[0]) || present.is_some_and(|all| !all.0.contains(&it[0]))
+        }) {
             self.cuts.entry((correction.to_owned(), cut)).or_default();
             labels.0.insert(cut[0]);
         }
@@ -215,7 +223,7 @@ impl Memory {
         }
         let (absent, mut unsure) = (BTreeSet::from_iter(free.values().flatten()), BTreeSet::new());
         for (id, [label, row]) in self.cuts.keys() {
-            let is_absent = self.owners.get(label).is_some_and(|it| absent.contains(it));
+            let is_absent = self.owners.get(label).is_none_or(|it| absent.contains(it));
             *settled.conflicts.entry(id.clone()).or_default() |= is_absent && hashes.contains(row);
             unsure.extend(is_absent.then_some(id));
         }

@@ -35,7 +35,11 @@ impl Opened {
         let (mut triples, mut operations) = (Vec::new(), Vec::new());
         for (action, graph, rows) in self.rows.changes() {
             let before = triples.len();
-            triples.extend(rows.iter().copied().filter(|row| wanted(*row)));
+            for &row in rows {
+                if wanted(row) {
+                    triples.push(row);
+                }
+            }
             let count = (triples.len() - before) as u32;
             operations.extend((count > 0).then_some(Operation { action, graph, triples: count }));
         }

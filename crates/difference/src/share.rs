@@ -22,6 +22,12 @@ use crate::{Age, Entry, Hasher, Labels, Part, SealedPart, Tally, spool};
 const UNSENT_DIVISOR: usize = 16;
 const MESSAGE_ENTRIES: std::ops::RangeInclusive<usize> = 2048..=16384;
 
+/// What a term means for the rows that have it. The first two are said of a subject, and count only in a row without blank nodes.
+const SUSPECT_IF_PLAIN: u8 = 1;
+const PICKED_IF_PLAIN: u8 = 2;
+const BLANK: u8 = 4;
+const PICKED: u8 = 8;
+
 /// What all who take part in one comparison agree on.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Plan {
@@ -278,21 +284,29 @@ impl Share {
                 }
                 _ = root != NO_NODE && differs != (is_whole && age.is_old()) && picked.insert(position);
             }
-            let (has_all, has_suspects) =
-                (is_whole && !age.is_old(), (first..).take(kept.term_count).any(is_marked));
+            let (has_all, has_suspects) = (
+                is_whole && !age.is_old(),
+                marks.within((first - first_place) as usize, kept.term_count).next().is_some(),
+            );
             if picked.0.is_empty() && !has_all && !has_suspects {
                 continue;
             }
             let chunk = if age.is_old() { Opened::new(stored(number)?)? } else { part.open(number)? };
-            let is_plain =
-                |[subject, _, object]: [u32; 3]| !nodes.has(subject as usize) && !nodes.has(object as usize);
-            let is_picked = |row: [u32; 3]| picked.has(row[0] as usize) || picked.has(row[2] as usize);
-            // The terms are gone through once, for both kinds of rows.
-            let mut are_suspects = Vec::new();
-            let mut rows = chunk.select(|row| {
-                let is_suspect = has_suspects && is_marked(first + u64::from(row[0])) && is_plain(row);
-                let is_taken = is_suspect || is_picked(row) || (has_all && is_plain(row));
-                are_suspects.extend(is_taken.then_some(is_suspect));
+            // Most rows are ruled out by two look-ups, and the terms are gone through once for both kinds of rows.
+            let mut roles = vec![if has_all { PICKED_IF_PLAIN } else { 0 }; kept.term_count];
+            marks
+                .within((first - first_place) as usize, kept.term_count)
+                .for_each(|at| roles[at] = SUSPECT_IF_PLAIN);
+            nodes.iter().for_each(|at| roles[at] = BLANK);
+            picked.iter().for_each(|at| roles[at] = BLANK | PICKED);
+            let (mut are_suspects, role) =
+                (Vec::new(), |at: u32| roles.get(at as usize).copied().unwrap_or(0));
+            let mut rows = chunk.select(|[subject, _, object]| {
+                let both = role(subject) | role(object) & (BLANK | PICKED);
+                let is_taken = (both & PICKED != 0) | (both.wrapping_sub(1) < PICKED_IF_PLAIN);
+                if is_taken {
+                    are_suspects.push(both == SUSPECT_IF_PLAIN);
+                }
                 is_taken
             })?;
             if are_suspects.contains(&true) {

@@ -30,6 +30,7 @@ mod masks;
 pub mod obo_iris;
 mod pace;
 mod packs;
+mod placing;
 pub mod prefixes;
 pub mod protection;
 mod purge;

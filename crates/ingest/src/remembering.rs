@@ -177,12 +177,12 @@ impl Sought {
             .collect()
     }
 
-    /// The rows of those structures in a `head`.
+    /// The rows of those structures in a `head`, and the scopes of all its blank nodes.
     async fn find(
         self: &Arc<Self>,
         uploads: &Uploads,
         head: &[(String, Arc<Batch>)],
-    ) -> Result<Vec<Chunk>, Error> {
+    ) -> Result<(Vec<Chunk>, BTreeSet<u64>), Error> {
         let (node, stored) = (&uploads.node, chunks_of(head));
         let survey = |chunk: Stored| async move {
             let bytes = node.read_chunk(chunk).await.map_err(Error::unavailable)?;
@@ -210,14 +210,14 @@ impl Sought {
                     .map_err(Error::unavailable)?,
             );
         }
-        Ok(found)
+        Ok((found, all.into_iter().flatten().collect()))
     }
 
     /// Notes what the corrections of a head's own place cut. `live` has the source, the id and the labels of each that cuts a live structure.
     /// A draft's head that lacks such a one may have the row back, which could not be found out later. So that is given as a conflict.
     fn note_cuts(
         &self,
-        found: &[Chunk],
+        (found, of_head): (&[Chunk], &BTreeSet<u64>),
         (source, draft): (&str, Option<String>),
         memory: &mut Memory,
         live: &mut Vec<(String, String, Labels)>,
@@ -230,7 +230,8 @@ impl Sought {
             conflicts.extend((left.count() < labels.count()).then(|| (id.clone(), true)));
         }
         for (_, id, rows) in self.cut.iter().filter(|it| it.0 == draft) {
-            let mut labels = memory.note_cut(id, rows)?;
+            let is_of_source = scopes(&rows.clone().pack(false)).is_some_and(|it| !it.is_disjoint(of_head));
+            let mut labels = memory.note_cut(id, rows, is_of_source.then_some(&present))?;
             labels.only(&present);
             live.extend(draft.is_none().then(|| (source.to_owned(), id.clone(), labels)));
         }
@@ -288,13 +289,14 @@ pub(crate) async fn at_purge(
             let head =
                 uploads.head_batches_before(catalog, place.draft.as_deref(), Some(&graph), before).await?;
             let Some((id, latest)) = head.last().cloned() else { continue };
-            let (found, mut memory) =
+            let ((found, scopes), mut memory) =
                 (sought.find(uploads, &head).await?, memory_of(&place.sources, &graph, false)?);
             let (sought, filter, draft) = (sought.clone(), uploads.filter(catalog), place.draft.clone());
             let mut in_live = std::mem::take(&mut live);
             let remember = move || {
                 sought.remember(&found, &filter, &mut memory, &mut unfiltered)?;
-                let conflicts = sought.note_cuts(&found, (&graph, draft), &mut memory, &mut in_live)?;
+                let conflicts =
+                    sought.note_cuts((&found, &scopes), (&graph, draft), &mut memory, &mut in_live)?;
                 news_of(&mut memory, &graph, conflicts).map(|news| (news, unfiltered, in_live))
             };
             let news;

@@ -276,3 +276,18 @@ fn the_filter_follows_a_record_through_files_on_several_nodes() {
     }
     assert_eq!(site.stored(), [1, 1]);
 }
+
+#[test]
+fn nodes_compare_with_chunks_that_others_hold_whether_or_not_any_remembers_them() {
+    let mut site = Site::start(6);
+    site.send_dump(0, "");
+    site.send_dump(1, "");
+    site.assert_holds(1);
+    (0..6).for_each(|node| site.kill(node));
+    site.start_all();
+    for night in [2, 3] {
+        site.send_dump(night, "");
+        site.assert_holds(night);
+        assert_eq!(site.stored(), [24, 24]);
+    }
+}

@@ -141,3 +141,16 @@ fn a_row_that_was_deleted_and_added_again_leaves_its_structure_its_labels_after_
     }
     site.ok("verify", "");
 }
+
+#[test]
+fn a_structure_that_went_before_its_correction_was_seen_returns_as_a_conflict_after_a_purge() {
+    let site = Site::start(1);
+    site.weigh("", &[ANN, BEN]);
+    site.weigh("--draft night", &[BEN]);
+    site.update("", FIX);
+    site.ok("draft publish night --force", "");
+    site.ok("admin purge", "");
+    assert!(site.ok("corrections --state conflict --json", "").is_empty());
+    site.weigh("", &[ANN, BEN]);
+    assert_eq!(site.ok("corrections --state conflict --json", "").lines().count(), 1);
+}

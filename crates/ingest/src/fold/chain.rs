@@ -15,6 +15,7 @@ use super::rows::{Deletions, Pass, Survey};
 use crate::Uploads;
 use crate::content::clearing;
 use crate::holders::Holders;
+use crate::placing::Places;
 
 /// Chunks are put together up to this size in memory.
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -71,10 +72,9 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
         Some(_) => clearing(base.graphs_of_quads().map(String::as_str)),
         None => clearing([graph.unwrap_or(UNNAMED_GRAPH)].into_iter()),
     };
-    left.insert(
-        0,
-        holder::write(uploads, FileId { job: job.id(), number: groups.len() as u64 }, opening).await?,
-    );
+    let file =
+        Places::new(&catalog, FileId { job: job.id(), number: 0 }).file(groups.len() as u64, &[], None);
+    left.insert(0, holder::write(uploads, file, opening).await?);
     let from = chain.iter().map(|(id, batch)| (id.clone(), catalog.digest_of_chunks(batch))).collect();
     tracing::info!(
         graph,
@@ -144,11 +144,15 @@ async fn sift(
     groups: &[Vec<Placed>],
 ) -> Result<Vec<Remaining>, Error> {
     let tasks = Vec::from_iter(groups.iter().map(Vec::as_slice));
+    // A chunk stays with those of its part.
+    let places = Places::new(catalog, FileId { job: work.job, number: 0 });
+    let holders =
+        |at: usize| catalog.files.recorded().get(&groups[at][0].1.file).map_or(&[][..], |it| &it.holders);
     let request = |at: usize| Sift {
         work: work.clone(),
         sent: sent.clone(),
         chunks: groups[at].clone(),
-        number: at as u64,
+        number: places.file(at as u64, holders(at), None).number,
     };
     Ok(on_holders(node, catalog, work, &tasks, request).await?.into_iter().flatten().collect())
 }

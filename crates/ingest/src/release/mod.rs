@@ -11,7 +11,6 @@ mod following;
 mod leading;
 mod locating;
 mod messages;
-mod placing;
 mod recalling;
 mod senders;
 mod staged;

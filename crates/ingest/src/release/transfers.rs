@@ -25,9 +25,10 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::messages::{Effort, Entries, Open, SILENCE_MAX, Stored, Written};
-use super::placing::Places;
+
 use super::staging::{check_room, memory_bytes};
 use crate::Uploads;
+use crate::placing::Places;
 
 /// For each other node.
 const MESSAGES_AT_ONCE: usize = 2;

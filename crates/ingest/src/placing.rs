@@ -8,7 +8,7 @@ use tessera_catalog::{Catalog, FileId, NodeId, policy};
 const PERIOD: u64 = 1024;
 
 /// The copysets that the files of one job may have.
-pub(super) struct Places {
+pub(crate) struct Places {
     first: FileId,
     /// The nodes of each, by the rest of a file's number.
     sets: Vec<Vec<NodeId>>,
