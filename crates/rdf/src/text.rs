@@ -45,5 +45,19 @@ pub fn from_text(text: &[u8]) -> Result<Term, Error> {
 }
 
 pub(crate) fn write_text(term: TermRef<'_>, text: &mut Vec<u8>) {
-    write!(text, "{term}").expect("writing to memory cannot fail");
+    // The library's formatter takes a call for each character.
+    let mut append = |parts: &[&str]| parts.iter().for_each(|part| text.extend_from_slice(part.as_bytes()));
+    let is_plain = |byte: u8| (b' '..=b'~').contains(&byte) & (byte != b'"') & (byte != b'\\');
+    match term {
+        TermRef::NamedNode(iri) => append(&["<", iri.as_str(), ">"]),
+        TermRef::Literal(literal) if literal.value().bytes().fold(true, |all, it| all & is_plain(it)) => {
+            append(&["\"", literal.value(), "\""]);
+            match literal.language() {
+                Some(language) => append(&["@", language]),
+                None if literal.datatype() == oxrdf::vocab::xsd::STRING => {}
+                None => append(&["^^<", literal.datatype().as_str(), ">"]),
+            }
+        }
+        _ => write!(text, "{term}").expect("writing to memory cannot fail"),
+    }
 }

@@ -18,7 +18,9 @@ mod xml_encoding;
 pub mod xml_entities;
 mod xml_grammar;
 mod xml_literal;
+mod xml_plain;
 mod xml_rewrite;
+mod xml_tags;
 
 use std::io::Read;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};

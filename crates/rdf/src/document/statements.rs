@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use oxrdf::{BlankNodeRef, Quad, TermRef};
 
 use super::text::Quads;
-use super::{LeftOut, Parse, detect, json, turtle, xml, xml_encoding};
+use super::{LeftOut, Parse, detect, json, turtle, xml_encoding, xml_plain};
 use crate::numbering::Numbering;
 use crate::text::write_text;
 use crate::{BYTE_ORDER_MARK, Error, Format, Scope, Terms, check_terms};
@@ -54,7 +54,7 @@ fn open<'a>(
         _ => Box::new(Cursor::new(start).chain(text)),
     };
     match format {
-        Format::RdfXml => Ok(xml::quads(text, base)),
+        Format::RdfXml => Ok(xml_plain::quads(text, base)),
         Format::JsonLd => json::quads(text, base.as_deref(), left_out),
         Format::Functional | Format::OwlXml | Format::Manchester | Format::Obo | Format::Sssom => {
             crate::reader::installed()?(text, format, scope, left_out)
