@@ -215,6 +215,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The first measurement of 0.6](first-measurement-of-0.6.md)
 - [Nights as whole dumps: the generator, the benchmark and the starting point](measuring-dumps.md)
 - [The difference of two releases](difference.md)
+- [Staging a file: fewer bytes, and fewer wrong guesses](staging.md)
 - [Lost parts, hidden losses, and a sender that floods](lost-parts-and-hidden-losses.md)
 - [Comparing at scale](comparing-at-scale.md)
 - [Remembered structures](remembered-structures.md): how corrections of blank nodes outlive a purge, or a release that lacks them

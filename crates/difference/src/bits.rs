@@ -4,6 +4,14 @@
 pub(crate) struct Bits(pub Vec<u64>);
 
 impl Bits {
+    /// The positions of those that are set.
+    pub fn of_flags(flags: &[bool]) -> Self {
+        let word = |flags: &[bool]| flags.iter().rev().fold(0, |word, flag| word << 1 | u64::from(*flag));
+        let mut words = Vec::from_iter(flags.chunks(64).map(word));
+        while words.pop_if(|it| *it == 0).is_some() {}
+        Self(words)
+    }
+
     #[inline]
     pub fn has(&self, at: usize) -> bool {
         self.0.get(at / 64).is_some_and(|word| word >> (at % 64) & 1 == 1)

@@ -10,6 +10,8 @@ use tessera_rdf::Terms;
 
 /// So many fit the first cache.
 const BLOCKS_AT_ONCE: usize = 1024;
+/// Most terms have no more, beside their last.
+const USUAL_BLOCKS: usize = 4;
 
 /// What a secret number is for. Each keeps the inputs of one use of the cipher apart from all others.
 #[derive(Clone, Copy)]
@@ -54,7 +56,7 @@ impl Hasher {
 
     pub(crate) fn terms(&self, terms: &Terms) -> Vec<u128> {
         let mut hashes = TermHashes::new(self, terms.len());
-        terms.iter().for_each(|term| hashes.push(term));
+        (0..terms.len()).map(|it| terms.onwards(it)).for_each(|(text, bytes)| hashes.push(text, bytes));
         hashes.finish()
     }
 
@@ -87,16 +89,43 @@ pub(crate) struct TermHashes<'a> {
     blocks: Vec<u128>,
     /// For each of those, the end of its blocks and its length.
     ends: Vec<(usize, usize)>,
+    /// Of a term's first blocks.
+    masks: [u128; 1 + USUAL_BLOCKS],
 }
 
 impl<'a> TermHashes<'a> {
     /// For about so many.
     pub fn new(hasher: &'a Hasher, count: usize) -> Self {
-        Self { hasher, hashes: Vec::with_capacity(count), blocks: Vec::new(), ends: Vec::new() }
+        let masks = std::array::from_fn(|at| hasher.secret(Secret::Position).wrapping_mul(at as u128 + 1));
+        Self { hasher, hashes: Vec::with_capacity(count), blocks: Vec::new(), ends: Vec::new(), masks }
     }
 
-    #[inline]
-    pub fn push(&mut self, term: &[u8]) {
+    /// Takes the term that has the first so many `bytes` of some `text`.
+    #[inline(always)]
+    pub fn push(&mut self, text: &[u8], bytes: usize) {
+        let (whole, before) = (bytes.saturating_sub(1) / 16, self.blocks.len());
+        match text.first_chunk::<{ 16 * (USUAL_BLOCKS + 1) }>() {
+            // To mask too many blocks is quicker than a loop of uneven length.
+            Some(window) if whole <= USUAL_BLOCKS && bytes > 0 => {
+                let blocks = window.as_chunks().0;
+                let last = *window[bytes.saturating_sub(16)..].first_chunk().expect("it is in the window");
+                let short = u128::from_be_bytes(last) >> (8 * 16_usize.saturating_sub(bytes));
+                let mut masked = self.masks;
+                masked[0] ^= std::hint::select_unpredictable(bytes < 16, short, u128::from_le_bytes(last));
+                masked[1..].iter_mut().zip(blocks).for_each(|(it, block)| *it ^= u128::from_le_bytes(*block));
+                self.blocks.extend_from_slice(&masked);
+                self.blocks.truncate(before + 1 + whole);
+            }
+            _ => self.push_blocks(&text[..bytes]),
+        }
+        self.ends.push((self.blocks.len(), bytes));
+        if self.blocks.len() >= BLOCKS_AT_ONCE {
+            self.flush();
+        }
+    }
+
+    #[inline(never)]
+    fn push_blocks(&mut self, term: &[u8]) {
         let step = self.hasher.secret(Secret::Position);
         let mut mask = step;
         self.blocks.push(last_block(term) ^ mask);
@@ -104,14 +133,11 @@ impl<'a> TermHashes<'a> {
             mask = mask.wrapping_add(step);
             u128::from_le_bytes(*block) ^ mask
         }));
-        self.ends.push((self.blocks.len(), term.len()));
-        if self.blocks.len() >= BLOCKS_AT_ONCE {
-            self.flush();
-        }
     }
 
+    #[inline(never)]
     fn flush(&mut self) {
-        let Self { hasher, hashes, blocks, ends } = self;
+        let Self { hasher, hashes, blocks, ends, .. } = self;
         hasher.scramble(blocks);
         // Running sums spare a loop of uneven length for each term.
         let (mut sum, mut before, first, per_byte) = (0, 0, hashes.len(), hasher.secret(Secret::Length));

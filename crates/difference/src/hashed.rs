@@ -1,5 +1,6 @@
 //! Hashes one chunk, on any thread.
 
+use std::hint::select_unpredictable;
 use std::io;
 
 use tessera_rdf::{Action, Chunk};
@@ -69,27 +70,28 @@ impl Hasher {
     }
 
     pub(crate) fn hash_parsed(&self, chunk: &Chunk, age: Age) -> io::Result<Hashed> {
-        let (mut terms, mut nodes) = (TermHashes::new(self, chunk.terms.len()), Bits::default());
-        for (position, term) in chunk.terms.iter().enumerate() {
-            terms.push(term);
-            _ = is_blank(term) && nodes.insert(position);
+        let (mut terms, mut nodes) =
+            (TermHashes::new(self, chunk.terms.len()), Vec::with_capacity(chunk.terms.len()));
+        for (text, bytes) in (0..chunk.terms.len()).map(|it| chunk.terms.onwards(it)) {
+            terms.push(text, bytes);
+            nodes.push(is_blank(text));
         }
-        self.hash_rows(chunk, terms.finish(), nodes, age)
+        self.hash_rows(chunk, terms.finish(), Bits::of_flags(&nodes), age)
     }
 
     pub(crate) fn hash_stored(&self, chunk: &Opened, age: Age, held: &Labels) -> io::Result<Hashed> {
-        let (mut terms, mut nodes, mut position) =
-            (TermHashes::new(self, terms_max(&chunk.terms)), Bits::default(), 0);
-        let mut to_hold = Vec::new();
-        let is_read = chunk.terms.for_each_text(|_, term| {
-            terms.push(term);
-            if is_blank(term) && nodes.insert(position) && held.has(term) {
-                to_hold.push(position as u32);
+        let (mut terms, mut nodes, mut to_hold) =
+            (TermHashes::new(self, terms_max(&chunk.terms)), Vec::new(), Vec::new());
+        let holds_any = held.count() > 0;
+        let is_read = chunk.terms.for_each_onwards(|text, bytes| {
+            terms.push(text, bytes);
+            if holds_any && is_blank(text) && held.has(&text[..bytes]) {
+                to_hold.push(nodes.len() as u32);
             }
-            position += 1;
+            nodes.push(is_blank(text));
         });
         is_read.ok_or_else(lacking)?;
-        let mut hashed = self.hash_rows(&chunk.rows, terms.finish(), nodes, age)?;
+        let mut hashed = self.hash_rows(&chunk.rows, terms.finish(), Bits::of_flags(&nodes), age)?;
         hashed.hold(&to_hold);
         Ok(hashed)
     }
@@ -108,16 +110,20 @@ impl Hasher {
         }
     }
 
+    /// Whether a row has a blank node or a new subject cannot be guessed, so nothing branches on that.
     fn hash_rows(&self, chunk: &Chunk, mut terms: Vec<u128>, nodes: Bits, age: Age) -> io::Result<Hashed> {
         let labels = Vec::from_iter(nodes.iter().map(|position| std::mem::take(&mut terms[position])));
-        // A blank node's number, or where another subject's sum is after those.
-        let (mut numbers, node_count) = (vec![NO_NODE; terms.len()], labels.len() as u32);
-        nodes.iter().zip(0..).for_each(|(position, number)| numbers[position] = number);
-        let [as_subject, as_object] =
-            [Secret::SubjectLabel, Secret::ObjectLabel].map(|it| self.secret(it) as u64);
-        let row_count = chunk.triples.len();
-        let (mut blank, mut sums) = (BlankRows::default(), Vec::<(u32, u128)>::with_capacity(row_count));
-        blank.rows.reserve(if node_count > 0 { row_count } else { 0 });
+        let (term_count, row_count, has_nodes) = (terms.len(), chunk.triples.len(), !labels.is_empty());
+        // Each term's number as a node, and the start of its label's hash.
+        let mut numbers = vec![(NO_NODE, 0); if has_nodes { term_count } else { 0 }];
+        nodes
+            .iter()
+            .zip(0..)
+            .for_each(|(position, number)| numbers[position] = (number, labels[number as usize] as u64));
+        let secrets = [Secret::SubjectLabel, Secret::ObjectLabel].map(|it| self.secret(it) as u64);
+        let (mut blank, mut sums, mut is_subject) =
+            (BlankRows::default(), vec![0_u128; term_count], vec![false; term_count]);
+        blank.rows.reserve(if has_nodes { row_count } else { 0 });
         let mut rows = Vec::with_capacity(if age.is_old() { 0 } else { row_count });
         for (action, graph, triples) in chunk.changes().filter(|(.., triples)| !triples.is_empty()) {
             let deletes = action != Action::Add;
@@ -126,35 +132,34 @@ impl Hasher {
             }
             let graph = graph.map_or(0, |position| terms[position as usize]);
             self.rows(&terms, graph, triples, |[subject, _, object], hash| {
-                let node =
-                    |at: u32| Some(numbers[at as usize]).filter(|it| *it < node_count).unwrap_or(NO_NODE);
-                let (ends, mut labelled) =
-                    (if node_count > 0 { [node(subject), node(object)] } else { [NO_NODE; 2] }, hash as u64);
-                if ends == [NO_NODE; 2] {
-                    let number = &mut numbers[subject as usize];
-                    if *number == NO_NODE {
-                        *number = node_count + sums.len() as u32;
-                        sums.push((subject, 0));
+                let (mut labelled, mut is_plain) = (hash as u64, true);
+                if has_nodes {
+                    let both = [subject, object].map(|at| numbers[at as usize]);
+                    let (ends, before) = (both.map(|it| it.0), blank.rows.len());
+                    is_plain = ends[0] & ends[1] == NO_NODE;
+                    if deletes {
+                        blank.deleted.extend(ends.into_iter().filter(|it| *it != NO_NODE));
+                    } else {
+                        blank.rows.push(Row::new(ends, hash));
+                        blank.rows.truncate(before + usize::from(!is_plain));
                     }
-                    let (_, sum) = &mut sums[(*number - node_count) as usize];
-                    *sum = sum.wrapping_add(self.weight(hash, age, deletes));
-                } else if deletes {
-                    blank.deleted.extend(ends.into_iter().filter(|it| *it != NO_NODE));
-                } else {
-                    blank.rows.push(Row::new(ends, hash));
-                    for (end, secret) in ends.into_iter().zip([as_subject, as_object]) {
-                        let label = labels.get(end as usize).map_or(0, |it| *it as u64);
-                        labelled = folded_product(labelled ^ secret, label ^ (hash >> 64) as u64);
-                    }
+                    let label =
+                        |sum, at: usize| folded_product(sum ^ secrets[at], both[at].1 ^ (hash >> 64) as u64);
+                    labelled = select_unpredictable(is_plain, labelled, label(label(labelled, 0), 1));
                 }
+                let (subject, weight) =
+                    (subject as usize, select_unpredictable(is_plain, self.weight(hash, age, deletes), 0));
+                (sums[subject], is_subject[subject]) =
+                    (sums[subject].wrapping_add(weight), is_subject[subject] | is_plain);
                 if !age.is_old() {
                     rows.push(labelled);
                 }
             });
         }
-        let entry =
-            |(subject, sum): (u32, u128)| Entry::of_subject(terms[subject as usize], sum, subject.into());
-        let (subjects, term_count) = (sums.into_iter().map(entry).collect(), terms.len());
+        let mut subjects = Vec::with_capacity(is_subject.iter().filter(|it| **it).count());
+        Bits::of_flags(&is_subject)
+            .iter()
+            .for_each(|at| subjects.push(Entry::of_subject(terms[at], sums[at], at as u64)));
         let blank = BlankRows { labels, batch: age.batch, ..blank };
         Ok(Hashed { rows, text: Vec::new(), term_count, row_count, subjects, nodes, blank })
     }

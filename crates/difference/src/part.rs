@@ -106,7 +106,7 @@ impl SealedPart {
     }
 
     pub(crate) fn open(&self, chunk: usize) -> io::Result<Opened> {
-        Opened::new(spool::read(&self.read(self.chunks[chunk].text)?)?)
+        spool::read(&self.read(self.chunks[chunk].text)?)
     }
 
     pub(crate) fn read<T: bytemuck::Pod>(&self, extent: Extent) -> io::Result<Vec<T>> {

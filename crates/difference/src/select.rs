@@ -7,10 +7,10 @@ use tessera_rdf::{Chunk, Operation, PackedChunk, Terms};
 
 use crate::bits::Bits;
 
-/// A chunk whose terms are still packed.
+/// A chunk whose terms may still be packed.
 pub(crate) struct Opened {
     pub terms: PackedTerms,
-    /// It has no terms.
+    /// It has the terms if they are not.
     pub rows: Chunk,
 }
 
@@ -24,10 +24,9 @@ impl Opened {
         Ok(Self { terms, rows: Chunk { triples, operations, ..Chunk::default() } })
     }
 
-    pub fn whole(self) -> io::Result<Chunk> {
-        let mut terms = Terms::default();
-        self.terms.for_each_text(|_, text| terms.push(text)).ok_or_else(lacking)?;
-        Ok(Chunk { terms, ..self.rows })
+    pub fn whole(mut self) -> io::Result<Chunk> {
+        self.terms.for_each_text(|_, text| self.rows.terms.push(text)).ok_or_else(lacking)?;
+        Ok(self.rows)
     }
 
     /// The rows that are `wanted`, which is asked about each in turn.
@@ -47,7 +46,11 @@ impl Opened {
         let (used, mut is_used) =
             (Vec::from_iter(triples.as_flattened_mut().iter_mut().chain(graphs)), Bits::default());
         used.iter().for_each(|position| _ = is_used.insert(**position as usize));
-        let terms = unpack_some(&self.terms, &is_used).ok_or_else(lacking)?;
+        let mut terms = Terms::default();
+        match self.rows.terms.is_empty() {
+            true => terms = unpack_some(&self.terms, &is_used).ok_or_else(lacking)?,
+            false => is_used.iter().for_each(|position| terms.push(self.rows.terms.get(position))),
+        }
         let ranks = is_used.ranks();
         used.into_iter().for_each(|position| *position = ranks.of(*position));
         Ok(Chunk { terms, triples, operations, position: 0 })

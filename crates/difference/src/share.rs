@@ -356,8 +356,7 @@ impl Share {
         for &(extent, first, age) in kept {
             let (mut text, mut places) = (Vec::new(), (first - self.first_place()) as usize..);
             file.read_onto(extent, &mut text)?;
-            let rows = Opened::new(spool::read(&text)?)?
-                .select(|_| places.next().is_some_and(|it| marks.has(it)))?;
+            let rows = spool::read(&text)?.select(|_| places.next().is_some_and(|it| marks.has(it)))?;
             self.for_each_row(&rows, |hash, _| {
                 tally.unpicked = tally.unpicked.wrapping_sub((hash >> 64) as u64)
             });

@@ -314,7 +314,7 @@ impl Uploads {
             scope,
             &self.memory,
         );
-        if matches!(new.body, Body::File(_))
+        if new.is_release()
             && !new.intent.resets
             && self.head_of(&self.node.consensus.local(), None, new.graph.as_deref()).await?.is_some()
         {

@@ -72,6 +72,16 @@ impl ChunkBuilder {
         self.triples.push(triple);
     }
 
+    /// The same for any number of `triples`.
+    #[inline(always)]
+    pub(crate) fn extend_positions(&mut self, action: Action, graph: Option<&[u8]>, triples: &[[u32; 3]]) {
+        if let [first, rest @ ..] = triples {
+            self.push_positions(action, graph, *first);
+            self.operations.last_mut().expect("one has begun").triples += rest.len() as u32;
+            self.triples.extend_from_slice(rest);
+        }
+    }
+
     /// Whether the last operation is this one.
     #[inline(always)]
     fn goes_on(&self, action: Action, graph: Option<&[u8]>) -> bool {

@@ -4,7 +4,9 @@
 //! a partition are more than a core's cache holds, and waiting for memory was most of the cost.
 
 use std::hash::{BuildHasher, RandomState};
+use std::hint::select_unpredictable;
 use std::mem;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -25,6 +27,24 @@ struct Slot {
     tag: u32,
     /// 0 if the slot is free.
     number: u32,
+}
+
+/// So many terms can be [claimed](Interner::claim) together. It is a power of two.
+pub(crate) const WORDS_MAX: usize = 128;
+/// A table of up to so many slots stays in a core's cache, and is kept emptier, so that few terms lie beyond their first slot.
+const SPARSE_SLOTS_MAX: usize = 1 << 16;
+
+/// What has been found for some tags.
+pub(crate) struct Claims {
+    pub positions: [u32; WORDS_MAX],
+    pub is_new: [bool; WORDS_MAX],
+    places: [usize; WORDS_MAX],
+}
+
+impl Default for Claims {
+    fn default() -> Self {
+        Self { positions: [0; WORDS_MAX], is_new: [false; WORDS_MAX], places: [0; WORDS_MAX] }
+    }
 }
 
 /// Numbers distinct terms in the order in which they first appear.
@@ -49,7 +69,8 @@ fn tag_of(term: &[u8]) -> u32 {
 impl Interner {
     /// One that need not grow for so many `terms`.
     pub(crate) fn with_capacity(terms: usize, text_bytes: usize) -> Self {
-        let slots = vec![Slot::default(); (2 * terms).next_power_of_two().max(SLOTS_MIN)];
+        let wanted = (2 * terms).max((8 * terms).min(SPARSE_SLOTS_MAX));
+        let slots = vec![Slot::default(); wanted.next_power_of_two().max(SLOTS_MIN)];
         Self {
             terms: Terms { text: Vec::with_capacity(text_bytes), ends: Vec::with_capacity(4 * terms) },
             slots,
@@ -139,6 +160,46 @@ impl Interner {
             self.grow();
         }
         number - 1
+    }
+
+    /// Makes room for one [`Interner::claim`].
+    #[inline(always)]
+    pub(crate) fn begin_claims(&mut self, count: usize) {
+        while 2 * (self.terms.len() + count) > self.slots.len() {
+            self.grow();
+        }
+    }
+
+    /// Gives each of the `tags` the position of the first term that has it, or else the next one. The caller must append the new
+    /// terms, compare the others, and then [end](Interner::end_claims) that.
+    #[inline(always)]
+    pub(crate) fn claim(&mut self, tags: &[u32], Claims { positions, is_new, places }: &mut Claims) {
+        let mut count =
+            u32::try_from(self.terms.len() + tags.len()).expect("fewer than 2^32 terms") - tags.len() as u32;
+        let (slots, ends) = (&mut self.slots[..], &self.terms.ends[..]);
+        let mask = slots.len() - 1;
+        for (((&tag, position), is_new), place) in tags.iter().zip(positions).zip(is_new).zip(places) {
+            let mut at = tag as usize & mask;
+            // The product takes one branch, which is seldom taken.
+            while u64::from(slots[at].tag ^ tag) * u64::from(slots[at].number) != 0 {
+                at = (at + 1) & mask;
+            }
+            let known = slots[at].number;
+            count += u32::from(known == 0);
+            let number = select_unpredictable(known == 0, count, known);
+            (slots[at], *position, *is_new, *place) = (Slot { tag, number }, number - 1, known == 0, at);
+            prefetch(ends, number as usize - 1);
+        }
+    }
+
+    /// Forgets the terms that were new at the `wrong` ones of the `claims`, which are the last, and any text after the terms.
+    #[inline(always)]
+    pub(crate) fn end_claims(&mut self, claims: &Claims, wrong: Range<usize>) {
+        for at in wrong.filter(|at| claims.is_new[*at]) {
+            self.slots[claims.places[at]] = Slot::default();
+            self.terms.ends.pop();
+        }
+        self.terms.text.truncate(self.terms.ends.last().copied().unwrap_or(0));
     }
 
     /// The first place for `tag` that is free or `is_wanted`.

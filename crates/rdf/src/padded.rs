@@ -85,6 +85,28 @@ impl<'a> Padded<'a> {
         [low & low_mask, high & high_mask]
     }
 
+    /// Copies the text to the start of some `room`, which has a window to spare.
+    #[inline(always)]
+    pub fn copy_to(self, room: &mut [u8]) {
+        *room.first_chunk_mut().expect("a window to spare") = *self.window();
+        if self.length > WINDOW_BYTES {
+            room[..self.length].copy_from_slice(self.text());
+        }
+    }
+
+    /// The offsets of the first two of a `byte`.
+    #[inline(always)]
+    pub fn find_two<S: Simd>(self, simd: S, byte: u8) -> Option<[usize; 2]> {
+        let [low, high] = blocks(simd, self.window());
+        let bits = u128::from(equal(low, byte)) | u128::from(equal(high, byte)) << BLOCK_BYTES;
+        let second = (bits & bits.wrapping_sub(1)).trailing_zeros() as usize;
+        if second < self.length.min(WINDOW_BYTES) {
+            return Some([bits.trailing_zeros() as usize, second]);
+        }
+        let mut all = memchr::memchr_iter(byte, self.text());
+        Some([all.next()?, all.next()?])
+    }
+
     /// Whether `other` begins with this text.
     #[inline(always)]
     pub fn begins<S: Simd>(self, simd: S, other: &[u8]) -> bool {
@@ -94,6 +116,18 @@ impl<'a> Padded<'a> {
                 ((low ^ theirs[0]) | (high ^ theirs[1])).simd_eq(0).all_true()
             }
             _ => other.starts_with(self.text()),
+        }
+    }
+
+    /// The same. For a text of under so many `bytes`, which fit a block, it reads only that.
+    #[inline(always)]
+    pub fn begins_unless_short<S: Simd>(self, simd: S, other: &[u8], bytes: usize) -> bool {
+        match other.first_chunk::<BLOCK_BYTES>() {
+            Some(theirs) if self.length < bytes => {
+                let (own, inside) = self.block(simd);
+                !own.simd_eq(u8x64::from_slice(simd, theirs)).to_bitmask() & inside == 0
+            }
+            _ => self.begins(simd, other),
         }
     }
 

@@ -54,6 +54,13 @@ impl Terms {
         &self.text[start..self.ends[position]]
     }
 
+    /// The text from the term at `position` on, for those who read it in blocks, and that term's length.
+    #[inline(always)]
+    pub fn onwards(&self, position: usize) -> (&[u8], usize) {
+        let start = self.ends[position.saturating_sub(1)] * usize::from(position > 0);
+        (&self.text[start..], self.ends[position] - start)
+    }
+
     /// The terms in order.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {

@@ -13,13 +13,18 @@ use crate::{Interner, Terms};
 /// Without it, a file could bring any number of terms with one tag, and each would be compared with all before it.
 static KEY: LazyLock<Key> = LazyLock::new(|| {
     let random = || RandomState::new().hash_one(());
-    Key { addends: [(); 2].map(|()| [(); 16].map(|()| random() as u32)), factors: [random(), random() | 1] }
+    let addends = [(); 2].map(|()| [(); 16].map(|()| random() as u32));
+    let of_empty_block =
+        dispatch!(Level::new(), simd => products(simd, u8x64::splat(simd, 0), &addends[1]).reduce_sum());
+    Key { addends, factors: [random(), random() | 1], of_empty_block }
 });
 
 #[derive(Debug)]
 struct Key {
     addends: [[u32; 16]; 2],
     factors: [u64; 2],
+    /// The sum of a second block that has no text.
+    of_empty_block: u64,
 }
 
 #[derive(Debug)]
@@ -50,11 +55,23 @@ impl TermTable {
     /// The hash of a term that fits a window is NH, as in UMAC: two terms have one sum under one key in 2^32.
     #[inline(always)]
     pub fn word<'a, S: Simd>(&self, simd: S, term: Padded<'a>) -> Word<'a> {
-        if term.len() > WINDOW_BYTES {
-            return Word { term, tag: self.long_tag(term.text()) };
-        }
-        let (Key { addends, factors }, [low, high]) = (self.key, term.masked(simd, term.window()));
-        let sum = (products(simd, low, &addends[0]) + products(simd, high, &addends[1])).reduce_sum();
+        self.word_unless_short(simd, term, 0)
+    }
+
+    /// The same. For a term of under so many `bytes`, which fit a block, it reads only that.
+    #[inline(always)]
+    pub fn word_unless_short<'a, S: Simd>(&self, simd: S, term: Padded<'a>, bytes: usize) -> Word<'a> {
+        let Key { addends, factors, of_empty_block } = self.key;
+        let sum = match term.len() {
+            length if length < bytes => products(simd, term.masked(simd, term.window())[0], &addends[0])
+                .reduce_sum()
+                .wrapping_add(*of_empty_block),
+            ..=WINDOW_BYTES => {
+                let [low, high] = term.masked(simd, term.window());
+                (products(simd, low, &addends[0]) + products(simd, high, &addends[1])).reduce_sum()
+            }
+            _ => return Word { term, tag: self.long_tag(term.text()) },
+        };
         let sum = sum.wrapping_add(factors[0].wrapping_mul(term.len() as u64));
         // Terms that count upwards have sums in even steps, which one multiplication would leave in clusters.
         let mixed = u128::from(sum) * u128::from(factors[1]);
@@ -114,6 +131,16 @@ impl TermTable {
             dispatch!(Level::new(), simd => self.intern_padded(simd, Padded::by_extending(&mut scratch)));
         self.scratch = scratch;
         position
+    }
+
+    /// The same for a `term` that is always looked up by another `name`.
+    pub fn intern_as(&mut self, term: &[u8], name: &[&[u8]]) -> u32 {
+        let mut scratch = std::mem::take(&mut self.scratch);
+        scratch.clear();
+        name.iter().for_each(|part| scratch.extend_from_slice(part));
+        let tag = dispatch!(Level::new(), simd => self.word(simd, Padded::by_extending(&mut scratch)).tag);
+        self.scratch = scratch;
+        self.interner.intern_tagged(term, tag)
     }
 
     /// See [`Interner::prefetch_slot`].

@@ -2,8 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::{FutureExt, StreamExt};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use tessera_catalog::Catalog;
@@ -12,18 +13,18 @@ use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
 use tessera_rdf::{Piece, UNNAMED_GRAPH};
 use tessera_writes::Masks;
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Name;
 use super::staged::{File, Rows, Sent};
 use crate::content::Content;
 use crate::distinct::Distinct;
 use crate::sieve::Sieve;
-use crate::upload::cut;
 use crate::{Filter, NewBatch, Uploads};
 
-const PIECES_AHEAD_MAX: usize = 1024;
+/// One thread at a time reads and unpacks a file, which takes over a quarter of its work.
+const THREADS_MAX: usize = 4;
 
 /// All that decides which rows of a release are left out. A file that was staged under another must be sent again.
 #[derive(PartialEq)]
@@ -140,21 +141,7 @@ impl Uploads {
         let part = has_part.then(|| Part::new(&self.node.config.data, memory_bytes(&self.node)));
         let so_far = Mutex::new((part, Sent::default(), Distinct::default()));
         let intake = Arc::new(Intake { hasher: Hasher::new(key), content, so_far, has_part });
-        // A core is taken before the next piece is read, as text is many times the size of its chunk.
-        let tasks = cut(pieces).then(|piece| {
-            let (intake, node) = (intake.clone(), self.node.clone());
-            self.cores.clone().acquire_owned().map(|core| {
-                AbortOnDropHandle::new(spawn_blocking(move || {
-                    let (_core, mut piece) = (core, piece?);
-                    let _room = piece.take_room();
-                    intake.take(piece, &node)
-                }))
-            })
-        });
-        let mut taken = std::pin::pin!(tasks.buffered(PIECES_AHEAD_MAX));
-        while let Some(piece) = taken.next().await {
-            piece.map_err(Error::internal)??;
-        }
+        self.take_pieces(&intake, pieces).await?;
 
         let (core, (part, sent, distinct)) =
             (self.cores.clone().acquire_owned().await, std::mem::take(&mut *intake.so_far.lock()));
@@ -169,6 +156,54 @@ impl Uploads {
             sent,
             rows: part.map(|part| Rows { part: part.into(), distinct, imports, screen, sieve }),
         })
+    }
+}
+
+impl Uploads {
+    /// Each thread parses the pieces that it has itself read, so that their text and its memory stay with one core. Of several
+    /// errors, the earliest in the text wins.
+    async fn take_pieces(
+        self: &Arc<Self>,
+        intake: &Arc<Intake>,
+        pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
+    ) -> Result<(), Error> {
+        let pieces = Arc::new(Mutex::new(pieces.fuse().enumerate()));
+        let has_ended = scopeguard::guard(Arc::new(AtomicBool::new(false)), |it| it.store(true, Relaxed));
+        // The other threads may be waiting for a sender that has stalled.
+        let (failed, mut failures) = tokio::sync::mpsc::unbounded_channel();
+        let parsing = Arc::new(tokio::sync::RwLock::new(()));
+        let threads = (0..self.node.config.workers.min(THREADS_MAX)).map(|_| {
+            let (uploads, intake, pieces, has_ended) =
+                (self.clone(), intake.clone(), pieces.clone(), Arc::clone(&has_ended));
+            let (failed, parsing, runtime) = (failed.clone(), parsing.clone(), Handle::current());
+            spawn_blocking(move || {
+                loop {
+                    let mut pieces = pieces.lock();
+                    let (number, piece) = (!has_ended.load(Relaxed)).then(|| pieces.next())??;
+                    let _parsing = parsing.blocking_read();
+                    drop(pieces);
+                    let _core = runtime.block_on(uploads.cores.acquire());
+                    let taken = piece.and_then(|mut piece| {
+                        let _room = piece.take_room();
+                        intake.take(piece, &uploads.node)
+                    });
+                    if let Err(error) = taken {
+                        has_ended.store(true, Relaxed);
+                        return failed.send((number, error)).ok();
+                    }
+                }
+            })
+        });
+        let threads = try_join_all(Vec::from_iter(threads));
+        drop(failed);
+        let Some(mut first) = failures.recv().await else {
+            return threads.await.map(drop).map_err(Error::internal);
+        };
+        drop(parsing.write().await);
+        while let Ok(other) = failures.try_recv() {
+            first = std::cmp::min_by_key(first, other, |it| it.0);
+        }
+        Err(first.1)
     }
 }
 

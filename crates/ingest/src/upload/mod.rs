@@ -24,7 +24,6 @@ use tessera_rdf::{Chunk, Opening, Piece};
 use tessera_writes::Survivors;
 use tokio::sync::OnceCell;
 
-pub(crate) use self::digest::cut;
 use self::meaning::Meaning;
 pub use self::meaning::plain_file_refusal;
 use crate::comparison::SentRows;

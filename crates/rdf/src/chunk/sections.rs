@@ -31,6 +31,12 @@ pub(super) struct Section<B> {
     pub stored: B,
 }
 
+impl Section<serde_bytes::ByteBuf> {
+    pub fn plain(content: Vec<u8>) -> Self {
+        Self { coding: PLAIN, content_bytes: content.len(), stored: content.into() }
+    }
+}
+
 impl<B: AsRef<[u8]>> Section<B> {
     pub fn content(&self) -> Result<Vec<u8>, Corrupt> {
         let mut content = Vec::with_capacity(self.content_bytes);

@@ -49,6 +49,15 @@ impl PackedTriples {
         Ok(Self { count, form: Form::Saved { section: section.owned(), sample } })
     }
 
+    /// As they are saved, but not compressed.
+    pub fn coded(triples: &[[u32; 3]]) -> Self {
+        let sample = triples.iter().step_by(SAMPLE_STRIDE).map(|triple| triple[0]).collect();
+        Self {
+            count: triples.len(),
+            form: Form::Saved { section: Section::plain(write(triples).concat()), sample },
+        }
+    }
+
     pub(super) fn narrow(triples: &[[u32; 3]], term_count: usize) -> Self {
         let (positions, width) = (triples.as_flattened(), (term_count | 1).ilog2() as usize / 8 + 1);
         let mut bytes = vec![0; width * positions.len() + 4];

@@ -80,9 +80,8 @@ impl LineEncoder {
 
     fn parse_lines(&mut self) -> Result<(), Error> {
         let Self { format, ref scope, lines_before, .. } = *self;
-        let (chunk, graph, scratch) = (mem::take(&mut self.chunk), Vec::new(), Vec::new());
         let (mut parser, bytes) =
-            (LineParser { format, scope, chunk, graph, scratch, lines_before }, self.rest.len());
+            (LineParser::new(format, scope, mem::take(&mut self.chunk), lines_before), self.rest.len());
         let taken = parser.whole_lines(Padded::by_extending(&mut self.rest), &mut Err)?;
         (self.chunk, self.lines_before) = (parser.chunk, parser.lines_before);
         self.rest.truncate(bytes);

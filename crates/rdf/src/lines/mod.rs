@@ -5,6 +5,7 @@
 //! table holds nothing but valid, canonical terms, so whatever is found there is one. Any line that
 //! does not pass goes to `oxttl`, which alone decides what is an error.
 
+mod batch;
 mod encoder;
 mod patch;
 pub mod plain;
@@ -17,19 +18,19 @@ use memchr::{memmem, memrchr};
 use oxrdf::{GraphName, Quad, TermRef};
 use oxttl::{NQuadsParser, NTriplesParser, TurtleSyntaxError};
 
+use self::batch::{Batch, LINES_MAX, Labels};
 pub use self::encoder::LineEncoder;
 pub use self::patch::Transactions;
-use crate::interner::TERMS_AT_ONCE;
 use crate::padded::{BLOCK_BYTES, Padded, between, equal};
 use crate::prefetch::prefetch;
-use crate::term_table::Word;
 use crate::text::{LANG_STRING, check_terms, write_text};
 use crate::{Action, BYTE_ORDER_MARK, Chunk, ChunkBuilder, Error, Format, Scope, TERM_BYTES_MAX, rdf_12};
 
 /// No term of a line this long can be too long, even with its scope's prefix.
 const PLAIN_BYTES_MAX: usize = TERM_BYTES_MAX - 256;
 
-const LINES_AT_ONCE: usize = TERMS_AT_ONCE / 3;
+/// No more text than this is in one [`Batch`], unless it is one line.
+const BATCH_BYTES_MAX: usize = 64 << 10;
 
 /// The text is asked for this far ahead.
 const AHEAD_BYTES: usize = 8 << 10;
@@ -54,7 +55,7 @@ pub fn parse(
         .map(ChunkBuilder::finish)
 }
 
-/// The same, but it adds the lines to a `chunk`.
+/// The same, but it adds the lines to a `chunk`, which has no other terms than those of lines with this `scope`.
 pub fn parse_into(
     chunk: ChunkBuilder,
     mut text: impl BufRead,
@@ -62,8 +63,7 @@ pub fn parse_into(
     scope: &Scope,
     mut on_bad_line: impl FnMut(Error) -> Result<(), Error>,
 ) -> Result<ChunkBuilder, Error> {
-    let (graph, scratch) = (Vec::new(), Vec::new());
-    let mut parser = LineParser { format, scope, chunk, graph, scratch, lines_before: 0 };
+    let mut parser = LineParser::new(format, scope, chunk, 0);
     let mut straddling = Vec::new();
     loop {
         // Whole lines are parsed where they lie, and only those at the buffer's end are copied.
@@ -118,6 +118,7 @@ fn finish_line(text: &mut impl BufRead, line: &mut Vec<u8>, bytes_max: usize) ->
 struct LineParser<'a> {
     format: Format,
     scope: &'a Scope,
+    labels: Labels,
     chunk: ChunkBuilder,
     /// The last graph name that was found valid.
     graph: Vec<u8>,
@@ -129,61 +130,62 @@ struct LineParser<'a> {
 #[derive(Clone, Copy)]
 struct Words<'l> {
     action: Action,
-    terms: [Word<'l>; 3],
+    terms: [Padded<'l>; 3],
     graph: Option<&'l [u8]>,
-    repeats_subject: bool,
 }
 
 type OnBadLine<'a> = &'a mut dyn FnMut(Error) -> Result<(), Error>;
 
-impl LineParser<'_> {
+impl<'a> LineParser<'a> {
+    fn new(format: Format, scope: &'a Scope, chunk: ChunkBuilder, lines_before: u64) -> Self {
+        // A patch has mostly stored labels, which stay as they are.
+        let labels =
+            Labels::beginning(&if format == Format::Patch { b"_:".to_vec() } else { scope.label(b"") });
+        Self { format, scope, labels, chunk, graph: Vec::new(), scratch: Vec::new(), lines_before }
+    }
+
     /// Parses `text` up to its last line feed, and says how many bytes that is.
     fn whole_lines(&mut self, text: Padded, on_bad_line: OnBadLine) -> Result<usize, Error> {
         dispatch!(Level::new(), simd => self.lines(simd, text, on_bad_line))
     }
 
-    /// Cuts the next few lines before it takes the last few, so that their terms wait for memory together, and while it works.
+    /// A line that ends a [`Batch`] is taken alone, and the next batch is shorter, since such lines come in flocks.
     #[inline(always)]
     fn lines<S: Simd>(&mut self, simd: S, text: Padded, on_bad_line: OnBadLine) -> Result<usize, Error> {
-        let (mut rest, mut tags) = (text, [0; TERMS_AT_ONCE]);
-        let [mut batch, mut earlier] =
-            [&mut [(text, None); LINES_AT_ONCE], &mut [(text, None); LINES_AT_ONCE]];
-        // The subject of the line above, as it was cut and as it was taken.
-        let (mut subject, mut position, mut earlier_lines) = (None, None, 0);
+        let (mut rest, mut batch, mut wanted) = (text, Batch::new(text), LINES_MAX);
+        let (mut ends, mut changes) = ([0; LINES_MAX + 1], [(Action::Add, None); LINES_MAX]);
         loop {
-            let (mut lines, mut awaited) = (0, 0);
-            while lines < batch.len()
-                && let Some(end) = rest.find::<4, S>(simd, b'\n')
+            let (mut lines, mut ahead) = (0, rest);
+            while lines < wanted
+                && let Some(end) = ahead.find::<4, S>(simd, b'\n')
+                && ends[lines] + end < BATCH_BYTES_MAX
+                && let Some(Words { action, terms, graph }) = self.cut(simd, ahead.until(end))
+                && (self.format != Format::Patch || terms.iter().all(|it| is_as_stored(it.text())))
             {
-                let words =
-                    if end <= PLAIN_BYTES_MAX { self.cut(simd, rest.until(end), subject) } else { None };
-                subject = words.map(|words| words.terms[0]);
-                // Predicates are few, and stay in the cache.
-                if let Some(Words { terms: [subject, _, object], repeats_subject, .. }) = words {
-                    self.chunk.terms.prefetch_slot(subject);
-                    self.chunk.terms.prefetch_slot(object);
-                    (tags[awaited], tags[awaited + 1]) = (object.tag, subject.tag);
-                    awaited += 2 - usize::from(repeats_subject);
-                }
-                [0, 64, 128].into_iter().for_each(|offset| prefetch(rest.onwards(), AHEAD_BYTES + offset));
-                batch[lines] = (rest.until(end), words);
-                (rest, lines) = (rest.after(end + 1), lines + 1);
+                [0, 64, 128].into_iter().for_each(|offset| prefetch(ahead.onwards(), AHEAD_BYTES + offset));
+                batch.set(lines, terms);
+                (changes[lines], ends[lines + 1]) = ((action, graph), ends[lines] + end + 1);
+                (ahead, lines) = (ahead.after(end + 1), lines + 1);
             }
-            for (line, words) in &earlier[..earlier_lines] {
-                position = match words {
-                    Some(words) => self.take(simd, words, position),
-                    None => None,
+            let mut triples = batch.take(simd, &mut self.chunk.terms, &self.labels);
+            let taken = triples.len();
+            for same in changes[..taken].chunk_by(|one, other| one == other) {
+                let ((action, graph), own) =
+                    (same[0], triples.split_off(..same.len()).expect("one for each"));
+                self.chunk.extend_positions(action, graph.or(self.scope.default_graph()), own);
+            }
+            (rest, self.lines_before) = (rest.after(ends[taken]), self.lines_before + taken as u64);
+            if taken < wanted {
+                let Some(end) = memchr::memchr(b'\n', rest.text()) else {
+                    return Ok(text.len() - rest.len());
                 };
-                if position.is_none() {
-                    self.line(*line).or_else(|error| on_bad_line(error.after_lines(self.lines_before)))?;
+                if end > PLAIN_BYTES_MAX || self.plain_line(rest.until(end)).is_none() {
+                    self.line(rest.until(end))
+                        .or_else(|error| on_bad_line(error.after_lines(self.lines_before)))?;
                 }
-                self.lines_before += 1;
+                (rest, self.lines_before) = (rest.after(end + 1), self.lines_before + 1);
             }
-            if lines == 0 {
-                return Ok(text.len() - rest.len());
-            }
-            self.chunk.terms.prefetch(&tags[..awaited]);
-            (batch, earlier, earlier_lines) = (earlier, batch, lines);
+            wanted = ((wanted + 3 * taken) / 2).clamp(1, LINES_MAX);
         }
     }
 
@@ -211,9 +213,7 @@ impl LineParser<'_> {
     fn row(&mut self, row: Padded) -> Result<(), Error> {
         // A deletion may have longer terms than are allowed now.
         let is_long_deletion = row.len() > PLAIN_BYTES_MAX && row.text().starts_with(b"D ");
-        let taken =
-            is_long_deletion.then(|| dispatch!(Level::new(), simd => self.plain_line(simd, row))).flatten();
-        if taken.is_none()
+        if is_long_deletion.then(|| self.plain_line(row)).flatten().is_none()
             && let Some((action, quad)) = patch::read_row(row.text())?
         {
             self.any_line(action, &quad)?;
@@ -222,15 +222,19 @@ impl LineParser<'_> {
     }
 
     /// Takes the line's triple, unless the line needs the full parser.
-    #[inline(always)]
-    fn plain_line<S: Simd>(&mut self, simd: S, line: Padded) -> Option<u32> {
-        let words = self.cut(simd, line, None)?;
-        self.take(simd, &words, None)
+    #[inline(never)]
+    fn plain_line(&mut self, line: Padded) -> Option<()> {
+        dispatch!(Level::new(), simd => {
+            let Words { action, terms: [subject, predicate, object], graph } = self.cut(simd, line)?;
+            let triple = [self.term(simd, subject)?, self.term(simd, predicate)?, self.term(simd, object)?];
+            self.chunk.push_positions(action, graph.or(self.scope.default_graph()), triple);
+            Some(())
+        })
     }
 
-    /// Cuts a line at its spaces, unless it plainly needs the full parser. Most lines repeat the subject `above`.
+    /// Cuts a line at its spaces, unless it plainly needs the full parser.
     #[inline(always)]
-    fn cut<'l, S: Simd>(&mut self, simd: S, line: Padded<'l>, above: Option<Word<'l>>) -> Option<Words<'l>> {
+    fn cut<'l, S: Simd>(&mut self, simd: S, line: Padded<'l>) -> Option<Words<'l>> {
         let (action, line) = match (self.format, line.text()) {
             (Format::Patch, [b'A', b' ', ..]) => (Action::Add, line.after(2)),
             (Format::Patch, [b'D', b' ', ..]) => (Action::Delete, line.after(2)),
@@ -239,46 +243,23 @@ impl LineParser<'_> {
         };
         let line = without_last(line, b'\r');
         let line = without_last(line.until(line.text().strip_suffix(b".")?.len()), b' ');
-        let subject = line.until(line.find::<2, S>(simd, b' ')?);
-        let rest = line.after(subject.len() + 1);
-        let predicate = rest.until(rest.find::<2, S>(simd, b' ')?);
+        let [first, second] = line.find_two(simd, b' ')?;
+        let (subject, predicate) = (line.until(first), line.until(second).after(first + 1));
         if subject.window()[0] == b'"' || predicate.window()[0] != b'<' {
             return None;
         }
-        let rest = rest.after(predicate.len() + 1);
+        let rest = line.after(second + 1);
         let (object, graph) =
             if self.format == Format::NTriples { (rest, None) } else { self.split_graph(simd, rest) };
-        let repeats_subject = match above {
-            Some(above) => (above.term.len() == subject.len()) & subject.begins(simd, above.term.onwards()),
-            None => false,
-        };
-        let table = &self.chunk.terms;
-        // Hashing a subject again costs less than the branch that would spare it.
-        let terms = [
-            table.word(simd, subject),
-            table.word(simd, predicate),
-            table.word(simd, plain::without_xsd_string(object)),
-        ];
-        Some(Words { action, terms, graph, repeats_subject })
-    }
-
-    /// Takes a triple if its terms are canonical, and returns its subject's position, which may be known from the line `above`.
-    #[inline(always)]
-    fn take<S: Simd>(&mut self, simd: S, words: &Words, above: Option<u32>) -> Option<u32> {
-        let subject = match above {
-            Some(position) if words.repeats_subject => position,
-            _ => self.term(simd, words.terms[0])?,
-        };
-        let triple = [subject, self.term(simd, words.terms[1])?, self.term(simd, words.terms[2])?];
-        self.chunk.push_positions(words.action, words.graph.or(self.scope.default_graph()), triple);
-        Some(subject)
+        Some(Words { action, terms: [subject, predicate, plain::without_xsd_string(object)], graph })
     }
 
     #[inline(always)]
-    fn term<S: Simd>(&mut self, simd: S, word: Word) -> Option<u32> {
-        if let Some(label) = word.term.text().strip_prefix(b"_:") {
+    fn term<S: Simd>(&mut self, simd: S, term: Padded) -> Option<u32> {
+        if let Some(label) = term.text().strip_prefix(b"_:") {
             return plain::is_label(label).then(|| self.blank_node(label));
         }
+        let word = self.chunk.terms.word(simd, term);
         match self.chunk.terms.find(simd, word) {
             Ok(position) => Some(position),
             Err(place) if plain::is_iri_or_literal(simd, word.term) => {
@@ -297,7 +278,11 @@ impl LineParser<'_> {
         } else {
             self.scope.write_labelled(label, &mut self.scratch);
         }
-        self.chunk.terms.intern(&self.scratch)
+        match self.format {
+            Format::Patch => self.chunk.terms.intern(&self.scratch),
+            // A batch looks it up as it is written.
+            _ => self.chunk.terms.intern_as(&self.scratch, &[b"_:", label]),
+        }
     }
 
     /// The object, and the graph's IRI if one follows it.
@@ -373,4 +358,10 @@ impl LineParser<'_> {
 #[inline(always)]
 fn without_last(text: Padded, byte: u8) -> Padded {
     text.until(text.len() - usize::from(text.text().last() == Some(&byte)))
+}
+
+/// Whether a `word` of a patch needs no scope.
+#[inline(always)]
+fn is_as_stored(word: &[u8]) -> bool {
+    word.strip_prefix(b"_:").is_none_or(Scope::is_stored_label)
 }

@@ -37,9 +37,24 @@ pub fn is_label(label: &[u8]) -> bool {
         && label.iter().all(|&byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-'))
 }
 
+/// Whether `term` is `_:` and such a label.
+#[inline(always)]
+pub fn is_blank_node<S: Simd>(simd: S, term: Padded) -> bool {
+    let label = term.after(2);
+    let (block, inside) = label.block(simd);
+    let allowed = between(block | 0x20, b'a', b'z') | between(block, b'0', b'9') | equal(block, b'_');
+    let is_short =
+        (1..=BLOCK_BYTES).contains(&label.len()) & (inside & !(allowed | (equal(block, b'-') & !1)) == 0);
+    term.text().starts_with(b"_:") && (is_short || is_label(label.text()))
+}
+
 /// `term` without the datatype that a literal has anyway.
 #[inline(always)]
 pub fn without_xsd_string(term: Padded) -> Padded {
+    // Without a branch on the length, which varies.
+    if term.onwards()[term.len().saturating_sub(8)..][..8] != *b"#string>" {
+        return term;
+    }
     let short = term.text().strip_suffix(XSD_STRING).and_then(|rest| rest.strip_suffix(b"^^"));
     short.filter(|short| short.ends_with(b"\"")).map_or(term, |short| term.until(short.len()))
 }
@@ -88,7 +103,7 @@ fn has_whole_percents(iri: &[u8]) -> bool {
 
 /// For a `term` that begins with a quote.
 #[inline(always)]
-fn is_literal<S: Simd>(simd: S, term: Padded) -> bool {
+pub fn is_literal<S: Simd>(simd: S, term: Padded) -> bool {
     let mut rest = term.after(1);
     loop {
         let (block, inside) = rest.block(simd);

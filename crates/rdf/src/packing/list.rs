@@ -112,6 +112,18 @@ impl PackedTerms {
         })
     }
 
+    /// The same with the text from each term on, for those who read it in blocks, and that term's length.
+    #[inline]
+    pub fn for_each_onwards(&self, mut take: impl FnMut(&[u8], usize)) -> Option<()> {
+        self.for_each_few(|Unpacked { terms, text }| {
+            let mut start = 0;
+            for (_, end) in terms {
+                take(&text[start..], end - start);
+                start = *end;
+            }
+        })
+    }
+
     /// The same with only the length of the text.
     #[inline]
     pub(crate) fn for_each(&self, mut take: impl FnMut(PackedTerm, usize)) -> Option<()> {

@@ -10,11 +10,13 @@
 mod alphabet;
 mod cutter;
 mod frame;
+mod front_coded;
 mod list;
 
 pub use alphabet::{Alphabet, Record};
 pub(crate) use alphabet::{read_number, write_number};
 pub use frame::Frame;
+pub use front_coded::FrontCoded;
 pub use list::{PackedTerm, PackedTerms};
 
 /// Appends so many `bytes` of the start of `from`. To copy the `USUAL` most and drop some again is quicker than to copy just
