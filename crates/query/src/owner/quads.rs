@@ -125,6 +125,10 @@ pub(super) fn standings(
         let mut asked = HashMap::<_, Vec<_>>::new();
         (first..).zip(same).for_each(|(position, it)| asked.entry(it.1).or_default().push(position));
         first += same.len();
+        // This finds most triples without unpacking their blocks.
+        if reader.first_possible(same[0].0) > same[0].0 {
+            continue;
+        }
         let mut history = reader.history(Span::triple(same[0].0)).peekable();
         while let Some(&Quad { graph, .. }) = history.peek() {
             let stamps = std::iter::from_fn(|| history.next_if(|it| it.graph == graph));
