@@ -6,7 +6,7 @@ use super::{Column, FLAG_BITS, GROUP_ROWS, id_of, lanes, number_of};
 use crate::{Entry, Id};
 
 /// With more keys than this, it is quicker to search them for each row than to compare each with all rows.
-const COMPARED_KEYS_MAX: usize = 64;
+const COMPARED_KEYS_MAX: usize = 128;
 
 /// The rows beyond a block's last entry mean nothing.
 #[derive(Debug, Default)]
@@ -30,15 +30,18 @@ impl EntryGroup {
     /// A bit for each row that has one of the rising `wanted` keys.
     #[inline(always)]
     pub fn rows_under<S: Simd>(&self, simd: S, wanted: &[Id]) -> u64 {
-        let (keys, mut rows) = (lanes::load(simd, &self.keys), 0);
+        let keys = lanes::load(simd, &self.keys);
         if wanted.len() > COMPARED_KEYS_MAX {
             let is_wanted = |&key: &u64| wanted.binary_search(&id_of(key)).is_ok();
             return self.keys.iter().rfold(0, |rows, key| rows << 1 | u64::from(is_wanted(key)));
         }
-        for &key in wanted {
-            for (place, keys) in keys.iter().enumerate() {
-                rows |= keys.simd_eq(number_of(key)).to_bitmask() << (place * lanes::LANES);
+        let mut rows = 0;
+        for (place, keys) in keys.iter().enumerate() {
+            let mut are_wanted = keys.simd_eq(u64::MAX);
+            for &key in wanted {
+                are_wanted |= keys.simd_eq(number_of(key));
             }
+            rows |= are_wanted.to_bitmask() << (place * lanes::LANES);
         }
         rows
     }

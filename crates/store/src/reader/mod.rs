@@ -5,7 +5,7 @@ mod layers;
 
 pub use self::by_key::PredicatesByKey;
 use crate::{
-    Entry, Flags, Id, SortedRun, Span,
+    Entry, Flags, Id, SortedRun, Span, gallop,
     sorted_lists::{SortedLists, Triple},
     sorted_run::{Cursor, Hit},
 };
@@ -18,6 +18,9 @@ const BATCH_READS: usize = 4;
 const WANTED_MAX: usize = 1 << 11;
 /// Fewer entries are quicker to sort.
 const MERGED_ENTRIES_MIN: usize = 128;
+
+/// The newer entries are put in among the oldest run's, if those are so many times more.
+const OLDEST_PER_NEWER_MIN: usize = 6;
 
 /// Takes the place of the position of a wanted triple.
 const FOUND: usize = usize::MAX;
@@ -84,19 +87,16 @@ impl<'a> Reader<'a> {
         let read = |reader: &mut Self, span: &mut Span, entries: &mut Vec<Entry>| {
             entries.clear();
             while entries.is_empty() && !keys.is_empty() && !span.is_empty() {
-                let (mut part, blocks_max, mut sources) = (*span, BATCH_READS * reader.blocks_per_read, 0);
+                let (mut part, blocks_max, mut oldest) = (*span, BATCH_READS * reader.blocks_per_read, 0);
                 let due = Vec::from_iter(
                     reader.cursors.iter_mut().map(|it| it.blocks_under(&mut part, keys, blocks_max)),
                 );
                 for (cursor, due) in reader.cursors.iter_mut().zip(due) {
-                    let start = entries.len();
                     cursor.append_under(&due, (part, keys), entries);
-                    sources += usize::from(entries.len() > start);
+                    oldest = if oldest == 0 { entries.len() } else { oldest };
                 }
                 span.start = part.end;
-                if sources > 1 {
-                    keep_newest(entries);
-                }
+                take_in_newer(entries, oldest);
             }
             span.start = if keys.is_empty() { span.end } else { span.start };
             !entries.is_empty()
@@ -131,10 +131,12 @@ impl<'a> Reader<'a> {
             if sources == 0 {
                 break;
             }
-            self.cursors.iter_mut().for_each(|cursor| cursor.read_until(end, entries));
-            if sources > 1 {
-                keep_newest(entries);
+            let mut oldest = 0;
+            for cursor in &mut self.cursors {
+                cursor.read_until(end, entries);
+                oldest = if oldest == 0 { entries.len() } else { oldest };
             }
+            take_in_newer(entries, oldest);
         }
         !entries.is_empty()
     }
@@ -246,6 +248,34 @@ fn drop_found(wanted: &mut Vec<Entry>, positions: &mut Vec<usize>, first: usize)
     positions.truncate(left);
 }
 
+/// The same as [`keep_newest`], given that the first so many entries are those of the `oldest` run. Mostly they are nearly all.
+#[inline]
+fn take_in_newer(entries: &mut Vec<Entry>, oldest: usize) {
+    match entries.len() - oldest {
+        0 => {}
+        newer if oldest < MERGED_ENTRIES_MIN.max(OLDEST_PER_NEWER_MIN * newer) => keep_newest(entries),
+        _ => insert_newer(entries, oldest),
+    }
+}
+
+fn insert_newer(entries: &mut Vec<Entry>, oldest: usize) {
+    let (mut newer, mut places, mut place) = (entries.split_off(oldest), Vec::new(), 0);
+    keep_newest(&mut newer);
+    newer.retain(|&new| {
+        place = gallop(place, oldest, |it| entries[it].is_before(new));
+        let same = entries.get_mut(place).filter(|old| old.bare() == new.bare());
+        let is_new = same.map(|old| *old = old.overridden_by(new)).is_none();
+        places.extend(is_new.then_some(place));
+        is_new
+    });
+    entries.extend_from_slice(&newer);
+    let mut end = oldest;
+    for (earlier, (&new, &place)) in newer.iter().zip(&places).enumerate().rev() {
+        entries.copy_within(place..end, place + earlier + 1);
+        (entries[place + earlier], end) = (new, place);
+    }
+}
+
 /// Merges sorted stretches, oldest first, into one entry for each triple.
 fn keep_newest(entries: &mut Vec<Entry>) {
     if entries.len() < MERGED_ENTRIES_MIN {
@@ -263,4 +293,24 @@ fn keep_newest(entries: &mut Vec<Entry>) {
         }
         same
     });
+}
+
+#[test]
+fn a_few_newer_entries_are_taken_in_as_by_a_merge() {
+    let mut random = fastrand::Rng::with_seed(5);
+    for _ in 0..500 {
+        let (mut entries, keys, mut oldest) = (Vec::new(), 1 << random.u32(8..13), 0);
+        for length in [1000, 60, 60, 5].map(|most| random.usize(1..most)) {
+            let mut keys = Vec::from_iter((0..length).map(|_| Id::from_bits(random.u64(..keys))));
+            keys.sort_unstable();
+            keys.dedup();
+            let entry = |key| Entry::new(Id::MIN, key, Id::MIN).with(Flags(random.u8(..32)));
+            entries.extend(keys.into_iter().map(entry));
+            oldest = if oldest == 0 { entries.len() } else { oldest };
+        }
+        let mut merged = entries.clone();
+        keep_newest(&mut merged);
+        take_in_newer(&mut entries, oldest);
+        assert_eq!(entries, merged);
+    }
 }

@@ -31,6 +31,20 @@ const SUBJECTS: Channel<Vec<(Id, Id)>> = Channel::new("subjects of retired tripl
 /// Predicates, each with a subject, whose asserted triples are wanted.
 const WRITTEN: Channel<Vec<(Id, Id)>> = Channel::new("terms as they may have been written");
 
+/// Some triples that have been seen lately. It spares a sort most of its repeats.
+#[derive(Default)]
+struct Recent(Vec<Entry>);
+
+impl Recent {
+    const SLOT_BITS: u32 = 10;
+
+    fn repeats(&mut self, triple: Entry) -> bool {
+        self.0.resize(1 << Self::SLOT_BITS, Entry::END);
+        let slot = (triple.triple_hash() >> (u64::BITS - Self::SLOT_BITS)) as usize;
+        std::mem::replace(&mut self.0[slot], triple) == triple
+    }
+}
+
 /// Adds to the `retirements` the triples that each of this worker's partitions found to be `lost`, and all those of some `columns`.
 pub(super) fn retract(
     lost: &[SortedRun],
@@ -77,6 +91,7 @@ pub(super) fn reassert(
     let (mut triples, mut implied) = (Vec::new(), Vec::new());
     for (stored, since) in store.stored().zip(&retired.partitions) {
         let [mut written, mut of_aliases] = [(); 2].map(|()| Runs::new(store));
+        let mut recent = Recent::default();
         let is_hidden = |entry: Entry| entry.flags().has(Flags::ASSERTED | Flags::RETIRED);
         since.stored_reader(Order::BySubject).for_each(Span::FACTS, |entry| {
             statistics.work += 1;
@@ -84,16 +99,21 @@ pub(super) fn reassert(
         });
         for pairs in arrivals.iter_mut().flat_map(|it| take_pairs(it, stored, &everywhere, store)) {
             let mut reader = stored.stored_reader(Order::BySubject);
+            let subjects = Vec::from_iter(pairs.iter().map(|it| it.1));
+            let (representatives, mut end) = (stored.representatives(&subjects), 0);
             for pairs in pairs.chunk_by(|a, b| a.0 == b.0) {
-                let subjects = Vec::from_iter(pairs.iter().map(|it| it.1));
-                let representatives = stored.representatives(&subjects);
-                for_each_under(&mut reader, Span::predicate(pairs[0].0), &subjects, |at, entry| {
+                let own = end..end + pairs.len();
+                let (subjects, representatives) = (&subjects[own.clone()], &representatives[own.clone()]);
+                end = own.end;
+                for_each_under(&mut reader, Span::predicate(pairs[0].0), subjects, |at, entry| {
                     statistics.work += 1;
                     let subject = representatives[at];
+                    let triple = Entry::new(entry.predicate(), subject, entry.value());
+                    if !is_hidden(entry) || (subject != entry.key() && recent.repeats(triple)) {
+                        return;
+                    }
                     let runs = if subject == entry.key() { &mut written } else { &mut of_aliases };
-                    runs.extend(
-                        is_hidden(entry).then(|| Entry::new(entry.predicate(), subject, entry.value())),
-                    );
+                    runs.extend([triple]);
                 });
             }
         }

@@ -17,26 +17,20 @@ const SAMPLED_SLOTS: usize = 1 << (SLOT_BITS - 5);
 const JUDGED_AFTER: usize = 512;
 /// It rests unless one in so many of the latest was a repeat.
 const TRIPLES_PER_REPEAT_MAX: usize = 8;
+/// It makes its slots only after so many triples, since most joins of thin rounds derive fewer.
+const UNFILTERED_MAX: usize = 4096;
 /// So many triples wait for their slots together.
 const TRIPLES_AT_ONCE: usize = 128;
 
 /// It holds whole triples, so it has no false positives. A deletion starts a new one, since a triple that was retired may have to
 /// be sent again.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct SentFilter {
-    slots: Box<[Entry; 1 << SLOT_BITS]>,
+    slots: Vec<Entry>,
     rests: bool,
     /// Since it last decided on that.
     seen: usize,
     repeats: usize,
-}
-
-impl Default for SentFilter {
-    fn default() -> Self {
-        let never_sent = Entry::new(Id::MAX, Id::MAX, Id::MAX);
-        let slots = vec![never_sent; 1 << SLOT_BITS].try_into().expect("the length just given");
-        Self { slots, rests: false, seen: 0, repeats: 0 }
-    }
 }
 
 #[inline(always)]
@@ -47,6 +41,13 @@ fn slot_of(candidate: Entry) -> usize {
 impl SentFilter {
     /// Drops some of the `candidates` that have been sent before.
     pub fn drop_repeats(&mut self, candidates: &mut Vec<Entry>) {
+        if self.slots.is_empty() {
+            self.seen += candidates.len();
+            if self.seen <= UNFILTERED_MAX {
+                return;
+            }
+            (self.slots, self.seen) = (vec![Entry::new(Id::MAX, Id::MAX, Id::MAX); 1 << SLOT_BITS], 0);
+        }
         if self.rests {
             for &candidate in candidates.iter().filter(|&&it| slot_of(it) < SAMPLED_SLOTS) {
                 self.seen += 1;
