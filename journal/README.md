@@ -229,6 +229,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Look-ups in batches, and mapped files](mapped-files.md)
 - [Only the leavers leave a clique](leavers.md)
 - [Fewer exchanges in thin rounds](joining-early.md)
+- [What is left of a night in the engine](the-rest-of-a-night.md)
 - [One checkpoint, for cheap thin rounds and for moving work](one-checkpoint.md)
 - [A night under failures: the baseline](failures-baseline.md)
 - [Epochs: moving work cheaply](epochs.md)

@@ -42,7 +42,7 @@ First runs, which these changes hardly touch, were up to a fifth cheaper in that
 
 ## What stands in the way
 - **The superclasses of a class that is no hub.** Read by object, a new type meets them in place. Read early, it sends a row there, and the exchange is back. A trace shows 7 to 16 such rows in each round of both tails, and they cost 70 exchanges.
-  The cure is to treat the classes of recent thin rounds as hubs, for the broadcast tables. That would give about 0.6.
+  The cure is to treat the classes of recent thin rounds as hubs, for the broadcast tables. That would give about 0.6, and [was built](the-rest-of-a-night.md).
   An early join fetches a whole predicate of up to 4,000 triples. With 32,000, one night had 325 exchanges for 547, and we did not find why; but `cutting_paths_near_their_ends` then took 0.37 of a build's work, where 0.15 is allowed.
 - Three exchanges are the least for a round of deletion: the suspect, the question and the answer. Guessing ahead of the answer would multiply the suspects by 22.
 - Merging the giant chains again takes 20 to 33, and rederiving 17.

@@ -312,6 +312,16 @@ fn one_triple_takes_few_exchanges() {
 /// A path of 40 steps is cut at its start, and mended again. Each step also leads to 300 nodes that have nine other reasons.
 #[test]
 fn a_thin_round_deletes_in_three_exchanges_and_adds_in_one() {
+    count_exchanges_of_thin_rounds(0, 30);
+}
+
+/// The hierarchy is too large for every worker to hold, so they first have to learn which class the rounds ask about.
+#[test]
+fn a_class_that_recurs_in_thin_rounds_costs_no_exchange() {
+    count_exchanges_of_thin_rounds(2000, 25);
+}
+
+fn count_exchanges_of_thin_rounds(other_classes: usize, thin_rounds_min: usize) {
     let rules = RuleSet::parse(&owl_horst()).unwrap();
     let others = (0..9).map(|it| format!(":source{it} a :K ."));
     let path = (0..40).map(|step| format!(":s{step} :to :s{} .", step + 1));
@@ -320,6 +330,8 @@ fn a_thin_round_deletes_in_three_exchanges_and_adds_in_one() {
         format!(":s{} :to :n{it} . {sources}", it / 300)
     });
     let schema = ":K owl:onProperty :to ; owl:allValuesFrom :K . :K rdfs:subClassOf :L .".to_owned();
+    let schema =
+        schema + &String::from_iter((0..other_classes).map(|it| format!(":C{it} rdfs:subClassOf :D{it} .")));
     let (start, rest) =
         (turtle(":s0 a :K ."), turtle(&String::from_iter(others.chain(path).chain(sides).chain([schema]))));
     let mut patch = ChunkBuilder::default();
@@ -333,7 +345,7 @@ fn a_thin_round_deletes_in_three_exchanges_and_adds_in_one() {
         let report = |_, workers: &[Statistics], _: &StoredClosure| exchanges.push(workers[0].exchanges);
         closure =
             closure.extend(&rules, 2, tuning.clone(), || Ok(change.lock().unwrap().take()), report).unwrap();
-        assert!(exchanges.iter().filter(|&&it| it <= usual).count() >= 30, "{exchanges:?}");
+        assert!(exchanges.iter().filter(|&&it| it <= usual).count() >= thin_rounds_min, "{exchanges:?}");
     }
     assert_eq!(fingerprint(closure), whole);
 }

@@ -7,7 +7,7 @@
 //! A table only saves messages: without it, rows are shipped to the triples. So a worker may send only so many triples, beyond those
 //! that it has removed. Then it tells all workers to drop the table, or one hub's part of it.
 
-use std::{collections::BTreeSet, iter, mem};
+use std::{cell::RefCell, collections::BTreeSet, iter, mem};
 
 use hashbrown::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,10 @@ use crate::{
 
 /// A table of [bare keys](Keys::Bare) is dropped if one worker has more of them.
 const BARE_KEYS_MAX: usize = 1 << 12;
+
+/// So many keys that no table had are noted at a time, and so many in all are [adopted](Broadcast::adopt).
+const MISSED_KEYS_MAX: usize = 4096;
+const ADOPTED_KEYS_MAX: usize = 1024;
 
 /// Which triples a table holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +85,9 @@ pub(crate) struct Broadcast {
     hub_subjects: IdSet,
     /// Those among `hubs` that are yet to be fetched.
     unfetched_hubs: Vec<Id>,
+    /// Some subjects that the tables of hubs were asked for in vain, and how many of those have been made hubs.
+    pub missed: RefCell<Vec<Id>>,
+    adopted: usize,
     /// How many hubs the layout had at the last fetch.
     hubs_in_layout: usize,
     /// How many more triples this worker may send, for each [`Purpose`].
@@ -119,7 +126,14 @@ impl Broadcast {
     #[inline]
     pub fn get(&self, tables: &[usize], order: Order, key: Id) -> Option<&[Entry]> {
         let mut tables = tables.iter().map(|&table| &self.tables[table]);
-        let table = tables.find(|table| table.selection.order == order && self.holds(table, key))?;
+        let is_of_hubs = |it: &BroadcastTable| (it.selection.order, it.selection.keys) == (order, Keys::Hubs);
+        let Some(table) = tables.clone().find(|it| it.selection.order == order && self.holds(it, key)) else {
+            let mut missed = self.missed.borrow_mut();
+            if missed.len() < MISSED_KEYS_MAX && order == Order::BySubject && tables.any(is_of_hubs) {
+                missed.push(key);
+            }
+            return None;
+        };
         Some(table.entries.get(&key).map_or(&[], Vec::as_slice))
     }
 
@@ -150,6 +164,14 @@ impl Broadcast {
     /// Has the next [fetch](Self::fetch) also bring the entries of these `keys` for the tables of hubs.
     pub fn treat_as_hubs(&mut self, keys: impl IntoIterator<Item = Id>) {
         self.unfetched_hubs.extend(keys.into_iter().filter(|&key| self.hubs.insert(key)));
+    }
+
+    /// The same for sorted keys that rows are sent to again and again, as far as there is room. Returns whether any is new.
+    pub fn adopt(&mut self, keys: &[Id]) -> bool {
+        let before = self.unfetched_hubs.len();
+        self.treat_as_hubs(keys.iter().copied().take(ADOPTED_KEYS_MAX - self.adopted));
+        self.adopted += self.unfetched_hubs.len() - before;
+        self.unfetched_hubs.len() > before
     }
 
     /// Fetches the `wanted` tables that are new, and the entries of new hubs, in one exchange if there are any.

@@ -24,7 +24,10 @@ impl Worker<'_> {
             self.program.update_joins();
             self.lend(UPKEEP, |worker| {
                 let tasks = worker.program.settled().early_tasks(&worker.replicated.cardinalities, &expected);
-                tasks.iter().all(|it| it.can_be_early(&expected)).then(|| worker.plan_tasks(tasks, None))
+                tasks.iter().all(|it| it.can_be_early(&expected)).then(|| {
+                    forecast.keep_recurring_keys(&mut worker.replicated.broadcast, worker.exchange);
+                    worker.plan_tasks(tasks, None)
+                })
             })
         });
         let Some(plans) = plans else { return (self.timed(INSERT, |it| it.insert(candidates)), None) };

@@ -235,6 +235,7 @@ impl<'a> Deletion<'a> {
     fn file(&mut self, retirements: Option<Retirements>, worker: &mut Context) -> Result<(), Error> {
         let Some(retirements) = retirements else { return Ok(()) };
         let plans = self.forecast.expected().map(|expected| {
+            self.forecast.keep_recurring_keys(&mut self.before.broadcast, worker.exchange);
             let tasks = self.overdeleting.early_tasks(&worker.replicated.cardinalities, &expected);
             worker.plan_tasks(tasks, Some(&mut self.before))
         });

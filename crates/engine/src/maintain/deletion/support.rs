@@ -127,10 +127,11 @@ impl Support {
         let counting = Cardinalities::send_ahead(&suspects.partitions, 0, worker.exchange);
         let mut search = Search::new(suspects, worker.store);
         let work_max = self.forecast.work_max(worker.store.execution);
-        if let Some(expected) = self.forecast.expected()
-            && !search.start_early(self.joins(worker), &expected, work_max, worker)
-        {
-            self.forecast.lower();
+        if let Some(expected) = self.forecast.expected() {
+            self.forecast.keep_recurring_keys(&mut worker.replicated.broadcast, worker.exchange);
+            if !search.start_early(self.joins(worker), &expected, work_max, worker) {
+                self.forecast.lower();
+            }
         }
         let counts = counting.collect(worker.exchange);
         self.forecast.note(&counts);
