@@ -46,3 +46,36 @@ The plan was to go straight into chunks. That would have been a second path thro
 - Of 38 variants of a table as spreadsheets save it, none was misread. Two ordinary ones were refused at first, with a header in capitals and with spaces after the commas, and are now read.
 
 All 85 cases of RML-Core pass, and 21 of the 33 cases of sources. The other twelve are refused by name: seven have XML, two databases, and three archives.
+
+## Speed
+All figures are CPU seconds of the command and the nodes together, on three cores of a machine that was busy with other work, with the `fast` profile. Old and new ran in turn.
+
+**Tables.** Two synthetic tables of 48 MB, with uneven keys and one join, give 4,980,380 triples. Sorted, those are the same bytes as Morph-KGC 2.10's.
+
+| | CPU | wall |
+|---|--:|--:|
+| Morph-KGC, mapping alone, three processes | 29.6; 31.1 | 33.4; 33.7 |
+| `ingest --map --replace`, to one node | 4.2; 3.9 | 4.3; 3.3 |
+| `tessera map` alone | 1.9 | 2.0 |
+
+That is 0.14 and 0.13 of the CPU, where 0.2 was needed and 0.1 the aim. zstd takes a sixth of the command's share, which going straight into chunks would save. Ten times the rows took 85 MB of memory in place of 71.
+
+**Exports.** 6 million generated triples on three nodes, whose canonical closure has 13.6 million lines and 2.2 GB.
+
+| | CPU | µs a line |
+|---|--:|--:|
+| 0.5, `export --canonical` | 8.1; 7.9; 9.3; 9.9 | 0.58 to 0.73 |
+| now | 6.5; 7.1; 7.8; 9.8 | 0.48 to 0.72 |
+| 0.5, `GET /store` | 12.0 | 2.0 |
+| now, beside the last two exports | 3.7; 3.8 | 0.62 to 0.64 |
+| `export --asserted`, likewise | 3.9; 4.3 | 0.65 to 0.71 |
+| the same as Parquet (45 MB, from 990 MB) | 10.1 | 1.7 |
+| `GET /store` with zstd (52 MB) | 4.3 | 0.71 |
+
+A large graph of `/store` is now an export, which is all of its gain. A small one stays a query, so that an editor does not wait behind eight long exports.
+
+**The export itself misses its target of 0.6,** at 0.80 to 0.99. These went in together, and the noise was larger than any one of them: names looked up for 64 rows at a time, repeats left out before the sort, a vectorised sort, and no buffer that grows.
+- The guess was that the table of names was the gap, with 13% of the nodes' time in its cache misses. Batching left that at 13%.
+- A table of our own with prefetching (f77cf4c3) left it at 12% and added 3% for the prefetches, for 0.86 to 0.89. It was dropped.
+- The limit is the text. Sending and receiving 2.2 GB through the kernel is about 0.3 of 0.5's CPU, and copying it within the node 0.1. zstd costs more than it saves on one machine.
+  To go under 0.6, the node must send the command something shorter than lines, such as each term without the start that it shares with the line before. That was not built, since no other client would gain.
