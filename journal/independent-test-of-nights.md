@@ -27,3 +27,15 @@ Only one showed a fault. A draft of 0.4 had lost its check for a tenth, which th
 | The disks are searched once, at the end, with no further purge. | Beside an old disk that is being put back, a search would race. The sources send the erased donors to the last. |
 
 In their first minutes these scenarios found two of the known bugs unaided: the purge that undoes the correction of a blank node, and the lost part of a release.
+
+## The scripts of earlier reviews
+All 414 ran against f4307264, and 376 passed at once. Another 11 passed once they had the binaries of 0.3 and 0.4, or planted bugs. None of the others shows a new bug.
+
+| scripts | why |
+|---|---|
+| two `access-confined-writer-*` | They showed their bugs in 0.5 too. One is a known issue, and the other a limit of the promises. |
+| seven that [these](sources-and-edits.md) [three](the-filter.md) [entries](one-place-for-an-id.md) excuse | Each stops where its entry says: at a refusal that the new meaning of writes asks for, or at the want of one. |
+| `drain-drops-tagged-version`, `rules-set-ignores-memory`, `rules-groups-ignore-memory` | They pass with the line `# end` allowed for, or with `--unframed`. |
+| `history-salvage-drops-versions-after-restore`, `storage-new-cluster-wipes-unsalvaged-disk`, `storage-salvage-takes-restore-for-fork` | No entry excused them. They pass with `--accept-old-disks`. |
+| `input-rdfxml-crlf-alters-literals`, `input-sssom-open-quote-drops-rows` | Nor these. They use an empty file of rules, and count lines. Their inputs are still read, and refused, rightly. |
+| `input-failed-import-pass-is-ignored`, `consensus-large-catalog-slow-links` | **No verdict.** The first finds no child process to kill, and the second did not fill its catalog in time on a crowded machine. |
