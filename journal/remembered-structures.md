@@ -33,7 +33,7 @@ So volumes, drafts, backups, the archive and salvage needed no line, a withdrawa
 
 ## What is left
 - An edit that is made after the release which drops its structure was compared is not seen by that release. The return is then a conflict, even after a purge. So is that of a structure beyond the first million edited labels.
-- A purge finds the structures on the leader alone. It looks at each chunk of the head, if a blank node has been corrected since the last purge.
+- If a blank node has been corrected since the last purge, the holders look at each chunk of the head, and hash the parts concerned.
 - A purged correction stays in conflict until its structure is back, even if a curator deletes the row again. Its draft needs `--force`.
 - The rows that a `CLEAR` inside an edit has masked give no conflict after a purge.
 - A blank record that only an edit had linked stays out of its source for good, even if the person's block is lifted. It is known only while it is unchanged.

@@ -42,6 +42,7 @@ mod remembering;
 pub mod salvage;
 mod scratch;
 mod seal;
+mod seeking;
 mod shared;
 mod sieve;
 mod siphash;
@@ -267,6 +268,7 @@ impl Uploads {
             groups: group::Groups::default(),
         });
         release::start(&uploads);
+        seeking::start(&uploads);
         node.spawn("purge", purge::keep_rewriting(uploads.clone()));
         node.spawn("erasures", erasures::keep_counting(uploads.clone()));
         fold::start(&uploads);

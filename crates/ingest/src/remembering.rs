@@ -10,16 +10,16 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{GraphPatterns, HashedMasks};
-use tessera_catalog::{Batch, Catalog, Chunk as Stored};
-use tessera_difference::{Labels, Memory, Search, parts, scopes, structures};
+use tessera_catalog::{Catalog, Chunk as Stored};
+use tessera_difference::{Labels, Memory, scopes, structures};
 use tessera_node::Error;
-use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, PackedChunk, graph_hash};
+use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, graph_hash};
 use tessera_writes::{Masks, Sources};
 use tokio::task::spawn_blocking;
 
 use crate::blocking::stopping_term;
 use crate::masks::Place;
-use crate::release::chunks_of;
+use crate::seeking::{find, terms_in};
 use crate::{Filter, Uploads};
 
 const CHUNKS_AT_ONCE: usize = 16;
@@ -96,9 +96,7 @@ struct Sought {
     corrected: Masks,
     /// Those of erasures.
     erased: Masks,
-    /// The erased nodes that another edit names. Perhaps only that has linked them to the person.
-    linked: Labels,
-    /// The nodes of the corrections that delete.
+    /// The nodes of the corrections that delete, and the erased ones that another edit names. Perhaps only that has linked them to the person.
     edited: Labels,
     /// Those of all these nodes, unless an edit masks rows without naming them.
     scopes: BTreeSet<u64>,
@@ -150,67 +148,18 @@ impl Sought {
                 }
             }
         }
+        let mut linked = Labels::default();
         for place in places.iter().take(if erased.count() > 0 { usize::MAX } else { 0 }) {
             let after = if place.draft.is_some() { catalog.inputs.last_sequence() } else { 0 };
             let view = catalog.clone().with_draft(place.draft.as_deref());
-            this.linked.merge(edited_labels(uploads, &view, after, None, Some(&erased)).await?);
+            linked.merge(edited_labels(uploads, &view, after, None, Some(&erased)).await?);
         }
         if this.is_anywhere {
             this.edited.merge(edited_labels(uploads, catalog, 0, None, None).await?);
         }
-        this.scopes.extend(erased_scopes.into_iter().filter(|_| this.linked.count() > 0));
+        this.scopes.extend(erased_scopes.into_iter().filter(|_| linked.count() > 0));
+        this.edited.merge(linked);
         Ok(this)
-    }
-
-    /// The positions of terms whose structures are sought.
-    fn terms_in(&self, chunk: &Chunk) -> Vec<u32> {
-        let hides = self.corrected.hides_in(chunk);
-        let rows = chunk.changes().flat_map(|(_, graph, rows)| rows.iter().map(move |it| (graph, *it)));
-        let corrected = rows.filter(|&(graph, row)| hides(graph, row)).flat_map(|(_, row)| [row[0], row[2]]);
-        corrected
-            .chain(
-                (0..)
-                    .zip(chunk.terms.iter())
-                    .filter(|it| self.linked.has(it.1) || self.edited.has(it.1))
-                    .map(|it| it.0),
-            )
-            .collect()
-    }
-
-    /// The rows of those structures in a `head`, and the scopes of all its blank nodes.
-    async fn find(
-        self: &Arc<Self>,
-        uploads: &Uploads,
-        head: &[(String, Arc<Batch>)],
-    ) -> Result<(Vec<Chunk>, BTreeSet<u64>), Error> {
-        let (node, stored) = (&uploads.node, chunks_of(head));
-        let survey = |chunk: Stored| async move {
-            let bytes = node.read_chunk(chunk).await.map_err(Error::unavailable)?;
-            let found = spawn_blocking(move || scopes(&PackedChunk::decode(&bytes).ok()?)).await;
-            found.map_err(Error::internal)?.ok_or_else(|| Error::internal("a chunk makes no sense"))
-        };
-        let each = stream::iter(Vec::from_iter(stored.iter().map(|it| it.0))).map(survey);
-        let (all, mut found): (Vec<_>, _) = (each.buffered(CHUNKS_AT_ONCE).try_collect().await?, Vec::new());
-        let is_sought = |at: &usize| all[*at].iter().any(|it| self.is_anywhere || self.scopes.contains(it));
-        for part in Vec::from_iter(parts(all.iter()).into_iter().filter(|part| part.iter().any(is_sought))) {
-            // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
-            let mut search = Search::new(&node.config.data, node.reasoning_bytes() as usize / 4);
-            for at in part {
-                let ((chunk, age), this) = (stored[at], self.clone());
-                let push = move |chunk| {
-                    let sought = this.terms_in(&chunk);
-                    search.push(chunk, age, sought).map(|()| search)
-                };
-                search = uploads.with_chunk(&chunk, push).await?.map_err(Error::unavailable)?;
-            }
-            found.extend(
-                spawn_blocking(|| search.finish())
-                    .await
-                    .map_err(Error::internal)?
-                    .map_err(Error::unavailable)?,
-            );
-        }
-        Ok((found, all.into_iter().flatten().collect()))
     }
 
     /// Notes what the corrections of a head's own place cut. `live` has the source, the id and the labels of each that cuts a live structure.
@@ -253,7 +202,7 @@ impl Sought {
             if rows().any(|(graph, row)| stopping_term(&marks, graph, row).is_some()) {
                 let left = structures(&[self.erased.sift(&structure).unwrap_or(structure)]);
                 left.iter()
-                    .filter(|it| !self.terms_in(it).is_empty())
+                    .filter(|it| !terms_in(it, &self.corrected, &self.edited).is_empty())
                     .try_for_each(|it| memory.remember(it))?;
             } else {
                 let text = |row: [u32; 3]| row.map(|at| structure.terms.get(at as usize));
@@ -289,8 +238,10 @@ pub(crate) async fn at_purge(
             let head =
                 uploads.head_batches_before(catalog, place.draft.as_deref(), Some(&graph), before).await?;
             let Some((id, latest)) = head.last().cloned() else { continue };
-            let ((found, scopes), mut memory) =
-                (sought.find(uploads, &head).await?, memory_of(&place.sources, &graph, false)?);
+            let is_sought = |scope: &u64| sought.is_anywhere || sought.scopes.contains(scope);
+            let (found, scopes) =
+                find((uploads, catalog), &head, (&sought.corrected, &sought.edited), is_sought).await?;
+            let mut memory = memory_of(&place.sources, &graph, false)?;
             let (sought, filter, draft) = (sought.clone(), uploads.filter(catalog), place.draft.clone());
             let mut in_live = std::mem::take(&mut live);
             let remember = move || {
