@@ -91,6 +91,7 @@ impl Consensus {
             unfit_in_term: Default::default(),
             handed_over: Default::default(),
             fitness: Default::default(),
+            sharing_until: Instant::now().into(),
             strain: Default::default(),
             disk_fault: Default::default(),
             slow: Default::default(),
@@ -136,6 +137,7 @@ impl Consensus {
         self.serve::<Echo>();
         self.serve::<Heartbeat>();
         self.serve::<Relay>();
+        self.serve::<crate::leader::donors::Donate>();
         self.serve::<TakeTurn>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();

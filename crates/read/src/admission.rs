@@ -25,6 +25,9 @@ const LOOK_UP_BYTES: usize = 12 << 20;
 const LOOK_UPS_PER_UPDATE: usize = 4;
 /// A long text takes far more than that to parse, so it also needs one of a few larger places: (text longer than, size of a place).
 const LONG_TEXTS: [(usize, usize); 2] = [(128 << 10, 64 << 20), (32 << 10, 24 << 20)];
+/// Under overload, more look-ups at once than this for each worker would answer no more, and take the cores from uploads and runs.
+const LOOK_UPS_UNDER_OVERLOAD: usize = 12;
+const OVERLOAD_REMEMBERED: Duration = Duration::from_millis(500);
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 /// A heavy query may pass for a look-up, and have its first moments at their priority. A stream of such queries would take every core.
 /// So a sender has no more look-ups at once than would cost this much for each worker, going by its latest ones.
@@ -55,6 +58,7 @@ pub(crate) enum Weight {
 
 pub(crate) struct Admission {
     look_ups: Gate,
+    consensus: tessera_consensus::Consensus,
     has_had_query: AtomicBool,
     updates: Gate,
     long_queries: [Gate; LONG_TEXTS.len()],
@@ -80,7 +84,7 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(Node { config, audits, .. }: &Node) -> Self {
+    pub fn new(Node { config, audits, consensus, .. }: &Node) -> Self {
         let semaphore = |count| Arc::new(Semaphore::new(count));
         let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
         let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
@@ -89,7 +93,8 @@ impl Admission {
         let light_gate =
             |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
         Self {
-            look_ups: light_gate(look_ups),
+            look_ups: light_gate(look_ups).with_shedding(LOOK_UPS_UNDER_OVERLOAD * config.workers),
+            consensus: consensus.clone(),
             has_had_query: false.into(),
             updates: light_gate(look_ups.div_ceil(LOOK_UPS_PER_UPDATE)),
             long_queries: LONG_TEXTS.map(|(_, bytes)| Gate::new((share_bytes / bytes).max(2), usize::MAX)),
@@ -126,7 +131,16 @@ impl Admission {
 
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
         self.has_had_query.store(true, Relaxed);
-        self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
+        let place = self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))?;
+        if self.look_ups.is_overloaded() {
+            self.consensus.share_reads_for(OVERLOAD_REMEMBERED);
+        }
+        Ok(place)
+    }
+
+    /// Refuses a query before anything is spent on it, if [`look_up`](Self::look_up) would for an overload.
+    pub fn check_load(&self, sender: SenderId) -> Result<(), Error> {
+        if self.look_ups.sheds(sender) { Err(too_many("queries")) } else { Ok(()) }
     }
 
     /// Like a look-up's place. A write waits longer than a query, since its client can less easily do without it.
