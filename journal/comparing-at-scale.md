@@ -34,15 +34,24 @@ If that guess is wrong, the chunk is read again. If over a quarter of a chunk is
 | Sum several neighbouring subjects as one | Only the order of a file says which are neighbours, and the head loses that order with each difference. |
 
 ## Figures
-One night of `generate --dump blank --triples 20M` in 16 files, on eight nodes of one worker and 1 GiB that share four cores. Each column is one run of a `fast` build on a machine with a load of 170, so trust the bytes. Both gave the same rows.
+Eight real machines confirmed the causes before any of this was built in. At 1.2 billion rows comparing took 168 s: 24 to learn the parts, 88 to read them and 49 to pick, and each of the last two fetched 63% of the head.
 
-| | before | after |
-|---|--:|--:|
-| the comparison's steps, s | 4.3 | 3.2 |
-| MB of the head that a node reads; of those, from other nodes | 35.8; 14.9 | 21.8; 2.1 |
-| MB of entries that it sends | 12.2 | 8.1 |
-| MB that all nodes write, with staging | 1,428 | 656 |
-| CPU seconds of all nodes, with staging | 27.8 | 23.0 |
+The rest is from one machine with a load of 300 to 500 on 32 cores, so trust the bytes. It is one night of `generate --dump --triples 20M` in 16 files, on eight nodes of one worker and 2 GiB that share four cores. The builds are `fast`, and ran twice each in turn. All gave the same rows.
+
+| | blank, before | blank, after | named, before | named, after |
+|---|--:|--:|--:|--:|
+| the comparison's steps, s | 3.4; 4.4 | 1.9; 2.4 | 2.7; 2.5 | 2.4; 3.1 |
+| MB that a node fetches of the head | 15.0; 15.1 | 2.8; 2.1 | 3.4; 2.8 | 0.3; 0.1 |
+| MB of entries that it sends | 12.2 | 8.1 | 35.1 | 23.2 |
+| MB that all nodes write, with staging | 1,395 | 629 | 832 | 835 |
+| CPU seconds of all nodes, with staging | 16.6; 17.2 | 14.6; 15.8 | 12.7; 14.1 | 13.2; 13.8 |
+
+Each row of bytes is the gain of one change: the placement, the shorter entries, and shaping at once. **Without blank nodes the time has not changed here,** where a call takes no time and a byte costs nothing. What the overlap gains by itself was not measured.
+
+- **A slow node.** With four busy loops on the core of one of four nodes, reading and picking took 4.5 and 6.7 s before, and 2.3 and 2.0 s after.
+- **Four times the rows,** on four nodes of 1 GiB, took 9.9 s for 2.7. A node's peak was 201 MB for 178.
+- **A comparison still takes about 270 ns of CPU for each row,** against a limit of about 100. Two thirds are reading the head, and one third is picking, which unpacks each chunk of both sides again. No symbol has over 12% of either.
+  With huge pages, and freed memory kept for 10 s, the kernel's part halved, which is 13% of the whole. Nodes with under 4 GiB lack the memory for that.
 
 ## What is left
 - A part is still read by one thread, so a release of one scope is not shared out.
