@@ -133,7 +133,19 @@ impl TermTable {
         position
     }
 
-    /// The same for a `term` that is always looked up by another `name`.
+    /// The tags of some `terms`, for [`Interner::intern_tagged`]. They are the same in any table.
+    pub fn tags(&self, terms: &mut Terms) -> Vec<u32> {
+        let (mut tags, mut start, bytes) = (Vec::with_capacity(terms.len()), 0, terms.text_bytes());
+        let text = Padded::by_extending(&mut terms.text);
+        dispatch!(Level::new(), simd => for &end in &terms.ends {
+            tags.push(self.word(simd, text.until(end).after(start)).tag);
+            start = end;
+        });
+        terms.text.truncate(bytes);
+        tags
+    }
+
+    /// As [`TermTable::intern`], for a `term` that is always looked up by another `name`.
     pub fn intern_as(&mut self, term: &[u8], name: &[&[u8]]) -> u32 {
         let mut scratch = std::mem::take(&mut self.scratch);
         scratch.clear();

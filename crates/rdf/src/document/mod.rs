@@ -43,6 +43,8 @@ pub struct Document<'a> {
     statements: Statements<'a>,
     /// The latest of them, and how many of its terms have been taken.
     batch: (Terms, usize),
+    /// Of those terms.
+    tags: Vec<u32>,
     read_bytes: Arc<AtomicU64>,
     /// With prefixes and entities expanded, which can make a bomb of a document as of an archive.
     term_bytes: u64,
@@ -57,7 +59,7 @@ impl<'a> Document<'a> {
             true => Sandboxed::statements(text, task, room, is_cancelled, left_out.clone()),
             false => statements(text, task, left_out.clone()),
         };
-        Self { statements, left_out, batch: Default::default(), read_bytes, term_bytes: 0 }
+        Self { statements, left_out, batch: Default::default(), tags: Vec::new(), read_bytes, term_bytes: 0 }
     }
 
     /// All of a text whose cost is known to be small, without a sandbox.
@@ -70,6 +72,7 @@ impl<'a> Document<'a> {
             statements,
             left_out: LeftOut::default(),
             batch: Default::default(),
+            tags: Vec::new(),
             read_bytes,
             term_bytes: 0,
         };
@@ -80,9 +83,8 @@ impl<'a> Document<'a> {
     pub fn next_chunk(&mut self, bytes: usize, room: &mut Room) -> Result<Option<Chunk>, Error> {
         let (mut chunk, mut taken_bytes, mut chunk_bytes) = (ChunkBuilder::default(), 0, 0);
         while taken_bytes < bytes && (chunk.triples.is_empty() || chunk_bytes < room.ample_bytes()) {
-            let Some(statement @ [subject, predicate, object, graph]) = self.next_statement()? else { break };
-            chunk.push(Action::Add, Some(graph).filter(|it| !it.is_empty()), [subject, predicate, object]);
-            taken_bytes += statement.iter().map(|term| term.len()).sum::<usize>();
+            let Some(statement_bytes) = self.take_statement(&mut chunk)? else { break };
+            taken_bytes += statement_bytes;
             let terms = chunk.terms.terms();
             chunk_bytes = 2 * terms.text_bytes() + ENTRY_BYTES * (terms.len() + chunk.triples.len() / 2);
             room.grow_to(chunk_bytes, "a term")?;
@@ -96,13 +98,20 @@ impl<'a> Document<'a> {
         Ok(Some(chunk.finish()).filter(|chunk| !chunk.is_empty()))
     }
 
-    fn next_statement(&mut self) -> Result<Option<[&[u8]; 4]>, Error> {
+    /// Adds the next one to a `chunk`, and gives the length of its terms.
+    fn take_statement(&mut self, chunk: &mut ChunkBuilder) -> Result<Option<usize>, Error> {
         if self.batch.1 == self.batch.0.len() {
-            let Some(batch) = self.statements.next().transpose()? else { return Ok(None) };
-            self.batch = (batch, 0);
+            let Some(mut batch) = self.statements.next().transpose()? else { return Ok(None) };
+            (self.tags, self.batch) = (chunk.terms.tags(&mut batch), (batch, 0));
         }
-        self.batch.1 += 4;
-        let (batch, taken) = &self.batch;
-        Ok(Some([4, 3, 2, 1].map(|back| batch.get(taken - back))))
+        let ((batch, taken), table) = (&mut self.batch, &mut chunk.terms.interner);
+        let (statement, tags) = ([0, 1, 2, 3].map(|at| batch.get(*taken + at)), &self.tags[*taken..]);
+        *taken += 4;
+        // The slots of a later statement's terms, and the texts of a nearer one's.
+        tags.iter().skip(32).take(3).for_each(|tag| table.prefetch_slot(*tag));
+        table.prefetch(tags.iter().skip(16).take(3).copied());
+        let triple = [0, 1, 2].map(|at| table.intern_tagged(statement[at], tags[at]));
+        chunk.push_positions(Action::Add, Some(statement[3]).filter(|it| !it.is_empty()), triple);
+        Ok(Some(statement.iter().map(|term| term.len()).sum()))
     }
 }

@@ -45,6 +45,11 @@ pub fn quads<'a>(text: impl Read + Send + 'a, base: Option<Iri<String>>) -> Quad
     Box::new(batches.flatten())
 }
 
+/// As much of the `text` as is UTF-8.
+fn valid_start(text: &[u8]) -> &str {
+    str::from_utf8(text).unwrap_or_else(|error| valid_start(&text[..error.valid_up_to()]))
+}
+
 struct Reading<R> {
     text: R,
     /// It has been taken up to the `start`, which is at that `position` in the document.
@@ -61,9 +66,8 @@ impl<'a, R: Read + Send + 'a> Reading<R> {
     fn next_children(&mut self) -> Result<Option<Vec<Quad>>, Error> {
         loop {
             let rest = &self.buffer[self.start..];
-            let text =
-                rest[..rest.len().min(BUFFER_BYTES / 16)].utf8_chunks().next().map_or("", |it| it.valid());
-            let whole = || rest.utf8_chunks().next().map_or("", |it| it.valid());
+            let (text, whole) =
+                (valid_start(&rest[..rest.len().min(BUFFER_BYTES / 16)]), || valid_start(rest));
             let (mut quads, mut taken) = (Vec::new(), 0);
             match &mut self.root {
                 None => {
