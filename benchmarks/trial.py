@@ -212,12 +212,15 @@ class Machine:
         self.barrier.wait()
 
     def ask_small_queries(self) -> None:
-        command = [self.options.binary, "query-load", *self.size, "--rate", str(self.options.rate)]
+        """Each machine asks its share, so that no node lacks more of its core than the others."""
+        machines = len(self.addresses)
+        rate = -(-self.options.rate // machines)
+        command = [self.options.binary, "query-load", *self.size, "--rate", str(rate), "--connections", str(2 * rate)]
         command += ["--dump"] if self.options.dump else ["--heavy", "0", "--exports", "0"]
         command += ["--nights", str(self.options.nights), "--seconds", str(LOAD_SECONDS)]
-        command += ["--url", ",".join(self.addresses[:-1] if self.options.lose else self.addresses)]
+        command += ["--url", self.urls]
         with (self.options.logs / "queries.log").open("a") as log:
-            for first in count(0, self.options.rate * LOAD_SECONDS):
+            for first in count(self.options.index * rate * LOAD_SECONDS, machines * rate * LOAD_SECONDS):
                 if self.ended.is_set():
                     return
                 print(f"from {time.time():.0f}", file=log, flush=True)
@@ -292,7 +295,7 @@ class Machine:
                 self.client("init", "--nodes", str(len(self.addresses)))
             self.night(self.options.nights if self.options.fresh else 0)
         nights = range(max(1, self.options.from_night), 0 if self.options.fresh else self.options.nights + 1)
-        queries = threading.Thread(target=self.ask_small_queries if self.barrier.is_first and nights else None)
+        queries = threading.Thread(target=self.ask_small_queries if nights else None)
         queries.start()
         for night in nights:
             self.night(night)

@@ -9,6 +9,7 @@ pub(crate) mod corrections;
 pub(crate) mod dump;
 mod edges;
 mod effect;
+pub(crate) mod ends;
 pub(crate) mod export;
 pub(crate) mod graphs;
 pub(crate) mod literals;

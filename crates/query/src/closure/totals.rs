@@ -10,14 +10,13 @@
 //! To count by object or by subject, that end stays a key that stands for its whole clique, and two sums are left.
 //! If only the largest counts are wanted, a first pass finds out which keys can have them.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
 use tessera_store::{Entry, Id, Order};
 
-use super::pages::Pages;
+use super::pages::{FETCH_ROWS, Pages};
 use crate::error::Result;
 use crate::request::counts::{Aliases, CliqueRanges};
 use crate::request::expect_reply;
@@ -61,7 +60,7 @@ impl Closure {
         if let Some(largest @ 1..=LARGEST_MAX) = counting.largest {
             let (mut seen, mut unseen_max) = (HashMap::<Id, u64>::new(), 0_u64);
             let first_pass = TotalsFilter::Largest(LARGEST_SENT_MIN + 4 * largest);
-            self.pass(counting, first_pass, fetch_rows, &mut |totals, left_out| {
+            self.pass(counting, true, first_pass, fetch_rows, &mut |totals, left_out| {
                 unseen_max =
                     if seen.len() > CONTENDERS_MAX { u64::MAX } else { unseen_max.saturating_add(left_out) };
                 for total in totals.into_iter().filter(|_| unseen_max < u64::MAX) {
@@ -71,13 +70,23 @@ impl Closure {
             })?;
             wanted = contenders(&seen, unseen_max, largest).map_or(TotalsFilter::All, TotalsFilter::Only);
         }
-        self.pass(counting, wanted, fetch_rows, &mut |totals, _| take(totals))
+        self.pass(counting, true, wanted, fetch_rows, &mut |totals, _| take(totals))
+    }
+
+    /// The same without the stored triples.
+    pub(crate) fn totals_of_aliases(
+        &self,
+        counting: &CountSpec,
+        take: &mut dyn FnMut(Vec<Total>) -> Result<()>,
+    ) -> Result<()> {
+        self.pass(counting, false, TotalsFilter::All, FETCH_ROWS, &mut |totals, _| take(totals))
     }
 
     /// `take` also gets the most that the fetch has left out of any one count.
     fn pass(
         &self,
         &CountSpec { view, predicate, by, ref keys, is_exact, partition, .. }: &CountSpec,
+        wants_stored: bool,
         wanted: TotalsFilter,
         mut fetch_rows: usize,
         take: &mut dyn FnMut(Vec<Total>, u64) -> Result<()>,
@@ -94,7 +103,7 @@ impl Closure {
             });
         }
         let (aliases_as, mut hubs) = (self.aliases_as(view)?, Arc::default());
-        for (position, (sum, order)) in summands.into_iter().enumerate() {
+        for (position, (sum, order)) in summands.into_iter().enumerate().skip(usize::from(!wants_stored)) {
             // The first sum needs no cliques.
             if position == 1 {
                 hubs = self.hubs_with_aliases()?;
@@ -116,6 +125,10 @@ impl Closure {
                     left_out += page.left_out;
                     Ok(page.next)
                 })?;
+                // Most partitions have the same predicates.
+                if by.is_none() {
+                    totals = by_predicate(totals.into_iter().map(|total| (total.predicate, total.count)));
+                }
                 take(totals, left_out)?;
             }
             fetch_rows = pages.rows;
@@ -128,16 +141,9 @@ impl Closure {
     pub fn apply_clique_sizes(&self, reply: &mut Reply) -> Result<()> {
         let Reply::Totals(page @ TotalsPage { awaits_sizes: true, .. }) = reply else { return Ok(()) };
         let sizes = self.sizes(View::Expanded, page.totals.iter().filter_map(|total| total.end))?;
-        let mut counts = BTreeMap::<Id, u64>::new();
-        for Total { predicate, end, count } in page.totals.drain(..) {
-            let sum = counts.entry(predicate).or_default();
-            *sum = sum.saturating_add(count.saturating_mul(end.map_or(1, |end| sizes.of(end))));
-        }
-        page.totals.extend(counts.into_iter().map(|(predicate, count)| Total {
-            predicate,
-            end: None,
-            count,
-        }));
+        let weighed =
+            |it: &Total| (it.predicate, it.count.saturating_mul(it.end.map_or(1, |end| sizes.of(end))));
+        page.totals = by_predicate(page.totals.iter().map(weighed));
         page.awaits_sizes = false;
         Ok(())
     }
@@ -177,6 +183,16 @@ impl Closure {
         let sizes = self.sizes(View::Expanded, hubs.iter().copied())?;
         Ok(hubs.into_iter().map(|hub| (hub, sizes.of(hub) - 1)).filter(|&(_, aliases)| aliases > 0).collect())
     }
+}
+
+fn by_predicate(parts: impl Iterator<Item = (Id, u64)>) -> Vec<Total> {
+    let mut parts = Vec::from_iter(parts);
+    parts.sort_by_key(|part| part.0);
+    let total = |same: &[(Id, u64)]| {
+        let count = same.iter().fold(0, |sum: u64, part| sum.saturating_add(part.1));
+        Total { predicate: same[0].0, end: None, count }
+    };
+    parts.chunk_by(|one, other| one.0 == other.0).map(total).collect()
 }
 
 fn added_up(stored_counts: Vec<Reply>) -> (u64, Aliases) {

@@ -2,6 +2,7 @@
 
 mod cliques;
 mod counts;
+mod ends;
 mod few_matches;
 mod labels;
 mod literals;
@@ -94,6 +95,8 @@ pub fn answer(
         &Request::ChangedPredicates(_, span) => predicates(unshared(partition, other), span),
         Request::Compare(_, span) => compare(partition, other, *span),
         &Request::Predicates(span) => predicates(partition.reader(Order::BySubject), span),
+        &Request::PredicatesByObject(span) => predicates(partition.reader(Order::ByObject), span),
+        Request::Ends(request) => Reply::Ends(ends::page(layout, partition, aliases, request)),
         Request::Values(patterns, limit) => values(layout, partition, patterns, *limit),
         Request::Sample(stride) => {
             let has_lines = |predicate| predicate < visible().end.predicate() || predicate == Id::ALIAS_OF;

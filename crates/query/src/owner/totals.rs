@@ -1,6 +1,7 @@
 //! One partition's share of the sums that make up a [count](crate::closure::totals).
 
 use std::cmp::Reverse;
+use std::ops::ControlFlow;
 
 use hashbrown::DefaultHashBuilder;
 use indexmap::IndexMap;
@@ -98,25 +99,13 @@ impl PageTotals {
         span.start = span.end;
     }
 
-    /// Reads some entries. Their last key may be a giant class, so its others are only counted.
     fn count_by_key(&mut self, reader: &mut Reader, span: &mut Span) {
-        let (predicate, mut entries) = (span.start.predicate(), Vec::new());
-        if !reader.read(span, &mut entries) {
-            span.start = span.end;
-        }
-        for same in entries.chunk_by(|one, other| one.key() == other.key()) {
-            let (key, mut count) = (same[0].key(), same.iter().filter(|it| it.is_live()).count() as u64);
-            let rest = Span { start: span.start, end: Span::key(predicate, key).end };
-            if !rest.is_empty() {
-                count += reader.count(rest);
-                span.start = rest.end;
-            }
+        let predicate = span.start.predicate();
+        count_by_key(reader, span, |key, count| {
             self.add(predicate, Some(key), count);
             self.work += count.min(KEY_WORK_MAX) as usize;
-            if self.is_full() {
-                return span.start = rest.end;
-            }
-        }
+            if self.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
     }
 
     /// Skips back and forth between the keys and the `cliques`, so that what is in only one of them costs little.
@@ -157,4 +146,28 @@ impl PageTotals {
         }
         self.add(predicate, None, without_end);
     }
+}
+
+/// Takes keys off a `span` of one predicate until `take` breaks, and hands it those with live entries, and how many they have.
+/// The last key of the entries that are read together may be a giant class, so its others are only counted.
+pub(super) fn count_by_key(
+    reader: &mut Reader,
+    span: &mut Span,
+    mut take: impl FnMut(Id, u64) -> ControlFlow<()>,
+) {
+    let (predicate, mut entries) = (span.start.predicate(), Vec::new());
+    while reader.read(span, &mut entries) {
+        for same in entries.chunk_by(|one, other| one.key() == other.key()) {
+            let (key, mut count) = (same[0].key(), same.iter().filter(|it| it.is_live()).count() as u64);
+            let rest = Span { start: span.start, end: Span::key(predicate, key).end };
+            if !rest.is_empty() {
+                count += reader.count(rest);
+                span.start = rest.end;
+            }
+            if count > 0 && take(key, count).is_break() {
+                return span.start = rest.end;
+            }
+        }
+    }
+    span.start = span.end;
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod binding;
 pub(crate) mod counts;
+pub(crate) mod ends;
 pub(crate) mod literals;
 pub(crate) mod pattern;
 pub(crate) mod quads;
@@ -18,6 +19,7 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id, Order, Span};
 
 use self::counts::{Aliases, CountedPredicates};
+use self::ends::{Detail, EndsPage, EndsRequest};
 use self::literals::{LabelsPage, LabelsRequest, LiteralsPage, LiteralsRequest};
 use self::quads::{EffectPage, EffectRequest, GraphSizes, QuadPage, QuadRequest};
 use self::search::{Page, PageRequest, Prefetch, Prefetched, Texts};
@@ -103,6 +105,10 @@ pub enum Request {
     CompareQuads(u64, (Entry, Id)),
     /// The first predicates of a span whose triples may differ in the version of this number, which has the same ids.
     ChangedPredicates(u64, Span),
+    /// As `Predicates`, of the entries by object.
+    PredicatesByObject(Span),
+    /// A page of the distinct subjects or objects of some predicates.
+    Ends(EndsRequest),
 }
 
 /// Refuses one [`Request::Lower`] inside another, since a long chain of them would overflow the stack.
@@ -153,6 +159,7 @@ impl Request {
     /// Whether it may go through millions of entries or terms, for a short reply.
     pub fn is_long(&self) -> bool {
         matches!(self, Self::Labels(_) | Self::Sample(_))
+            || matches!(self, Self::Ends(request) if request.detail < Detail::Text)
             || matches!(self, Self::Totals(request) if request.reads_cliques() || request.is_reduced())
     }
 }
@@ -225,6 +232,8 @@ pub enum Reply {
     Unready,
     /// They may overlap.
     CliqueRanges(Vec<std::ops::Range<u32>>),
+    /// The ends, and where to go on.
+    Ends(EndsPage),
 }
 
 impl Reply {
@@ -262,6 +271,7 @@ impl Reply {
             Self::Quads(page) => page.work,
             Self::Effect(page) => page.work,
             Self::Totals(page) => page.work,
+            Self::Ends(page) => page.work,
             Self::Labels(page) => page.found.len(),
         }
     }

@@ -6,6 +6,7 @@ mod changes;
 mod cliffs;
 mod cost;
 mod diff;
+mod ends;
 mod exists;
 mod first_questions;
 mod fixture;

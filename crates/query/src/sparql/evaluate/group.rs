@@ -25,7 +25,9 @@ impl Evaluator<'_> {
         if keys.is_empty() {
             groups.add_empty()?;
         }
-        self.run_to_end(input, &mut |rows| groups.add(keys, &rows))?;
+        if !(keys.is_empty() && self.fold_ends(input, aggregates, &mut groups)?) {
+            self.run_to_end(input, &mut |rows| groups.add(keys, &rows))?;
+        }
         groups.finish(keys, sink)
     }
 }
@@ -107,6 +109,22 @@ impl<'g, 'a> Groups<'g, 'a> {
                     true => self.add_distinct(position, values.drain(..).collect(), &sizes)?,
                     false => self.accumulate(position, &values, solutions)?,
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds so many solutions to the one group of a query without keys. Those of a DISTINCT aggregate must be new to all tasks.
+    #[inline]
+    pub fn add_values<'v>(
+        &mut self,
+        value: impl Fn(Var) -> Option<&'v Argument<'v>>,
+        times: u64,
+    ) -> Result<()> {
+        for (position, aggregate) in self.aggregates.iter().enumerate() {
+            match aggregate.arguments.first().map_or(Some(&Argument::Boolean(true)), |&it| value(it)) {
+                Some(value) => self.change(position, |accumulator| accumulator.add(Some(value), times))?,
+                None => self.add_unbound(position)?,
             }
         }
         Ok(())
@@ -201,11 +219,7 @@ impl<'g, 'a> Groups<'g, 'a> {
     fn accumulate(&mut self, position: usize, arguments: &[Value], times: u64) -> Result<()> {
         let aggregate = &self.aggregates[position % self.aggregates.len()];
         if !aggregate.of_solutions && !arguments.iter().all(Value::is_bound) {
-            // No value comes last in falling order, so it is the greatest only if there is no other.
-            if aggregate.function == Function::Max {
-                return Ok(());
-            }
-            return self.change(position, |accumulator| accumulator.add(None, 1));
+            return self.add_unbound(position);
         }
         if aggregate.function == Function::Count {
             self.accumulators[position].add(Some(&Argument::Boolean(true)), times);
@@ -217,6 +231,14 @@ impl<'g, 'a> Groups<'g, 'a> {
             self.evaluator.budget.hold((term.text.len() + separator.len()).saturating_mul(times as usize))?;
         }
         self.change(position, |accumulator| accumulator.add(Some(&term.value()), times))
+    }
+
+    fn add_unbound(&mut self, position: usize) -> Result<()> {
+        // No value comes last in falling order, so it is the greatest only if there is no other.
+        if self.aggregates[position % self.aggregates.len()].function == Function::Max {
+            return Ok(());
+        }
+        self.change(position, |accumulator| accumulator.add(None, 1))
     }
 
     fn change(&mut self, position: usize, change: impl FnOnce(&mut Accumulator)) -> Result<()> {

@@ -8,6 +8,7 @@
 
 mod answer;
 mod compute;
+mod ends;
 mod exists;
 mod graph;
 mod group;
@@ -42,6 +43,7 @@ use super::row::{Row, Var};
 use super::shuffle::TaskShare;
 use crate::closure::pages::FETCH_ROWS;
 use crate::error::Result;
+use crate::request::stride::Stride;
 use crate::{Closure, View};
 
 const BATCH_BYTES: usize = 2 << 20;
@@ -158,10 +160,10 @@ impl<'a> Evaluator<'a> {
         let _in_flight = self.budget.hold(if keeps_rows { rows.iter().map(Row::bytes).sum() } else { 0 })?;
         self.wanted_rows.set(self.wanted_rows.get().max(FETCH_ROWS.min(rows.len() * 4)));
         let next = &mut |rows| self.run(rest, rows, sink);
-        let (step, only) =
-            if let Step::Scan(inner) = step { (&**inner, self.share.partition) } else { (step, None) };
+        let (step, only) = self.unscanned(step);
         match step {
             Step::Scan(_) => unreachable!("no scan is of a scan"),
+            Step::Match(matching) if self.match_passing((matching, rest), only, &rows, next)? => Ok(()),
             Step::Match(matching) => self.matching(matching, rest, only, None, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),
@@ -209,6 +211,11 @@ impl<'a> Evaluator<'a> {
             Step::Service(service) => self.service(service, rows, next),
             Step::Source(source) => self.source(source, next),
         }
+    }
+
+    /// What `step` does, and in which partitions if not in all.
+    fn unscanned<'s>(&self, step: &'s Step) -> (&'s Step, Option<Stride>) {
+        if let Step::Scan(inner) = step { (inner, self.share.partition) } else { (step, None) }
     }
 
     fn optional(&self, plan: &Plan, rows: Vec<Row>, sink: Sink) -> Result<()> {

@@ -12,7 +12,7 @@ use crate::closure::names::{CliqueSizes, Names};
 use crate::error::Result;
 use crate::sparql::row::{Row, Term, Value, Var};
 
-const NAMES_BYTES_MAX: usize = 4 << 20;
+pub(super) const NAMES_BYTES_MAX: usize = 4 << 20;
 
 impl Evaluator<'_> {
     /// Finds the key of every term that `variables` hold.

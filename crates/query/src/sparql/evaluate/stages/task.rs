@@ -131,10 +131,16 @@ impl<'a> Evaluator<'a> {
                 if keys.is_empty() && !aggregates.is_empty() {
                     groups.add_empty()?;
                 }
-                self.run_to_end(plan, &mut |rows| {
-                    groups.add(keys, &rows)?;
-                    if groups.bytes() > state_bytes { write(&mut out, &mut groups.drain()) } else { Ok(()) }
-                })?;
+                if !(keys.is_empty() && self.fold_ends(plan, aggregates, &mut groups)?) {
+                    self.run_to_end(plan, &mut |rows| {
+                        groups.add(keys, &rows)?;
+                        if groups.bytes() > state_bytes {
+                            write(&mut out, &mut groups.drain())
+                        } else {
+                            Ok(())
+                        }
+                    })?;
+                }
                 write(&mut out, &mut groups.drain())?;
             }
             Work::Deduplicated { aggregates } => write(&mut out, &mut self.merged(aggregates)?.drain())?,

@@ -51,7 +51,7 @@ impl Shards for LimitedShards {
             // The members of cliques are searched for in that view.
             Request::Search(page) => page.search.view != View::Stored,
             // The owners already share the long ones among their cores, and send back little.
-            Request::Totals(_) => !request.is_long(),
+            Request::Totals(_) | Request::Ends(_) => !request.is_long(),
             _ => matches!(request, Request::Quads(_) | Request::Literals(_)),
         };
         if !requests.iter().any(is_metered) {
