@@ -164,6 +164,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [Counts and searches without an index](first-questions.md)
 - [An index of labels](label-index.md)
 - [Joins at the owners: what a row costs](packed-bindings.md)
+- [Filters and aggregates by the ends of a pattern](ends.md)
 - [Queries whose cost followed something that they had not asked for](query-cliffs.md)
 - [Planning a query again](planning-again.md)
 - [A small request, answered by the thread that asks](answers-at-once.md)

@@ -81,7 +81,7 @@ pub(super) fn page(
         }
     });
     page.others.extend(unnamed.into_iter().filter(|&(_, triples)| triples > 0));
-    EndsPage { next, work: page.work + ids.len(), ..page }
+    EndsPage { next, ..page }
 }
 
 /// The ends of several `predicates` among the next so many sequence numbers of one kind, and where to go on.

@@ -55,7 +55,7 @@ pub struct EndsPage {
     /// Hubs, cliques and long terms.
     pub(crate) others: Vec<End>,
     pub(crate) next: Option<Id>,
-    /// How many keys and texts were read.
+    /// How many keys were read.
     pub(crate) work: usize,
 }
 

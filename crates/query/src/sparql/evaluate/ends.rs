@@ -21,6 +21,10 @@ use crate::request::stride::Stride;
 use crate::sparql::plan::{Aggregate, Computation, Input, Match, Place, Step};
 use crate::sparql::row::{Row, Term, Value, Var, some_term_of};
 
+/// Looking up the terms that pass costs less than making all rows if one in so many does, and less than a fold if one in so many.
+pub(super) const ROWS_SHARE: usize = 3;
+const FOLD_SHARE: usize = 8;
+
 /// The value of each variable that has one, the latest last.
 type Values<'v> = SmallVec<[(Var, Argument<'v>); 2]>;
 
@@ -165,7 +169,9 @@ impl Evaluator<'_> {
         if !fold.is_distinct && !step.cliques.is_empty() {
             // The other end's aliases cost a second pass, which a few matches can do without.
             let sink = &mut |rows| self.run(steps, rows, &mut |rows| groups.add(&[], &rows));
-            if self.wanting(FETCH_ROWS, || self.match_passing((step, steps), only, &[self.unit()], sink))? {
+            if self.wanting(FETCH_ROWS, || {
+                self.match_passing((step, steps), only, &[self.unit()], FOLD_SHARE, sink)
+            })? {
                 return Ok(true);
             }
             let (view, by, keys) = (View::Expanded, Some(spec.order), spec.keys.clone());
@@ -196,6 +202,7 @@ impl Evaluator<'_> {
                 for (kind, tally) in [Kind::Iri, Kind::Blank, Kind::Literal].into_iter().zip(by_kind) {
                     (tally.terms > 0).then(|| fold.add(some_term_of(kind), tally, groups)).transpose()?;
                 }
+                self.charge_with(|| ends.len());
                 for (text, (_, triples)) in texts.iter().zip(ends) {
                     fold.add(Argument::parse(text), Tally { terms: 1, triples }, groups)?;
                     self.budget.tick()?;
@@ -242,13 +249,14 @@ impl Evaluator<'_> {
         self.budget.proceed()
     }
 
-    /// Matches `step` only for the terms that pass, if `rest` begins by testing one of its ends, and most of the first fail.
+    /// Matches `step` only for the terms that pass, if `rest` begins by testing one of its ends, and one in `share` of the first passes at most.
     /// Says whether it has. The `sink` does `rest`, and so also tests what the owners have not named.
     pub(super) fn match_passing(
         &self,
         (step, rest): (&Match, &[Step]),
         only: Option<Stride>,
         rows: &[Row],
+        share: usize,
         sink: Sink,
     ) -> Result<bool> {
         let (forgotten, later) = match rest {
@@ -277,6 +285,7 @@ impl Evaluator<'_> {
         self.closure.ends(&spec, FIRST_FETCH_ROWS.max(self.wanted_rows.get() / 16), &mut |pages| {
             let (listed, mut values) = (pages.iter().map(EndsPage::listed).sum::<usize>(), Vec::new());
             for EndsPage { named: (ends, texts), others, .. } in pages {
+                self.charge_with(|| ends.len());
                 for (text, (key, _)) in texts.iter().zip(ends) {
                     if formula.holds(&[Some(Argument::parse(text))])? {
                         values.push(Value::Term(Term { text: text.into(), key: Some(Some(key)) }));
@@ -287,7 +296,7 @@ impl Evaluator<'_> {
                     |key: &Id| !self.closure.layout().is_spread(spec.order, *key) || hubs.insert(*key);
                 values.extend(others.into_iter().map(|end| end.0).filter(is_new).map(Value::Key));
             }
-            pays = !std::mem::take(&mut is_first) || 2 * values.len() <= listed;
+            pays = !std::mem::take(&mut is_first) || share * values.len() <= listed;
             if pays {
                 let matching = &mut |rows: Vec<Row>| match rows.is_empty() {
                     true => self.budget.proceed(),

@@ -163,7 +163,11 @@ impl<'a> Evaluator<'a> {
         let (step, only) = self.unscanned(step);
         match step {
             Step::Scan(_) => unreachable!("no scan is of a scan"),
-            Step::Match(matching) if self.match_passing((matching, rest), only, &rows, next)? => Ok(()),
+            Step::Match(matching)
+                if self.match_passing((matching, rest), only, &rows, ends::ROWS_SHARE, next)? =>
+            {
+                Ok(())
+            }
             Step::Match(matching) => self.matching(matching, rest, only, None, rows, next),
             Step::Graph(graph) => self.graph(graph, rows, next),
             Step::Path(path) => self.walk(path, rows, next),

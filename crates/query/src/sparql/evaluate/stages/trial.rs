@@ -83,8 +83,12 @@ impl<'a> Evaluator<'a> {
 
     /// Counts the distinct `keys` as work, if this is a trial.
     pub(in crate::sparql::evaluate) fn charge(&self, keys: impl Iterator<Item = Id>) {
+        self.charge_with(|| HashSet::<Id>::from_iter(keys).len());
+    }
+
+    pub(in crate::sparql::evaluate) fn charge_with(&self, work: impl FnOnce() -> usize) {
         if let Some(Trial { meter, .. }) = self.trial.filter(|trial| !trial.meter.is_lifted()) {
-            meter.work.fetch_add(HashSet::<Id>::from_iter(keys).len(), Relaxed);
+            meter.work.fetch_add(work(), Relaxed);
         }
     }
 
