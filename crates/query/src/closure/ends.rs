@@ -33,12 +33,12 @@ pub(crate) struct EndSpec {
 }
 
 impl Closure {
-    /// Hands `take` the pages of each fetch, until it returns false. The first is for about `fetch_rows` keys.
+    /// Hands `take` the pages of each fetch. The first is for about `fetch_rows` keys.
     pub(crate) fn ends(
         &self,
         spec: &EndSpec,
         fetch_rows: usize,
-        take: &mut dyn FnMut(Vec<EndsPage>) -> Result<bool>,
+        take: &mut dyn FnMut(Vec<EndsPage>) -> Result<()>,
     ) -> Result<()> {
         let (&EndSpec { order, detail, .. }, all) = (spec, self.partitions(spec.partition));
         for partitions in all.chunks(if spec.predicate.is_some() { usize::MAX } else { PARTITIONS_AT_ONCE }) {
@@ -59,12 +59,19 @@ impl Closure {
                     let page = fetched.push_mut(expect_reply!(reply, Reply::Ends(page) => page));
                     Ok(page.next.map(|next| (predicates, next)))
                 })?;
-                if !take(fetched)? {
-                    return Ok(());
-                }
+                take(fetched)?;
             }
         }
         Ok(())
+    }
+
+    /// Up to so many ends of one predicate, from the first partition.
+    pub(crate) fn first_ends(&self, spec: &EndSpec, listed_max: usize) -> Result<EndsPage> {
+        let &EndSpec { order, predicate, ref keys, detail, .. } = spec;
+        let (predicates, keys) = (Predicates::One(predicate.expect("one predicate")), keys.clone());
+        let reply =
+            self.ask_one(0, Request::Ends(EndsRequest { order, predicates, keys, detail, listed_max }))?;
+        Ok(expect_reply!(reply, Reply::Ends(page) => page))
     }
 
     /// Those that users see, for each of the `partitions`.

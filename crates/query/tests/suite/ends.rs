@@ -38,8 +38,14 @@ fn graph(seed: u64, triples: usize) -> String {
 #[test]
 fn they_agree_with_the_same_queries_by_rows() {
     let patterns = ["?s :p ?o", "?s :number ?o", "?s ?p ?o", "?s owl:sameAs ?o"];
-    let tests =
-        ["", "FILTER isBLANK(?e)", "FILTER isLITERAL(?e)", "FILTER (?e > 50)", "FILTER REGEX(STR(?e), '1$')"];
+    let tests = [
+        "",
+        "FILTER isBLANK(?e)",
+        "FILTER isLITERAL(?e)",
+        "FILTER (?e > 50)",
+        "FILTER REGEX(STR(?e), '1$')",
+        "FILTER REGEX(STR(?e), '[123]$')",
+    ];
     let results = [
         "(COUNT(*) AS ?n)",
         "(COUNT(DISTINCT ?e) AS ?n)",

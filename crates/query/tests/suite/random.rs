@@ -16,7 +16,7 @@ use crate::{
 
 #[test]
 fn answers_are_those_of_the_plain_graph() {
-    (0..150).for_each(check);
+    (0..150).chain([1017]).for_each(check);
 }
 
 #[test]

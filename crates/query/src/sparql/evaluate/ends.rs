@@ -214,7 +214,7 @@ impl Evaluator<'_> {
                 |end: &mut End| fold.is_distinct && self.closure.layout().is_spread(spec.order, end.0);
             let hubs = others.extract_if(.., may_repeat).map(|(key, _)| self.with(fold.end, Value::Key(key)));
             self.run(&for_rows, hubs.collect(), &mut |rows| groups.add(&[], &rows))?;
-            self.fold_keys(&fold, &others, groups).map(|()| true)
+            self.fold_keys(&fold, &others, groups)
         })?;
         Ok(true)
     }
@@ -249,7 +249,7 @@ impl Evaluator<'_> {
         self.budget.proceed()
     }
 
-    /// Matches `step` only for the terms that pass, if `rest` begins by testing one of its ends, and one in `share` of the first passes at most.
+    /// Matches `step` only for the terms that pass, if `rest` begins by testing one of its ends, and one in `share` of a sample passes at most.
     /// Says whether it has. The `sink` does `rest`, and so also tests what the owners have not named.
     pub(super) fn match_passing(
         &self,
@@ -280,39 +280,47 @@ impl Evaluator<'_> {
             return Ok(false);
         }
         // A term that is over a limit is left to the filter, since a LIMIT may never get to it.
-        let (formula, mut hubs) = (test.formula.deferring_limits(), HashSet::new());
-        let (spec, mut is_first, mut pays) = (pattern.spec(step, end, Detail::Text, only), true, true);
-        self.closure.ends(&spec, FIRST_FETCH_ROWS.max(self.wanted_rows.get() / 16), &mut |pages| {
-            let (listed, mut values) = (pages.iter().map(EndsPage::listed).sum::<usize>(), Vec::new());
-            for EndsPage { named: (ends, texts), others, .. } in pages {
-                self.charge_with(|| ends.len());
-                for (text, (key, _)) in texts.iter().zip(ends) {
-                    if formula.holds(&[Some(Argument::parse(text))])? {
-                        values.push(Value::Term(Term { text: text.into(), key: Some(Some(key)) }));
-                    }
-                    self.budget.tick()?;
+        let formula = test.formula.deferring_limits();
+        let passing = |EndsPage { named: (ends, texts), others, .. }: EndsPage| {
+            let mut values = Vec::from_iter(others.into_iter().map(|(key, _)| Value::Key(key)));
+            self.charge_with(|| ends.len());
+            for (text, (key, _)) in texts.iter().zip(ends) {
+                if formula.holds(&[Some(Argument::parse(text))])? {
+                    values.push(Value::Term(Term { text: text.into(), key: Some(Some(key)) }));
                 }
-                let is_new =
-                    |key: &Id| !self.closure.layout().is_spread(spec.order, *key) || hubs.insert(*key);
-                values.extend(others.into_iter().map(|end| end.0).filter(is_new).map(Value::Key));
+                self.budget.tick()?;
             }
-            pays = !std::mem::take(&mut is_first) || share * values.len() <= listed;
-            if pays {
-                let matching = &mut |rows: Vec<Row>| match rows.is_empty() {
-                    true => self.budget.proceed(),
-                    false => self.matching(step, rest, only, None, rows, sink),
-                };
-                self.batched(matching, |out| {
-                    values.into_iter().try_for_each(|value| {
+            Ok::<_, crate::Error>(values)
+        };
+        // The other ways share out the matches differently. So all tasks must choose alike, and take the same sample.
+        let sample =
+            self.closure.first_ends(&pattern.spec(step, end, Detail::Text, None), FIRST_FETCH_ROWS)?;
+        if sample.listed() < share * passing(sample.clone())?.len() {
+            return Ok(false);
+        }
+        let (spec, mut hubs) = (pattern.spec(step, end, Detail::Text, only), HashSet::new());
+        let mut is_new = |value: &Value| {
+            value
+                .key()
+                .is_some_and(|key| !self.closure.layout().is_spread(spec.order, key) || hubs.insert(key))
+        };
+        let matching = &mut |rows: Vec<Row>| match rows.is_empty() {
+            true => self.budget.proceed(),
+            false => self.matching(step, rest, only, None, rows, sink),
+        };
+        self.closure.ends(&spec, self.wanted_rows.get(), &mut |pages| {
+            self.batched(matching, |out| {
+                for page in pages {
+                    for value in passing(page)?.into_iter().filter(&mut is_new) {
                         let mut seed = row.clone();
                         seed.values[end] = value;
-                        out.push(seed)
-                    })
-                })?;
-            }
-            Ok(pays)
+                        out.push(seed)?;
+                    }
+                }
+                Ok(())
+            })
         })?;
-        Ok(pays)
+        Ok(true)
     }
 
     /// The row that binds only one `variable`.
