@@ -167,11 +167,13 @@ impl Evaluator<'_> {
         };
         let spec = pattern.spec(step, fold.end, fold.detail, only);
         if !fold.is_distinct && !step.cliques.is_empty() {
-            // The other end's aliases cost a second pass, which a few matches can do without.
+            // The other end's aliases cost a second pass, which a few matches can do without. A trial has room for the pass.
             let sink = &mut |rows| self.run(steps, rows, &mut |rows| groups.add(&[], &rows));
-            if self.wanting(FETCH_ROWS, || {
-                self.match_passing((step, steps), only, &[self.unit()], FOLD_SHARE, sink)
-            })? {
+            if self.trial.is_none()
+                && self.wanting(FETCH_ROWS, || {
+                    self.match_passing((step, steps), only, &[self.unit()], FOLD_SHARE, sink)
+                })?
+            {
                 return Ok(true);
             }
             let (view, by, keys) = (View::Expanded, Some(spec.order), spec.keys.clone());
