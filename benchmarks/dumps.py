@@ -217,8 +217,8 @@ def verdict(bounds: tuple[float, float] | None, value: float) -> str:
     return f" (must {must}, aim {aim}: {'MISSED' if value > must else 'met' if value > aim else 'aim met'})"
 
 
-def parsed_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def parsed_options(about: str | None = __doc__, nights: int = 10) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=about, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", help="the one to measure (default: a release build of this tree)")
     parser.add_argument("--baseline", help="the one that gives the unit (default: a build of release 0.5, from git)")
     parser.add_argument("--generator", help="one that has `generate --dump` (default: --binary)")
@@ -228,7 +228,7 @@ def parsed_options() -> argparse.Namespace:
     parser.add_argument("--triples", default="20M", help="of the first dump (default: 20M)")
     parser.add_argument("--folder", type=Path, default=ROOT / "target", help="for the nodes' data and the dumps")
     for name, default, meaning in [
-        ("nights", 10, "after the first dump"),
+        ("nights", nights, "after the first dump"),
         ("files", 16, "of each dump"),
         ("seed", 0, "of the graph"),
         ("nodes", 4, "how many"),

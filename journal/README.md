@@ -200,6 +200,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [An id lives in one place](one-place-for-an-id.md)
 - [Keeping an erased person out](the-filter.md)
 - [What the filter learns](what-the-filter-learns.md)
+- [A purge without a rebuild](cleaning-a-closure.md)
 - [Acknowledging a write only once the archive has it](waiting-for-the-archive.md)
 - [Which parameters a request may have](parameters.md)
 - [A write that names a dataset changes only its graphs](writing-to-a-dataset.md)

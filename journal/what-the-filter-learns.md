@@ -44,5 +44,8 @@ A publisher's wrong link for one night did the same for good, and so did any wri
 | count them only while that release is the head | A hospital that drops the person, as it was told to, lets the laboratory's values in. |
 | **in the release's record, carried from head to head for the terms that a release lacks** | Chosen. Drafts, withdrawals and backups needed no line. A source that sends the record without the link takes the lesson back. |
 
+Carrying an *alias* lost a living person too: a source of identity links corrects `:ben owl:sameAs :ann` by dropping it, and never names Ben again. So only records are carried.
+A patch that deletes the link, and nothing else of the record in that chunk, takes the lesson back. And `ingest` no longer passes over an unchanged file that has lost rows, since the lesson that took them may have ended.
+
 An alias is learnt only from the filter itself, and not from another lesson, or two sources that both link two names would keep a corrected mistake alive. A repeated `erase` shows the lessons to the operator, and makes them final.
 Until then each release of that source repeats them, at 16 bytes each. A release whose lessons differ is saved even if no row does.

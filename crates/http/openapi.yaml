@@ -427,6 +427,14 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Tags", description: The number that each tag's version had. }
         default: { $ref: "#/components/responses/Problem" }
+  /redacted-tags:
+    get:
+      x-confined: [graphs]
+      summary: The tags whose versions have lost what was erased
+      description: "Each answer from such a version has the header `Tessera-Redacted: true`."
+      responses:
+        "200": { $ref: "#/components/responses/Tags", description: The number of each tag's version. }
+        default: { $ref: "#/components/responses/Problem" }
   /tags/{name}:
     parameters: [$ref: "#/components/parameters/Name"]
     put:
@@ -1120,6 +1128,7 @@ paths:
       security: [token: [admin]]
       parameters:
         - { name: unclear, in: query, schema: { type: boolean, default: true }, description: Whether to list the triples of unclear nodes. }
+        - { name: tagged, in: query, schema: { type: integer }, description: "A tagged version, to search what a purge would keep of it." }
       requestBody:
         required: true
         description: Terms as N-Triples writes them. A list of two is a term and a record that is known to be its own.
@@ -1226,17 +1235,31 @@ paths:
       responses:
         "200": { description: The status no longer asks for that., content: { application/json: { schema: { type: "null" } } } }
         default: { $ref: "#/components/responses/Problem" }
+  /admin/redactions/{version}:
+    parameters:
+      - $ref: "#/components/parameters/Turn"
+      - { name: version, in: path, required: true, schema: { type: integer } }
+    post:
+      summary: Delete triples and their conclusions from what a purge will keep of a tagged version
+      security: [token: [admin]]
+      requestBody:
+        required: true
+        description: A patch that only deletes.
+        content: { application/rdf-patch: {} }
+      responses:
+        "200": { description: Readers get the result after the next purge., content: { application/json: { schema: { type: "null" } } } }
+        default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
     parameters: [$ref: "#/components/parameters/Turn"]
     post:
       summary: Erase from every disk what the batches so far no longer assert
-      description: The run publishes a version, drops all earlier ones, and is `running` until every node that is up has erased. The batches so far can no longer be withdrawn.
+      description: The run publishes a version, drops all earlier ones that have no tag, and is `running` until every node that is up has erased. The batches so far can no longer be withdrawn.
       security: [token: [admin]]
       parameters:
         - { name: Tessera-Request, in: header, schema: { type: integer }, description: "A random number that is the same in each try. A try after a lost answer then learns the run of the first, and starts no second purge." }
         - { name: drop-tags, in: query, schema: { type: boolean }, description: "Drops tagged versions too, with their tags." }
       responses:
-        "409": { $ref: "#/components/responses/Problem", description: There are tags. }
+        "409": { $ref: "#/components/responses/Problem", description: A tagged version cannot be read. }
         "202":
           description: The run, which follows any that is in progress.
           content:

@@ -55,6 +55,8 @@ pub use status::{ArchiveStatus, LostBatches, NodeStatus, ShortOfRoom, Status};
 pub const VERSION_HEADER: &str = "tessera-version";
 /// The header that names the draft an answer came from. The version is then its base.
 pub const DRAFT_HEADER: &str = "tessera-draft";
+/// It is `true` in an answer from a tagged version that has lost what was erased.
+pub const REDACTED_HEADER: &str = "tessera-redacted";
 /// The header that names the dataset an answer came from.
 pub const DATASET_HEADER: &str = "tessera-dataset";
 /// The header that names the batch which an update becomes.

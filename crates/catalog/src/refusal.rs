@@ -214,10 +214,14 @@ pub enum Refusal {
     TagInUse { tag: String, version: u64 },
     #[error("the version {version} that had the tag {tag} was lost, or did not come through a restore")]
     TagLost { tag: String, version: u64 },
-    #[error("a purge drops all earlier versions, and some have tags: {0}. Delete those, or say --drop-tags")]
+    #[error(
+        "a purge cannot keep these tags, since no node can read all of their versions, or since they have `.srl` rules and no erasure has rebuilt them: {0}. Bring back the disks, delete those tags, or say --drop-tags"
+    )]
     Tagged(String),
     #[error("a purge is about to drop all versions so far; tag one once it has published")]
     TagDuringPurge,
+    #[error("version {0} may have what has since been erased; tag a later one")]
+    TagBeforeErasure(u64),
     #[error("draft {0} is being published, and other changes wait for that")]
     Publishing(String),
     #[error("{0}")]
@@ -271,6 +275,7 @@ impl Refusal {
                 | Self::TagLost { .. }
                 | Self::Tagged(_)
                 | Self::TagDuringPurge
+                | Self::TagBeforeErasure(_)
                 | Self::Published { .. }
                 | Self::VersionDropped(_)
                 | Self::NotEmpty

@@ -40,6 +40,11 @@ impl<'a> Stream<'a> {
         self.header(tessera_api::VERSION_HEADER)?.parse().ok()
     }
 
+    /// Whether that is a tagged version which has lost what was erased.
+    pub fn is_redacted(&self) -> bool {
+        self.header(tessera_api::REDACTED_HEADER).is_some()
+    }
+
     /// For what is read from a closure, which is then printed or judged without being parsed. A node always names the version.
     pub fn of_a_version(self) -> Result<Self, crate::Error> {
         self.version().ok_or_else(|| crate::Error::Foreign("it names no version".into())).map(|_| self)

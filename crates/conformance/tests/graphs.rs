@@ -2,6 +2,8 @@
 
 #[path = "graphs/budgets.rs"]
 mod budgets;
+#[path = "graphs/cleaning.rs"]
+mod cleaning;
 mod common;
 #[path = "graphs/dense.rs"]
 mod dense;

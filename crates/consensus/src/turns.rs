@@ -141,6 +141,8 @@ impl Ordering {
             | C::Files(F::Close { .. } | F::Fetched { .. } | F::Merge { .. })
             | C::Drafts(
                 D::OpenScratchDraft { .. }
+                | D::OpenRedaction { .. }
+                | D::Redact { .. }
                 | D::OpenDraftPart { .. }
                 | D::PassDatasets { .. }
                 | D::RestoreInDraft { .. }
@@ -149,7 +151,12 @@ impl Ordering {
                 | D::RewriteDrafts { .. },
             )
             | C::Settings(S::NoteArchive { .. })
-            | C::Inputs(I::NoteKeyedHashes { .. } | I::NoteMasks { .. } | I::RewriteBatches { .. })
+            | C::Inputs(
+                I::NoteKeyedHashes { .. }
+                | I::NoteMasks { .. }
+                | I::NoteCleaned { .. }
+                | I::RewriteBatches { .. },
+            )
             | C::Inputs(I::RestorePart { .. } | I::RefillBatch { .. } | I::Fold(_) | I::Collect { .. })
             | C::Inputs(I::Seal { .. } | I::Reopen { .. } | I::Repack { .. })
             | C::Runs(R::StartAttempt { .. } | R::EndAttempt { .. } | R::MoveWork { .. })

@@ -38,3 +38,8 @@ pub use execution::{
 pub use fuzzing::Envelopes;
 pub use timely::communication::allocator::zero_copy::stream::Stream;
 pub use worker::{Assignment, Peers, StoredClosure, run, run_alone, run_in_turn};
+
+/// The terms that a closure of so many `partitions` must have under these `rules`, even if no triple has them.
+pub fn constants(rules: &tessera_rules::RuleSet, partitions: usize) -> tessera_rdf::Terms {
+    plan::Program::new(rules, partitions).constants.terms()
+}

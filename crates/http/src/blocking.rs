@@ -125,7 +125,7 @@ pub(crate) async fn sought(uploads: &Uploads, all: Vec<TermOrRecord>) -> Result<
         let with = |marks| terms.iter().filter(move |it| filter.marks(it.as_bytes()).contains(marks));
         let (erased, is_any_blocked) =
             (with(Marks::ERASED).cloned().collect(), with(Marks::BLOCKED).next().is_some());
-        Sought { terms, known, owners, learnt, erased, is_any_blocked }
+        Sought { terms, known, owners, learnt, erased, is_any_blocked, tagged: None }
     };
     spawn_blocking(find).await.map_err(Problem::internal)
 }

@@ -44,6 +44,7 @@ mod problem;
 mod protection;
 mod publication;
 mod publishers;
+mod redaction;
 mod releases;
 mod reservation;
 mod runs;

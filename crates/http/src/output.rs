@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::http::header::{CACHE_CONTROL, ETAG, VARY};
 use axum::http::{HeaderName, HeaderValue, StatusCode, Version};
 use axum::response::{AppendHeaders, Response};
-use tessera_api::{DATASET_HEADER, DRAFT_HEADER, VERSION_HEADER};
+use tessera_api::{DATASET_HEADER, DRAFT_HEADER, REDACTED_HEADER, VERSION_HEADER};
 use tessera_read::{ClosureName, Output};
 
 use crate::Problem;
@@ -41,6 +41,7 @@ pub(crate) fn version_headers(name: &ClosureName) -> AppendHeaders<Vec<(HeaderNa
     ];
     headers.extend(name.draft.clone().map(|draft| (HeaderName::from_static(DRAFT_HEADER), draft)));
     headers.extend(name.dataset.clone().map(|dataset| (HeaderName::from_static(DATASET_HEADER), dataset)));
+    headers.extend(name.is_redacted.then(|| (HeaderName::from_static(REDACTED_HEADER), "true".to_owned())));
     AppendHeaders(headers)
 }
 

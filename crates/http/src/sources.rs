@@ -74,6 +74,9 @@ pub(crate) async fn list(
                 None => vec![head.graph.clone()],
             };
             let named = Some(&*head.source).filter(|it| *it != UNNAMED_GRAPH);
+            let mut release = found.listed(&head.batch, batch);
+            let filtered = batch.source.traces.filtered.as_ref().filter(|it| it.triples > it.masked);
+            release.batch.left_out = filtered.map(ToString::to_string);
             listed.push(ListedSource {
                 mixed: !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?)
                     || (batch.source.released_graphs().is_some()
@@ -86,7 +89,7 @@ pub(crate) async fn list(
                 corrections: corrections.then(|| counts.get(&head.source).copied().unwrap_or_default()),
                 older_files: older.remove(&head.graph).unwrap_or_default(),
                 unclear: batch.source.traces.unclear_nodes(),
-                head: caller.view_of(found.listed(&head.batch, batch), &sequences),
+                head: caller.view_of(release, &sequences),
             });
         }
     }

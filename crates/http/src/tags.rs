@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::extract::{Path, Query, State};
-use axum::routing::{get, put};
+use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde::Deserialize;
 use tessera_catalog::SettingCommand;
@@ -21,6 +21,8 @@ pub(crate) fn routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/tags", get(list))
         .route("/lost-tags", get(lost))
+        .route("/redacted-tags", get(redacted))
+        .route("/admin/redactions/{version}", post(crate::redaction::redact))
         .route("/tags/{name}", put(set).delete(delete))
 }
 
@@ -63,6 +65,12 @@ fn check_tag(name: &str) -> Result<(), Problem> {
 
 async fn list(State(node): State<Arc<Node>>) -> Tags {
     Ok(Json(node.catalog().await?.settings.tags().clone()))
+}
+
+async fn redacted(State(node): State<Arc<Node>>) -> Tags {
+    let catalog = node.catalog().await?;
+    let is_redacted = |version| catalog.outlived(version).is_some_and(|it| catalog.is_redacted(it));
+    Ok(Json(catalog.settings.tags().clone().into_iter().filter(|(_, it)| is_redacted(*it)).collect()))
 }
 
 async fn lost(State(node): State<Arc<Node>>) -> Tags {

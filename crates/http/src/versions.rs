@@ -270,6 +270,8 @@ async fn explain(
 #[serde(deny_unknown_fields)]
 struct MentionsOptions {
     unclear: Option<bool>,
+    /// The number of a version that has a tag.
+    tagged: Option<u64>,
 }
 
 /// The terms are in the body, which is never logged.
@@ -277,10 +279,10 @@ async fn mentions(
     reads: WithReads,
     http: http::Version,
     (Extension(uploads), draft): (Extension<Arc<tessera_ingest::Uploads>>, InDraft),
-    Query(MentionsOptions { unclear }): Query<MentionsOptions>,
+    Query(MentionsOptions { unclear, tagged }): Query<MentionsOptions>,
     Json(terms): Json<Vec<crate::blocking::TermOrRecord>>,
 ) -> Result<Response, Problem> {
-    let terms = crate::blocking::sought(&uploads, terms).await?;
+    let terms = tessera_read::Sought { tagged, ..crate::blocking::sought(&uploads, terms).await? };
     Ok((
         [(CONTENT_TYPE, "application/json")],
         body(

@@ -17,12 +17,7 @@ pub(crate) async fn call<C, T>(node: &Node, to: NodeId, request: &C) -> Result<T
 where
     C: Call<Reply = Result<T, String>>,
 {
-    let catalog = node.consensus.local();
-    catalog.members.nodes().get(&to).ok_or_else(|| Error::unavailable("a node has been removed"))?;
-    let addressee = tessera_consensus::addressee(&catalog, to);
-    drop(catalog);
-    let reply = node.while_up(to, node.network.call(&addressee, request, TIME_MAX)).await?;
-    reply.map_err(Error::unavailable)?.map_err(Error::unavailable)
+    node.call_while_up(to, request, TIME_MAX).await
 }
 
 /// The nodes among which some tasks are shared.

@@ -269,7 +269,7 @@ impl Uploads {
         });
         release::start(&uploads);
         seeking::start(&uploads);
-        node.spawn("purge", purge::keep_rewriting(uploads.clone()));
+        purge::start(&uploads);
         node.spawn("erasures", erasures::keep_counting(uploads.clone()));
         fold::start(&uploads);
         later::start(node);

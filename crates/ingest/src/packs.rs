@@ -70,6 +70,13 @@ impl<'a> NewFiles<'a> {
         Ok(file)
     }
 
+    /// Takes note of one that another node has written under such a name.
+    pub fn add(&self, file: NewFile) -> FileId {
+        let id = file.label.id;
+        self.written.lock().insert(id, file);
+        id
+    }
+
     /// [Adds](Pack::add) a chunk to a pack. It cannot be read until [`Self::end_pack`].
     pub async fn pack(&self, chunk: Chunk, bytes: &[u8]) -> Result<Chunk, Error> {
         let (packed, is_full) = {

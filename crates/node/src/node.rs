@@ -133,6 +133,33 @@ impl Node {
         Ok(self.consensus.propose(command).boxed().await?)
     }
 
+    /// Makes a call whose reply may be an error in words. Gives up once the catalog has that node down.
+    pub async fn call_while_up<C, T>(&self, to: NodeId, request: &C, time_max: Duration) -> Result<T, Error>
+    where
+        C: tessera_peer::Call<Reply = Result<T, String>>,
+    {
+        let catalog = self.consensus.local();
+        catalog.members.nodes().get(&to).ok_or_else(|| Error::unavailable("a node has been removed"))?;
+        let addressee = tessera_consensus::addressee(&catalog, to);
+        drop(catalog);
+        let reply = self.while_up(to, self.network.call(&addressee, request, time_max)).await?;
+        reply.map_err(Error::unavailable)?.map_err(Error::unavailable)
+    }
+
+    /// Has a method of some `state` answer such calls.
+    pub fn answer<S, C, T, F>(&self, state: &Arc<S>, handler: fn(Arc<S>, C) -> F)
+    where
+        S: Send + Sync + 'static,
+        C: tessera_peer::Call<Reply = Result<T, String>>,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let state = state.clone();
+        self.network.handle(move |request| {
+            let reply = handler(state.clone(), request);
+            async move { reply.await.map_err(|error| error.to_string()) }
+        });
+    }
+
     /// Waits for `work` on another node, but only as long as the catalog holds that node to be up.
     pub async fn while_up<T>(&self, other: NodeId, work: impl Future<Output = T>) -> Result<T, FileError> {
         let mut catalog = self.consensus.watch();

@@ -12,6 +12,7 @@
 
 mod calls;
 mod child;
+mod cleaning;
 mod coordinator;
 mod header;
 mod member;
@@ -39,6 +40,7 @@ const ASKING_TIME_MAX: Duration = Duration::from_secs(1);
 pub fn start(node: &Arc<Node>) {
     node.network.handle(async |_: calls::Ping| ());
     coordinator::start(node);
+    cleaning::start(node);
     Slot::ALL.into_iter().for_each(|slot| node.spawn("member", member::take_part(node.clone(), slot)));
     node.spawn("merge", merge::keep_merging(node.clone()));
 }

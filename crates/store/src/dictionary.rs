@@ -6,6 +6,8 @@
 //!
 //! The terms of a block are read with the last [table](crate::symbols) before that block.
 
+mod holes;
+
 use std::{
     io,
     num::NonZero,

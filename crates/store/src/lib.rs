@@ -10,6 +10,7 @@
 mod births;
 mod blocks;
 mod cache;
+mod cleaning;
 mod columns;
 mod contents;
 mod derived;
@@ -37,6 +38,7 @@ mod tuples;
 pub use births::{Births, Born};
 pub use blocks::Blocks;
 pub use cache::{cached_bytes, set_cache_room};
+pub use cleaning::{HOLE, Usage};
 pub use derived::Derived;
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use serde::{Deserialize, Serialize};
 use tessera_rdf::{Action, Band, Chunk, ChunkBuilder, IdentityHash};
 
 /// A chunk's number in the list, and an operation's number in the chunk.
@@ -13,19 +14,21 @@ type Place = (u32, u32);
 const EVERY_GRAPH: u128 = 1;
 
 /// Where each graph was last cleared, and each quad last deleted. They are known by 128 bits of a hash.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Removals {
     seed: u64,
     /// Those that undo any earlier addition.
     of_all: HashMap<u128, Place>,
     /// Those of releases, which undo only the additions of releases.
     of_supplied: HashMap<u128, Place>,
+    /// Part of the hash of each subject that has lost a triple, which spares nearly all other rows a hash.
+    subjects: HashSet<u32>,
 }
 
 impl Removals {
     /// With a random `seed`, nobody can prepare two quads that have the same hash.
     pub fn new(seed: u64) -> Self {
-        Self { seed, of_all: HashMap::new(), of_supplied: HashMap::new() }
+        Self { seed, of_all: HashMap::new(), of_supplied: HashMap::new(), subjects: HashSet::new() }
     }
 
     /// Takes note of what the chunk with this `number` removes. Chunks must come in order.
@@ -39,32 +42,53 @@ impl Removals {
                 Action::Add => {}
                 Action::Clear => drop(places.insert(graph, place)),
                 Action::Delete | Action::DeleteEverywhere => {
-                    places.extend(triples.iter().map(|it| (quad_hash(&terms, graph, it), place)))
+                    places.extend(triples.iter().map(|it| (quad_hash(&terms, graph, it), place)));
+                    self.subjects.extend(triples.iter().map(|it| terms[it[0] as usize] as u32));
                 }
             }
         }
     }
 
-    /// The additions of a chunk that nothing noted undoes, with only the terms that they use. `None` if that is the whole
-    /// chunk. Its own removals must have been noted.
-    pub fn apply(&self, number: u32, band: Band, chunk: &Chunk) -> Option<Chunk> {
-        let (terms, mut left) = (term_hashes(self.seed, chunk), ChunkBuilder::default());
-        let additions = (0..).zip(chunk.changes()).filter(|(_, (action, ..))| *action == Action::Add);
-        for (operation, (_, graph, triples)) in additions {
-            let (name, graph) = (chunk.graph(graph), graph_hash(&terms, graph));
-            for triple in triples {
-                if self.last_removal(&terms, band, graph, triple) < Some((number, operation)) {
-                    left.push(Action::Add, name, triple.map(|position| chunk.terms.get(position as usize)));
+    /// Hands `take` the number of each addition of a chunk that something noted undoes.
+    pub fn for_each_undone(&self, number: u32, band: Band, chunk: &Chunk, mut take: impl FnMut(u32)) {
+        let (mut terms, mut first) = (vec![None; chunk.terms.len()], 0);
+        let mut hash = |at: u32| {
+            *terms[at as usize].get_or_insert_with(|| term_hash(self.seed, chunk.terms.get(at as usize)))
+        };
+        for (operation, (action, graph, triples)) in (0..).zip(chunk.changes()) {
+            let (graph, place) = (graph.map_or(0, &mut hash), Some((number, operation)));
+            let (is_cleared, mut last) = (self.last_of(band, &[graph]) > place, None);
+            for (row, triple) in (first..).zip(triples).take_while(|_| action == Action::Add) {
+                last.take_if(|(subject, _)| *subject != triple[0]);
+                let look_up = || {
+                    (
+                        triple[0],
+                        !self.subjects.is_empty() && self.subjects.contains(&(hash(triple[0]) as u32)),
+                    )
+                };
+                let is_deleted = last.get_or_insert_with(look_up).1 && {
+                    let terms = triple.map(&mut hash);
+                    self.last_of(band, &[graph, EVERY_GRAPH].map(|it| quad_hash(&terms, it, &[0, 1, 2])))
+                        > place
+                };
+                if is_cleared || is_deleted {
+                    take(row);
                 }
             }
+            first += triples.len() as u32;
         }
-        let left = left.finish();
-        let is_whole = chunk.changes().all(|(action, ..)| action == Action::Add)
-            && (left.triples.len(), left.terms.len()) == (chunk.triples.len(), chunk.terms.len());
-        (!is_whole).then_some(left)
     }
 
-    /// The same, but the chunk keeps its own removals.
+    /// The other additions of a chunk, with only the terms that they use.
+    #[cfg(test)]
+    fn apply(&self, number: u32, band: Band, chunk: &Chunk) -> Option<Chunk> {
+        let (mut undone, mut left) = (BTreeSet::new(), ChunkBuilder::default());
+        self.for_each_undone(number, band, chunk, |row| _ = undone.insert(row as usize));
+        left.append(chunk, |row, action| action == Action::Add && !undone.contains(&row));
+        Some(left.finish())
+    }
+
+    /// A chunk without those, and without their terms. It keeps its own removals. `None` if that is the whole chunk.
     pub fn apply_to_additions(&self, number: u32, band: Band, chunk: &Chunk) -> Option<Chunk> {
         let terms = term_hashes(self.seed, chunk);
         filtered(chunk, |(operation, action, graph), triple| {
@@ -86,7 +110,10 @@ impl Removals {
     }
 
     fn last_removal(&self, terms: &[u128], band: Band, graph: u128, triple: &[u32; 3]) -> Option<Place> {
-        let keys = [graph, quad_hash(terms, graph, triple), quad_hash(terms, EVERY_GRAPH, triple)];
+        self.last_of(band, &[graph, quad_hash(terms, graph, triple), quad_hash(terms, EVERY_GRAPH, triple)])
+    }
+
+    fn last_of(&self, band: Band, keys: &[u128]) -> Option<Place> {
         let places = [&self.of_all].into_iter().chain((band != Band::Edit).then_some(&self.of_supplied));
         places.flat_map(|places| keys.iter().filter_map(|key| places.get(key))).max().copied()
     }
@@ -158,7 +185,11 @@ impl Survivors {
 }
 
 fn term_hashes(seed: u64, chunk: &Chunk) -> Vec<u128> {
-    chunk.terms.iter().map(|term| IdentityHash::of(&[&seed.to_le_bytes(), term])).collect()
+    chunk.terms.iter().map(|term| term_hash(seed, term)).collect()
+}
+
+fn term_hash(seed: u64, term: &[u8]) -> u128 {
+    IdentityHash::of(&[&seed.to_le_bytes(), term])
 }
 
 fn graph_hash(terms: &[u128], graph: Option<u32>) -> u128 {

@@ -65,7 +65,7 @@ impl Catalog {
 
     /// Whether a draft's base has this batch, or the base of a closure from which a draft may yet catch up.
     pub(crate) fn is_held_by_a_draft(&self, batch: &Batch) -> bool {
-        let of_previews = self.drafts.previews.values().filter(|it| it.dataset.is_none()).map(|it| it.base);
+        let of_previews = self.drafts.previews.values().filter(|it| it.is_of_draft()).map(|it| it.base);
         self.drafts
             .open
             .values()

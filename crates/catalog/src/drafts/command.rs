@@ -29,6 +29,10 @@ pub enum DraftCommand {
     OpenDraftPart { draft: String, part: crate::DraftPart },
     /// Gives a job that reads a closure its [scratch draft](crate::scratch_draft), which begins as that closure.
     OpenScratchDraft { job: JobId },
+    /// The same for a job that reads the [closure for a tag](crate::Catalog::closure_for_tag).
+    OpenRedaction { job: JobId },
+    /// Puts the closure of that scratch draft in the place of the one that it began as. Closes the job.
+    Redact { job: JobId },
     /// Makes the `preview` the next [`Outcome::Version`], if it has all live changes and then all of the draft's. Closes the job.
     /// If the draft changes datasets, it only starts the [`Outcome::Run`] that publishes the draft once they are ready.
     /// The version and the one before it stay for `kept_ms`, so that there is time to tag it and to see what it changed.
@@ -99,7 +103,9 @@ impl Catalog {
             C::CatchUpDraft { draft } => self.catch_up_draft(draft)?,
             C::CancelDraft { draft, id, at_ms } => self.cancel_draft(draft, *id, *at_ms)?,
             C::OpenDraftPart { draft, part } => self.open_draft_part(draft, part)?,
-            C::OpenScratchDraft { job } => self.open_scratch_draft(*job)?,
+            C::OpenScratchDraft { job } => self.open_scratch_draft(*job, false)?,
+            C::OpenRedaction { job } => self.open_scratch_draft(*job, true)?,
+            C::Redact { job } => self.redact(*job)?,
             C::PublishDraft { job, checker, draft, preview, kept_ms, at_ms } => {
                 self.runs.expect_draft(*checker, *kept_ms);
                 return self.publish_draft(*job, draft, *preview, *at_ms);

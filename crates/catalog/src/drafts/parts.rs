@@ -99,8 +99,14 @@ impl Catalog {
         }
         (own.base, own.base_sequence, own.room) = (whole.base, whole.base_sequence, whole.room);
         own.stranded = whole.stranded;
-        own.scratch =
-            Some(Scratch { job: None, base: own.base, parent: name.to_owned(), inherited, dataset });
+        own.scratch = Some(Scratch {
+            job: None,
+            base: own.base,
+            parent: name.to_owned(),
+            inherited,
+            dataset,
+            redacts: None,
+        });
         self.drafts.open.insert(own_name.clone(), Arc::new(own));
         if has_moved {
             self.restart_runs_of(&own_name, "the draft was given another base");

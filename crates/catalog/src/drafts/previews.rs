@@ -32,6 +32,9 @@ pub struct Preview {
     /// Whether a purge has made it, to stand in for the closure of the version before `base`.
     #[serde(default)]
     pub(crate) is_stand_in: bool,
+    /// If it is what a purge keeps of `base`, since that has a tag.
+    #[serde(default)]
+    pub for_tag: Option<crate::ForTag>,
     pub(crate) draft_id: u64,
     pub(crate) base_sequence: u64,
     /// It lists no batches.
@@ -40,6 +43,11 @@ pub struct Preview {
 }
 
 impl Preview {
+    /// Whether it is neither that of a dataset nor that of a tag.
+    pub fn is_of_draft(&self) -> bool {
+        self.dataset.is_none() && self.for_tag.is_none()
+    }
+
     /// A copy, under the number that an unused `id` gives.
     pub(crate) fn numbered(&self, id: JobId) -> Self {
         Self { record: Version { version: FIRST_NUMBER + id.0, ..self.record.clone() }, ..self.clone() }
@@ -101,7 +109,7 @@ impl Catalog {
                 .drafts
                 .previews
                 .iter()
-                .find(|(_, it)| it.run == run && it.dataset.is_none() && !super::is_scratch_draft(&it.draft))
+                .find(|(_, it)| it.run == run && it.is_of_draft() && !super::is_scratch_draft(&it.draft))
                 .map(|(number, _)| *number),
         }
     }
@@ -156,7 +164,7 @@ impl Catalog {
     pub(crate) fn drop_old_previews(&mut self) {
         self.forget_old_closures_of_datasets();
         for (number, preview) in self.drafts.previews.clone() {
-            if self.is_needed_as_stand_in(&preview) {
+            if self.is_needed_as_stand_in(&preview) || self.is_needed_for_tag(number, &preview) {
                 continue;
             }
             if let Some(dataset) = &preview.dataset

@@ -156,6 +156,19 @@ impl Catalog {
     /// The closure of its base. That of a dataset stands for all of the base's batches.
     pub(crate) fn start_of_running_draft(&self) -> Option<Arc<ClosureFiles>> {
         let base = self.running_draft().0.base;
+        if let Some(number) = self.running_draft().0.redacted_closure() {
+            let (batches, own) =
+                (self.kept_closure(base)?.batches.clone(), ClosureFiles::clone(self.kept_closure(number)?));
+            let own = ClosureFiles { batches, ..own };
+            let is_outdated = self.is_outdated(self.base_of(number)) && !self.is_redacted(number);
+            let rules = self.rules_of_running_draft();
+            return Some(Arc::new(
+                match is_outdated || rules != own.rules || rules.iter().any(|it| it.is_upper()) {
+                    true => ClosureFiles { rules, header: Arc::default(), fixpoint: false, ..own },
+                    false => own,
+                },
+            ));
+        }
         let base = self.runs.main().closures.get(&base).filter(|_| !self.is_outdated(base))?;
         let Some(dataset) = self.dataset_of_running_draft() else { return Some(base.clone()) };
         let own = ClosureFiles::clone(self.kept_closure(dataset.closure)?);
@@ -169,8 +182,9 @@ impl Catalog {
             None => self.rules_of(self.version(draft.base).expect("a base has been published")),
         };
         let of_dataset = self.dataset_of_running_draft().map(|dataset| &dataset.rules);
+        let of_tag = draft.redacted_closure().and_then(|it| self.kept_closure(it)).map(|it| &it.rules);
         crate::runs::edition::renewed(
-            of_dataset.or(draft.contents_after(changes).rules).unwrap_or_else(of_base),
+            of_dataset.or(of_tag).or(draft.contents_after(changes).rules).unwrap_or_else(of_base),
         )
     }
 
@@ -257,6 +271,7 @@ impl Catalog {
         let &mut Draft { id: draft_id, base, base_sequence, stranded, .. } = draft;
         let preview = Preview {
             is_stand_in: false,
+            for_tag: None,
             has_stranded: stranded.is_some(),
             draft: name,
             dataset: None,

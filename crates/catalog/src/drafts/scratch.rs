@@ -25,6 +25,9 @@ pub(crate) struct Scratch {
     pub inherited: usize,
     #[serde(default)]
     pub dataset: Option<ScratchDataset>,
+    /// The closure of a tag, which takes the place of the base's, so that it can be [redacted](crate::ForTag).
+    #[serde(default)]
+    pub redacts: Option<u64>,
 }
 
 /// The dataset whose graphs are all that a scratch draft has.
@@ -47,6 +50,10 @@ pub fn is_scratch_draft(name: &str) -> bool {
 }
 
 impl Draft {
+    pub(crate) fn redacted_closure(&self) -> Option<u64> {
+        self.scratch.as_ref()?.redacts
+    }
+
     /// Its changes, less those that are another draft's.
     pub(super) fn own_changes(&self) -> impl Iterator<Item = &DraftChange> {
         self.changes.range(self.scratch.as_ref().map_or(0, |it| it.inherited)..).map(|(_, change)| &**change)
@@ -59,8 +66,8 @@ impl Catalog {
         if is_scratch_draft(name) { Err(Refusal::UnknownDraft(name.to_owned())) } else { self.draft(name) }
     }
 
-    /// It begins as the closure that the `job` reads.
-    pub(crate) fn open_scratch_draft(&mut self, job: JobId) -> Result<(), Refusal> {
+    /// It begins as the closure that the `job` reads. If it `redacts` that, its base is only there to number its batches.
+    pub(crate) fn open_scratch_draft(&mut self, job: JobId, redacts: bool) -> Result<(), Refusal> {
         let Some(&Purpose::Read(read)) = self.files.jobs().get(&job).map(|it| &it.purpose) else {
             return Err(Refusal::Closed(job));
         };
@@ -79,16 +86,24 @@ impl Catalog {
                 closure: read,
             })
         });
-        let (latest, preview) = (self.latest().version, preview.filter(|_| dataset.is_none()));
+        let (latest, preview) = (self.latest().version, preview.filter(|_| dataset.is_none() && !redacts));
         let base = match &dataset {
             Some(it) if self.closure_in(latest, Some(&it.definition.name))? == read => latest,
             Some(_) => return Err(Refusal::Changed(latest)),
+            None if redacts => latest,
             None => self.base_of(read),
         };
         let id = self.new_job_id().0;
         let (parent, inherited) =
             preview.as_ref().map(|it| (it.draft.clone(), it.changes)).unwrap_or_default();
-        let scratch = Some(Scratch { job: Some(job), base, parent, inherited, dataset });
+        let scratch = Some(Scratch {
+            job: Some(job),
+            base,
+            parent,
+            inherited,
+            dataset,
+            redacts: redacts.then_some(read),
+        });
         let mut draft =
             Draft { id, base, base_sequence: self.last_published_sequence(), scratch, ..Draft::default() };
         if let Some(preview) = preview {
@@ -121,7 +136,9 @@ impl Catalog {
 
     pub(super) fn discard_scratch_drafts(&mut self) {
         for (name, draft) in self.drafts.open.clone().range(MARK.to_string()..) {
-            let Some(Scratch { job, base, parent, inherited, dataset }) = &draft.scratch else { continue };
+            let Some(Scratch { job, base, parent, inherited, dataset, .. }) = &draft.scratch else {
+                continue;
+            };
             let theirs = self.drafts.open.get(parent).into_iter().flat_map(|it| it.changes.values());
             let shared = draft.changes.values().zip(theirs).take_while(|(own, theirs)| own == theirs).count();
             let is_needed = match job {

@@ -48,7 +48,7 @@ pub enum InputCommand {
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
-    /// It is refused while there are tags, unless it is to `drop_tags` when it publishes.
+    /// Tagged versions [outlive](crate::ForTag) it, unless it is to `drop_tags` when it publishes.
     /// If there are followers, waiting changes that may delete get a version of their own before it.
     /// A `request` that has been accepted before only learns its run.
     Purge { at_ms: u64, drop_tags: bool, request: Option<u64> },
@@ -60,6 +60,8 @@ pub enum InputCommand {
     NoteKeyedHashes { run: u64, hashes: Vec<(String, tessera_api::KeyedHash)> },
     /// The purge of `run` is about to take the rows that mask from these batches, which are live or in the drafts with these names.
     NoteMasks { run: u64, masks: Vec<(Option<String>, String, Vec<tessera_api::HashedMasks>)> },
+    /// Records what the holders have made of a closure for a purge, or else that they have failed. Closes the job.
+    NoteCleaned { what: crate::ToClean, cleaned: Option<crate::Cleaned> },
     /// Records what is to remain of those batches up to `through` that change. Closes the job.
     RewriteBatches {
         job: JobId,
@@ -146,9 +148,13 @@ impl Catalog {
             C::Purge { request: Some(request), .. } if let Some(run) = self.purge_asked_by(*request) => {
                 return Ok(Outcome::Run(run));
             }
-            C::Purge { drop_tags: false, .. } if !self.settings.tags().is_empty() => self.check_untagged()?,
-            C::Purge { at_ms, request, .. } => {
+            C::Purge { at_ms, request, drop_tags } => {
+                let keeps_tags = !drop_tags && self.inputs.purge.as_ref().is_none_or(|it| it.keeps_tags);
+                if keeps_tags {
+                    self.check_tags_can_be_kept()?;
+                }
                 let run = self.accept_purge(*at_ms)?;
+                self.inputs.purge.iter_mut().for_each(|purge| purge.keeps_tags = keeps_tags);
                 self.note_purge_request(run, *request);
                 return Ok(Outcome::Run(run));
             }
@@ -156,6 +162,7 @@ impl Catalog {
             C::NoteGrace { version, waited_ms } => self.note_grace(*version, *waited_ms),
             C::NoteKeyedHashes { run, hashes } => self.note_keyed_hashes(*run, hashes)?,
             C::NoteMasks { run, masks } => self.note_masks(*run, masks)?,
+            C::NoteCleaned { what, cleaned } => self.note_cleaned(*what, cleaned.as_ref())?,
             C::RewriteBatches { job, run, through, batches, volumes } => {
                 self.rewrite_batches(*job, *run, *through, batches, volumes)?
             }

@@ -105,9 +105,10 @@ impl Catalog {
     /// The versions that need their releases whole.
     pub fn versions_in_use(&self) -> BTreeSet<u64> {
         let readable = self.runs.main().closures.keys().copied().filter(|it| self.is_readable(*it));
-        let previews = self.drafts.previews().values().filter(|it| it.dataset.is_none()).map(|it| it.base);
+        let previews = self.drafts.previews().values().filter(|it| it.is_of_draft()).map(|it| it.base);
         let drafts = self.drafts.open().values().map(|it| it.base).chain(previews);
-        readable.chain(self.settings.tags().values().copied()).chain(drafts).collect()
+        let tagged = self.settings.tags().values().copied().filter(|it| self.outlived(*it).is_none());
+        readable.chain(tagged).chain(drafts).collect()
     }
 
     /// Refuses while something goes by the present chunks of published batches.

@@ -354,6 +354,7 @@ impl Catalog {
             !rewritten.is_empty() || self.lost_purge().is_some() && !self.drafts.open().is_empty();
         fork.missing.extend(self.take_back_drafts(old, &fork.given_up_in_drafts));
         if is_purged {
+            self.settings.drop_tags();
             self.drop_all_before(next);
         }
 

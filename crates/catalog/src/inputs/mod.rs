@@ -1,6 +1,7 @@
 //! What clients have saved: the batches in their order, their purges, and their return from backups.
 
 pub(crate) mod batches;
+pub(crate) mod cleaning;
 pub(crate) mod command;
 pub(crate) mod doubts;
 mod edits;

@@ -1,5 +1,5 @@
-//! Purges. One makes the batches before it final, has them rewritten to hold only what they still assert, builds a version
-//! from that, and then has every node erase the rest.
+//! Purges. One makes the batches before it final, has them rewritten to hold only what they still assert, makes a version
+//! that has [only that](super::cleaning), and then has every node erase the rest.
 //!
 //! Invariants: until its version is published a purge has taken nothing away. That one command swaps the chunks and drops the
 //! earlier versions, and needs every chunk that remains to have its copies. From then on a node cannot become ready without
@@ -19,6 +19,8 @@ use crate::{
 
 /// A purge that has been extended so often has additions wait, since it might otherwise never end.
 const EXTENSIONS_MAX: u32 = 3;
+/// A smaller closure is rebuilt with the waiting deletions sooner than it gets a version for them and is cleaned.
+const CLEANED_TRIPLES_MIN: u64 = 1_000_000;
 
 /// A purge that has been accepted, and has not published yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,9 @@ pub struct Purge {
     /// Whether it has begun again because of such a conclusion, or has too often been extended, so that additions wait too.
     #[serde(default)]
     pub holds_additions: bool,
+    /// Whether tagged versions are to outlive it.
+    #[serde(default)]
+    pub(crate) keeps_tags: bool,
 }
 
 /// What a purge has made of the sealed records.
@@ -166,6 +171,12 @@ impl Catalog {
         {
             found = Some(self.latest().version);
             self.start_run(false, at_ms);
+        } else if self.inputs.purge.is_none()
+            && self.latest().triples >= CLEANED_TRIPLES_MIN
+            && self.cleans()
+            && !(self.may_clean_latest() || self.is_rebuild_due() || self.needs_recomputing())
+        {
+            self.start_run(false, at_ms);
         }
         let run = match self.inputs.purge.clone() {
             Some(purge) if purge.through == through && !self.have_drafts_outgrown_purge() => {
@@ -252,6 +263,7 @@ impl Catalog {
         if self.purge_to_rewrite().is_none_or(|purge| (purge.run, purge.through) != (run, through))
             || *revision != self.inputs.ledger.revision
             || self.drafts_to_rewrite().is_some()
+            || self.tagged_closure_to_clean().is_some()
         {
             return Err(Refusal::Superseded);
         }
@@ -318,7 +330,9 @@ impl Catalog {
 
     /// For the purge whose run has just recorded `version`.
     pub(crate) fn publish_purge(&mut self, version: u64, changes_nothing: bool) {
-        let Some(Purge { through, volumes, sealed_graphs, found, .. }) = self.running_purge().cloned() else {
+        let Some(Purge { through, volumes, sealed_graphs, found, keeps_tags, .. }) =
+            self.running_purge().cloned()
+        else {
             return;
         };
         for (id, batch) in
@@ -336,7 +350,8 @@ impl Catalog {
         self.replace_volumes(volumes, version);
         self.publish_purge_of_drafts();
         self.inputs.purge = None;
-        self.settings.tags().clone().keys().for_each(|tag| self.forget_tag(tag, 0));
+        self.settings.tags().clone().keys().filter(|_| !keeps_tags).for_each(|tag| self.forget_tag(tag, 0));
+        self.keep_only_clean_tags();
         let before = (found.unwrap_or(version)..version - 1).rev();
         let before = Vec::from_iter(before.map_while(|since| self.step_from(since)));
         self.drop_all_before(version);

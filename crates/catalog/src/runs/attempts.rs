@@ -49,6 +49,9 @@ pub struct Run {
     /// Half as many have proved too few for its terms.
     #[serde(default)]
     pub(crate) partitions_min: usize,
+    /// Whether it is a purge that must rebuild, since the holders have failed to clean the latest version.
+    #[serde(default)]
+    pub(crate) cannot_clean: bool,
     /// The attempts that it has lost to its machines.
     #[serde(default)]
     pub(crate) lost: super::moves::LostAttempts,
@@ -117,6 +120,7 @@ impl Run {
             rebuilds_datasets: false,
             finished: None,
             partitions_min: 0,
+            cannot_clean: false,
             lost: Default::default(),
         }
     }

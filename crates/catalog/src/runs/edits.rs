@@ -49,6 +49,11 @@ impl super::Runs {
         rules.iter().for_each(|id| drop(self.rule_sets.remove(id)));
     }
 
+    /// Gives a `new` layout the homes of an `old` one.
+    pub(crate) fn place_like(&mut self, new: crate::LayoutId, old: crate::LayoutId) {
+        self.layouts.insert(new, self.layouts[&old].clone());
+    }
+
     /// A tagged closure has lost a segment.
     pub(crate) fn note_broken(&mut self, closure: u64) {
         self.broken_versions.insert(closure);

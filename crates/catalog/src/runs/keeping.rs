@@ -1,4 +1,4 @@
-//! Versions that are kept because of their names, until a purge drops them all.
+//! Versions that are kept because of their names, until a purge drops their closures.
 
 use super::change_log::ChangeLog;
 use crate::{Catalog, Purpose, Refusal};
@@ -36,7 +36,6 @@ impl Catalog {
             |purpose: &Purpose| matches!(purpose, Purpose::Read(_) | Purpose::Merge | Purpose::Holding(_));
         self.files.close_all(is_of_a_version);
         self.drafts.open().clone().keys().for_each(|name| self.rebase(name));
-        self.settings.drop_tags();
         self.runs.named_until.clear();
         while let Some(earlier) = self.runs.main.closures.first_entry().filter(|entry| *entry.key() < version)
         {

@@ -51,6 +51,7 @@ pub struct Runs {
     /// The versions that requests have named, and until when they are kept for that.
     named_until: BTreeMap<u64, u64>,
     cancellations: Cancellations,
+    last_erasure: u64,
 }
 
 stored_fields!(Runs {
@@ -66,6 +67,7 @@ stored_fields!(Runs {
     optional broken_versions,
     optional named_until,
     optional cancellations,
+    optional last_erasure,
 });
 
 impl Runs {
@@ -108,6 +110,11 @@ impl Runs {
         &self.broken_versions
     }
 
+    /// The last version that has taken in an erasure, or 0. That has redacted only the versions that had tags.
+    pub(crate) fn last_erasure(&self) -> u64 {
+        self.last_erasure
+    }
+
     /// What no repeated request may undo.
     pub fn cancellations(&self) -> &Cancellations {
         &self.cancellations
@@ -123,6 +130,7 @@ impl Runs {
             reports: _, datasets: _,
             // A restore goes without these too, and they quote no data.
             term: _, edition: _, outdated_through: _, layouts: _, broken_versions: _, named_until: _, last_run: _, cancellations: _,
+            last_erasure: _,
         } = self;
         let Branch {
             // History.

@@ -128,6 +128,9 @@ impl Catalog {
             published_ms: Some(at_ms).max(self.latest().published_ms),
             draft: self.runs.main.next_draft.clone().map(Box::new),
         };
+        if self.pending_batches().any(|(id, batch)| batch.is_erasure(id) && batch.withdrawn.is_none()) {
+            self.runs.last_erasure = version;
+        }
         self.runs.main.closures.insert(version, closure);
         self.runs.main.versions.insert(version, Arc::new(record));
         self.runs.main.pending.clear();

@@ -96,6 +96,7 @@ impl Catalog {
     pub(crate) fn start_from_version(&self, slot: Slot) -> Option<Arc<ClosureFiles>> {
         match slot {
             Slot::Live if self.runs.main.dataset_run.is_some() => self.start_of_running_dataset(),
+            Slot::Live if self.running_purge().is_some() => None,
             Slot::Live => self.runs.main.closures.get(&self.latest().version).cloned(),
             Slot::Side => self.start_of_running_draft(),
         }

@@ -5,6 +5,7 @@ pub(crate) mod command;
 mod edits;
 pub(crate) mod options;
 pub(crate) mod protection;
+pub(crate) mod redaction;
 pub(crate) mod shapes;
 pub(crate) mod standing;
 pub(crate) mod tags;

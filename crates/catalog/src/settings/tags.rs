@@ -28,7 +28,7 @@ impl Catalog {
     }
 
     fn kept_for(&self, tag: &str) -> Option<u64> {
-        self.settings.tags.get(tag).copied().filter(|version| self.is_readable(*version))
+        self.settings.tags.get(tag).copied().filter(|version| self.check_readable(*version).is_ok())
     }
 
     /// The name of the setting that gives a version this tag.
@@ -47,7 +47,9 @@ impl Catalog {
     pub(crate) fn follow_tags(&mut self) {
         let mut tags = BTreeMap::new();
         for (tag, version, name) in self.tag_settings() {
-            let is_here = (version == 0 || self.runs.main().closures.contains_key(&version))
+            let is_here = (version == 0
+                || self.runs.main().closures.contains_key(&version)
+                || self.outlived(version).is_some())
                 && self.tag_setting(tag, version) == name;
             tags.entry(tag.to_owned()).and_modify(|it| *it = None).or_insert(is_here.then_some(version));
         }
@@ -69,6 +71,9 @@ impl Catalog {
             return Err(Refusal::TagDuringPurge);
         }
         self.check_readable(version)?;
+        if (1..self.runs.last_erasure()).contains(&version) && !self.is_tagged(version) {
+            return Err(Refusal::TagBeforeErasure(version));
+        }
         match taken.filter(|_| self.kept_for(tag) != Some(version)) {
             Some(other) => Err(Refusal::TagInUse { tag: tag.to_owned(), version: other }),
             None => {
@@ -84,18 +89,13 @@ impl Catalog {
         self.settings.tags.remove(tag);
     }
 
-    /// Refuses a purge that would drop tagged versions.
-    pub(crate) fn check_untagged(&self) -> Result<(), Refusal> {
-        if self.settings.tags.is_empty() {
-            Ok(())
-        } else {
-            Err(Refusal::Tagged(crate::inputs::lost::summary(self.settings.tags.keys())))
-        }
-    }
-
     /// Says why clients cannot read a version that has been published.
     pub fn check_readable(&self, version: u64) -> Result<(), Refusal> {
-        match self.is_readable(version) {
+        let outlived = self.outlived(version).filter(|_| self.is_tagged(version));
+        if outlived.and_then(|it| self.kept_closure(it)).is_some_and(|it| self.is_beyond_repair(it)) {
+            return Err(Refusal::VersionUnreadable(version));
+        }
+        match self.is_readable(version) || outlived.is_some() {
             true => Ok(()),
             false if self.runs.broken_versions().contains(&version) => {
                 Err(Refusal::VersionUnreadable(version))

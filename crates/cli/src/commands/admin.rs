@@ -133,7 +133,7 @@ pub enum Args {
     /// Erase from every disk what has been withdrawn, deleted or replaced, and wait for that. It cannot be undone: earlier
     /// versions are dropped, and the batches so far can no longer be withdrawn
     Purge {
-        /// Drop tagged versions too, with their tags. Without this, a purge is refused while there are any
+        /// Drop tagged versions too, with their tags. Otherwise those lose only what `tessera erase` has taken
         #[arg(long)]
         drop_tags: bool,
         #[command(flatten)]
@@ -220,8 +220,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let status = client.status()?;
             let former = super::status::former_archives(&status);
             progress.line(format!(
-                "purged as of version {}; every node that is up has erased{former}",
-                report.version
+                "purged as of version {}; every node that is up has erased{former}{}",
+                report.version,
+                super::tag::kept_by_purge(&client)?
             ));
             status
         }

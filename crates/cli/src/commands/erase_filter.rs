@@ -1,5 +1,7 @@
 //! `tessera admin block` and `tessera admin owns`, which say what the filter keeps out.
 
+use std::path::PathBuf;
+
 use serde::Serialize;
 use tessera_api::{OwningPath, Prefixes};
 use tessera_client::{Client, Method};
@@ -14,8 +16,11 @@ use crate::units::count;
 #[derive(clap::Args)]
 pub struct Terms {
     /// Terms as in N-Triples, such as '<http://example.org/donor-7>', or names with a --prefix
-    #[arg(required = true, value_name = "TERM")]
+    #[arg(required_unless_present = "from", value_name = "TERM")]
     terms: Vec<String>,
+    /// A file with further terms, one in each line
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
     /// A prefix for the terms; may be repeated. Those of the ingested files do not count here
     #[arg(long = "prefix", value_name = "NAME=IRI", value_parser = parse_prefix)]
     prefixes: Vec<(String, String)>,
@@ -24,7 +29,16 @@ pub struct Terms {
 impl Terms {
     pub fn in_full(&self) -> anyhow::Result<Vec<String>> {
         let prefixes = Prefixes(self.prefixes.iter().cloned().collect());
-        self.terms.iter().map(|term| in_full(term, &prefixes)).collect()
+        let read = |path: &PathBuf| {
+            std::fs::read_to_string(path).map_err(|error| bad_input(format!("{}: {error}", path.display())))
+        };
+        let listed = self.from.as_ref().map(read).transpose()?.unwrap_or_default();
+        let listed = listed.lines().map(str::trim).filter(|line| !line.is_empty());
+        let terms = Vec::from_iter(self.terms.iter().map(String::as_str).chain(listed));
+        if terms.is_empty() {
+            return Err(bad_input("nothing was changed, as the file has no term"));
+        }
+        terms.into_iter().map(|term| in_full(term, &prefixes)).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Finds what `tessera erase` is to delete: all names of a person, in the latest version and in every draft.
+//! Finds what `tessera erase` is to delete: all names of a person, in the latest version, in every draft and in every tagged version.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -9,6 +9,7 @@ use serde_json::json;
 use tessera_api::{Draft, Mentions};
 use tessera_client::{Client, Method};
 
+use crate::exit::bad_input;
 use crate::progress::Progress;
 
 /// What a node takes in one request.
@@ -30,17 +31,66 @@ pub struct Found {
     pub live: Mentions,
     /// What each draft brings itself, with a client for that draft.
     pub drafts: Vec<(Client, Mentions)>,
+    /// What a purge would keep in each tagged version.
+    pub tagged: Vec<Mentions>,
+}
+
+/// A tagged version may have a wrong link that has been corrected since. So the operator decides whether what only it links goes from
+/// the other places too.
+pub fn search(
+    client: &Client,
+    terms: &[String],
+    (unclear, tags): (Option<Unclear>, &BTreeSet<u64>),
+    outcome: &str,
+) -> anyhow::Result<Found> {
+    let mut seen = BTreeSet::new();
+    let (all, mut today, further) = loop {
+        let all = search_everywhere(client, terms, (unclear, tags), outcome)?;
+        if tags.is_empty() || unclear == Some(Unclear::Erase) {
+            return Ok(all);
+        }
+        let today = search_everywhere(client, terms, (unclear, &BTreeSet::new()), outcome)?;
+        let further = BTreeSet::from_iter(
+            all.untagged_quads().difference(&today.untagged_quads()).map(|it| it.join(" ")),
+        );
+        if further.is_empty() {
+            return Ok(all);
+        }
+        // A write between the two searches makes a difference too, but not the same one twice.
+        if !further.is_disjoint(&seen) {
+            break (all, today, further);
+        }
+        seen = further;
+    };
+    if unclear.is_none() {
+        further.iter().for_each(|quad| eprintln!("{quad} ."));
+        return Err(bad_input(format!(
+            "{outcome}, as only a tagged version links the triples above with these terms. They may be the person's, or the link \
+             may have been wrong. Say --unclear keep or --unclear erase"
+        )));
+    }
+    for found in all.tagged {
+        today.live.unknown.retain(|term| found.terms.binary_search(term).is_err());
+        today.tagged.push(Mentions { owned: Vec::new(), ..found });
+    }
+    Ok(today)
+}
+
+impl Found {
+    fn untagged_quads(&self) -> BTreeSet<&Vec<String>> {
+        self.drafts.iter().map(|it| &it.1).chain([&self.live]).flat_map(|it| &it.quads).collect()
+    }
 }
 
 /// An alias or a record from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
 /// If one cannot be searched, the error begins with the `outcome`.
-pub fn search(
+fn search_everywhere(
     client: &Client,
     terms: &[String],
-    unclear: Option<Unclear>,
+    (unclear, tags): (Option<Unclear>, &BTreeSet<u64>),
     outcome: &str,
 ) -> anyhow::Result<Found> {
-    let (names, mut live) = (client.drafts()?, mentions(client, terms, &[], unclear)?);
+    let (names, mut live) = (client.drafts()?, mentions(client, terms, &[], (unclear, None))?);
     tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
     let mut records = BTreeSet::new();
@@ -51,10 +101,10 @@ pub fn search(
         for Draft { draft: name, .. } in &names {
             let draft = client.in_draft(name)?;
             let run = super::run::publish(&draft, false, &Progress::start(), |_| {});
-            let found = run.and_then(|_| mentions(&draft, &asked, &known, unclear));
+            let found = run.and_then(|_| mentions(&draft, &asked, &known, (unclear, None)));
             if found.is_err() && client.drafts()?.iter().all(|it| it.draft != *name) {
                 // What it brought may be live now.
-                return search(client, terms, unclear, outcome);
+                return search_everywhere(client, terms, (unclear, tags), outcome);
             }
             let found = found.with_context(|| {
                 format!("{outcome}, as draft {name} cannot be searched. Try again, or discard it")
@@ -62,8 +112,23 @@ pub fn search(
             wanted.extend(found.terms.iter().filter(fits_a_request).cloned());
             drafts.push((draft, found));
         }
-        let places = Vec::from_iter(drafts.iter().map(|(_, found)| found).chain([&live]));
-        records.extend(records_in(&places, unclear).into_iter().filter(|_| !drafts.is_empty()));
+        let mut tagged = Vec::new();
+        for &version in tags {
+            let found = mentions(client, &asked, &known, (unclear, Some(version))).with_context(|| {
+                format!("{outcome}, as version {version} cannot be searched. Try again, or delete its tag")
+            })?;
+            wanted.extend(found.terms.iter().filter(fits_a_request).cloned());
+            tagged.push(found);
+        }
+        let places = Vec::from_iter(drafts.iter().map(|(_, found)| found).chain(&tagged).chain([&live]));
+        // What every place has found by itself need not be asked for again.
+        let is_news = |record: &[String; 2]| {
+            !records.is_empty() || places.iter().any(|found| found.owned.binary_search(record).is_err())
+        };
+        let found = Vec::from_iter(records_in(&places, unclear).into_iter().filter(|_| places.len() > 1));
+        if found.iter().any(is_news) || wanted.len() > asked.len() {
+            records.extend(found);
+        }
         if wanted.len() > asked.len() || records.len() > known.len() {
             let unknown = live.unknown;
             live = Mentions {
@@ -72,7 +137,7 @@ pub fn search(
                     client,
                     &Vec::from_iter(wanted.clone()),
                     &Vec::from_iter(records.clone()),
-                    unclear,
+                    (unclear, None),
                 )?
             };
             continue;
@@ -93,6 +158,12 @@ pub fn search(
             merge(&mut live.without_key, without_key.clone());
             merge(&mut live.records, records.clone());
         }
+        for found in &tagged {
+            merge(&mut live.terms, found.terms.clone());
+            merge(&mut live.without_key, found.without_key.clone());
+            merge(&mut live.further_links, found.further_links.clone());
+            live.unknown.retain(|term| found.terms.binary_search(term).is_err());
+        }
         merge(&mut live.owned, known);
         // An earlier command may have erased it, and named the longer term that is now given too. So it is no misspelling.
         let is_spelt_out = |term: &str| {
@@ -109,7 +180,7 @@ pub fn search(
         };
         let unknown = live.unknown.iter().filter(|term| !is_spelt_out(term)).cloned().collect();
         let live = Mentions { unknown, ..live };
-        return Ok(Found { live, drafts });
+        return Ok(Found { live, drafts, tagged });
     }
 }
 
@@ -140,18 +211,19 @@ pub fn records_in(places: &[&Mentions], choice: Option<Unclear>) -> BTreeSet<[St
     all.into_iter().filter(fits_a_request).collect()
 }
 
-/// What one closure has of any number of terms, and of some `records` that are known to be theirs. Its lists are sorted.
+/// What one closure has of any number of terms, and of some `records` that are known to be theirs. That is the one for a `tagged` version, if there is one. Its lists are sorted.
 pub fn mentions(
     client: &Client,
     terms: &[String],
     records: &[[String; 2]],
-    unclear: Option<Unclear>,
+    (unclear, tagged): (Option<Unclear>, Option<u64>),
 ) -> anyhow::Result<Mentions> {
     let terms = Vec::from_iter(terms.iter().map(|it| json!(it)).chain(records.iter().map(|it| json!(it))));
     let (mut all, options) = (Mentions::default(), [("unclear", unclear != Some(Unclear::Keep))]);
     for terms in portions(&terms) {
-        let found: Mentions =
-            client.call(Method::POST, &["admin", "mentions"], |it| it.query(&options).json(terms))?;
+        let found: Mentions = client.call(Method::POST, &["admin", "mentions"], |it| {
+            it.query(&options).query(&[("tagged", tagged)]).json(terms)
+        })?;
         (all.version, all.cluster) = (found.version, found.cluster);
         merge(&mut all.terms, found.terms);
         merge(&mut all.quads, found.quads);

@@ -164,7 +164,12 @@ pub fn run(ExportArgs { part, format, args }: ExportArgs) -> anyhow::Result<()> 
     let (content, form) =
         (part.content(format, &args.output)?, args.form_of(part.is_asserted(), part.inferred));
     download(args, content, |client, version, sink| {
-        sink.copy(client.dump(version, form, &part.graphs, syntax_of(content).0)?)
+        sink.copy(super::tag::noting_redaction(client.dump(
+            version,
+            form,
+            &part.graphs,
+            syntax_of(content).0,
+        )?))
     })
 }
 

@@ -15,6 +15,7 @@ mod draft;
 mod erase;
 mod erase_filter;
 mod erase_search;
+mod erase_waves;
 mod expect;
 mod explain;
 mod export;

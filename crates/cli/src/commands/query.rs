@@ -139,7 +139,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.format.or(named.format).or(is_seen.then_some(Format::Table)) {
         Some(Format::Table) if args.output.is_some() => Err(bad_input("--format table is for the terminal")),
         Some(Format::Table) => show(&client, &query),
-        format => Destination { format, ..named }.copy(client.query(&query, accept(format))?),
+        format => Destination { format, ..named }
+            .copy(super::tag::noting_redaction(client.query(&query, accept(format))?)),
     }
 }
 
@@ -164,7 +165,7 @@ pub fn show(client: &Client, query: &Query) -> anyhow::Result<()> {
 
 /// The same, for the last of several queries.
 pub fn show_timed_from(started: Instant, client: &Client, query: &Query) -> anyhow::Result<()> {
-    let answer = client.query(query, accept(None))?;
+    let answer = super::tag::noting_redaction(client.query(query, accept(None))?);
     if answer.media_type() != TSV {
         return copy(answer);
     }

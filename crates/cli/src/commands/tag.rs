@@ -32,11 +32,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         lost_tags(&client)?.for_each(tell);
     }
     match &args.name {
-        None if args.json => print(serde_json::to_string(&client.tags()?)?),
-        None => print(table(
-            &["tag", "version"],
-            client.tags()?.into_iter().map(|(tag, it)| vec![tag, it.to_string()]),
-        )),
+        None if args.json => {
+            redacted(&client)?.keys().for_each(|tag| tell(format!("{tag} is redacted")));
+            print(serde_json::to_string(&client.tags()?)?)
+        }
+        None => {
+            let redacted = redacted(&client)?;
+            let row = |(tag, version): (String, u64)| {
+                let note = if redacted.contains_key(&tag) { " (redacted)" } else { "" };
+                vec![tag, format!("{version}{note}")]
+            };
+            print(table(&["tag", "version"], client.tags()?.into_iter().map(row)))
+        }
         Some(name) if args.delete => {
             let was_there =
                 client.tags()?.contains_key(name) || versions_of_lost_tags(&client)?.contains_key(name);
@@ -51,6 +58,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             print(format!("version {version} is kept as {name}"))
         }
     }
+}
+
+fn redacted(client: &tessera_client::Client) -> anyhow::Result<BTreeMap<String, u64>> {
+    Ok(client.get(&["redacted-tags"])?)
+}
+
+/// Tells the user if an `answer` is from a redacted version.
+pub fn noting_redaction(answer: tessera_client::Stream) -> tessera_client::Stream {
+    if let Some(version) = answer.version().filter(|_| answer.is_redacted()) {
+        tell(format!("version {version} is redacted: it lacks what has been erased since"));
+    }
+    answer
+}
+
+/// What a purge has left, for the end of a sentence.
+pub fn kept_by_purge(client: &tessera_client::Client) -> anyhow::Result<String> {
+    let tags = Vec::from_iter(client.tags()?.into_keys()).join(", ");
+    let note = format!(
+        ". These tags keep all that their versions had, but for what `tessera erase` has taken: {tags}"
+    );
+    Ok(if tags.is_empty() { tags } else { note })
 }
 
 fn versions_of_lost_tags(client: &tessera_client::Client) -> anyhow::Result<BTreeMap<String, u64>> {

@@ -133,6 +133,35 @@ fn what_a_release_shows_holds_only_while_that_release_does() {
     assert!(!is_ben_whole("x:lab"));
     assert_eq!(send("x:ward", right), "");
     assert!(is_ben_whole("x:lab"));
+
+    // A source of links corrects one by dropping it.
+    send("x:links", ":ben owl:sameAs :ann .");
+    assert!(!is_ben_whole("x:lab"));
+    send("x:links", "");
+    assert!(is_ben_whole("x:lab"));
+}
+
+#[test]
+fn a_patch_takes_a_wrong_link_back_and_an_unchanged_release_then_has_all_its_rows() {
+    let (cluster, folder) = (Cluster::start(TESSERA, 1), tempfile::tempdir().unwrap());
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    release(&cluster, "first?graph=x:ward", ":ann :age 1 . :ben :age 2 .");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 0, "erased:");
+    let ingest = |options: &[&str], name: &str, text: &str| {
+        let path = folder.path().join(name);
+        std::fs::write(&path, text).unwrap();
+        cluster.tessera(&[&["ingest", path.to_str().unwrap()], options].concat());
+    };
+    let has_visit = || {
+        let values = "<x:visit> <x:says> \"bens\" .\n<x:z> <x:z> <x:z> .\n";
+        ingest(&["--replace", "--graph", "x:lab"], "lab.nt", values);
+        cluster.tessera(&["run"]);
+        cluster.tessera(&["export"]).contains("bens")
+    };
+    ingest(&["--source", "x:ward"], "wrong.rdfp", "A <x:visit> <x:patient> <x:ann> .\n");
+    assert!(!has_visit());
+    ingest(&["--source", "x:ward"], "right.rdfp", "D <x:visit> <x:patient> <x:ann> .\n");
+    assert!(has_visit());
 }
 
 #[test]

@@ -114,3 +114,33 @@ fn it_does_not_say_erased_while_a_record_names_a_graph_or_a_release_has_cut_one_
     assert_ends(&cluster, &decide, 0, "erased:");
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn one_command_erases_more_people_than_a_node_can_list() {
+    let mut cluster = Cluster::stopped(TESSERA, 1);
+    cluster.start_node(0, &[("TESSERA_MEMORY", "512MiB")]);
+    cluster.init();
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    let people = 12_000;
+    let person = |it| {
+        let values = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12";
+        format!(
+            ":p{it}_ :knows :p{}_ . :visit{it} :patient :p{it}_ ; :says 'canary', {values} .\n",
+            (it + 1) % people
+        )
+    };
+    release(
+        &cluster,
+        "first?graph=x:g",
+        &(String::from_iter((0..people).map(person)) + ":ben :says 'kept' ; :knows :p11999_ ."),
+    );
+    let list = cluster.directory().join("people.txt");
+    std::fs::write(&list, String::from_iter((0..people).map(|it| format!("<x:p{it}_>\n")))).unwrap();
+    let options = ["--grace", "0s", "--from", list.to_str().unwrap()];
+    // Only the last wave has an unclear node.
+    assert_ends(&cluster, &options, 2, "<x:ben> <x:says>");
+    assert_eq!(count(&cluster, "canary"), people);
+    assert_ends(&cluster, &[&options[..], &["--unclear", "keep"]].concat(), 0, "erased:");
+    assert_eq!(asserted(&cluster, &[]), ["<x:ben> <x:says> \"kept\" ."]);
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}

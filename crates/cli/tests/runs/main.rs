@@ -12,6 +12,7 @@ mod erase_everywhere;
 mod erase_later;
 mod erase_records;
 mod erase_releases;
+mod erase_tags;
 mod erase_undone;
 mod failures;
 mod false_alarms;

@@ -186,6 +186,10 @@ fn a_purge_erases_from_disks_and_later_backups_and_loses_nothing() {
     let name = chunk.file_name().unwrap().to_str().unwrap();
     fs::copy(&chunk, site.data(0).join(format!("incoming/{name}.1"))).unwrap();
 
+    let sender = |site: &Site| {
+        site.ask("GET", "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:again%3E", &[])["batch"].clone()
+    };
+    assert_eq!(sender(&site), "mixed");
     site.tessera(&["admin", "purge"]);
     (0..3).for_each(|node| assert_erased(&site.data(node)));
     (0..3).for_each(|node| assert!(!files_with(&site.data(node), KEPT).is_empty()));
@@ -195,8 +199,7 @@ fn a_purge_erases_from_disks_and_later_backups_and_loses_nothing() {
     assert_eq!(site.tessera(&["diff"]), "");
     site.assert_retries_change_nothing(&saved);
     site.tessera(&["verify"]);
-    let proof = site.ask("GET", "/explain?s=%3Cx:s%3E&p=%3Cx:p%3E&o=%3Cx:again%3E", &[]);
-    assert_eq!(proof["batch"], "back-and-forth");
+    assert_eq!(sender(&site), "mixed");
 
     site.tessera(&["backup", backup.to_str().unwrap(), "--keep", "2"]);
     assert!(!files_with(&backup, ERASED[0]).is_empty(), "the older backup is whole");
@@ -205,6 +208,8 @@ fn a_purge_erases_from_disks_and_later_backups_and_loses_nothing() {
     let new = restored(&backup);
     assert_eq!((new.lines(), new.quads()), (lines, quads));
     new.assert_retries_change_nothing(&saved);
+    // Only the last addition is left in the batches.
+    assert_eq!(sender(&new), "back-and-forth");
 }
 
 #[test]

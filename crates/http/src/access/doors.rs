@@ -64,7 +64,7 @@ impl Door {
             )
             | ("POST", ["versions", _, "verify"])
             | ("GET" | "POST", ["sparql" | "validation"]) => Shows::Dataset,
-            ("GET", ["metrics" | "tags" | "lost-tags" | "drafts"])
+            ("GET", ["metrics" | "tags" | "lost-tags" | "redacted-tags" | "drafts"])
             | ("GET" | "PUT" | "DELETE", ["drafts", _])
             | ("POST" | "DELETE", ["drafts", _, "publish"]) => Shows::Everything,
             _ => Shows::Unlisted,

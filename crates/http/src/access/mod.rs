@@ -168,7 +168,8 @@ fn challenge(headers: &HeaderMap) -> HeaderValue {
 
 /// Lets pages of the named origins read answers, and answers their preflight requests, which carry no token.
 pub(crate) fn cors(origins: &[String]) -> CorsLayer {
-    let exposed = [VERSION_HEADER, BATCH_HEADER, "etag", "location", "retry-after"];
+    let exposed =
+        [VERSION_HEADER, BATCH_HEADER, tessera_api::REDACTED_HEADER, "etag", "location", "retry-after"];
     CorsLayer::new()
         .allow_origin(AllowOrigin::list(origins.iter().flat_map(|origin| origin.parse())))
         .allow_methods([Method::GET, Method::HEAD, Method::POST, Method::PUT, Method::PATCH, Method::DELETE])

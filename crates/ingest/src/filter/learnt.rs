@@ -1,8 +1,8 @@
 //! What releases have [shown](crate::sieve) to belong to erased people, but no operator has seen yet.
 //!
 //! It is in the records of the releases, and counts only through the heads of the sources. So it holds in a draft alone until that is
-//! published, and ends with a withdrawal, or with the owner's block. A whole release keeps what its head had learnt of the terms that it
-//! lacks. Of the others it keeps what it shows again, so a publisher can correct a wrong link. A repeated erasure makes it final.
+//! published, and ends with a withdrawal, or with the owner's block. A whole release keeps what its head had learnt of the records that it
+//! lacks. Of the others, and of aliases, it keeps what it shows again, so a publisher can correct a wrong link. A repeated erasure makes it final.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tessera_api::{Setting, SettingKind};
 use tessera_catalog::Catalog;
 use tessera_node::Error;
 use tessera_rdf::erasure::waypoint_iri;
-use tessera_rdf::{Chunk, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, UNNAMED_GRAPH};
 
 use super::{Change, Filter, Hash, LIST_ENTRIES_MAX, List, Marks, hash};
 use crate::Uploads;
@@ -88,11 +88,24 @@ impl Filter {
         self.own.as_ref().is_some_and(|(own, _)| !own.marks(term).is_empty())
     }
 
-    /// Those terms of a `chunk`, if the release has to show that again.
-    pub(crate) fn in_doubt<'a>(&'a self, chunk: &'a Chunk) -> impl Iterator<Item = String> + 'a {
-        let is_any = self.own.as_ref().is_some_and(|(own, is_whole)| *is_whole && !own.is_empty());
-        let terms = chunk.terms.iter().take_while(move |_| is_any).filter(|it| self.has_learnt(it));
-        terms.map(|it| String::from_utf8_lossy(it).into_owned())
+    /// Those terms of a `chunk` of which the release has to show that again. A patch takes a link back by deleting it, and nothing else
+    /// of the record.
+    pub(crate) fn in_doubt(&self, chunk: &Chunk) -> Vec<String> {
+        let Some((_, is_whole)) = self.own.as_ref().filter(|it| !it.0.is_empty()) else { return Vec::new() };
+        let (terms, mut unlinked, mut emptied) =
+            (Vec::from_iter(chunk.terms.iter()), BTreeSet::new(), BTreeSet::new());
+        let is_blocked = |at: u32| self.base().marks(terms[at as usize]).contains(Marks::BLOCKED);
+        for &[subject, _, object] in chunk.changes().filter(|it| it.0 == Action::Delete).flat_map(|it| it.2) {
+            match (is_blocked(subject), is_blocked(object)) {
+                (true, _) => unlinked.insert(object as usize),
+                (_, true) => unlinked.insert(subject as usize),
+                _ => emptied.insert(subject as usize),
+            };
+        }
+        let is_doubted = |at: &usize| *is_whole || (unlinked.contains(at) && !emptied.contains(at));
+        let doubted =
+            (0..terms.len()).filter(is_doubted).map(|at| terms[at]).filter(|it| self.has_learnt(it));
+        doubted.map(|it| String::from_utf8_lossy(it).into_owned()).collect()
     }
 
     /// The lists for the record of a release: those of its head but for the terms in `doubt`, and its `lessons`. Each of those follows the
@@ -106,7 +119,7 @@ impl Filter {
         let of_node = |key, node: &[u8]| {
             Vec::from_iter(steps.iter().map(|it| hash(key, waypoint_iri(it, node).as_bytes())))
         };
-        let mut doubted = BTreeMap::new();
+        let (mut doubted, is_whole) = (BTreeMap::new(), self.own.as_ref().is_some_and(|it| it.1));
         for List { key, entries } in self.own.iter().flat_map(|it| it.0.all_lists()) {
             let hashes = || {
                 doubt
@@ -115,7 +128,8 @@ impl Filter {
                     .collect()
             };
             let doubted: &HashSet<_> = doubted.entry(key).or_insert_with(hashes);
-            let kept = entries[1..].iter().filter(|it| !doubted.contains(&it.0));
+            let has_ended = |marks: Marks| is_whole && marks.contains(Marks::BLOCKED);
+            let kept = entries[1..].iter().filter(|it| !doubted.contains(&it.0) && !has_ended(it.1));
             lists.entry((key, entries[0].0)).or_default().extend(kept.copied());
         }
         for (terms, (key, owner)) in lessons.values().zip(self.owners_of(lessons.keys())) {

@@ -11,7 +11,7 @@ use tessera_node::{Error, Node};
 use tessera_rdf::UNNAMED_GRAPH;
 
 use super::holder::{self, Placed, Scatter, Sift, Work};
-use super::rows::{Deletions, Pass, Survey};
+use super::rows::{Pass, Survey};
 use crate::Uploads;
 use crate::content::clearing;
 use crate::holders::Holders;
@@ -43,9 +43,7 @@ pub(super) async fn rewrite(uploads: &Uploads, graph: Option<&str>, mut fold: Fo
         .iter()
         .filter_map(|(_, it)| Some(it.triples().saturating_sub(it.source.difference()?.came)))
         .sum();
-    let memory = owners.len() as u64 * node.config.memory().uploads / 4;
-    let count = (went * Deletions::BYTES_PER_ROW).div_ceil(memory.max(1)).max(1) as u32;
-    let pass = Pass { seed: fastrand::u64(..), number: 0, count, owners: owners.len() };
+    let pass @ Pass { count, .. } = Pass::first(went, owners.len(), node.config.memory().uploads / 4);
     let mut work = Work { job: job.id(), pass, owners };
     let (surveys, mut sent) = scatter(node, &catalog, &work, &chunks).await?;
     let deleting =
@@ -124,7 +122,7 @@ fn check_room(node: &Node, catalog: &Catalog, chunks: &[Placed], nodes: usize) -
 }
 
 /// Says what each chunk has, and how many deletions each owner has been sent.
-async fn scatter(
+pub(crate) async fn scatter(
     node: &Node,
     catalog: &Catalog,
     work: &Work,

@@ -25,11 +25,11 @@ use crate::holders::call;
 const FORGET_EVERY: Duration = Duration::from_secs(2);
 
 /// A chunk, after the place of its release in the chain.
-pub(super) type Placed = (u16, tessera_catalog::Chunk);
+pub(crate) type Placed = (u16, tessera_catalog::Chunk);
 
 /// One pass of one rewrite.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Work {
+pub(crate) struct Work {
     pub job: JobId,
     pub pass: Pass,
     pub owners: Vec<NodeId>,
@@ -98,10 +98,10 @@ struct Holder {
 
 pub(super) fn start(uploads: &Arc<Uploads>) {
     let holder = Arc::new(Holder { uploads: uploads.clone(), jobs: Mutex::default() });
-    holder.answer(Holder::scatter);
-    holder.answer(Holder::sift);
-    holder.answer(Holder::keep);
-    holder.answer(Holder::ask);
+    uploads.node.answer(&holder, Holder::scatter);
+    uploads.node.answer(&holder, Holder::sift);
+    uploads.node.answer(&holder, Holder::keep);
+    uploads.node.answer(&holder, Holder::ask);
     uploads.node.spawn("forgetting folds", async move {
         loop {
             tokio::time::sleep(FORGET_EVERY).await;
@@ -119,18 +119,6 @@ fn forgotten() -> Error {
 }
 
 impl Holder {
-    fn answer<C, T, F>(self: &Arc<Self>, handler: fn(Arc<Self>, C) -> F)
-    where
-        C: Call<Reply = Result<T, String>>,
-        F: Future<Output = Result<T, Error>> + Send + 'static,
-    {
-        let holder = self.clone();
-        self.uploads.node.network.handle(move |request| {
-            let reply = handler(holder.clone(), request);
-            async move { reply.await.map_err(|error| error.to_string()) }
-        });
-    }
-
     /// A later `pass` takes the memory of the one before.
     fn with_memory<T>(&self, job: JobId, pass: u32, work: impl FnOnce(&mut Memory) -> T) -> T {
         let mut jobs = self.jobs.lock();
@@ -197,7 +185,7 @@ impl Holder {
         self: Arc<Self>,
         Sift { work, sent, chunks, number }: Sift,
     ) -> Result<Option<Remaining>, Error> {
-        let (Work { job, pass, owners }, node) = (work, &self.uploads.node);
+        let (&Work { job, pass, .. }, node) = (&work, &self.uploads.node);
         let before = self.with_memory(job, pass.number, |memory| memory.dead.remove(&number));
         let (passes, mut dead) = before.unwrap_or_else(|| (0, vec![Dead::default(); chunks.len()]));
         if passes != pass.number {
@@ -206,18 +194,7 @@ impl Holder {
         let (is_last, mut left) = (pass.number + 1 == pass.count, ChunkBuilder::default());
         for (&(place, stored), dead) in chunks.iter().zip(&mut dead) {
             let chunk = self.read(stored).await?;
-            let hashed = chunk.clone();
-            let entries = in_background(move || pass.entries(&hashed, place, Action::Add)).await?;
-            let due = owners
-                .iter()
-                .zip(&sent)
-                .zip(entries)
-                .filter(|((_, sent), it)| **sent > 0 && !it.0.is_empty());
-            let asks = Vec::from_iter(due.map(|((&to, &sent), (additions, rows))| async move {
-                let found = call(node, to, &Ask { job, pass: pass.number, sent, additions }).await?;
-                Ok::<_, Error>(found.into_iter().map(move |position| rows[position as usize]))
-            }));
-            try_join_all(asks).await?.into_iter().flatten().for_each(|row| dead.insert(row));
+            ask_owners(node, (&work, &sent), (place, chunk.clone()), dead).await?;
             let is_whole = dead.is_empty() && chunk.changes().all(|it| it.0 == Action::Add);
             if is_last && is_whole && chunks.len() == 1 && stored.part.is_none() {
                 return Ok(Some(Remaining::Kept(stored)));
@@ -238,6 +215,23 @@ impl Holder {
         failpoint("fold-after-chunk");
         Ok(Some(written))
     }
+}
+
+/// Adds to the `dead` rows of a `chunk` at some `place` those that the owners of the deletions know of. Each has been `sent` so many.
+pub(crate) async fn ask_owners(
+    node: &tessera_node::Node,
+    (&Work { job, pass, ref owners }, sent): (&Work, &[u64]),
+    (place, chunk): (u16, Arc<Chunk>),
+    dead: &mut Dead,
+) -> Result<(), Error> {
+    let entries = in_background(move || pass.entries(&chunk, place, Action::Add)).await?;
+    let due = owners.iter().zip(sent).zip(entries).filter(|((_, sent), it)| **sent > 0 && !it.0.is_empty());
+    let asks = Vec::from_iter(due.map(|((&to, &sent), (additions, rows))| async move {
+        let found = call(node, to, &Ask { job, pass: pass.number, sent, additions }).await?;
+        Ok::<_, Error>(found.into_iter().map(move |position| rows[position as usize]))
+    }));
+    try_join_all(asks).await?.into_iter().flatten().for_each(|row| dead.insert(row));
+    Ok(())
 }
 
 /// Gives a chunk its copies, and reads them back.

@@ -18,7 +18,10 @@ use tessera_failpoints::failpoint;
 use tessera_node::{Error, Node};
 use tokio::time::sleep;
 
+pub(crate) use self::chain::scatter;
+pub(crate) use self::holder::{Placed, Work, ask_owners};
 use self::plan::{Notes, Step};
+pub(crate) use self::rows::{Dead, Pass};
 use crate::Uploads;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);

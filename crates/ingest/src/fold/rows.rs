@@ -17,7 +17,7 @@ const PLACE_BITS: u32 = u16::BITS;
 
 /// Which rows are looked at, and who owns each.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Pass {
+pub(crate) struct Pass {
     /// It is new for each fold, so nobody can prepare two rows that have the same hash.
     pub seed: u64,
     pub number: u32,
@@ -27,7 +27,7 @@ pub(super) struct Pass {
 
 /// What the leader needs to know of a chunk.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Survey {
+pub(crate) struct Survey {
     pub additions: u64,
     pub deletions: u64,
     /// Roughly what its additions take in memory.
@@ -56,8 +56,15 @@ impl Survey {
 }
 
 impl Pass {
+    /// The first of as many as it takes for so many `deletions`, if each of the `owners` has `memory_bytes` for them.
+    pub fn first(deletions: u64, owners: usize, memory_bytes: u64) -> Self {
+        let memory = (owners as u64 * memory_bytes).max(1);
+        let count = (deletions * Deletions::BYTES_PER_ROW).div_ceil(memory).max(1) as u32;
+        Self { seed: fastrand::u64(..), number: 0, count, owners }
+    }
+
     /// For each owner, the entries of the rows that take this `action`, and the numbers of those rows.
-    pub fn entries(self, chunk: &Chunk, place: u16, action: Action) -> Vec<(Vec<Entry>, Vec<u32>)> {
+    pub(super) fn entries(self, chunk: &Chunk, place: u16, action: Action) -> Vec<(Vec<Entry>, Vec<u32>)> {
         let mut by_owner = vec![(Vec::new(), Vec::new()); self.owners];
         if !chunk.changes().any(|it| it.0 == action) {
             return by_owner;
@@ -123,7 +130,7 @@ impl Deletions {
 
 /// Which rows of a chunk are dead, in a bit for each.
 #[derive(Clone, Default)]
-pub(super) struct Dead(Vec<u64>);
+pub(crate) struct Dead(Vec<u64>);
 
 impl Dead {
     pub fn insert(&mut self, row: u32) {

@@ -139,7 +139,7 @@ impl Sieve {
         // A link that a curator has taken away leads to no record.
         let unmasked = self.without_masked(chunk);
         let left = unmasked.as_ref().unwrap_or(chunk);
-        let doubt = Vec::from_iter(self.filter.in_doubt(chunk));
+        let doubt = self.filter.in_doubt(chunk);
         self.found.lock().trail.doubt.extend(doubt);
         self.note_waypoints(left);
         let mut marked = self.filter.marks_of_terms(left);

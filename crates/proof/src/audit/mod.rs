@@ -145,7 +145,9 @@ impl Audit<'_> {
                 for ((sequence, term), id) in
                     (first..).zip(&terms).zip(self.closure.keys(View::Asserted, &terms)?)
                 {
-                    if id != Some(Id::new(Kind::of(term), partition, sequence)) {
+                    if *term != tessera_store::HOLE
+                        && id != Some(Id::new(Kind::of(term), partition, sequence))
+                    {
                         findings
                             .report(format!("a term cannot be looked up: {}", String::from_utf8_lossy(term)));
                     }

@@ -12,6 +12,7 @@ use tessera_rdf::{Band, Chunk};
 
 /// After a purge the batches no longer have what an earlier version asserted.
 pub(crate) fn check_kept(catalog: &Catalog, version: u64) -> Result<(), Error> {
+    let version = catalog.base_of(version);
     if (1..catalog.inputs.last_purge().version).contains(&version) {
         return Err(Error::Unavailable(Refusal::VersionDropped(version).to_string()));
     }

@@ -19,7 +19,7 @@ use super::origins::TIME_MAX;
 use crate::explain::parse_stored;
 use crate::gate::SenderId;
 use crate::queries::{Queries, ReadGrant, SandboxCall, Supervisor};
-use crate::versions::Wanted;
+use crate::versions::VersionReader;
 
 const SAME_AS: &str = "<http://www.w3.org/2002/07/owl#sameAs>";
 /// A key begins with its rarest row, so that few other nodes begin it too. Rows are counted up to this number.
@@ -55,13 +55,13 @@ impl Task for KeySearch {
 }
 
 impl Queries {
-    /// What [`KeySearch`] finds in the closure that is `wanted`.
+    /// What [`KeySearch`] finds in the closure of a `reader`.
     pub(super) async fn keys(
         self: &Arc<Self>,
-        wanted: Wanted,
+        reader: VersionReader,
         nodes: Vec<(String, bool)>,
     ) -> Result<Vec<BTreeSet<Key>>, Error> {
-        let (reader, node) = (self.versions.open(wanted).await?, &self.versions.node);
+        let node = &self.versions.node;
         let catalog = node.with_version(node.consensus.local(), reader.version).await?;
         let version =
             catalog.version(reader.version).ok_or_else(|| Error::unavailable("a version has gone"))?;

@@ -79,6 +79,8 @@ pub struct Sought {
     pub erased: BTreeSet<String>,
     /// Whether releases have been losing the links to any of the terms.
     pub is_any_blocked: bool,
+    /// A tagged version, if it is to be sought in what a purge would keep of that.
+    pub tagged: Option<u64>,
 }
 
 impl Batches {
@@ -87,13 +89,22 @@ impl Batches {
     pub async fn mentions(
         &self,
         queries: Arc<Queries>,
-        Sought { terms: asked, known: belonging, owners, learnt, erased, is_any_blocked }: Sought,
+        Sought { terms: asked, known: belonging, owners, learnt, erased, is_any_blocked, tagged }: Sought,
         draft: Option<String>,
         lists_unclear: bool,
     ) -> Result<Output, Error> {
         let (node, permit) = (&self.versions.node, self.versions.admission.export().await?);
         let mut absent = BTreeSet::from_iter(asked);
-        let (known, closures) = self.with_aliases(&absent, &draft).await?;
+        let (known, closures) = match tagged {
+            Some(_) => (BTreeSet::new(), vec![None]),
+            None => self.with_aliases(&absent, &draft).await?,
+        };
+        let catalog = node.catalog().await?;
+        let (of_tag, has_batches) = (
+            tagged.map(|it| catalog.closure_for_tag(it)),
+            tagged.is_none_or(|it| catalog.outlived(it).is_none()),
+        );
+        drop(catalog);
 
         // No version can list the literals of a datatype, so those come from the chunks.
         let wanted = &absent | &known;
@@ -104,7 +115,7 @@ impl Batches {
         let mut places = Places::default();
         let (mut in_batches, mut lists) =
             in_any_batch(node, &pages.catalog, &of_drafts, [&wanted, &inside], &mut places).await?;
-        while let Some(page) = pages.next().await? {
+        while has_batches && let Some(page) = pages.next().await? {
             match in_any_batch(node, &pages.catalog, &page, [&wanted, &inside], &mut places).await {
                 Ok((terms, more)) => {
                     in_batches.extend(terms);
@@ -115,7 +126,18 @@ impl Batches {
         }
         let undecided = if is_any_blocked { with_unclear_nodes(node).await? } else { Vec::new() };
 
-        let reader = self.versions.open(Wanted { draft: draft.clone(), ..Wanted::default() }).await?;
+        let (versions, drafted) = (self.versions.clone(), draft.clone());
+        let open = move |dataset| {
+            let (versions, wanted) =
+                (versions.clone(), Wanted { version: None, draft: drafted.clone(), dataset });
+            async move {
+                match of_tag {
+                    Some(_) => versions.open_in(&versions.node.consensus.local(), of_tag),
+                    None => versions.open(wanted).await,
+                }
+            }
+        };
+        let reader = open(None).await?;
         let (version, node) = (reader.name.version, node.clone());
         reader.mark_heavy();
         output(reader.replicas.cancelled.clone(), move |out| {
@@ -135,12 +157,11 @@ impl Batches {
             let mut senders = BTreeSet::new();
             for (opening, list) in [(r#"{"quads":"#, &found), (r#","unclear":"#, &unclear)] {
                 out.write_all(opening.as_bytes()).map_err(Error::unavailable)?;
-                senders.extend(write_quads(&node, &reader, list, out)?);
+                senders.extend(write_quads((&node, &reader), list, tagged.is_none(), out)?);
             }
             let further_links = texts_of(&closure, &links)?;
             let find_keys = |dataset, nodes| {
-                let wanted = Wanted { version: None, draft: draft.clone(), dataset };
-                Handle::current().block_on(queries.keys(wanted, nodes))
+                Handle::current().block_on(async { queries.keys(open(dataset).await?, nodes).await })
             };
             let (mut owned, without_key) =
                 entries(&closure, (&terms, &found), &owners, (&closures, find_keys))?;
@@ -307,22 +328,24 @@ fn write_rest(rest: Mentions, out: &mut impl Write) -> Result<(), Error> {
     out.write_all(b"}").map_err(Error::unavailable)
 }
 
-/// Writes what was `found` as a JSON list, and returns the batches that added any of it.
+/// Writes what was `found` as a JSON list, and returns the batches that added any of it, if it `finds_batches`.
 fn write_quads(
-    node: &Node,
-    reader: &VersionReader,
+    (node, reader): (&Node, &VersionReader),
     found: &Mentioned,
+    finds_batches: bool,
     out: &mut impl Write,
 ) -> Result<BTreeSet<String>, QueryError> {
     let (mut senders, mut json) = (BTreeSet::new(), serde_json::Serializer::new(out));
     let mut list = json.serialize_seq(None).map_err(io::Error::from)?;
     reader.bounded().for_each_mentioned(found, |quads| {
-        let triples =
-            BTreeSet::from_iter(quads.iter().map(|quad| [0, 1, 2].map(|place| quad[place].clone())));
-        let search = all_batches(node, reader.version, triples.into_iter().collect());
-        let batches = Handle::current().block_on(reader.replicas.cancelled.run_until_cancelled(search));
-        let batches = batches.ok_or(QueryError::Cancelled)?;
-        senders.extend(batches.map_err(|error| QueryError::Unavailable(error.to_string()))?);
+        if finds_batches {
+            let triples =
+                BTreeSet::from_iter(quads.iter().map(|quad| [0, 1, 2].map(|place| quad[place].clone())));
+            let search = all_batches(node, reader.version, triples.into_iter().collect());
+            let batches = Handle::current().block_on(reader.replicas.cancelled.run_until_cancelled(search));
+            let batches = batches.ok_or(QueryError::Cancelled)?;
+            senders.extend(batches.map_err(|error| QueryError::Unavailable(error.to_string()))?);
+        }
         Ok(quads.iter().try_for_each(|quad| list.serialize_element(quad)).map_err(io::Error::from)?)
     })?;
     list.end().map_err(io::Error::from)?;

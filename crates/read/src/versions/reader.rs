@@ -40,6 +40,8 @@ pub struct ClosureName {
     pub draft: Option<String>,
     /// The dataset, if it is that of a dataset.
     pub dataset: Option<String>,
+    /// Whether erasures have taken something from it.
+    pub is_redacted: bool,
     /// Its [tag](Catalog::tag).
     pub etag: String,
 }
@@ -47,16 +49,13 @@ pub struct ClosureName {
 impl ClosureName {
     /// For a version or preview that `catalog` has on record.
     pub(crate) fn of(catalog: &Catalog, number: u64) -> Self {
-        let draft = catalog
-            .drafts
-            .previews()
-            .get(&number)
-            .filter(|it| it.dataset.is_none())
-            .map(|it| it.draft.clone());
+        let draft =
+            catalog.drafts.previews().get(&number).filter(|it| it.is_of_draft()).map(|it| it.draft.clone());
         Self {
             version: catalog.base_of(number),
             draft,
             dataset: None,
+            is_redacted: catalog.is_redacted(number),
             etag: catalog.tag(number).expect("it is on record"),
         }
     }

@@ -308,7 +308,8 @@ impl Catalog {
         self.check_unsealed()?;
         let version = self.next_version();
         let batch = Batch { withdrawn: Some(version), ..Batch::clone(batch) };
-        let is_base = batch.folded.is_some_and(|it| it.covered_in.is_none());
+        // A closure that a purge has cleaned may have its rows under the stamps of earlier batches, as with a base.
+        let is_base = batch.folded.is_some_and(|it| it.covered_in.is_none()) || batch.purged_in().is_some();
         self.record_batch(id, batch);
         self.set_back_for_withdrawal(id)?;
         if is_base {

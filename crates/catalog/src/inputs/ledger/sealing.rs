@@ -128,6 +128,7 @@ impl Catalog {
     fn version_stays_open(&self, version: u64) -> bool {
         let restored = self.inputs.restore.as_ref().map_or(0, |restore| restore.last_seen + 1);
         self.runs.main().closures.contains_key(&version)
+            || self.is_tagged(version)
             || [0, self.latest().version, self.inputs.last_purge.version, restored].contains(&version)
     }
 

@@ -99,7 +99,7 @@ impl Catalog {
 
     /// The number of the closure that a `version` has of a `dataset`, or else of all graphs.
     pub fn closure_in(&self, version: u64, dataset: Option<&str>) -> Result<u64, Refusal> {
-        let Some(name) = dataset else { return Ok(version) };
+        let Some(name) = dataset else { return Ok(self.outlived(version).unwrap_or(version)) };
         let number = self.dataset_since(name, version)?.number_in(version);
         if number.into_iter().chain([version]).any(|it| self.runs.broken_versions.contains(&it)) {
             return Err(Refusal::VersionUnreadable(version));
@@ -130,7 +130,8 @@ impl Catalog {
     /// The closures that a kept version has: that of all graphs, and those of the datasets.
     pub fn closures_of(&self, version: u64) -> impl Iterator<Item = &Arc<ClosureFiles>> {
         let numbers = self.runs.datasets.values().filter_map(move |it| it.number_in(version));
-        [version].into_iter().chain(numbers).filter_map(|number| self.kept_closure(number))
+        let for_tag = Some(self.closure_for_tag(version)).filter(|it| *it != version);
+        [version].into_iter().chain(numbers).chain(for_tag).filter_map(|number| self.kept_closure(number))
     }
 
     /// The same for the latest version.

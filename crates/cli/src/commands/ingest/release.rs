@@ -53,9 +53,10 @@ impl Ingest {
     pub(super) fn choose(&self, upload: &Upload) -> anyhow::Result<Choice> {
         let (first, saved) = (self.first_id(upload)?, self.saved_batches(upload)?);
         let source = self.client.sources(Some(upload.graph_iri()))?.pop();
-        // Only the nodes know what a mixed head has, and whether an erasure has decided about unclear nodes since.
-        let must_compare =
-            source.as_ref().is_some_and(|it| it.mixed || (it.unclear > 0 && !upload.is_import));
+        // Only the nodes know what a mixed head has, and whether the filter would still leave out the same rows.
+        let must_compare = source.as_ref().is_some_and(|it| {
+            it.mixed || ((it.unclear > 0 || it.head.batch.left_out.is_some()) && !upload.is_import)
+        });
         let head = source.map(|it| it.head.batch.batch);
         match head.filter(|id| saved.iter().any(|it| it.batch.batch == *id)) {
             None if upload.id.is_some() && saved.iter().any(|it| it.source.kind == BatchKind::Replace) => {

@@ -64,7 +64,8 @@ struct History {
     random: Rng,
     /// What has been sent, so that it is often sent again.
     writes: Vec<Write>,
-    tags: BTreeMap<String, Rows>,
+    /// Each with whether it is redacted.
+    tags: BTreeMap<String, (Rows, bool)>,
     verdicts: BTreeSet<Verdict>,
 }
 
@@ -82,8 +83,8 @@ impl History {
         println!("{words} {last}: {verdict:?}");
         let mut command = self.site.command(&arguments(words, last));
         let command = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        if self.random.u8(..25) == 0 {
-            let node = self.random.usize(..NODES);
+        let by_chance = (self.random.u8(..25) == 0).then(|| self.random.usize(..NODES));
+        if let Some(node) = by_chance.or_else(|| self.crashes_in_purge(words)) {
             println!("node {node} crashes");
             self.site.kill(node);
             self.site.start_node(node, &[]);
@@ -251,25 +252,55 @@ impl History {
         self.model.end_draft(name, false);
     }
 
-    fn purge(&mut self) {
-        self.attempt(Verdict::Done, "admin purge --drop-tags", "");
+    /// The node that crashes in every third purge, each time at another moment.
+    fn crashes_in_purge(&self, words: &str) -> Option<usize> {
+        let is_purge = words.starts_with("admin purge") || words.starts_with("erase");
+        (is_purge && self.writes.len() % 3 == 1).then_some(())?;
+        std::thread::sleep(std::time::Duration::from_millis(self.writes.len() as u64 * 20));
+        Some(self.writes.len() / 3 % NODES)
+    }
+
+    /// Tags outlive three of four. After every third, a node returns with the disk that it had before.
+    fn purge_by(&mut self, words: &str, last: &str) {
+        let (drops_tags, old_disk) = (self.writes.len().is_multiple_of(4), self.writes.len() % 3 == 2);
+        let old_disk = old_disk.then_some(self.writes.len() / 3 % NODES);
+        old_disk.into_iter().for_each(|node| self.site.copy_disks(&[node]));
+        self.attempt(
+            Verdict::Done,
+            &format!("{words} {}", if drops_tags { "--drop-tags" } else { "" }),
+            last,
+        );
+        if let Some(old) = old_disk {
+            self.site.start_on_copied_disks(&[old]);
+            (0..NODES).filter(|it| *it != old).for_each(|node| self.site.start_node(node, &[]));
+        }
+        self.site.wait_ready();
         self.model.purge();
-        self.tags.clear();
+        self.tags.retain(|_, _| !drops_tags);
+    }
+
+    fn purge(&mut self) {
+        self.purge_by("admin purge", "");
     }
 
     fn erase(&mut self) {
         let Some(&(_, term @ 1..)) = self.random.choice(&self.model.asserted(None)) else { return };
-        self.attempt(Verdict::Done, "erase --yes --drop-tags", &format!("<x:t{term}>"));
         self.model.filter.insert(term);
-        self.model.purge();
-        self.tags.clear();
+        self.purge_by("erase --yes", &format!("<x:t{term}>"));
+        for (rows, is_redacted) in self.tags.values_mut() {
+            *is_redacted |= rows.extract_if(.., |row| row.1 == term).count() > 0;
+        }
+        for node in 0..NODES {
+            let found = crate::keeping::files_with(&self.site.data(node), &format!("<x:t{term}>"));
+            assert!(found.is_empty(), "{found:?}");
+        }
     }
 
     fn tag(&mut self) {
         let name = format!("tag-{}", self.writes.len());
         if !self.tags.contains_key(&name) && self.site.latest() > 0 {
             self.attempt(Verdict::Done, "tag", &name);
-            self.tags.insert(name, self.model.asserted(None));
+            self.tags.insert(name, (self.model.asserted(None), false));
         }
     }
 
@@ -301,8 +332,13 @@ impl History {
             self.site.ok("run --draft", name);
             assert_eq!(self.rows(&option(Some(name))), self.model.asserted(Some(name)), "draft {name}");
         }
-        if let Some((tag, rows)) = self.tags.first_key_value() {
-            assert_eq!(self.rows(&format!("--version {tag}")), *rows, "{tag}");
+        let redacted = self.site.json("GET", "/redacted-tags");
+        for (tag, (rows, is_redacted)) in &self.tags {
+            assert_eq!(
+                (&self.rows(&format!("--version {tag}")), redacted.get(tag).is_some()),
+                (rows, *is_redacted),
+                "{tag}"
+            );
         }
     }
 }

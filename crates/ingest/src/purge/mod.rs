@@ -1,4 +1,4 @@
-//! The first step of a purge: the leader rewrites the batches before it.
+//! The first step of a purge: the batches before it are rewritten. The leader does the records, and the holders the [rows].
 //!
 //! A row stays if it adds a triple to a graph, no later row undoes that, and no edit [masks](crate::masks) it. What stays is copied
 //! as it is, blank node labels included, and in its own batch. So replaying the rewritten batches gives the same graphs, with
@@ -9,6 +9,9 @@
 //!
 //! A batch of 0.2 that loses rows gets a keyed hash first, so that a repeat can still be [compared](crate::comparison) in those.
 
+mod holder;
+mod rows;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,13 +20,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_api::{BatchKind, KeyedHash, Purged};
 use tessera_catalog::{
-    Batch, Catalog, InputCommand, NewChunk, Purge, Purpose, Records, Remaining, RewrittenVolumes, Volume,
+    Batch, Catalog, InputCommand, JobId, NewChunk, Purge, Purpose, Records, Remaining, RewrittenVolumes,
+    Volume,
 };
 use tessera_failpoints::failpoint;
 use tessera_node::priority::spawn_in_background;
 use tessera_node::{Error, Node};
-use tessera_rdf::{Band, Chunk};
-use tessera_writes::{Masks, Removals};
+use tessera_rdf::Chunk;
 
 use crate::Uploads;
 use crate::comparison::{SentRows, has_all_rows};
@@ -37,8 +40,13 @@ const RECORDING_TIME_MAX: Duration = Duration::from_secs(30);
 const CHUNKS_AT_ONCE_MAX: usize = 8;
 const HASHES_PER_COMMAND_MAX: usize = 1000;
 
+pub(crate) fn start(uploads: &Arc<Uploads>) {
+    holder::start(uploads);
+    uploads.node.spawn("purge", keep_rewriting(uploads.clone()));
+}
+
 /// What is due is read off the catalog, so a new leader simply starts again.
-pub(crate) async fn keep_rewriting(uploads: Arc<Uploads>) {
+async fn keep_rewriting(uploads: Arc<Uploads>) {
     let consensus = &uploads.node.consensus;
     let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
     loop {
@@ -64,30 +72,13 @@ type Page = Vec<(String, Arc<Batch>)>;
 /// The batches as they are so far. They come in pages: those in the range of each volume, and then the rest.
 struct Rewriter<'a> {
     files: NewFiles<'a>,
+    job: JobId,
     catalog: &'a Catalog,
     through: u64,
     volumes: Vec<Arc<Volume>>,
     /// The chunks of the open records, where they have changed.
     open: BTreeMap<String, Vec<Stored>>,
     masks: FoundMasks,
-}
-
-/// The removals of one pass, as many as fit in memory.
-struct Pass {
-    removals: Arc<Removals>,
-    /// What the releases lose, if it is the first pass.
-    masks: Arc<Masks>,
-    /// They are all in the chunks before this position.
-    end: u32,
-    /// The batch with which the next pass begins, if there is to be one.
-    next: Option<u64>,
-}
-
-/// What a pass leaves of a chunk.
-enum Left {
-    Nothing,
-    InFile(Stored),
-    ToPack(Stored, Bytes),
 }
 
 /// Waits until the latest version has had its grace. Only time in which the cluster answers counts, and a new leader goes on with the same wait.
@@ -122,13 +113,9 @@ async fn rewrite(uploads: &Uploads, catalog: &Arc<Catalog>, purge: &Purge) -> Re
     let (job, &Purge { run, through, .. }) = (uploads.node.consensus.open(Purpose::Write).await?, purge);
     let (files, volumes) =
         (NewFiles::new(uploads, catalog, job.id()), catalog.inputs.ledger().volumes.to_vec());
-    let (mut rewriter, mut next) =
-        (Rewriter { files, catalog, through, volumes, open: BTreeMap::new(), masks }, Some(0));
-    while let Some(first) = next {
-        let pass = rewriter.gather_removals(first).await?;
-        rewriter.carry_out(&pass).await?;
-        next = pass.next;
-    }
+    let mut rewriter =
+        Rewriter { files, job: job.id(), catalog, through, volumes, open: BTreeMap::new(), masks };
+    Box::pin(rewriter.take_out_dead_rows()).await?;
     let graphs = Arc::new(rewriter.erase_sources().await?);
 
     let old = catalog.inputs.batches().iter().filter(|(id, batch)| {
@@ -158,6 +145,7 @@ async fn rewrite(uploads: &Uploads, catalog: &Arc<Catalog>, purge: &Purge) -> Re
         Remaining::Kept(_) | Remaining::Packed(_) => None,
         Remaining::New(new) => Some(&mut new.file),
     });
+    _ = uploads.node.consensus.watch().wait_for(|it| it.closure_to_clean().is_none()).await;
     uploads.read_back(new.chain(&mut files).collect()).await?;
     failpoint("purge-before-rewrite");
     let volumes = RewrittenVolumes {
@@ -179,12 +167,6 @@ fn needs_keyed_hash(batch: &Batch, has_changed: bool) -> bool {
     batch.source.traces.keyed_hash.is_none() && is_cut && has_all_rows(batch)
 }
 
-/// The chunks of the live batches in the order in which they take effect, each with the place of its batch.
-fn live_chunks(page: &Page) -> Vec<(usize, Stored)> {
-    let live = page.iter().enumerate().filter(|(_, (_, batch))| batch.withdrawn.is_none());
-    live.flat_map(|(place, (_, batch))| batch.chunks.iter().map(move |chunk| (place, *chunk))).collect()
-}
-
 impl Rewriter<'_> {
     /// The batches of a page that are before the purge, and all that its volume holds.
     async fn page(&self, number: usize) -> Result<(Page, Arc<Records>), Error> {
@@ -203,99 +185,6 @@ impl Rewriter<'_> {
 
     fn chunks_at_once(&self) -> usize {
         self.files.uploads.node.config.workers.min(CHUNKS_AT_ONCE_MAX)
-    }
-
-    /// From the batch with the sequence number `first` on.
-    async fn gather_removals(&self, first: u64) -> Result<Pass, Error> {
-        let (mut removals, mut end, mut positions) = (Removals::new(fastrand::u64(..)), 0, 0..);
-        let masks = if first == 0 { self.masks.live.clone() } else { Arc::default() };
-        // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
-        let bytes_max = self.files.uploads.node.reasoning_bytes() / 2;
-        for number in 0..=self.volumes.len() {
-            let (page, _) = self.page(number).await?;
-            for ((place, stored), at) in live_chunks(&page).into_iter().zip(&mut positions) {
-                let (id, batch) = &page[place];
-                if batch.sequence < first || !batch.may_remove_in(&stored) {
-                    continue;
-                }
-                let band = batch.band(id);
-                let note = move |chunk| {
-                    removals.note(at, band, &chunk);
-                    removals
-                };
-                (removals, end) = (decoded(self.files.read_chunk(stored).await?, note).await?, at + 1);
-                if removals.bytes() as u64 >= bytes_max {
-                    return Ok(Pass { removals: Arc::new(removals), masks, end, next: Some(batch.sequence) });
-                }
-            }
-        }
-        Ok(Pass { removals: Arc::new(removals), masks, end, next: None })
-    }
-
-    async fn carry_out(&mut self, pass: &Pass) -> Result<(), Error> {
-        let mut positions = 0..;
-        for number in 0..=self.volumes.len() {
-            let (page, sealed) = self.page(number).await?;
-            let (mut chunks, mut batches) = (vec![Vec::new(); page.len()], Vec::new());
-            let (this, placed) = (&*self, Vec::from_iter(live_chunks(&page).into_iter().zip(&mut positions)));
-            let bands = &Vec::from_iter(page.iter().map(|(id, batch)| batch.band(id)));
-            let apply = |((place, stored), at): ((usize, _), _)| async move {
-                (place, this.apply(pass, (at, bands[place]), stored).await)
-            };
-            let mut applied = stream::iter(placed).map(apply).buffered(self.chunks_at_once());
-            while let Some((place, left)) = applied.next().await {
-                let chunks: &mut Vec<Stored> = &mut chunks[place];
-                match left? {
-                    Left::Nothing => {}
-                    Left::InFile(stored) => chunks.push(stored),
-                    Left::ToPack(stored, bytes) => chunks.push(self.files.pack(stored, &bytes).await?),
-                }
-            }
-            drop(applied);
-            for ((id, batch), chunks) in page.into_iter().zip(chunks) {
-                if !self.catalog.inputs.batches().contains_key(&id) {
-                    batches.push((id, self.rewritten(&batch, chunks).await));
-                } else if batch.withdrawn.is_none() && chunks != batch.chunks {
-                    self.open.insert(id, chunks);
-                }
-            }
-            if self.files.end_pack().await? {
-                failpoint("purge-after-chunk");
-            }
-            self.write_volume(number, batches, &sealed).await?;
-        }
-        Ok(())
-    }
-
-    async fn apply(&self, pass: &Pass, (at, band): (u32, Band), stored: Stored) -> Result<Left, Error> {
-        let removals = (at < pass.end).then(|| pass.removals.clone());
-        let masks = (band == Band::Release && !pass.masks.is_empty()).then(|| pass.masks.clone());
-        let may_change = removals.is_some() || masks.is_some();
-        if !may_change && stored.part.is_none() {
-            return Ok(Left::InFile(stored));
-        }
-        let bytes = self.files.read_chunk(stored).await?;
-        let apply = move |chunk| {
-            let left = removals.and_then(|it| it.apply(at, band, &chunk));
-            let left = masks.and_then(|it| it.sift(left.as_ref().unwrap_or(&chunk))).or(left);
-            left.map(|left| (left.triples.len() as u64, (!left.is_empty()).then(|| left.encode())))
-        };
-        let changed = if may_change { decoded(bytes.clone(), apply).await? } else { None };
-        let Some((triples, content)) = changed else {
-            return Ok(if stored.part.is_some() {
-                Left::ToPack(stored, bytes)
-            } else {
-                Left::InFile(stored)
-            });
-        };
-        let new = Stored { file: self.files.name(), triples, part: None };
-        let Some(content) = content else { return Ok(Left::Nothing) };
-        if stored.part.is_some() {
-            return Ok(Left::ToPack(new, content.into()));
-        }
-        self.files.write(new.file, content.into()).await?;
-        failpoint("purge-after-chunk");
-        Ok(Left::InFile(new))
     }
 
     /// A sealed record as the catalog leaves an open one. The ledger adds the purge's version.

@@ -1,0 +1,152 @@
+//! A tagged version outlives purges, and loses only what is erased.
+
+use std::path::PathBuf;
+
+use tessera_testkit::cluster::{Cluster, retried};
+
+use super::erase::{assert_ends, erase};
+use super::erase_releases::release;
+use super::purge::files_with;
+use super::{TESSERA, sorted_lines};
+
+const SCHEMA: &str =
+    "PREFIX owl: <http://www.w3.org/2002/07/owl#> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
+    :in a owl:TransitiveProperty . :patient rdfs:range :Person . :number a owl:InverseFunctionalProperty .";
+
+/// The rows of one person in a night. The visit of each night is in no other.
+fn person(name: &str, night: u32) -> String {
+    format!(
+        ":{name} :number '{name}-number' ; :says '{name}-says' . :{name}-alias :number '{name}-number' .
+         :visit-{name}-{night} :patient :{name} ; :in :ward{night} ; :found [ :it '{name}-found-{night}' ] . :ward{night} :in :clinic ."
+    )
+}
+
+fn night(cluster: &Cluster, number: u32, people: &[&str]) {
+    let people = String::from_iter(people.iter().map(|name| person(name, number)));
+    release(
+        cluster,
+        &format!("night-{number}?graph=x:g"),
+        &format!("{SCHEMA} {people} :night :is 'night-{number}-only' ."),
+    );
+    cluster.tessera(&["run"]);
+}
+
+fn exported(cluster: &Cluster, version: &str) -> Vec<String> {
+    sorted_lines(&cluster.tessera(&["export", "--version", version]))
+}
+
+/// What a cluster concludes from that night alone.
+fn expected(number: u32, people: &[&str]) -> Vec<String> {
+    let cluster = Cluster::start(TESSERA, 1);
+    night(&cluster, number, people);
+    exported(&cluster, "1")
+}
+
+#[track_caller]
+fn assert_on_no_disk(cluster: &Cluster, word: &str) {
+    (0..3).for_each(|node| assert_eq!(files_with(&cluster.data(node), word), [] as [PathBuf; 0], "{word}"));
+}
+
+#[test]
+fn a_tag_answers_without_the_erased_and_says_so() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    night(&cluster, 1, &["adaline", "benedict", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    night(&cluster, 2, &["adaline", "cemile"]);
+    night(&cluster, 3, &["cemile"]);
+    cluster.tessera(&["tag", "later"]);
+    night(&cluster, 4, &["adaline", "cemile"]);
+    let ask = |cluster: &Cluster, tag| {
+        retried(|| cluster.get(1, &format!("/sparql?version={tag}&query=ASK%7B%7D")))
+    };
+    let before = ask(&cluster, "paper");
+    cluster.copy_disks(&[2]);
+
+    assert_ends(&cluster, &["--grace", "0s", "<x:adaline>"], 0, "The tagged version 1 will be redacted");
+    assert_eq!(exported(&cluster, "paper"), expected(1, &["benedict", "cemile"]));
+    assert_eq!(exported(&cluster, "later"), expected(3, &["cemile"]));
+    ["adaline", "night-2-only"].into_iter().for_each(|word| assert_on_no_disk(&cluster, word));
+    let [paper, later] = ["paper", "later"].map(|tag| ask(&cluster, tag));
+    assert_eq!(
+        [&before, &paper, &later].map(|it| it.headers.contains_key("tessera-redacted")),
+        [false, true, false]
+    );
+    assert!(paper.headers["tessera-version"] == "1" && paper.headers["etag"] != before.headers["etag"]);
+    assert_eq!(cluster.tessera(&["tag"]).matches("(redacted)").count(), 1);
+    let output = cluster.command(&["query", "--version", "paper", "ASK {}"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("version 1 is redacted"));
+    // Her visit of the first night was only in the tag.
+    assert_eq!(cluster.put_batch(0, "edit", "<x:visit-adaline-1> <x:says> \"again\" .").status, 400);
+
+    // Only the tag has him, and no batch.
+    assert_ends(&cluster, &["--grace", "0s", "<x:benedict>"], 0, "erased:");
+    cluster.start_on_copied_disks(&[2]);
+    (0..2).for_each(|node| cluster.start_node(node, &[]));
+    cluster.wait_ready();
+    ["adaline", "benedict"].into_iter().for_each(|word| assert_on_no_disk(&cluster, word));
+    night(&cluster, 5, &["benedict", "cemile"]);
+    cluster.tessera(&["admin", "purge"]);
+    assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
+    assert!(
+        cluster
+            .tessera(&["explain", "--version", "paper", "<x:visit-cemile-1>", "<x:in>", "<x:clinic>"])
+            .contains("x:ward1")
+    );
+    for (command, why) in [(["verify", "--version", "1"], "not kept"), (["diff", "--since", "1"], "dropped")]
+    {
+        let said = cluster.command(&command).output().unwrap();
+        assert!(!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(why), "{said:?}");
+    }
+    cluster.tessera(&["verify"]);
+
+    cluster.tessera(&["tag", "paper", "--delete"]);
+    cluster.tessera(&["admin", "purge"]);
+    assert_on_no_disk(&cluster, "night-1-only");
+    cluster.tessera(&["admin", "purge", "--drop-tags"]);
+    assert_on_no_disk(&cluster, "night-3-only");
+}
+
+#[test]
+fn no_order_of_steps_leaves_the_erased_in_a_tag() {
+    let mut cluster = Cluster::start(TESSERA, 3);
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    night(&cluster, 1, &["adaline", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    night(&cluster, 2, &["adaline", "cemile"]);
+    let mut interrupted = erase(&cluster, &["<x:adaline>"]);
+    assert_eq!(
+        interrupted.env("TESSERA_FAILPOINTS", "erase-after-redaction=crash").output().unwrap().status.code(),
+        None
+    );
+    assert_ends(&cluster, &["--no-purge", "<x:adaline>"], 0, "deleted");
+    let late = cluster.command(&["tag", "late", "--version", "2"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&late.stderr).contains("has since been erased"), "{late:?}");
+
+    cluster.kill(1);
+    cluster.start_node(1, &[("TESSERA_FAILPOINTS", "purge-after-segment=crash")]);
+    cluster.wait_ready();
+    let mut purge = cluster.command(&["admin", "purge"]).spawn().unwrap();
+    cluster.wait_for_exit(1);
+    cluster.start_node(1, &[]);
+    assert!(purge.wait().unwrap().success());
+    cluster.wait_ready();
+    assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
+    assert_on_no_disk(&cluster, "adaline");
+}
+
+#[test]
+fn a_link_that_only_a_tag_has_takes_nobody_who_is_live() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["dataset", "create", "all", "--graphs", "x:g"]);
+    let people = ":ann :says 'canary' . :ben :says 'bens' .";
+    release(&cluster, "wrong?graph=x:g", &format!("{SCHEMA} {people} :ben owl:sameAs :ann ."));
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["tag", "paper"]);
+    release(&cluster, "right?graph=x:g", &format!("{SCHEMA} {people}"));
+    assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 2, "only a tagged version links");
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ann>"], 0, "erased:");
+    assert!(cluster.tessera(&["export"]).contains("bens"));
+    assert_eq!(release(&cluster, "next?graph=x:g", ":ben :says 'more' ."), "");
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}

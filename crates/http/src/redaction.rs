@@ -1,0 +1,39 @@
+//! `POST /admin/redactions/{version}`, which deletes triples and their conclusions from what a purge will keep of a tagged version.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::Path;
+use axum::http::HeaderMap;
+use axum::{Extension, Json};
+use tessera_api::BatchKind;
+use tessera_catalog::{DraftCommand, Purpose, ToDraft, scratch_draft};
+use tessera_ingest::{NewBatch, Uploads};
+use tessera_node::now_ms;
+use tessera_read::{Reads, Wanted};
+
+use crate::{Caller, Problem};
+
+/// The body is a patch that only deletes. To send it again changes nothing.
+pub(crate) async fn redact(
+    (Extension(uploads), Extension(reads)): (Extension<Arc<Uploads>>, Extension<Arc<Reads>>),
+    Extension(caller): Extension<Arc<Caller>>,
+    Path(version): Path<u64>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<()>, Problem> {
+    let (node, catalog) = (&uploads.node, uploads.node.catalog().await?);
+    if !catalog.settings.tags().values().any(|it| *it == version) {
+        return Err(Problem::not_found(format!("version {version} has no tag")));
+    }
+    let job = node.consensus.open(Purpose::Read(catalog.closure_for_tag(version))).await?;
+    drop(catalog);
+    node.propose(DraftCommand::OpenRedaction { job: job.id() }.into()).await?;
+    let (name, id) = (scratch_draft(job.id()), format!("redaction-{}", job.id()));
+    let draft = Some(ToDraft { name: name.clone(), at_ms: now_ms(), ..ToDraft::default() });
+    let new = NewBatch { draft, is_erasure: true, ..caller.new_batch(id, BatchKind::Patch) };
+    Box::pin(crate::save::save_body(&uploads, new, &headers, body)).await?;
+    drop(reads.versions.open(Wanted { draft: Some(name), ..Wanted::default() }).await?);
+    node.propose(DraftCommand::Redact { job: job.id() }.into()).await?;
+    Ok(Json(()))
+}
