@@ -27,4 +27,6 @@ With the last two, three nodes went from about half of their capacity to all of 
 
 That scene misses the 85%: it gave 70 to 74% during the night, and 50 to 74% before it. Its capacity is measured without the steady updates, which we take to be most of the difference (*guess*).
 
+In `benchmarks.crowd`, once each on a busy machine, 1,000 clients saw 11 and 6 versions in eight seconds in place of 3 and 2, against about 16 for 30 clients. The crowd's good answers fell from 477 and 1,468 a second to 412 and 1,159.
+
 An overload is recognised only after one or two seconds, in which answers are up to a second late.

@@ -30,6 +30,7 @@ The test's lost leader was not reproduced. We take it to have been such an elect
 
 ## What it costs
 On a crowded cluster a silent node or leader is given up as much as eight times later. Among 200 healthy nodes a silent one that does not vote is down after 1.6 to 4.7 s, and among 1,000 after 8 to 23 s, in place of 1 to 3.
+A calm night of five nodes took 0.9 to 1.5 s with this and [shedding](overload.md), and 0.9 to 1.6 s without, six times each in turn on a busy machine.
 A process that has died still breaks its attempt at once.
 
 ## The leader at 1,000 machines
