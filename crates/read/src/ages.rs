@@ -28,15 +28,16 @@ fn graphs_of(release: &Batch) -> impl Iterator<Item = &str> {
     release.source.graphs_of_quads().map(String::as_str).chain([own])
 }
 
-fn note_base(bases: &mut Bases, batch: &Batch) {
-    if batch.folded.is_some_and(|it| it.covered_in.is_none()) {
-        for graph in graphs_of(batch) {
-            keep_latest(bases, graph, &Ages::new(graph, batch.sequence, batch.source.traces.ages.clone()));
-        }
+fn note_base(bases: &mut Bases, id: &str, batch: &Batch) {
+    let is_base = batch.folded.is_some_and(|it| it.covered_in.is_none());
+    for graph in graphs_of(batch).filter(|_| batch.source.is_replacing_file(id)) {
+        let ages = is_base.then(|| Ages::new(graph, batch.sequence, batch.source.traces.ages.clone()));
+        keep_latest(bases, graph, &ages.unwrap_or_default());
     }
 }
 
 impl Versions {
+    /// It has every graph that has had a release.
     pub(crate) async fn bases(&self, catalog: &Catalog) -> Result<Bases, Error> {
         let (mut bases, mut read) = (Bases::new(), HashMap::new());
         for volume in catalog.inputs.ledger().volumes.iter().filter(|it| it.has_replacements) {
@@ -44,13 +45,14 @@ impl Versions {
             let mut own = known.clone().unwrap_or_default();
             if known.is_none() {
                 let records = self.node.read_volume(catalog, volume).await?;
-                records.batches.iter().for_each(|(_, it)| note_base(Arc::make_mut(&mut own), it));
+                records.batches.iter().for_each(|(id, it)| note_base(Arc::make_mut(&mut own), id, it));
             }
             own.iter().for_each(|(graph, ages)| keep_latest(&mut bases, graph, ages));
             read.insert(volume.labels[0].id, own);
         }
         *self.sealed_bases.lock() = read;
-        catalog.inputs.batches().iter().for_each(|(_, it)| note_base(&mut bases, it));
+        let open = catalog.inputs.batches().iter().chain(catalog.draft_batches());
+        open.for_each(|(id, it)| note_base(&mut bases, id, it));
         Ok(bases)
     }
 

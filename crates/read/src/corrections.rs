@@ -160,6 +160,10 @@ impl Versions {
                 }
             }
         }
+        if !edits.is_empty() {
+            let with_releases = self.bases(&catalog).await?.into_keys().collect();
+            edits.retain(|it| may_edit(it, &with_releases));
+        }
         let (mut conflicts, mut count, mut earlier) = (Vec::new(), 0, pages());
         loop {
             let note = |at: usize, edited: &EditedTriple, row: CorrectedRow| {
