@@ -15,6 +15,11 @@ pub trait Shards: Send + Sync {
     /// The [`answer`] to each request from the partition it names, in order: all of them, or an error.
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>>;
 
+    /// The partitions that have other segments in the version of this number, if that is known without asking.
+    fn changed_since(&self, _other: u64) -> Option<Vec<usize>> {
+        None
+    }
+
     /// The reader that the requests go through, if they do.
     fn upstream(&self) -> Option<&dyn Upstream> {
         None

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tessera_api::{Changes, Contradictions};
-use tessera_catalog::{Catalog, RunCommand};
+use tessera_catalog::{Catalog, Rules, RunCommand};
 use tessera_node::{Error, Node};
 use tessera_query::{Closure, Error as QueryError, VersionPair};
 use tessera_rules::RuleSet;
@@ -72,10 +73,9 @@ async fn note(
     let open = |version| versions.open_in(catalog, Some(version)).map(VersionReader::without_hold);
     let (earlier, later) = (open(since)?, open(version)?);
     [&earlier, &later].into_iter().for_each(|reader| reader.replicas.yields_to_runs.store(true, Relaxed));
-    let rules = match RuleSet::parse(catalog.rules_of(catalog.version(version).expect("it has been opened")))
-    {
+    let rules = match parsed(catalog.rules_of(catalog.version(version).expect("it has been opened"))) {
         Ok(rules) => rules,
-        Err(problem) => return give_up(node, run, problem.to_string()).await,
+        Err(problem) => return give_up(node, run, problem).await,
     };
     let labels = BTreeSet::from_iter(rules.rules.iter().map(|rule| rule.name.clone()));
     let earlier_report =
@@ -105,10 +105,21 @@ async fn note(
     node.propose(RunCommand::NoteChanges { run, changes, contradictions }.into()).await.map(drop)
 }
 
+/// Nearly every version has the rules of the one before.
+fn parsed(files: &Rules) -> Result<Arc<RuleSet>, String> {
+    static LAST: Mutex<Option<(Rules, Arc<RuleSet>)>> = Mutex::new(None);
+    if let Some((_, rules)) = LAST.lock().as_ref().filter(|(known, _)| known == files) {
+        return Ok(rules.clone());
+    }
+    let rules = Arc::new(RuleSet::parse(files).map_err(|problem| problem.to_string())?);
+    *LAST.lock() = Some((files.clone(), rules.clone()));
+    Ok(rules)
+}
+
 async fn compare(
     catalog: &Catalog,
     [earlier, later]: [VersionReader; 2],
-    rules: RuleSet,
+    rules: Arc<RuleSet>,
     earlier_report: Option<Changes>,
 ) -> Result<Changes, Error> {
     [&earlier, &later].into_iter().for_each(VersionReader::mark_heavy);
@@ -142,7 +153,7 @@ impl Versions {
         };
         let record =
             catalog.version(later.version).ok_or_else(|| Error::unavailable(dropped(name.version)))?;
-        let (rules, since) = (parse_stored(catalog.rules_of(record))?, earlier.name.version);
+        let (rules, since) = (Arc::new(parse_stored(catalog.rules_of(record))?), earlier.name.version);
         let _permit = self.admission.export().await?;
         let conflicts = match since > 0 && name.dataset.is_none() {
             true => self.new_conflicts([since, later.version], 0).await?,

@@ -39,6 +39,19 @@ impl Form {
 
 pub(crate) type TakeLine<'a> = &'a mut dyn FnMut([&[u8]; 3]) -> Result<()>;
 
+/// Writes the triples that `list` gives for each partition, each on a line that begins with `prefix`.
+pub(crate) fn write_lines(
+    partitions: &[usize],
+    prefix: &str,
+    threads: usize,
+    out: &mut (impl Write + Send),
+    list: impl Fn(usize, TakeLine) -> Result<()> + Sync,
+) -> Result<u64> {
+    write_rows(partitions, threads, out, |partition, rows| {
+        list(partition, &mut |triple| rows.push(prefix, &triple, ".\n"))
+    })
+}
+
 impl Closure {
     /// The same reader, whose exports hold at most `bytes` of names in each thread, or else those of one triple.
     #[must_use]
@@ -50,19 +63,6 @@ impl Closure {
     pub fn export(&self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
         write_rows(&self.all_partitions(), threads, out, |partition, rows| {
             self.for_each_line(form, partition, |triple| rows.push("", &triple, ".\n"))
-        })
-    }
-
-    /// Writes the triples that `list` gives for each partition, each on a line that begins with `prefix`.
-    pub(crate) fn write_lines(
-        &self,
-        prefix: &str,
-        threads: usize,
-        out: &mut (impl Write + Send),
-        list: impl Fn(usize, TakeLine) -> Result<()> + Sync,
-    ) -> Result<u64> {
-        write_rows(&self.all_partitions(), threads, out, |partition, rows| {
-            list(partition, &mut |triple| rows.push(prefix, &triple, ".\n"))
         })
     }
 

@@ -152,6 +152,11 @@ impl Closure {
         (0..self.layout().partitions).collect()
     }
 
+    /// Those that may hold something else in the version of this number, which has the same ids.
+    pub(crate) fn partitions_changed_since(&self, other: u64) -> Vec<usize> {
+        self.shards.changed_since(other).unwrap_or_else(|| self.all_partitions())
+    }
+
     /// All, or `only` some.
     pub(crate) fn partitions(&self, only: Option<Stride>) -> Vec<usize> {
         only.map_or_else(|| self.all_partitions(), |only| only.among(self.layout().partitions).collect())

@@ -19,6 +19,8 @@ use crate::{Closure, Form, Reply, Request, VersionPair, View};
 
 /// What an id costs in a set.
 const RENAMED_BYTES: usize = 16;
+/// A change that leaves some partitions alone, and reaches fewer than this, has very few triples.
+const EDITED_PARTITIONS_MAX: usize = 16;
 const TERMS_AT_ONCE: usize = 1 << 13;
 
 type TakeTriples<'a> = &'a mut dyn FnMut(&[[Id; 3]]) -> Result<()>;
@@ -67,6 +69,14 @@ impl<'a> ChangedTriples<'a> {
 
     pub fn are_all(&self) -> bool {
         self.renamed.is_none()
+    }
+
+    /// Those that may have a share, and how many of the `threads` are worth starting for them.
+    pub fn partitions(&self, threads: usize) -> (Vec<usize>, usize) {
+        match &self.renamed {
+            Some(renamed) if renamed.is_empty() => self.here.compared_with(self.other, threads),
+            _ => (self.here.all_partitions(), threads),
+        }
     }
 
     /// Hands `take` the share of one partition. In the canonical form that includes records of cliques.
@@ -119,6 +129,13 @@ impl<'a> ChangedTriples<'a> {
 }
 
 impl Closure {
+    /// The partitions to compare with those of version `other`, and how many of the `threads` are worth starting for them.
+    pub(crate) fn compared_with(&self, other: u64, threads: usize) -> (Vec<usize>, usize) {
+        let changed = self.partitions_changed_since(other);
+        let is_edit = changed.len() < EDITED_PARTITIONS_MAX.min(self.layout().partitions);
+        (changed, if is_edit { 1 } else { threads })
+    }
+
     /// Hands `take` the triples of `span` that are live in one partition here, and not in version `other`.
     pub(crate) fn beyond(&self, other: u64, partition: usize, span: Span, take: TakeTriples) -> Result<()> {
         self.for_each_reply(partition, Order::BySubject, span, |span| Request::Compare(other, span), take)
@@ -145,7 +162,8 @@ impl Closure {
     /// The representatives of some term that they do not represent in version `other`, unless they are too many.
     fn cliques_with_members_beyond(&self, other: u64, threads: usize) -> Result<Option<HashSet<Id>>> {
         let found = Mutex::new(Some(HashSet::new()));
-        in_parallel(&self.all_partitions(), threads, |partition| {
+        let (partitions, threads) = self.compared_with(other, threads);
+        in_parallel(&partitions, threads, |partition| {
             self.beyond(other, partition, Span::predicate(Id::ALIAS_OF), &mut |aliases| {
                 found.lock().take_if(|found| {
                     found.extend(aliases.iter().map(|&[.., representative]| representative));

@@ -51,7 +51,8 @@ impl<'a> Moves<'a> {
     pub fn find(VersionPair { from, to, same_ids }: VersionPair<'a>, threads: usize) -> Result<Option<Self>> {
         let parts = Mutex::new(same_ids.then(HashMap::<Id, Part>::new));
         for (side, (_, here), (other, _)) in [(FROM, from, to), (TO, to, from)] {
-            in_parallel(&here.all_partitions(), threads, |partition| {
+            let (partitions, threads) = here.compared_with(other, threads);
+            in_parallel(&partitions, threads, |partition| {
                 if parts.lock().is_none() {
                     return Ok(());
                 }

@@ -17,7 +17,7 @@ use tessera_rdf::Terms;
 use tessera_store::{Entry, Id};
 
 use super::changed::ChangedTriples;
-use crate::closure::export::{TakeLine, take_product, terms_of};
+use crate::closure::export::{TakeLine, take_product, terms_of, write_lines};
 use crate::closure::names::SAME_AS;
 use crate::error::Result;
 use crate::{Closure, Form, Names, VersionPair};
@@ -34,7 +34,8 @@ impl VersionPair<'_> {
         for (row, direction) in [("D ", self), ("A ", self.reversed())] {
             let candidates = ChangedTriples::find(direction, form, threads)?;
             let missing = MissingLines::new(direction, form);
-            rows += direction.from.1.write_lines(row, threads, out, |partition, take| {
+            let (partitions, threads) = candidates.partitions(threads);
+            rows += write_lines(&partitions, row, threads, out, |partition, take| {
                 candidates.for_each(partition, &mut |triples| missing.lines(triples, take))
             })?;
         }

@@ -51,12 +51,13 @@ impl VersionPair<'_> {
         examined_max: usize,
         lost: impl Fn(&[[Id; 3]]) -> Result<usize> + Sync,
     ) -> Result<(u64, bool)> {
-        let (partitions, examined) = (self.from.1.all_partitions(), AtomicUsize::new(0));
+        let ((partitions, threads), examined) =
+            (candidates.partitions(COUNTING_THREADS), AtomicUsize::new(0));
         let stride = match candidates.are_all() {
             true => 1 + self.from.1.count(Form::Canonical)? as usize / partitions.len() / examined_max,
             false => 1,
         };
-        let counts = in_parallel(&partitions, COUNTING_THREADS, |partition| {
+        let counts = in_parallel(&partitions, threads, |partition| {
             if examined.load(Relaxed) >= examined_max {
                 return Ok(None);
             }
@@ -72,7 +73,7 @@ impl VersionPair<'_> {
             Ok(Some(lines))
         })?;
         let counts = Vec::from_iter(counts.into_iter().flatten());
-        let lines = counts.iter().sum::<usize>() * partitions.len() / counts.len();
+        let lines = counts.iter().sum::<usize>() * partitions.len() / counts.len().max(1);
         Ok((lines as u64, stride > 1 || counts.len() < partitions.len()))
     }
 }

@@ -58,7 +58,7 @@ impl Closure {
         let span = Span::predicate(violates);
         match violated.and(number) {
             Some(since) if !self.has_merged_into_contradiction(since, violates)? => {
-                self.all_partitions()
+                self.partitions_changed_since(since)
                     .into_iter()
                     .try_for_each(|it| self.beyond(since, it, span, &mut note))?;
             }
@@ -112,7 +112,7 @@ impl Closure {
     /// Whether a clique of some contradiction has gained a member since a version. A fact that both have stored may then be new.
     fn has_merged_into_contradiction(&self, since: u64, violates: Id) -> Result<bool> {
         let mut has_any = false;
-        for partition in self.all_partitions() {
+        for partition in self.partitions_changed_since(since) {
             self.beyond(since, partition, Span::predicate(Id::ALIAS_OF), &mut |aliases| {
                 let cliques = BTreeSet::from_iter(aliases.iter().map(|&[.., clique]| Some(clique)));
                 let facts_of = |clique| [[clique, Some(violates), None], [None, Some(violates), clique]];

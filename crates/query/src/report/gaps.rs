@@ -88,10 +88,10 @@ impl VersionPair<'_> {
         let terms = Vec::from_iter(placed.chain(sides::predicates()).map(iri));
         let terms = Vec::from_iter(terms.iter().map(String::as_bytes));
         let keys = [earlier.keys(View::Asserted, &terms)?, later.keys(View::Asserted, &terms)?].concat();
-        let mut requests = Vec::new();
+        let (changed, mut requests) = (later.partitions_changed_since(since), Vec::new());
         for predicate in BTreeSet::from_iter(keys.into_iter().flatten()) {
             let request = || Request::Differing(since, View::Asserted, Span::predicate(predicate));
-            requests.extend(later.all_partitions().into_iter().map(|partition| (partition, request())));
+            requests.extend(changed.iter().map(|&partition| (partition, request())));
         }
         let is_same =
             |reply| expect_reply!(reply, Reply::Scan(page, rest) => page.is_empty() && rest.is_empty());

@@ -17,7 +17,14 @@ const SIZE_MAX: usize = 1 << 18;
 /// What any reply takes, in the same units.
 const REPLY_SIZE: usize = 2 * size_of::<(Key, Reply)>() / 16;
 
+/// The requests that come again are for the few terms of OWL's vocabulary.
+const REQUEST_BYTES_MAX: usize = 2 << 10;
+
 type Key = u128;
+
+fn encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
+}
 
 /// The replies, and their size.
 #[derive(Default)]
@@ -34,6 +41,9 @@ impl KnownCounts {
         match request {
             Request::HubAliases => {}
             Request::PredicateCounts(_) | Request::CountByObject(_) | Request::Estimate(_) if is_report => {}
+            Request::StoredCounts | Request::LargestCliques(_) if is_report => {}
+            Request::Ids(..) | Request::Search(_)
+                if is_report && encoded_bytes(request) <= REQUEST_BYTES_MAX => {}
             _ => return None,
         }
         let files = catalog.kept_closure(version.number)?.partitions.get(*partition)?;
@@ -47,7 +57,7 @@ impl KnownCounts {
 
     pub fn insert(&self, key: Key, reply: &Reply) {
         let (replies, size) = &mut *self.0.lock();
-        *size += REPLY_SIZE + reply.work();
+        *size += REPLY_SIZE + reply.work().max(encoded_bytes(reply) / 16);
         if *size > SIZE_MAX {
             (*replies, *size) = Default::default();
         } else {

@@ -119,6 +119,13 @@ struct PendingRequest {
 }
 
 impl Shards for Replicas {
+    fn changed_since(&self, other: u64) -> Option<Vec<usize>> {
+        let catalog = self.versions.node.consensus.local();
+        let [ours, theirs] = [self.version.number, other].map(|it| catalog.kept_closure(it));
+        let (ours, theirs) = (&ours?.partitions, &theirs?.partitions);
+        (ours.len() == theirs.len()).then(|| (0..ours.len()).filter(|&it| ours[it] != theirs[it]).collect())
+    }
+
     fn ask(&self, requests: Vec<(usize, Request)>) -> Result<Vec<Reply>, Error> {
         // Other reads must wait for their owners' permits, or have their requests answered at a lower priority than their own.
         let may_answer = matches!(*self.weight.lock(), Weight::Light | Weight::Audit)
