@@ -27,8 +27,8 @@ pub struct SavedRound {
     pub attempt: JobId,
     /// Only the coordinator of this term takes it.
     pub term: u64,
-    pub saved: Saved,
-    pub costs: Costs,
+    /// The report of a round that was passed over comes with the next.
+    pub reports: Vec<(Saved, Costs)>,
 }
 
 /// What all workers must agree on after a round.

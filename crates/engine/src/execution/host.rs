@@ -58,6 +58,8 @@ pub struct RoundEnd {
     pub round: u32,
     /// The same from every worker.
     pub header: Header,
+    /// How many triples all workers have added or retired in it. The same from every worker.
+    pub delta: u64,
     /// The worker's partitions. A segment that was there before is the same `Arc`. None that the execution
     /// started with is ever merged away, but those that it made may be. One that starts from [`Header::empty`] keeps none.
     pub partitions: Vec<Partition>,

@@ -339,7 +339,8 @@ impl<'a> Worker<'a> {
         };
         self.earlier_work += statistics.work - statistics.derived;
         let partitions = self.store.stored().cloned().collect();
-        let end = RoundEnd { worker: self.exchange.index(), round, header, partitions, statistics };
+        let delta = self.replicated.cardinalities.total.delta;
+        let end = RoundEnd { worker: self.exchange.index(), round, header, delta, partitions, statistics };
         self.host.round_ended(end).map_err(Error::Host)?;
         (self.round, self.started) = (round + 1, Instant::now());
         Ok(())

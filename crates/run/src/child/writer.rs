@@ -4,6 +4,7 @@
 //! been merged, or until a fixpoint. Meanwhile they go into each round's [bundle](tessera_catalog::Bundle).
 //!
 //! The rounds of a small change are quicker than their checkpoints. So it does not save its first two, unless they end at a fixpoint.
+//! Of any other thin rounds, every second is saved. All writers decide alike, since they go by what all workers agree on.
 
 use std::collections::HashMap;
 use std::sync::mpsc::Sender;
@@ -28,6 +29,9 @@ const BUNDLED_BYTES_MAX: u64 = 16 << 10;
 /// A change that takes so many rounds may not be small after all.
 const SMALL_ROUNDS_MAX: u32 = 3;
 
+/// A round is thin if neither it nor the one before has changed more triples than this, for each worker. That is some hundredths of a second.
+const THIN_TRIPLES_MAX: u64 = 10_000;
+
 /// A worker's state after a round, on its way to the disk.
 pub struct Unwritten {
     pub end: RoundEnd,
@@ -39,6 +43,9 @@ pub struct Writer {
     member: NodeId,
     worker: usize,
     is_small: bool,
+    thin_triples_max: u64,
+    /// Whether the round before was saved in this attempt, has changed few triples, and was no fixpoint.
+    may_pass_over: bool,
     store: FileStore,
     file_names: FileNames,
     /// The header of the round before, if that was in this attempt.
@@ -75,6 +82,8 @@ impl Writer {
             member: spec.member(),
             worker,
             is_small: spec.is_small,
+            thin_triples_max: THIN_TRIPLES_MAX * (spec.members.len() * spec.workers) as u64,
+            may_pass_over: false,
             store,
             file_names: spec.file_names(Some(worker)),
             header: Vec::new(),
@@ -107,8 +116,7 @@ impl Writer {
         );
         let started = Instant::now();
         let (mut changes, mut new, mut bundled) = (Vec::new(), Vec::new(), Vec::new());
-        let is_needed = end.header.fixpoint || (end.round + 1).is_multiple_of(UNSAVED_ROUNDS_MAX);
-        let is_passed_over = self.is_small && end.round < SMALL_ROUNDS_MAX && !is_needed;
+        let is_passed_over = self.passes_over(&end);
         for Partition { index, segments, .. } in end.partitions.iter().filter(|_| !is_passed_over) {
             let waits = |segment| !end.header.fixpoint && self.may_wait(*index, segment);
             let waiting = segments.iter().rev().take_while(|segment| waits(segment)).count();
@@ -142,8 +150,18 @@ impl Writer {
             statistics: end.statistics,
             held_seconds,
             write_seconds: started.elapsed().as_secs_f64(),
-            peak_memory_bytes: tessera_node::peak_memory_bytes(),
+            peak_memory_bytes: if is_passed_over { 0 } else { tessera_node::peak_memory_bytes() },
         })
+    }
+
+    fn passes_over(&mut self, RoundEnd { round, header, delta, .. }: &RoundEnd) -> bool {
+        let is_thin = *delta <= self.thin_triples_max && !header.fixpoint && !header.upper.is_under_way();
+        let passes_over = match self.is_small && *round < SMALL_ROUNDS_MAX {
+            true => !header.fixpoint && !(round + 1).is_multiple_of(UNSAVED_ROUNDS_MAX),
+            false => is_thin && self.may_pass_over,
+        };
+        self.may_pass_over = is_thin && !passes_over;
+        passes_over
     }
 
     /// Terms always get a file, in which the coordinator can look them up to explain a run that has got out of hand.

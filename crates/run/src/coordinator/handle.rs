@@ -47,16 +47,26 @@ impl CoordinatorHandle {
             &handles,
             node,
             |it: &SavedRound| it.attempt,
-            async |handle, _, SavedRound { attempt, term, saved, costs }| {
+            async |handle, _, SavedRound { attempt, term, reports }| {
                 let report = handle.with(attempt, |tracker, statistics| {
                     (tracker.term() == term).then(|| {
-                        let save = costs.save_seconds.iter().map(|(_, seconds)| *seconds).fold(0.0, f64::max);
-                        tracker.timed(
-                            Duration::from_secs_f64(costs.start_seconds + costs.statistics.phases.prepare),
-                            Duration::from_secs_f64(save),
-                        );
-                        statistics.add(saved.round, saved.member, costs);
-                        tracker.saved(saved);
+                        for (saved, costs) in reports {
+                            if !saved.is_passed_over {
+                                let save = costs
+                                    .save_seconds
+                                    .iter()
+                                    .map(|(_, seconds)| *seconds)
+                                    .fold(0.0, f64::max);
+                                tracker.timed(
+                                    Duration::from_secs_f64(
+                                        costs.start_seconds + costs.statistics.phases.prepare,
+                                    ),
+                                    Duration::from_secs_f64(save),
+                                );
+                            }
+                            statistics.add(saved.round, saved.member, costs);
+                            tracker.saved(saved);
+                        }
                     })
                 });
                 report?.inspect(|()| handle.news.notify_one())

@@ -111,9 +111,14 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
             failpoint("checkpoint-before-commit");
         }
     }
-    let is_checkpoint = matches!(command, Command::Runs(RunCommand::Checkpoint { .. }));
+    // Tests name the moment by its round, so a checkpoint passes its failpoints once for each.
+    let rounds = match &command {
+        Command::Runs(RunCommand::Checkpoint { checkpoint, .. }) => checkpoint.rounds.len().max(1),
+        _ => 0,
+    };
+    let for_each_round = |name| (0..rounds).for_each(|_| failpoint(name));
     match &mut command {
-        Command::Runs(RunCommand::Checkpoint { .. }) => failpoint("checkpoint-before-commit"),
+        Command::Runs(RunCommand::Checkpoint { .. }) => for_each_round("checkpoint-before-commit"),
         Command::Runs(RunCommand::Publish { .. }) if handle.slot == Slot::Live => {
             failpoint("before-publication");
             if node.consensus.local().running_purge().is_some() {
@@ -150,8 +155,8 @@ async fn propose(node: &Node, handle: &CoordinatorHandle, mut command: Command) 
                 _ = node.consensus.propose(speeds).await;
             }
         }
-        Ok(_) if is_checkpoint => {
-            failpoint("checkpoint-after-commit");
+        Ok(_) if rounds > 0 => {
+            for_each_round("checkpoint-after-commit");
             handle.note_speeds_of_loading(node).await;
         }
         Ok(_) => {}

@@ -32,7 +32,14 @@ impl Member {
             let (attempt, term) = (self.attempt, catalog.runs.term());
             fold_checkpointed(&mut reports, catalog.next_round(self.slot));
             drop(catalog);
-            let send = async |(saved, costs)| self.ask(&SavedRound { attempt, term, saved, costs }).await;
+            let mut unsent = Vec::new();
+            let mut send = async |report: (Saved, Costs)| {
+                let is_passed_over = report.0.is_passed_over;
+                unsent.push(report);
+                if !is_passed_over {
+                    self.ask(&SavedRound { attempt, term, reports: std::mem::take(&mut unsent) }).await;
+                }
+            };
             let report = async {
                 for report in reports.clone().into_values() {
                     send(report).await;

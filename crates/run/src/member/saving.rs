@@ -69,8 +69,11 @@ impl Member {
         let is_slow =
             |it: &u32| self.placement.homes[*it as usize].iter().any(|it| relieved.contains_key(it));
         let bundle = bundle_of(&parts, bundle_name, is_slow);
-        let copies = self.make_durable(&parts, bundle.as_ref()).await?;
-        failpoint("checkpoint-after-copies");
+        let mut copies = Vec::new();
+        if !parts[0].state.is_passed_over {
+            copies = self.make_durable(&parts, bundle.as_ref()).await?;
+            failpoint("checkpoint-after-copies");
+        }
 
         let (round, state) = (parts[0].round, parts[0].state.clone());
         if parts.iter().any(|part| part.state != state) {
