@@ -43,9 +43,9 @@ impl Meter {
         let (member, (segment_bytes, scratch_bytes, derived, names)) = (spec.member(), Default::default());
         let meter = Arc::new(Self { member, parent, store, segment_bytes, scratch_bytes, derived, names });
         let (weak, delay) = (Arc::downgrade(&meter), MEASURE_EVERY * u32::from(spec.is_small));
+        let mut room_then = meter.store.room_bytes().ok().filter(|_| spec.is_small).unwrap_or(u64::MAX);
         thread::spawn(move || {
             thread::sleep(delay);
-            let mut room_then = u64::MAX;
             while weak.upgrade().map(|meter| meter.look(&mut room_then)).is_some() {
                 thread::sleep(MEASURE_EVERY);
             }
