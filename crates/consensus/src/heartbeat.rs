@@ -61,7 +61,7 @@ pub struct HeartbeatReply {
     pub disk_fails: bool,
     /// It has been told to stop, so it should not be made the leader.
     pub is_leaving: bool,
-    /// It gets the log from another node.
+    /// It gets the log from another node, or from its own instance.
     pub is_relayed: bool,
     pub fitness: Fitness,
 }

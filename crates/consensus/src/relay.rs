@@ -1,6 +1,7 @@
 //! Spreads the committed log along a tree, so that the leader sends each entry to a few nodes and not to all.
 //!
 //! The first [`FAN_OUT`] nodes are pushed to. Each of the others asks a node before it, its *relay*, for what comes next.
+//! A voter needs neither, since its Raft instance applies the same entries.
 //!
 //! Nothing but speed rests on this. Committed entries are the same from whomever they come, and only the leader's own
 //! heartbeats and answers make a node ready or a read current. The leader still sees every node's position, and
@@ -13,7 +14,7 @@ use tessera_catalog::Health;
 use tokio::time::{sleep, timeout};
 
 use crate::calls::Request;
-use crate::replica::{CatchUp, Position};
+use crate::replica::{Applied, CatchUp, Position};
 use crate::{Consensus, Error};
 
 /// Each level of the tree delays a checkpoint by one call. With this many, 73 nodes need two levels, and 585 three.
@@ -54,10 +55,51 @@ impl Consensus {
         }
     }
 
-    /// Whether this node has a relay, which answered when it was last asked.
+    /// Makes this node's copy that of its instance whenever that is ahead. Only a leader's heartbeat moves the copy to another epoch.
+    pub(crate) async fn follow_own_instance(self) {
+        let mut instances = self.0.instance.subscribe();
+        loop {
+            let applied = instances.borrow_and_update().as_ref().map(|it| it.applied.clone());
+            let follow = async {
+                if let Some(mut applied) = applied {
+                    while applied.changed().await.is_ok() {
+                        let own = applied.borrow_and_update().clone();
+                        self.adopt(own);
+                    }
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = follow => {}
+                _ = instances.changed() => {}
+            }
+        }
+    }
+
+    fn adopt(&self, applied: Applied) {
+        self.0.copy.send_if_modified(|copy| {
+            let (before, now) = (copy.replica.position(), applied.replica.position());
+            let is_ahead = now.epoch == before.epoch && now > before;
+            if is_ahead {
+                *copy = applied;
+                self.0.catalog.send_replace(copy.replica.catalog.clone());
+            }
+            is_ahead
+        });
+    }
+
+    /// Whether this node has an instance that is as far as its copy. A slow node's does not count.
+    fn is_served_by_instance(&self) -> bool {
+        let (position, own) =
+            (self.position(), self.instance().map(|it| it.applied.borrow().replica.position()));
+        own.is_some_and(|own| own.epoch == position.epoch && own >= position)
+            && self.holder().is_some_and(|it| !self.slow_nodes().contains(&it.node))
+    }
+
+    /// Whether this node has such an instance, or a relay which answered when it was last asked.
     pub(crate) fn is_relayed(&self) -> bool {
         let relay = self.relay();
-        relay.is_some() && relay == *self.0.working_relay.lock()
+        self.is_served_by_instance() || (relay.is_some() && relay == *self.0.working_relay.lock())
     }
 
     /// The address of this node's relay. It has a lower number, so nodes that disagree about the tree form no cycle.

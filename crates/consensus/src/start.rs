@@ -113,6 +113,7 @@ impl Consensus {
         tasks.spawn(node.clone().seek_leader());
         tasks.spawn(node.clone().ping_leader());
         tasks.spawn(node.clone().follow_relay());
+        tasks.spawn(node.clone().follow_own_instance());
         tasks.spawn(node.clone().watch_for_stalls());
         tasks.spawn(node.clone().measure_cpu());
         tasks.spawn(node.clone().measure_link());
