@@ -1,13 +1,15 @@
 //! The requests that any node makes of the leader: to commit a proposal in its [turn](crate::turns), and to say how far the log is committed.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::ReadPolicy;
 use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Command, MemberCommand, Outcome, Refusal, policy};
+use tessera_catalog::{Command, InputCommand, MemberCommand, Outcome, Refusal, RunCommand, policy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Consensus;
@@ -23,6 +25,18 @@ use crate::turns::{Line, Ordering, Turn, clients_turn, has_client_left, is_an_op
 /// Long enough to outlast an election.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// How long a command that [can wait](can_wait) does so for another, with which it then shares the calls and syncs of one commit.
+const LINGER: Duration = Duration::from_millis(40);
+
+/// Whether it only notes what a version or an update has changed. Three of those follow each update.
+fn can_wait(command: &Command) -> bool {
+    match command {
+        Command::InTurn(commands) => commands.iter().all(can_wait),
+        Command::Runs(RunCommand::RecordStep { .. } | RunCommand::NoteChanges { .. }) => true,
+        other => matches!(other, Command::Inputs(InputCommand::NoteEffect { .. })),
+    }
+}
 
 fn instance_in(cluster: u64, node: &Consensus) -> Result<Arc<Instance>, Error> {
     node.instance()
@@ -126,11 +140,34 @@ impl Request for Propose {
             }
         }
         let (responder, written) = ProgressResponder::complete_only();
-        let write = instance.raft.write(self.proposal).with_leader(CommittedLeaderId::new(term));
-        write.responder(responder).await.map_err(Error::unavailable)?;
+        let raft = instance.raft.clone();
+        // If it fails, so does `written`.
+        let write = async move {
+            _ = raft
+                .write(self.proposal)
+                .with_leader(CommittedLeaderId::new(term))
+                .responder(responder)
+                .await;
+        };
+        let mut written = pin!(written);
+        let early = if can_wait(&command) {
+            node.0.lingering.lock().push(Box::pin(write));
+            timeout(LINGER, &mut written).await.ok()
+        } else {
+            write.await;
+            None
+        };
         // The next removal must be judged with this one applied.
         let admitted = admitted.filter(|_| is_removal);
-        let written = written.await.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        let written = match early {
+            Some(written) => written,
+            None => {
+                let lingering = std::mem::take(&mut *node.0.lingering.lock());
+                join_all(lingering).await;
+                written.await
+            }
+        };
+        let written = written.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         if let (true, Some(sent_in), Some(Ok(_))) = (is_removal, sent_in, &written.data) {
             node.0.turns.admit_operator(sent_in.number);
         }

@@ -83,6 +83,7 @@ impl Consensus {
             leadership: Default::default(),
             reads_as_leader: SharedRead::new(1),
             turns: Default::default(),
+            lingering: Default::default(),
             leader: Default::default(),
             started_at: Instant::now(),
             pushed_at: Default::default(),

@@ -109,6 +109,8 @@ pub(crate) struct Shared {
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,
     pub working_relay: Mutex<Option<String>>,
+    /// While it leads, the writes to the log that wait for company.
+    pub lingering: Mutex<Vec<futures::future::BoxFuture<'static, ()>>>,
     pub copy: watch::Sender<Applied>,
     /// The catalog of `copy`, and never older than it.
     pub catalog: watch::Sender<Arc<Catalog>>,
