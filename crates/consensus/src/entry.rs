@@ -23,6 +23,9 @@ pub struct Proposal {
     /// The last cancellation from before its client's first try.
     #[serde(default)]
     pub last_cancellation: Option<u64>,
+    /// If it saves a new batch, a run is started with this time as well.
+    #[serde(default)]
+    pub runs_at_ms: Option<u64>,
 }
 
 impl Proposal {
@@ -33,6 +36,7 @@ impl Proposal {
             command: Arc::new(command),
             access_changes: None,
             last_cancellation: None,
+            runs_at_ms: None,
         }
     }
 }

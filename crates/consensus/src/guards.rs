@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tessera_catalog::{Catalog, Command, Refusal, RunCommand};
+use tessera_catalog::{Catalog, Command, InputCommand, Refusal, RunCommand};
 
 use crate::turns::{Line, Ordering};
 
@@ -16,6 +16,18 @@ pub type GuardCheck = Arc<dyn Fn(&Catalog) -> Result<(), Refusal> + Send + Sync>
 tokio::task_local! {
     static CHECK: GuardCheck;
     static LAST_CANCELLATION: Option<u64>;
+    static WANTS_RUN: bool;
+}
+
+/// Runs `work`. If it `wants_run` for a batch that it saves, the same commit starts one.
+pub fn with_run<F: Future>(wants_run: bool, work: F) -> impl Future<Output = F::Output> {
+    WANTS_RUN.scope(wants_run, work)
+}
+
+/// Whether this task works [with a run](with_run), and `command` saves its batch.
+pub(crate) fn starts_run(command: &Command) -> bool {
+    matches!(command, Command::Inputs(InputCommand::SaveBatch { upload, .. }) if upload.hold.is_none())
+        && WANTS_RUN.try_get().unwrap_or(false)
 }
 
 /// Runs `work`, which [undoes no cancellation](Catalog::check_not_cancelled) after the one that its client has `seen`.

@@ -17,7 +17,7 @@ use crate::Consensus;
 use crate::Error;
 use crate::commit::PATIENCE;
 use crate::entry::Proposal;
-use crate::guards::{is_guarded, last_cancellation, these_guards};
+use crate::guards::{is_guarded, last_cancellation, starts_run, these_guards};
 use crate::heartbeat::Leader;
 use crate::read::{Committed, readable_version};
 use crate::replica::Replica;
@@ -91,6 +91,7 @@ impl Consensus {
             let proposal = Proposal {
                 access_changes,
                 last_cancellation: last_cancellation(),
+                runs_at_ms: starts_run(command).then(crate::system::now_ms),
                 ..Proposal::new(self.position().index, command.clone())
             };
             match self.submit(proposal).await {

@@ -61,7 +61,7 @@ pub use calls::addressee;
 pub use config::Config;
 pub use damage::{Damage, ScrubReport, is_passing};
 pub use error::Error;
-pub use guards::{GuardCheck, after_cancellation, guarded, last_cancellation, these_guards};
+pub use guards::{GuardCheck, after_cancellation, guarded, last_cancellation, these_guards, with_run};
 pub use handle::Status;
 pub use jobs::OpenJob;
 pub use raft::earlier::check_logs;

@@ -162,12 +162,18 @@ impl Replica {
             return None;
         }
         let is_stale = proposal.access_changes.is_some_and(|it| it != self.catalog.settings.access_changes());
-        let is_allowed = match proposal.last_cancellation {
-            _ if is_stale => Err(Refusal::GuardsChanged),
-            Some(seen) => self.catalog.check_not_cancelled(seen, &proposal.command),
-            None => Ok(()),
+        let mut apply = |command: &Command| {
+            proposal
+                .last_cancellation
+                .map_or(Ok(()), |seen| self.catalog.check_not_cancelled(seen, command))?;
+            self.command(command)
         };
-        let verdict = Some(is_allowed.and_then(|()| self.command(&proposal.command)));
+        let verdict = Some(if is_stale { Err(Refusal::GuardsChanged) } else { apply(&proposal.command) });
+        if let (Some(Ok(Outcome::Saved { created: true, .. })), Some(at_ms)) = (&verdict, proposal.runs_at_ms)
+        {
+            // If this is refused, its sender asks again and learns why.
+            _ = apply(&RunCommand::StartRun { rebuild: false, at_ms }.into());
+        }
         self.verdicts.insert(proposal.id, verdict.clone());
         self.proposals.push_back(proposal.id);
         if self.proposals.len() as u64 > WINDOW

@@ -18,7 +18,7 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use tessera_api::{BATCH_HEADER, Batch, BatchKind};
 use tessera_catalog::{Protection, Purpose, Refusal, ToDraft};
-use tessera_consensus::{OpenJob, guarded};
+use tessera_consensus::{OpenJob, guarded, with_run};
 use tessera_failpoints::planted;
 use tessera_ingest::protection::check_graph;
 use tessera_ingest::{Condition, NewBatch};
@@ -205,10 +205,10 @@ pub(crate) async fn update(
     let batch = if let Some(read) = read {
         drop(reader);
         TakenRoom::make_lasting(head).await?;
-        guarded(guard, update.save_once(read)).await?
+        with_run(write.wait, guarded(guard, update.save_once(read))).await?
     } else {
         wait_for_earlier(node, None).await;
-        guarded(guard, update.save(reader, update.batch())).await?
+        with_run(write.wait, guarded(guard, update.save(reader, update.batch()))).await?
     };
     drop(update);
     TakenRoom::give_back(head);

@@ -38,7 +38,7 @@ pub(crate) struct WriteRequest {
     /// The dataset that it reads, and in which its effect is counted.
     pub dataset: Option<String>,
     /// Whether it starts a run and waits for it.
-    wait: bool,
+    pub wait: bool,
     reason: Option<String>,
 }
 
