@@ -33,6 +33,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A segment that opens in constant time, and can grow](segment-container.md)
 - [Writing a segment once](writing-once.md)
 - [A report that costs what the run changed](report-costs.md)
+- [What a round and a version cost apart from reasoning](cheaper-versions.md)
 - [Quads that borrow their triples](borrowed-triples.md)
 - [New terms are numbered by kind and frame](ids-by-frame.md)
 - [The client parses, and sends chunks](sending-chunks.md)

@@ -1,6 +1,6 @@
 # One checkpoint, for cheap thin rounds and for moving work
 
-**A proposal. Nothing here is built.** A figure is marked *measured*, with its source, or *guess*. What is said of today's code was read at 465ae3ed.
+**A proposal. Nothing here is built:** [every second thin round is saved](cheaper-versions.md#thin-rounds) in its place. A figure is marked *measured*, with its source, or *guess*. What is said of today's code was read at 465ae3ed.
 
 ## The problem
 Two pieces of work want to change the checkpoint, and it should change once.
