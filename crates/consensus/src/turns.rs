@@ -151,14 +151,9 @@ impl Ordering {
                 | D::RewriteDrafts { .. },
             )
             | C::Settings(S::NoteArchive { .. })
-            | C::Inputs(
-                I::NoteKeyedHashes { .. }
-                | I::NoteMasks { .. }
-                | I::NoteCleaned { .. }
-                | I::RewriteBatches { .. },
-            )
+            | C::Inputs(I::NoteKeyedHashes { .. } | I::NoteMasks { .. } | I::RewriteBatches { .. })
             | C::Inputs(I::RestorePart { .. } | I::RefillBatch { .. } | I::Fold(_) | I::Collect { .. })
-            | C::Inputs(I::Seal { .. } | I::Reopen { .. } | I::Repack { .. })
+            | C::Inputs(I::Seal { .. } | I::Reopen { .. } | I::Repack { .. } | I::NoteCleaned { .. })
             | C::Runs(R::StartAttempt { .. } | R::EndAttempt { .. } | R::MoveWork { .. })
             | C::Runs(R::NextChangeset { .. } | R::Checkpoint { .. })
             | C::Runs(

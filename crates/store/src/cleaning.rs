@@ -125,8 +125,11 @@ impl Partition {
 
     fn for_each_column(&self, columns: &BTreeSet<Id>, order: Order, mut take: impl FnMut(Entry)) {
         for &column in columns {
-            self.stored_reader(order)
-                .for_each(Span::predicate(column), |it| counts(it).then(|| take(it)).unwrap_or(()));
+            self.stored_reader(order).for_each(Span::predicate(column), |it| {
+                if counts(it) {
+                    take(it);
+                }
+            });
         }
     }
 
