@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
-use tessera_api::{BatchKind, GraphPatterns, Mentions};
+use tessera_api::{BatchKind, GraphPatterns, ListedBatch, Mentions};
 use tessera_catalog::{Batch, Catalog, Chunk as Stored, Dataset};
 use tessera_node::files::FileError;
 use tessera_node::priority::in_background;
@@ -167,27 +167,11 @@ impl Batches {
                 entries(&closure, (&terms, &found), &owners, (&closures, find_keys))?;
             owned.extend(learnt);
             let catalog = node.consensus.local().with_draft(draft.as_deref());
-            let batches = senders.iter().map(|id| {
-                let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
-                Ok(catalog.listed(id, catalog.batch(id)?))
-            });
-            let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
-            let drafted =
-                senders.iter().filter_map(|id| catalog.drafts.open().get(draft.as_ref()?)?.batch(id));
-            let reached = |it: &Arc<Batch>| {
-                it.source.traces.reach.as_ref().map_or(vec!["*".into()], |it| it.graphs.0.clone())
-            };
-            let drafted_graphs = GraphPatterns(drafted.flat_map(reached).collect());
-            batches.sort_by_key(|listed| listed.batch.sequence);
+            let (batches, drafted_graphs) = list_senders(&node, &catalog, draft.as_ref(), &senders)?;
 
             let all = terms.iter().chain(&absent).cloned().collect();
-            let mut records = Handle::current().block_on(records_with(&node, &catalog, &all))?;
-            let mut spelt =
-                Handle::current().block_on(records_spelling(&node, &catalog, &Spellings::of(&asked)))?;
-            spelt.certain.retain(|it| !records.contains(it));
-            records.extend(spelt.certain);
-            let similar =
-                spelt.similar.into_iter().filter(|it| !records.contains(it)).chain(places.similar).collect();
+            let (records, similar) = Handle::current().block_on(in_records(&node, &catalog, &all, &asked))?;
+            let similar = similar.into_iter().chain(places.similar).collect();
             absent.retain(|term| in_batches.contains(term) || !erased.contains(term));
             let (only_in_batches, unknown) = absent.into_iter().partition(|term| in_batches.contains(term));
             let (quads, unclear, cluster) = (Vec::new(), Vec::new(), catalog.cluster);
@@ -465,4 +449,39 @@ pub(super) async fn list_literals(
 /// No IRI has a quote, so the last one ends a literal's text.
 fn datatype_of(term: &str) -> Option<&str> {
     term.strip_prefix('"')?.rsplit_once('"')?.1.strip_prefix("^^")
+}
+
+/// The batches of some `senders` in their order, and the graphs that those of a `draft` reach. It blocks.
+fn list_senders(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    draft: Option<&String>,
+    senders: &BTreeSet<String>,
+) -> Result<(Vec<ListedBatch>, GraphPatterns), Error> {
+    let batches = senders.iter().map(|id| {
+        let catalog = Handle::current().block_on(node.with_batch(catalog.clone(), id))?;
+        Ok(catalog.listed(id, catalog.batch(id)?))
+    });
+    let mut batches = batches.collect::<Result<Vec<_>, Error>>()?;
+    let drafted = senders.iter().filter_map(|id| catalog.drafts.open().get(draft?)?.batch(id));
+    let reached =
+        |it: &Arc<Batch>| it.source.traces.reach.as_ref().map_or(vec!["*".into()], |it| it.graphs.0.clone());
+    let drafted_graphs = GraphPatterns(drafted.flat_map(reached).collect());
+    batches.sort_by_key(|listed| listed.batch.sequence);
+    Ok((batches, drafted_graphs))
+}
+
+/// The records that have any of `all` terms or spell out one that was `asked`, and then those that have only a similar name.
+async fn in_records(
+    node: &Node,
+    catalog: &Arc<Catalog>,
+    all: &BTreeSet<String>,
+    asked: &BTreeSet<String>,
+) -> Result<(Vec<String>, Vec<String>), Error> {
+    let mut records = records_with(node, catalog, all).await?;
+    let mut spelt = records_spelling(node, catalog, &Spellings::of(asked)).await?;
+    spelt.certain.retain(|it| !records.contains(it));
+    records.extend(spelt.certain);
+    let similar = spelt.similar.into_iter().filter(|it| !records.contains(it)).collect();
+    Ok((records, similar))
 }
