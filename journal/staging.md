@@ -51,6 +51,33 @@ From the first child of the root that it cannot take, the old path reads the res
 | Falling back for one child only | A new parser must be told all earlier ids, each time. |
 | Pieces for all cores | Unlabelled nodes are numbered through the file, and entities need the sandbox. A dump has many files. |
 
+## Measured together
+`benchmarks.dumps` with four nodes and 20 million triples, on `fast` builds that also have [the new comparison](comparing-at-scale.md). The nodes shared three or four cores with compilers, at a load of 100 to 450, and `blank` had its files in memory.
+The first turn is of about e060f8f1 with seed 47, and the second of about 3ce20984 with seed 48. The second was cut short for lack of time, so it has one unit and no fingerprints. All answers were right.
+
+| | `named`, first | second | `blank`, first | second |
+|---|--:|--:|--:|--:|
+| nights | 10 | 10 | 10 | 9 |
+| the unit, CPU s | 24.7 | 23.9 | 26.6 | 26.5 |
+| the cheapest night; the dearest | 14.3; 18.4 | 13.6; 17.9 | 16.4; 19.5 | 15.0; 19.7 |
+| the dearest over the unit | **0.75** | **0.75** | **0.73** | **0.74** |
+
+**The bounds of 0.5 and 0.7 are still missed.** Sending a night takes 11 to 15 s, and its run 3 to 6. Staging alone is about 250 ns a row on one core, or 5 s. The profile has no symbol over 4% beside parsing (16%) and unpacking (15%).
+
+| one night's `ingest`, the nodes' CPU s | before this entry and the new comparison | after |
+|---|--:|--:|
+| `named`, 20 million, nights 1 and 2 | 12.4, 15.3 | 11.3, 13.0 |
+| `named` as gzip, 4 million | 3.0, 3.4, 2.9, 3.1 | 3.4, 2.9, 2.8, 3.4 |
+| `blank`, shuffled, 4 million | 6.0, 5.5, 5.8, 6.5 | 7.3, 6.2, 5.9, 6.5 |
+| `blank`, 20 million, `--memory 192MiB` | 21.1 | 17.6 |
+
+- **Shuffled files gained nothing, and may have lost.** They still write 126 bytes a row, on both sides together.
+- **The guess about the allocator is wrong for small nodes,** which give memory back after 10 ms. They had 1.4 million page faults in a night, where nodes of 3 GiB have 170,000. Buffers that are kept would pay there.
+- The three pairs of real releases gave the same rows as [before](difference.md), and the fingerprint of a fresh closure.
+- DuckDB's bare difference of two such dumps took 47.5 CPU s from `.zst` and 42.4 from plain text, with 10 GB of memory, once each.
+- A plain `ingest` of 1.26 million triples as `.rdf.gz` took 5,237 to 5,578 ns each before, and 1,685 to 1,843 now. As `.nt.gz` it takes 562 to 720, as before. So the ratio fell from about 9 to 2.4, 2.9 and 3.0.
+  It was 3.0 to 3.6 until the node hashed a document's terms where they lie, and fetched their slots ahead.
+
 ## What is left
 - One node still parses a release that is one file. To deal it out, structures would have to be found across nodes.
 - Shuffled lines have an entry for nearly each row, and share little with their neighbours.
