@@ -109,6 +109,8 @@ const EXCHANGES: &[(&str, &str, &str, u16)] = &[
     ("put /tags/release", "", "", 200),
     ("get /tags", "", "", 200),
     ("get /lost-tags", "", "", 200),
+    ("get /redacted-tags", "", "", 200),
+    ("post /admin/redactions/99", "application/rdf-patch", "D <x:s> <x:p> <x:o> .", 404),
     ("get /versions/release", "", "", 200),
     ("get /graphs?at=2999-01-01T00:00:00Z", "", "", 200),
     ("delete /tags/release", "", "", 200),

@@ -157,6 +157,7 @@ impl Twin {
             self.fetch(&format!("GET /holdings?graph={graph}&by-hand=true"), "", "");
         }
         self.fetch("GET /sources?corrections=true", "", "");
+        self.fetch("GET /parts", "", "");
         self.fetch("GET /corrections", "", "");
         self.fetch("DELETE /corrections/hidden-0", "", "");
         self.fetch("GET /obo-iris", "", "");
