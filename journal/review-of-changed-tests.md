@@ -18,7 +18,7 @@ All are strict again: [what that showed](independent-test-of-nights.md#strict-ag
 
 ## Other gaps that the authors reported
 These have been closed since.
-- Seeds 264 and 356 of the catalog's simulation with folds break "progress". They are not diagnosed. The suite has seeds 0 to 150.
+- Seeds 264 and 356 of the catalog's simulation with folds break "progress". The fault was the simulated curator's. A rebuild exploded on a release that had become a base, and the curator kept trying to withdraw that, which the catalog refuses with the advice to send a new release. The curator now mends such a batch as it did a purged one, and the suite has both seeds.
 - No test catches one planted bug: a fold during a load. Two others, of the engine, now fail `engine/tests/shortcuts.rs`.
 - `faults/` has no scenario with differences or folds. Cluster tests with failpoints cover them.
 

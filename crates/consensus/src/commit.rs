@@ -271,12 +271,13 @@ impl Consensus {
             .await
         });
         let silence = || self.unless_cut_off(Some(Error::unavailable("no leader answers")));
-        timeout(PATIENCE, read).await.unwrap_or_else(|_| Err(silence()))
+        timeout(self.0.network.stretched(PATIENCE), read).await.unwrap_or_else(|_| Err(silence()))
     }
 
     pub(crate) async fn wait_for_copy(&self, will_do: impl Fn(&Replica) -> bool) -> Result<(), Error> {
         let mut copy = self.0.copy.subscribe();
-        let reached = timeout(PATIENCE, copy.wait_for(|copy| will_do(&copy.replica))).await;
+        let reached =
+            timeout(self.0.network.stretched(PATIENCE), copy.wait_for(|copy| will_do(&copy.replica))).await;
         reached.map(drop).map_err(|_| Error::unavailable("this node's copy is behind"))
     }
 
@@ -309,7 +310,7 @@ impl Consensus {
                 }
             }
         };
-        let reply = timeout(PATIENCE, asking).await;
+        let reply = timeout(self.0.network.stretched(PATIENCE), asking).await;
         reply.map_err(|_| self.unless_cut_off(failure))
     }
 }

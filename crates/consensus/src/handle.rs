@@ -175,7 +175,7 @@ impl Consensus {
     /// clients move on to another.
     fn check_in_touch(&self) -> Result<(), Error> {
         let since = self.0.pushed_at.lock().unwrap_or(self.0.started_at);
-        if since.elapsed() < PATIENCE { Ok(()) } else { Err(self.waiting()) }
+        if since.elapsed() < self.paced(PATIENCE) { Ok(()) } else { Err(self.waiting()) }
     }
 
     async fn until_lost(&self) {

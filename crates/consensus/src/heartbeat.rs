@@ -31,6 +31,8 @@ pub struct Heartbeat {
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,
+    /// The [strain](crate::slow::strain) of the cluster, and how much rarer this node's heartbeats are beyond that.
+    pub strain: (f32, f32),
 }
 
 /// Whom a node can call. The leader can call it in any case.

@@ -33,8 +33,10 @@ impl Request for Heartbeat {
         }
         node.follow(self.leader.clone()).await?;
         node.0.site.lock().follow(&self.site);
+        node.0.strain.lock().told = self.strain;
+        node.note_delay(Duration::ZERO);
         *node.0.pushed_at.lock() = Some(Instant::now());
-        *node.0.lost_at.lock() = Instant::now() + LEADER_LOST.saturating_sub(self.quorum_silence);
+        *node.0.lost_at.lock() = Instant::now() + node.paced(LEADER_LOST).saturating_sub(self.quorum_silence);
         *node.0.slow.lock() = self.slow;
         let instance = node.instance().filter(|instance| instance.epoch == epoch);
         // A founder has the whole catalog already, and the leader shows that it is committed.
@@ -103,7 +105,7 @@ impl Consensus {
                 self.wait_for(format!("{NOT_ACCEPTED}{error}"));
                 sleep(5 * PAUSE).await;
             }
-            timeout(PAUSE, copy.changed()).await.ok();
+            timeout(self.0.network.stretched(PAUSE), copy.changed()).await.ok();
         }
     }
 
@@ -225,7 +227,7 @@ impl Consensus {
     /// Work on the disk that can wait. It has a task of its own, so that a slow disk delays nothing else.
     pub(crate) async fn keep_tidying(self) {
         loop {
-            sleep(2 * PAUSE).await;
+            sleep(self.0.network.stretched(2 * PAUSE)).await;
             self.remember_voters().await;
             if let Err(error) = self.tend_instance().await {
                 tracing::warn!(%error, "cannot clean up after a Raft instance");

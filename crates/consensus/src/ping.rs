@@ -51,7 +51,7 @@ impl Consensus {
     pub(crate) async fn ping_leader(self) {
         let (mut failures, mut is_stalled) = (0, false);
         for turn in 1.. {
-            sleep(INTERVAL).await;
+            sleep(self.paced(INTERVAL)).await;
             let Some(leader) = self.recent_leader() else { continue };
             let ping = |size| self.ping(leader.epoch.cluster, &leader.address, size);
             let is_answered = ping(SMALL).await;

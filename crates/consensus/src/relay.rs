@@ -21,9 +21,9 @@ const FAN_OUT: usize = 8;
 /// A relay that has had nothing new for this long says so. One that takes twice as long has failed.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// Asks for the entries after a position, as soon as there are any.
+/// Asks for the entries after a position, as soon as there are any, or else for an answer after some time.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Relay(Position);
+pub struct Relay(Position, Duration);
 
 impl Request for Relay {
     const NAME: &'static str = "catalog.relay";
@@ -31,7 +31,7 @@ impl Request for Relay {
 
     async fn answer(self, node: Consensus) -> Result<CatchUp, Error> {
         let mut copy = node.0.copy.subscribe();
-        _ = timeout(WAIT_MAX, copy.wait_for(|copy| copy.replica.position() > self.0)).await;
+        _ = timeout(self.1, copy.wait_for(|copy| copy.replica.position() > self.0)).await;
         let entries = copy.borrow().since(self.0).filter(|_| node.recent_leader().is_some());
         entries.map(CatchUp::Entries).ok_or(Error::unavailable("the relay is out of touch, or too far ahead"))
     }
@@ -41,14 +41,15 @@ impl Consensus {
     pub(crate) async fn follow_relay(self) {
         loop {
             let (relay, position) = (self.relay(), self.position());
+            let wait = self.0.network.stretched(WAIT_MAX);
             let news = match &relay {
-                Some(relay) => self.call(relay, Relay(position), 2 * WAIT_MAX).await.ok(),
+                Some(relay) => self.call(relay, Relay(position, wait), 2 * WAIT_MAX).await.ok(),
                 None => None,
             };
             *self.0.working_relay.lock() = relay.filter(|_| news.is_some());
             match news {
                 Some(news) => _ = self.take_in(position.epoch, news),
-                None => sleep(WAIT_MAX).await,
+                None => sleep(wait).await,
             }
         }
     }

@@ -103,6 +103,7 @@ pub(crate) struct Shared {
     /// When this node last asked another to lead in its place, and for how long after that it would rather stay.
     pub handed_over: Mutex<Option<(std::time::Instant, Duration)>>,
     pub fitness: Mutex<Fitness>,
+    pub strain: Mutex<crate::slow::strain::Strain>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,
     pub working_relay: Mutex<Option<String>>,
@@ -235,6 +236,7 @@ impl Consensus {
     }
 
     pub(crate) fn was_pushed_within(&self, time: Duration) -> bool {
+        let time = self.paced(time);
         self.0.pushed_at.lock().is_some_and(|at| at.elapsed() < time)
     }
 

@@ -23,6 +23,10 @@ impl Consensus {
         let lease = Duration::from_millis(LEASE_MS);
         loop {
             sleep(Duration::from_millis(fastrand::u64(STAND_EVERY_MS))).await;
+            // Raft's own timers know nothing of strain.
+            let is_unstrained = self.0.network.strain() == 1.0;
+            let may_stand = is_unstrained || !self.was_pushed_within(2 * lease);
+            self.instance().inspect(|it| it.raft.runtime_config().elect(may_stand));
             if !self.was_pushed_within(lease)
                 && self.was_pushed_within(2 * lease)
                 && let Some(instance) = self.instance()

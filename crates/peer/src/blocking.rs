@@ -35,12 +35,12 @@ struct Session {
 impl Network {
     /// Checks and secures a socket that this process connected.
     pub fn dialled_stream(&self, socket: TcpStream) -> Result<BlockingStream, PeerError> {
-        BlockingStream::new(socket, self.tls.as_deref(), Side::Dialling)
+        BlockingStream::new(socket, self, Side::Dialling)
     }
 
     /// Checks and secures a socket that this process accepted.
     pub fn accepted_stream(&self, socket: TcpStream) -> Result<BlockingStream, PeerError> {
-        BlockingStream::new(socket, self.tls.as_deref(), Side::Accepting)
+        BlockingStream::new(socket, self, Side::Accepting)
     }
 }
 
@@ -50,10 +50,11 @@ impl BlockingStream {
         &self.socket
     }
 
-    fn new(mut socket: TcpStream, tls: Option<&Tls>, side: Side) -> Result<Self, PeerError> {
+    fn new(mut socket: TcpStream, network: &Network, side: Side) -> Result<Self, PeerError> {
+        let tls = network.tls.as_deref();
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(HANDSHAKE_TIME_MAX))?;
+        socket.set_read_timeout(Some(network.stretched(HANDSHAKE_TIME_MAX)))?;
         socket.write_all(&wire::greeting(tls.is_some(), Lane::Ordinary))?;
         let mut theirs = [0; 9];
         socket.read_exact(&mut theirs)?;

@@ -10,6 +10,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -82,6 +83,8 @@ pub struct Network {
     pub(crate) handlers: Arc<RwLock<HashMap<&'static str, Handler>>>,
     pub(crate) quotas: Arc<RwLock<HashMap<&'static str, Arc<Quota>>>>,
     is_own_name: Arc<RwLock<Option<NameCheck>>>,
+    /// By so many percent its time limits are longer.
+    strain_percent: Arc<AtomicU32>,
 }
 
 impl Network {
@@ -89,7 +92,32 @@ impl Network {
     pub fn new(secret: Option<&Secret>) -> Self {
         let tls = secret.map(|secret| Arc::new(Tls::new(secret)));
         let (throttle, runtimes, pools, names, handlers, quotas, is_own_name) = Default::default();
-        Self { tls, throttle, runtimes, pools, names, handlers, quotas, is_own_name }
+        Self {
+            tls,
+            throttle,
+            runtimes,
+            pools,
+            names,
+            handlers,
+            quotas,
+            is_own_name,
+            strain_percent: Arc::default(),
+        }
+    }
+
+    /// Multiplies the time limits of all later calls, since answers are late for lack of CPU.
+    pub fn set_strain(&self, factor: f32) {
+        self.strain_percent.store((100.0 * (factor - 1.0)) as u32, Relaxed);
+    }
+
+    /// The last such factor.
+    pub fn strain(&self) -> f32 {
+        1.0 + self.strain_percent.load(Relaxed) as f32 / 100.0
+    }
+
+    /// The time that stands for `usual` under that strain.
+    pub fn stretched(&self, usual: Duration) -> Duration {
+        usual.saturating_add((usual / 100).saturating_mul(self.strain_percent.load(Relaxed)))
     }
 
     /// Starts threads for the [urgent](Call::IS_URGENT) calls, which last as long as the process. The current runtime keeps the others.
@@ -217,7 +245,9 @@ impl Network {
     pub async fn open(&self, to: &Addressee, name: &'static str) -> Result<Channel, PeerError> {
         let mut channel = Channel::new(self.dial(&to.address, Lane::Ordinary).await?);
         channel.sender.send(&(name, Some(to.name))).await?;
-        let served = timeout(HANDSHAKE_TIME_MAX, channel.receiver.receive::<Result<(), Declined>>()).await;
+        let served =
+            timeout(self.stretched(HANDSHAKE_TIME_MAX), channel.receiver.receive::<Result<(), Declined>>())
+                .await;
         served.map_err(|_| PeerError::TimedOut)??.map_err(|declined| declined.into_error(name))?;
         Ok(channel)
     }
@@ -244,8 +274,8 @@ impl Network {
         let progress = Progress::new();
         let late = async {
             match limit {
-                Limit::Total(time) => sleep(time).await,
-                Limit::Stall(time) => progress.until_stalled(time).await,
+                Limit::Total(time) => sleep(self.stretched(time)).await,
+                Limit::Stall(time) => progress.until_stalled(self.stretched(time)).await,
             }
         };
         tokio::select! {
@@ -302,7 +332,7 @@ impl Network {
             wire::secure(socket, self.tls.as_deref(), Side::Dialling).await
         };
         let late = |_| PeerError::Unreachable(io::ErrorKind::TimedOut.into());
-        timeout(HANDSHAKE_TIME_MAX, connect.boxed()).await.map_err(late)?
+        timeout(self.stretched(HANDSHAKE_TIME_MAX), connect.boxed()).await.map_err(late)?
     }
 }
 

@@ -78,11 +78,13 @@ impl Network {
         pending: PendingConnection,
         evicted: Arc<Notify>,
     ) -> Result<(), PeerError> {
-        let lane = in_time(wire::greet(&mut socket, self.tls.is_some(), Lane::Ordinary), &evicted).await?;
+        let limit = self.stretched(HANDSHAKE_TIME_MAX);
+        let lane =
+            in_time(limit, wire::greet(&mut socket, self.tls.is_some(), Lane::Ordinary), &evicted).await?;
         let (network, socket) = (self.clone(), socket.into_std()?);
         let converse = async move {
             let secure = wire::secure(TcpStream::from_std(socket)?, network.tls.as_deref(), Side::Accepting);
-            let connection = in_time(secure, &evicted).await?;
+            let connection = in_time(limit, secure, &evicted).await?;
             drop(pending);
             network.answer(connection, lane).await
         };
@@ -123,11 +125,12 @@ impl Network {
 
 /// Takes one step with a peer that has proved nothing yet.
 async fn in_time<T>(
+    limit: Duration,
     step: impl Future<Output = Result<T, PeerError>>,
     evicted: &Notify,
 ) -> Result<T, PeerError> {
     tokio::select! {
-        done = timeout(HANDSHAKE_TIME_MAX, step) => done.map_err(|_| PeerError::TimedOut)?,
+        done = timeout(limit, step) => done.map_err(|_| PeerError::TimedOut)?,
         () = evicted.notified() => Err(PeerError::TimedOut),
     }
 }

@@ -5,6 +5,7 @@
 //! every core, at that priority too. The places of look-ups, heavy queries, tasks, exports and proofs are [shared fairly](crate::gate) among the tokens.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,7 @@ pub(crate) enum Weight {
 
 pub(crate) struct Admission {
     look_ups: Gate,
+    has_had_query: AtomicBool,
     updates: Gate,
     long_queries: [Gate; LONG_TEXTS.len()],
     heavy_queries: Gate,
@@ -88,6 +90,7 @@ impl Admission {
             |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
         Self {
             look_ups: light_gate(look_ups),
+            has_had_query: false.into(),
             updates: light_gate(look_ups.div_ceil(LOOK_UPS_PER_UPDATE)),
             long_queries: LONG_TEXTS.map(|(_, bytes)| Gate::new((share_bytes / bytes).max(2), usize::MAX)),
             heavy_queries: Gate::new(heavy, HEAVY_QUERIES_WAITING_MAX),
@@ -116,7 +119,13 @@ impl Admission {
         self.tasks.enter(sender, TASK_QUEUE_TIME_MAX).await
     }
 
+    /// Since this was last asked.
+    pub fn has_had_query(&self) -> bool {
+        self.has_had_query.swap(false, Relaxed)
+    }
+
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
+        self.has_had_query.store(true, Relaxed);
         self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
     }
 

@@ -58,6 +58,8 @@ pub struct Endpoints {
     pub own: Vec<SocketAddr>,
     /// Where each process before it does.
     pub dialled: Vec<Vec<SocketAddr>>,
+    /// The factor of the time limits for reaching them.
+    pub strain: f32,
 }
 
 impl AttemptSpec {

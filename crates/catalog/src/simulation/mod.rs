@@ -149,6 +149,8 @@ fn no_order_of_events_with_parts_of_drafts_breaks_a_promise() {
 #[test]
 fn no_order_of_events_with_folds_breaks_a_promise() {
     explore(Sim::with_releases);
+    // In these a release explodes after it has become a base.
+    [264, 356].into_iter().for_each(|seed| _ = simulate(Sim::with_releases(seed)).unwrap());
     let [collected, rewritten] = folds::FOLDED.get();
     println!("{collected} releases were collected, and {rewritten} rewritten");
     assert!(collected.min(rewritten) >= seeds().count() / 2, "releases must get as far as being folded");

@@ -159,8 +159,8 @@ async fn curate(world: World) {
         {
             let exploding = world.state().exploding.clone();
             for batch in exploding.into_iter().filter(|id| catalog.inputs.batches()[id].withdrawn.is_none()) {
-                if catalog.inputs.batches()[&batch].purged.is_some() {
-                    // As if the curator had mended it with a patch.
+                if catalog.inputs.batches()[&batch].is_final() {
+                    // It cannot be withdrawn. As if the curator had mended it with a patch, or a new release.
                     world.state().exploding.remove(&batch);
                 }
                 if let Some(reopening) = world.reopening(&batch) {

@@ -17,6 +17,7 @@ use crate::entry::Proposal;
 use crate::heartbeat::{Heartbeat, HeartbeatReply, Reach};
 use crate::replica::{CatchUp, Position};
 use crate::slow::relief::to_relieve;
+use crate::slow::strain::spacing;
 use crate::slow::verdict::verdict;
 use crate::system::now_ms;
 
@@ -64,8 +65,8 @@ impl LeaderState {
             member = current.cloned().unwrap_or(member);
             let address = &member.profile.address;
             let answer = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
-                Some(entries) => self.send(address, CatchUp::Entries(entries), PUSH_TIME_MAX).await,
-                None => self.send_replica(address, silence).await,
+                Some(entries) => self.send(node, address, CatchUp::Entries(entries), PUSH_TIME_MAX).await,
+                None => self.send_replica(node, address, silence).await,
             };
             let is_dead = match &answer {
                 Ok(Ok(reply)) => {
@@ -91,34 +92,47 @@ impl LeaderState {
             }
             let keeps_up = reply.is_some_and(|reply| reply.is_relayed && reply.position >= due);
             due = state.replica.position();
+            let pause = self.paced_for(node, HEARTBEAT);
             match position {
                 _ if keeps_up && current.is_some() => {
                     position = None;
-                    sleep(HEARTBEAT).await;
+                    sleep(pause).await;
                 }
                 Some(position) if position < state.replica.position() => {}
                 // A removed node has now been told, if it can be.
                 _ if current.is_none() => return,
-                Some(_) if matches!(timeout(HEARTBEAT, applied.changed()).await, Ok(Ok(())) | Err(_)) => {}
-                _ => sleep(TICK).await,
+                Some(_) if matches!(timeout(pause, applied.changed()).await, Ok(Ok(())) | Err(_)) => {}
+                _ => sleep(self.paced_for(node, TICK)).await,
             }
         }
     }
 
-    async fn send(&self, address: &str, news: CatchUp, limit: Duration) -> Answer {
+    async fn send(&self, node: NodeId, address: &str, news: CatchUp, limit: Duration) -> Answer {
         let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
         let site = self.node.0.site.lock().choose();
-        let heartbeat = Heartbeat { leader: self.leader.clone(), site, news, quorum_silence, slow };
+        let (leader, strain) = (self.leader.clone(), self.strain_for(node));
+        let heartbeat = Heartbeat { leader, site, news, quorum_silence, slow, strain };
         self.node.deliver(address, heartbeat, limit).await
     }
 
+    fn strain_for(&self, node: NodeId) -> (f32, f32) {
+        let votes = self.latest_replies.lock().get(&node).is_some_and(|it| it.instance.is_some());
+        let nodes = self.instance.applied.borrow().replica.catalog.members.nodes().len();
+        (*self.strain.lock(), spacing(nodes, votes))
+    }
+
+    fn paced_for(&self, node: NodeId, usual: Duration) -> Duration {
+        let (strain, spacing) = self.strain_for(node);
+        usual.mul_f32(strain * spacing)
+    }
+
     /// Waits for its turn. The node has just answered, so however long all this takes, it is not called gone for that.
-    async fn send_replica(&self, address: &str, silence: &AtomicU32) -> Answer {
+    async fn send_replica(&self, node: NodeId, address: &str, silence: &AtomicU32) -> Answer {
         let send = async {
             let _turn = self.replicas_under_way.acquire().await;
             let replica = self.instance.applied.borrow().replica.clone();
             let limit = REPLICA_TIME_MAX + replica.transfer_time();
-            self.send(address, CatchUp::Replica(replica), limit).await
+            self.send(node, address, CatchUp::Replica(replica), limit).await
         };
         let mut send = pin!(send);
         loop {
@@ -130,10 +144,11 @@ impl LeaderState {
     }
 
     async fn judge(&self, node: NodeId, silence: &AtomicU32) {
-        let mut judged: Option<Holder> = None;
+        let (mut judged, mut is_up) = (None::<Holder>, true);
         loop {
-            sleep(TICK).await;
+            sleep(if is_up { self.paced_for(node, TICK) } else { TICK }).await;
             let catalog = self.instance.applied.borrow().replica.catalog.clone();
+            is_up = catalog.is_up(node);
             let Some(holder) = catalog.holder(node) else { continue };
             // A new process does not answer for the silence of the last.
             if judged.replace(holder).is_some_and(|before| before != holder) {
@@ -155,10 +170,12 @@ impl LeaderState {
         }
     }
 
-    /// Keeps the verdict on slow nodes up to date. One that has yet to answer this leader keeps its last.
+    /// Keeps the strain and the verdict on slow nodes up to date. One that has yet to answer this leader keeps its last.
     pub(super) async fn judge_speeds(&self) {
         loop {
             sleep(HEARTBEAT).await;
+            let strain = self.node.strain_of_cluster();
+            *self.strain.lock() = strain;
             let (catalog, before) = (self.node.local(), self.slow.lock().clone());
             let nodes: BTreeMap<_, _> = self
                 .node
@@ -190,7 +207,7 @@ impl LeaderState {
                 if nodes != *catalog.members.relieved() {
                     break nodes;
                 }
-                sleep(TICK / 2).await;
+                sleep(self.node.0.network.stretched(TICK / 2)).await;
             };
             tracing::info!(?nodes, "the nodes that are short of CPU have changed");
             self.write(MemberCommand::Relieve { nodes }.into()).await;
@@ -201,7 +218,7 @@ impl LeaderState {
     pub(super) async fn raise_copies(&self) {
         let mut renamed_since = None;
         loop {
-            sleep(TICK).await;
+            sleep(self.node.0.network.stretched(TICK)).await;
             let (catalog, mut answering) =
                 (self.instance.applied.borrow().replica.catalog.clone(), self.node.answering());
             let renamed = self.perhaps_being_renamed(&catalog);

@@ -33,10 +33,10 @@ impl Consensus {
             let serve = async {
                 let Some(instance) = instance else { return std::future::pending().await };
                 loop {
-                    let term = until(&instance, |term| term).await;
+                    let term = until(&self, &instance, |term| term).await;
                     tokio::select! {
                         () = self.lead(instance.clone(), term) => {}
-                        () = until(&instance, |now| (now != Some(term)).then_some(())) => {}
+                        () = until(&self, &instance, |now| (now != Some(term)).then_some(())) => {}
                     }
                     tracing::info!(term, "no longer leading");
                     self.0.leadership.send_replace(None);
@@ -64,6 +64,7 @@ impl Consensus {
             leader,
             predecessor,
             handed_over_before: *self.0.handed_over.lock(),
+            strain: self.0.network.strain().into(),
             slow: self.unfit_nodes().into(),
             latest_replies: Default::default(),
             replicas_under_way: Semaphore::new(REPLICAS_AT_ONCE_MAX),
@@ -100,18 +101,18 @@ impl Consensus {
 }
 
 /// The term in which the instance leads, once it has committed in it and while a quorum answers it.
-fn leading(instance: &Instance) -> Option<u64> {
-    let has_quorum = quorum_silence(instance) < QUORUM_SILENCE_MAX;
+fn leading(node: &Consensus, instance: &Instance) -> Option<u64> {
+    let has_quorum = quorum_silence(instance) < node.0.network.stretched(QUORUM_SILENCE_MAX);
     let metrics = instance.raft.metrics();
     let metrics = metrics.borrow_watched();
     let has_committed = metrics.last_applied.is_some_and(|it| it.leader_id.term == metrics.current_term);
     (metrics.state.is_leader() && has_quorum && has_committed).then_some(metrics.current_term)
 }
 
-async fn until<T>(instance: &Instance, condition: impl Fn(Option<u64>) -> Option<T>) -> T {
+async fn until<T>(node: &Consensus, instance: &Instance, condition: impl Fn(Option<u64>) -> Option<T>) -> T {
     let mut metrics = instance.raft.metrics();
     loop {
-        if let Some(result) = condition(leading(instance)) {
+        if let Some(result) = condition(leading(node, instance)) {
             return result;
         }
         if let Ok(Err(_stopped)) = timeout(CHECK_INTERVAL, metrics.changed()).await {

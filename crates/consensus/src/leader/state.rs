@@ -26,6 +26,8 @@ pub struct LeaderState {
     pub predecessor: Option<String>,
     /// When this process last gave up the lead, in an earlier term, and for how long after that it would rather stay.
     pub handed_over_before: Option<(std::time::Instant, std::time::Duration)>,
+    /// That of the cluster.
+    pub strain: Mutex<f32>,
     pub slow: Mutex<BTreeSet<NodeId>>,
     /// From whichever process has each member's address. One that cannot call the leader cannot join either.
     pub latest_replies: Mutex<BTreeMap<NodeId, HeartbeatReply>>,
@@ -40,6 +42,6 @@ pub fn quorum_silence(instance: &Instance) -> Duration {
     let metrics = metrics.borrow_watched();
     match metrics.membership_config.voter_ids().eq([instance.id]) {
         true => Duration::ZERO,
-        false => metrics.last_quorum_acked.map_or(QUORUM_SILENCE_MAX, |at| at.elapsed()),
+        false => metrics.last_quorum_acked.map_or(Duration::MAX, |at| at.elapsed()),
     }
 }

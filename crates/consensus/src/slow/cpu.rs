@@ -181,7 +181,7 @@ impl Consensus {
                 groups.iter().filter_map(|it| quota(it)).fold(cores.len() as f32, f32::min) / workers;
             let [allowed, left] = [allowed, left].map(|share| (100.0 * share.min(1.0)) as u8);
             self.0.fitness.lock().cpu = Some(CpuShare { allowed, left, cores: name });
-            sleep(LOOK_EVERY).await;
+            sleep(self.paced(LOOK_EVERY)).await;
             if let Some((_, meter)) =
                 meter.as_mut().filter(|(_, it)| it.is_trial_due(self.is_relieved(), now))
             {

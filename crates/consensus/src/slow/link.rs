@@ -58,7 +58,7 @@ impl Consensus {
 
             let is_late = |link: LinkSpeed| link.echo_seconds > LATE_SECONDS.0;
             if is_known && is_late(echo) == is_late(best) {
-                sleep(PAUSES.0.max(Duration::from_secs_f32(TIME_PART * best.echo_seconds))).await;
+                sleep(self.paced(PAUSES.0).max(Duration::from_secs_f32(TIME_PART * best.echo_seconds))).await;
                 let since = Instant::now();
                 while since.elapsed() < PAUSES.1 && !self.local().is_reasoning() && !self.is_slow() {
                     sleep(PAUSES.0).await;

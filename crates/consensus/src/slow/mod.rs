@@ -10,4 +10,5 @@ pub mod link;
 mod loss;
 pub mod relief;
 mod stalls;
+pub mod strain;
 pub mod verdict;

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use crate::Consensus;
 
 const NAP: Duration = Duration::from_millis(50);
+/// So often it also times a task, for the [strain](super::strain).
+const NAPS_PER_TASK: u64 = 5;
 /// A busy machine wakes a sleeper sooner than this.
 const STALL_MIN: Duration = Duration::from_millis(150);
 /// One long pause counts for no more than this: it is over by the time that it is noticed.
@@ -50,13 +52,23 @@ impl Consensus {
         let node = Arc::downgrade(&alive);
         let watch = move || {
             let (mut stalls, mut before) = (Stalls::default(), (Instant::now(), time_without_a_core()));
-            loop {
+            for turn in 0_u64.. {
                 thread::sleep(NAP);
                 let (then, waited) = std::mem::replace(&mut before, (Instant::now(), time_without_a_core()));
-                let slept = (before.0 - then).saturating_sub(before.1.saturating_sub(waited));
+                let waited = before.1.saturating_sub(waited);
+                let slept = (before.0 - then).saturating_sub(waited);
                 let (is_stalling, Some(node)) = (stalls.woke(before.0, slept), node.upgrade()) else {
                     return;
                 };
+                node.note_delay(waited);
+                if turn % NAPS_PER_TASK == 0 {
+                    let (node, spawned) = (Consensus::clone(&node), Instant::now());
+                    node.0.network.urgent_runtime().spawn(async move {
+                        // To the end of the queue.
+                        tokio::task::yield_now().await;
+                        node.note_delay(spawned.elapsed());
+                    });
+                }
                 if !std::mem::replace(&mut node.0.fitness.lock().is_stalling, is_stalling) && is_stalling {
                     tracing::warn!("this process keeps being stopped; the others will work around it");
                 }

@@ -62,6 +62,8 @@ impl LinkSpeed {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Fitness {
     pub is_stalling: bool,
+    /// Its own [strain](super::strain).
+    pub strain: f32,
     pub cpu: Option<super::cpu::CpuShare>,
     /// The best of its last few echoes, and the very last.
     pub link: Option<[LinkSpeed; 2]>,
@@ -149,6 +151,7 @@ fn a_link_that_loses_packets_counts_although_its_best_echo_is_quick() {
     for (case, most, odd, echo_ms, was_slow, is_slow) in cases {
         let fitness = |percent: f32, ms: u8| Fitness {
             is_stalling: false,
+            strain: 1.0,
             cpu: None,
             link: Some([LinkSpeed { echo_seconds: f32::from(ms) / 1e3, bytes_per_second: 60e6 }; 2]),
             resent_share: Some(percent / 100.0),

@@ -29,6 +29,7 @@ pub(crate) use self::{
     wanted::closure_of_draft,
 };
 
+const ALWAYS_WARM_NODES_MAX: usize = 16;
 const WARM_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const SANDBOX_IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -55,7 +56,7 @@ async fn keep_ending_sandboxes(versions: Arc<Versions>) {
 }
 
 /// Learns of each new version what would cost its first queries a request to every partition. That also
-/// connects this node to all others.
+/// connects this node to all others. That costs the square of the nodes, so in a large cluster only those do it that have had a query since the last version.
 async fn keep_warm(versions: Arc<Versions>) {
     let consensus = &versions.node.consensus;
     let (mut catalogs, mut warm) = (consensus.watch(), 0);
@@ -63,6 +64,10 @@ async fn keep_warm(versions: Arc<Versions>) {
         consensus.ready().await;
         let catalog = consensus.local();
         let latest = holds::latest(&catalog);
+        if !versions.admission.has_had_query() && catalog.members.nodes().len() > ALWAYS_WARM_NODES_MAX {
+            warm = latest;
+            continue;
+        }
         let reader = versions.open_in(&catalog, Some(latest));
         match async { reader?.without_hold().run(|it| it.hub_sizes().map(drop)).await }.await {
             Ok(()) => warm = latest,

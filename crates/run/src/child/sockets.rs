@@ -49,7 +49,9 @@ fn grid(spec: &AttemptSpec) -> Grid {
 /// A link to every neighbour. Each process dials those before it.
 pub fn connect(spec: &AttemptSpec, network: &Network, parent: &Parent) -> Result<Peers<Link>, Fault> {
     let (process, grid) = (spec.process, grid(spec));
-    let (me, deadline) = ((spec.cluster, spec.attempt.0, process), Instant::now() + CONNECT_TIME_MAX);
+    network.set_strain(spec.endpoints.strain);
+    let me = (spec.cluster, spec.attempt.0, process);
+    let deadline = Instant::now() + network.stretched(CONNECT_TIME_MAX);
     let (found, arrivals) = mpsc::channel();
     if process + 1 < spec.members.len() {
         let listener = retry(deadline, |_| listen(&spec.endpoints.own))

@@ -14,7 +14,7 @@ impl Member {
         _ = self.measurement.subscribe().wait_for(Option::is_some).await;
         loop {
             self.report_growth().await;
-            sleep(REPORT_EVERY).await;
+            sleep(self.node.consensus.paced(REPORT_EVERY).min(4 * REPORT_EVERY)).await;
         }
     }
 

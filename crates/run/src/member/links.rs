@@ -53,7 +53,7 @@ impl Member {
             members.iter().filter(|(id, _)| *id < self.id).map(|(_, address)| resolve(address)),
         );
         let (own, dialled) = tokio::join!(resolve(&self.node.config.listen), join_all(dialled));
-        Endpoints { own, dialled }
+        Endpoints { own, dialled, strain: self.node.network.strain() }
     }
 
     pub(super) async fn watch_links(&self) -> Result<(), Fault> {
@@ -87,10 +87,11 @@ impl Member {
         check: impl Fn(NodeId) -> F,
     ) -> Result<(), Fault> {
         for peers in self.others().chunks(CHECKS_AT_ONCE).cycle() {
-            sleep(QUIET_MAX / 2).await;
-            if self.pace.lock().since.elapsed() >= QUIET_MAX {
+            let paced = |usual| self.node.consensus.paced(usual);
+            sleep(paced(QUIET_MAX / 2)).await;
+            if self.pace.lock().since.elapsed() >= paced(QUIET_MAX) {
                 try_join_all(peers.iter().map(|peer| check(*peer))).await?;
-                sleep(pause).await;
+                sleep(paced(pause)).await;
             }
         }
         Ok(())
@@ -128,7 +129,8 @@ impl Member {
         let knock = async || {
             let found = self.node.network.resolve(&to.address, port_offset(self.slot)).await;
             let connect = async { TcpStream::connect(&*found?).await };
-            self.node.network.urgently(async { timeout(CHECK_TIME_MAX, connect).await.is_ok() }).await
+            let limit = self.node.network.stretched(CHECK_TIME_MAX);
+            self.node.network.urgently(async move { timeout(limit, connect).await.is_ok() }).await
         };
         let is_dialled = peer < self.id;
         let (calls, dataflow) = tokio::join!(async { ping().await || ping().await }, async {

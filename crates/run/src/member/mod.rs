@@ -191,7 +191,7 @@ impl Member {
                 Event::Measured(measurement) => _ = self.measurement.send_replace(Some(measurement)),
             }
         };
-        let started = process.take().map_or_else(Process::start, Ok);
+        let started = process.take().map_or_else(|| Process::start(&self.node.network), Ok);
         let process = process.insert(started.map_err(|error| Fault::Crashed(error.to_string()))?);
         tokio::try_join!(
             process.converse(spec, orders, on_event),

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::process::Stdio;
 use std::time::Duration;
 
+use tessera_peer::Network;
 use tessera_sandbox::wire;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -37,10 +38,12 @@ pub struct Process {
     orders: UnboundedSender<Order>,
     events: UnboundedReceiver<Event>,
     _serving: AbortOnDropHandle<()>,
+    /// Knows the strain.
+    network: Network,
 }
 
 impl Process {
-    pub fn start() -> io::Result<Self> {
+    pub fn start(network: &Network) -> io::Result<Self> {
         let mut command = Command::new(tessera_sandbox::own_executable()?);
         let (socket, theirs) = std::os::unix::net::UnixStream::pair()?;
         socket.set_nonblocking(true)?;
@@ -53,7 +56,13 @@ impl Process {
         let child = command.kill_on_drop(true).spawn()?;
         let ((orders, unsent), (heard, events)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let serving = tokio::spawn(serve(socket, unsent, heard));
-        Ok(Self { child, orders, events, _serving: AbortOnDropHandle::new(serving) })
+        Ok(Self {
+            child,
+            orders,
+            events,
+            _serving: AbortOnDropHandle::new(serving),
+            network: network.clone(),
+        })
     }
 
     /// Passes on the spec and the orders, and hands each event to `on_event`, until something fails.
@@ -81,11 +90,12 @@ impl Process {
     /// Tells the process that its attempt has published. Returns whether it can take another.
     pub async fn bring_to_rest(&mut self) -> bool {
         _ = self.orders.send(Order::Rest);
+        let limit = self.network.stretched(RESTING_TIME_MAX);
         let rests = async {
             while !matches!(self.next_event().await?, Event::Resting) {}
             Ok::<_, Fault>(())
         };
-        timeout(RESTING_TIME_MAX, rests).await == Ok(Ok(()))
+        timeout(limit, rests).await == Ok(Ok(()))
     }
 
     /// Returns once a resting process has failed, as it does when another to which it is linked ends.
@@ -102,7 +112,7 @@ impl Process {
 
     async fn next_event(&mut self) -> Result<Event, Fault> {
         for _ in 0..SILENT_BEATS_MAX {
-            match timeout(BEAT, self.events.recv()).await {
+            match timeout(self.network.stretched(BEAT), self.events.recv()).await {
                 Ok(Some(Event::Failed(fault))) => return Err(fault),
                 Ok(Some(event)) => return Ok(event),
                 Ok(None) => {
