@@ -25,7 +25,7 @@ from . import traffic
 from .stage import PATIENCE_SECONDS, Figures, Graph, Night, Stage, patiently
 from .traffic import Sample
 
-WARM_UP_SECONDS, MOVE_SECONDS = 2, 2
+WARM_UP_SECONDS, MOVE_SECONDS, READS_ALONE_SECONDS = 2, 2, 3
 NIGHTS_OF_SAVES, SMALL_UPDATES, JOINS = 5, 10, 10
 FIRST_RUN_NODES = 32
 SCENES = ["slow", "moving", "crashes", "rebuild", "stops", "pair", "overload", "saves", "growth", "crowded"]
@@ -53,6 +53,7 @@ class Fault:
         self.between_crashes = calm.get("longest_round" if scene == "rebuild" else "seconds", 0) / 2
         self.capacity = traffic.capacity(stage.addresses) if scene == "overload" else 0
         self.further_reads, self.samples = 2 * self.capacity - options.reads, list[Sample]()
+        self.alone_from = self.upload_seconds = 0.0
 
     def from_before_the_upload(self, is_over: threading.Event) -> None:
         if self.scene == "overload":
@@ -78,8 +79,12 @@ class Fault:
         """At the night of the last of `files`, or else at a rebuild. Each file is sent while the one before is reasoned over."""
         with meanwhile(self.from_before_the_upload) as lasting:
             time.sleep(WARM_UP_SECONDS)
+            self.alone_from = time.monotonic()
+            time.sleep(READS_ALONE_SECONDS if self.capacity else 0)
+            began = time.monotonic()
             for file in files:
                 self.stage.save(file)
+            self.upload_seconds = time.monotonic() - began
             with meanwhile(self.in_the_run) as striking, ThreadPoolExecutor(1) as pool:
                 night = pool.submit(partial(self.stage.night, files[-1]) if files else self.stage.rebuild)
                 wait([night], self.seconds_max)
@@ -94,6 +99,7 @@ class Fault:
         waits = sorted(read.seconds for read in reads if read.is_good)
         figures = {
             "seconds": night.seconds,
+            "upload_seconds": self.upload_seconds,
             "attempts": len(night.report["attempts"]),
             "from_batches": int(night.report["from_batches"]),
             "reads": len(reads),
@@ -105,6 +111,10 @@ class Fault:
         }
         if self.capacity:
             figures |= {"capacity": self.capacity, "answered": len(waits) / seconds / self.capacity}
+            alone = (it for it in samples if it.kind == "read" and 0 <= it.due - self.alone_from < READS_ALONE_SECONDS)
+            waits = sorted(read.seconds for read in alone if read.is_good)
+            figures["answered_alone"] = len(waits) / READS_ALONE_SECONDS / self.capacity
+            figures["p99_alone_seconds"] = waits[len(waits) * 99 // 100] if waits else READS_ALONE_SECONDS
         return figures
 
 
@@ -122,7 +132,7 @@ def play(options: argparse.Namespace, graph: Graph, scene: str, calm: Figures) -
     if options.verbose:
         print(*(f"  {attempt}" for attempt in night.report["attempts"]), sep="\n")
         print(" ", *(f"{it['phase']} {it['seconds']:.2f}," for it in night.report["phases"]))
-        print("  rounds:", *(f"{it['seconds']:.2f}" for it in night.report["rounds"][:12]))
+        print("  rounds:", *(f"{it['seconds']:.2f}" for it in night.report["rounds"][:40]))
     return said(scene, fault.figures(night, samples))
 
 
@@ -220,7 +230,9 @@ def measure(options: argparse.Namespace, folder: Path) -> Iterator[tuple[str, Fi
             figures = play(options, graph, scene, usual)
             figures |= {"night": figures["seconds"] / usual["seconds"], "calm_seconds": usual["seconds"]}
             figures["longest_save"] /= usual["seconds"]
-            more = {"pair": ["from_batches"], "overload": ["answered", "p99_seconds"]}.get(scene, [])
+            figures["upload"] = figures["upload_seconds"] / usual["upload_seconds"] if scene == "overload" else 0
+            of_overload = ["upload", "answered", "p99_seconds", "answered_alone", "p99_alone_seconds"]
+            more = {"pair": ["from_batches"], "overload": of_overload}.get(scene, [])
             names = ["longest_save"] if scene == "saves" else ["night", "calm_seconds", "attempts", "refused", *more]
             yield scene, {name: figures[name] for name in names}
 

@@ -69,6 +69,7 @@ async fn endpoint(
         };
     };
     Caller::of(&head).audit.note_question(text);
+    reads.queries.check_load(&Caller::of(&head).principal())?;
     make_readable(&head, &parameters.draft).await?;
     let timer = QueryTimer::start(&node);
     Ok(timer.until_sent(answer_when_confirmed(&node, &reads, &head, text, &parameters).await?))

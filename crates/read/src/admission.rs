@@ -55,6 +55,7 @@ pub(crate) enum Weight {
 
 pub(crate) struct Admission {
     look_ups: Gate,
+    consensus: tessera_consensus::Consensus,
     has_had_query: AtomicBool,
     updates: Gate,
     long_queries: [Gate; LONG_TEXTS.len()],
@@ -80,7 +81,7 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(Node { config, audits, .. }: &Node) -> Self {
+    pub fn new(Node { config, audits, consensus, .. }: &Node) -> Self {
         let semaphore = |count| Arc::new(Semaphore::new(count));
         let (light, heavy) = ((4 * config.workers).clamp(16, LOOK_UPS_MAX), (config.workers / 2).max(2));
         let share_bytes = (config.memory().queries as usize).max(2 * QUERY_MEMORY_BYTES_MIN);
@@ -89,7 +90,8 @@ impl Admission {
         let light_gate =
             |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
         Self {
-            look_ups: light_gate(look_ups),
+            look_ups: light_gate(look_ups).with_shedding(tune("P", 12) as usize * config.workers),
+            consensus: consensus.clone(),
             has_had_query: false.into(),
             updates: light_gate(look_ups.div_ceil(LOOK_UPS_PER_UPDATE)),
             long_queries: LONG_TEXTS.map(|(_, bytes)| Gate::new((share_bytes / bytes).max(2), usize::MAX)),
@@ -126,7 +128,19 @@ impl Admission {
 
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
         self.has_had_query.store(true, Relaxed);
-        self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))
+        let place = self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))?;
+        static T: std::sync::LazyLock<(u64, u64)> =
+            std::sync::LazyLock::new(|| (tune("A", 15), tune("B", 60)));
+        let left_ms = T.0.saturating_sub(tessera_node::now_ms() % T.1);
+        if left_ms > 0 && self.look_ups.is_overloaded() && self.consensus.local().has_large_attempt() {
+            tokio::time::sleep(Duration::from_millis(left_ms)).await;
+        }
+        Ok(place)
+    }
+
+    /// Refuses a query before anything is spent on it, if [`look_up`](Self::look_up) would for an overload.
+    pub fn check_load(&self, sender: SenderId) -> Result<(), Error> {
+        if self.look_ups.sheds(sender) { Err(too_many("queries")) } else { Ok(()) }
     }
 
     /// Like a look-up's place. A write waits longer than a query, since its client can less easily do without it.
@@ -194,6 +208,10 @@ impl Admission {
     pub async fn audit(&self) -> Result<Permit, Error> {
         queue_for(&self.audits, 1, "audits").await
     }
+}
+
+fn tune(name: &str, or: u64) -> u64 {
+    std::env::var(format!("TUNE_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(or)
 }
 
 async fn queue_for(permits: &Arc<Semaphore>, count: u32, what: &str) -> Result<Permit, Error> {

@@ -4,6 +4,8 @@
 //! finds room at once. A place that comes free goes to the waiting sender who holds the fewest.
 //!
 //! A gate may also have a budget of CPU time. A sender then holds no more places than its recent work would fit into that.
+//!
+//! A queue is for bursts and stalls. One that stands although it moves only makes every answer late, so a gate may [shed](Gate::with_shedding) such load.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -36,13 +38,22 @@ const ALONE: (u32, Duration) = (8, Duration::from_secs(3));
 /// About so many of a sender's latest pieces of work make up its average.
 const AVERAGED: u32 = 8;
 
+/// A sender overloads a gate once so many of its requests in a row, over so long a time, have each waited for [`QUEUE_TIME_UNDER_OVERLOAD`].
+const STANDING: (u32, Duration) = (200, Duration::from_millis(300));
+const QUEUE_TIME_UNDER_OVERLOAD: Duration = Duration::from_millis(40);
+/// The overload is over once nothing has been refused for so long.
+const OVERLOAD_LASTS: Duration = Duration::from_millis(500);
+
 pub(crate) struct Gate(Arc<Mutex<State>>);
 
 struct State {
     places: usize,
     queue_length_max: usize,
     budget: Option<Duration>,
-    /// Only those who hold a place or wait for one.
+    /// If it sheds load: the most places of a sender who overloads it, and when it last refused such a sender.
+    shedding: Option<usize>,
+    shed_at: Option<Instant>,
+    /// Only those who hold a place, wait for one, or overload the gate.
     senders: HashMap<SenderId, Tally>,
     held: usize,
     waiting: usize,
@@ -54,8 +65,11 @@ struct State {
 #[derive(Default)]
 struct Tally {
     held: usize,
-    /// Each with its number in the order of arrival.
-    waiting: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// Each with its number in the order of arrival, and when it came.
+    waiting: VecDeque<(u64, oneshot::Sender<()>, Instant)>,
+    /// How many in a row have had to wait long, and when the first of them got its place.
+    late: Option<(u32, Instant)>,
+    overloads_until: Option<Instant>,
     /// Since when the first of those has been the first.
     first_since: Option<Instant>,
     average_cost: Option<Duration>,
@@ -76,6 +90,8 @@ impl Gate {
             places,
             queue_length_max,
             budget: None,
+            shedding: None,
+            shed_at: None,
             senders: HashMap::new(),
             held: 0,
             waiting: 0,
@@ -92,6 +108,22 @@ impl Gate {
         timeout(patience, admitted).await.is_ok().then_some(place)
     }
 
+    /// A sender whose queue stands then has that kept short, and gets only so many `places`. More would only compete for the cores.
+    pub fn with_shedding(self, places: usize) -> Self {
+        self.0.lock().shedding = Some(places);
+        self
+    }
+
+    /// Whether the sender's next request would be shed, which then counts as done.
+    pub fn sheds(&self, sender: SenderId) -> bool {
+        self.0.lock().sheds(sender, Instant::now())
+    }
+
+    /// Whether any has been shed lately.
+    pub fn is_overloaded(&self) -> bool {
+        self.0.lock().shed_at.is_some_and(|at| at.elapsed() < OVERLOAD_LASTS)
+    }
+
     pub fn with_budget(self, budget: Duration) -> Self {
         self.0.lock().budget = Some(budget);
         self
@@ -103,7 +135,30 @@ fn is_within_share(own: usize, taken: usize, all: usize) -> bool {
     own < (all - (taken - own)).div_ceil(2)
 }
 
+impl Tally {
+    fn overloads(&self, now: Instant) -> bool {
+        self.overloads_until.is_some_and(|until| now < until)
+    }
+
+    fn note_wait(&mut self, came: Instant, now: Instant) {
+        let (count, since) = self.late.unwrap_or((0, now));
+        self.late = (now - came >= QUEUE_TIME_UNDER_OVERLOAD).then_some((count + 1, since));
+        if self.late.is_some() && count >= STANDING.0 && now - since >= STANDING.1 {
+            self.overloads_until = Some(now + OVERLOAD_LASTS);
+        }
+    }
+}
+
 impl State {
+    fn sheds(&mut self, sender: SenderId, now: Instant) -> bool {
+        let Some(tally) = self.senders.get_mut(&sender).filter(|it| it.overloads(now)) else { return false };
+        let is_full = tally.waiting.front().is_some_and(|first| now - first.2 >= QUEUE_TIME_UNDER_OVERLOAD);
+        if is_full {
+            (tally.overloads_until, self.shed_at) = (Some(now + OVERLOAD_LASTS), Some(now));
+        }
+        is_full
+    }
+
     fn arrive(&mut self, sender: SenderId, patience: Duration) -> Option<(u64, oneshot::Receiver<()>)> {
         let (now, (admit, admitted)) = (Instant::now(), oneshot::channel());
         if let Some(other) = self.latest[0].replace((sender, now)).filter(|(who, _)| *who != sender) {
@@ -112,26 +167,30 @@ impl State {
         let (ahead, first_since) =
             self.senders.get(&sender).map_or((0, None), |tally| (tally.waiting.len(), tally.first_since));
         let expected = first_since.map_or(Duration::ZERO, |since| (now - since) * ahead as u32);
-        if expected > patience || !is_within_share(ahead, self.waiting, self.queue_length_max) {
+        if expected > patience
+            || !is_within_share(ahead, self.waiting, self.queue_length_max)
+            || self.sheds(sender, now)
+        {
             return None;
         }
         let tally = self.senders.entry(sender).or_default();
         self.arrivals += 1;
         self.waiting += 1;
-        tally.waiting.push_back((self.arrivals, admit));
+        tally.waiting.push_back((self.arrivals, admit, now));
         tally.first_since.get_or_insert(now);
         self.admit(now);
         Some((self.arrivals, admitted))
     }
 
     fn admit(&mut self, now: Instant) {
-        self.senders.retain(|_, tally| tally.held > 0 || !tally.waiting.is_empty());
+        self.senders.retain(|_, tally| tally.held > 0 || !tally.waiting.is_empty() || tally.overloads(now));
         let is_alone = self.latest[1].is_none_or(|(_, when)| now - when > ALONE.1);
         let budget = self.budget.map(|budget| if is_alone { budget * ALONE.0 } else { budget });
         loop {
             let may_enter = |tally: &&mut Tally| {
                 !tally.waiting.is_empty()
                     && is_within_share(tally.held, self.held, self.places)
+                    && self.shedding.is_none_or(|places| tally.held < places || !tally.overloads(now))
                     && budget
                         .zip(tally.average_cost)
                         .is_none_or(|(budget, cost)| cost * (tally.held as u32) < budget)
@@ -140,7 +199,11 @@ impl State {
                 self.senders.values_mut().filter(may_enter).min_by_key(|it| (it.held, it.waiting[0].0));
             let Some(tally) = next else { return };
             // If it has just given up, its `Place` is about to be dropped.
-            _ = tally.waiting.pop_front().expect("it waits").1.send(());
+            let (_, admit, came) = tally.waiting.pop_front().expect("it waits");
+            _ = admit.send(());
+            if self.shedding.is_some() {
+                tally.note_wait(came, now);
+            }
             tally.first_since = (!tally.waiting.is_empty()).then_some(now);
             tally.held += 1;
             (self.held, self.waiting) = (self.held + 1, self.waiting - 1);
@@ -170,7 +233,7 @@ impl Drop for Place {
     fn drop(&mut self) {
         let state = &mut *self.state.lock();
         let tally = state.senders.get_mut(&self.sender).expect("it holds a place or waits");
-        match tally.waiting.binary_search_by_key(&self.arrival, |(arrival, _)| *arrival) {
+        match tally.waiting.binary_search_by_key(&self.arrival, |it| it.0) {
             Ok(position) => {
                 tally.waiting.remove(position);
                 tally.first_since.take_if(|_| tally.waiting.is_empty());
@@ -226,6 +289,30 @@ mod tests {
         assert!(matches!([0, 1, 2, 3].map(&mut look), [None, None, Some(None), None]));
         first.pop();
         assert!(matches!([0, 1, 3].map(&mut look), [None, None, Some(Some(_))]));
+    }
+
+    #[test]
+    fn only_a_queue_that_stands_while_it_moves_is_shed() {
+        // (case, how many get their places, the milliseconds between those, how long each has waited, whether the next is shed)
+        let cases = [
+            ("an overload", 400, 1, 100, true),
+            ("a short queue", 400, 1, 10, false),
+            ("a burst after a stall", 2000, 0, 1500, false),
+            ("a few slow queries", 20, 100, 1000, false),
+        ];
+        for (case, count, apart_ms, waited_ms, is_shed) in cases {
+            let (gate, mut now) = (Gate::new(1, 9).with_shedding(1), Instant::now());
+            let (state, waited) = (&mut *gate.0.lock(), Duration::from_millis(waited_ms));
+            let tally = state.senders.entry(SenderId(1)).or_default();
+            for _ in 0..count {
+                now += Duration::from_millis(apart_ms);
+                tally.note_wait(now, now + waited);
+            }
+            tally.waiting.push_back((1, oneshot::channel().0, now));
+            assert_eq!(state.sheds(SenderId(1), now + waited), is_shed, "{case}");
+            assert!(!state.sheds(SenderId(2), now + waited), "{case}: another sender");
+            assert!(!state.sheds(SenderId(1), now + waited + OVERLOAD_LASTS), "{case}: later");
+        }
     }
 
     #[tokio::test]

@@ -48,6 +48,11 @@ pub struct QueryOutput {
 }
 
 impl Queries {
+    /// Refuses a query at the least cost, if its sender sends more than this node can answer.
+    pub fn check_load(&self, sender: &Principal) -> Result<(), tessera_node::Error> {
+        Ok(self.versions.admission.check_load(sender.id())?)
+    }
+
     /// Answers a query from the version of `reader`.
     pub async fn answer(
         self: &Arc<Self>,
