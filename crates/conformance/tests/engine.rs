@@ -27,6 +27,11 @@ fn resumed_from_any_round() {
 }
 
 #[test]
+fn with_the_input_in_slices() {
+    check_random_cases(41_000..41_080, check_in_slices);
+}
+
+#[test]
 fn with_a_long_transitive_chain() {
     check_random_cases(3000..3030, check_with_a_chain);
 }
@@ -258,6 +263,32 @@ fn check_resumed(case: &Case) -> Result<(), String> {
         0 => Ok(()),
         new => Err(format!("{setting:?}: applying the rules once more gave {new} new triples")),
     }
+}
+
+/// A first run, or a rebuild from its quads, loses its workers twice, and goes on with other slices. The last increment is then a night.
+fn check_in_slices(case: &Case) -> Result<(), String> {
+    let mut rng = Rng::with_seed(!case.seed);
+    let sliced = |rng: &mut Rng| {
+        let mut setting = cramped(case, workers(rng), rng);
+        setting.tuning.slice_halvings = Some(rng.u32(..4));
+        setting
+    };
+    let (rules, mut nights, partitions) = (case.rule_set(), changesets(case), rng.usize(1..=12));
+    let last = nights.split_off(nights.len() - usize::from(nights.len() > 1));
+    let (mut checkpoint, mut input) = (Checkpoint::empty(partitions), vec![nights.concat()]);
+    if rng.bool() {
+        let closure = Setting::usual(2).finish(&rules, &checkpoint, &std::mem::take(&mut input))?;
+        checkpoint = Checkpoint { header: tessera_engine::Header::empty(partitions), ..closure };
+    }
+    for is_first in [true, false] {
+        let mut checkpoints = sliced(&mut rng).run(&rules, &checkpoint, &input)?;
+        let in_slices = checkpoints.iter().rposition(|it| it.header.slices.is_some());
+        assert!(in_slices.is_some() || !is_first, "the input came at once");
+        checkpoint = checkpoints.swap_remove(rng.usize(1..=in_slices.unwrap_or(0).max(1)));
+        input.drain(..checkpoint.changesets);
+    }
+    let setting = sliced(&mut rng);
+    check(case, &setting, &setting.finish(&rules, &checkpoint, &last)?)
 }
 
 fn check_with_a_chain(case: &Case) -> Result<(), String> {

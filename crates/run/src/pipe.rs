@@ -43,6 +43,8 @@ pub struct AttemptSpec {
     pub is_small: bool,
     /// Whether it starts from the version that the process's last attempt has published.
     pub is_sequel: bool,
+    /// As in the engine's [`Tuning`](tessera_engine::Tuning).
+    pub slice_halvings: Option<u32>,
     /// How many workers each process has.
     pub workers: usize,
     /// The worker that owns each partition.

@@ -25,6 +25,24 @@ pub struct Header {
     pub work_per_triple: u64,
     /// How far the upper layer of rules has got.
     pub upper: UpperProgress,
+    /// While only some of the stored quads have been made triples of the closure. It is newer than the header's encoding, so
+    /// whoever stores a header writes it afterwards.
+    #[serde(skip)]
+    pub slices: Option<Slices>,
+}
+
+/// How far a new closure has got with its input, which is divided by the hashes of the subjects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slices {
+    /// The hashes below this are done.
+    pub done: u32,
+    /// A round takes at most so many more.
+    pub width: u32,
+}
+
+impl Slices {
+    /// All hashes are below this.
+    pub const END: u32 = 1 << 16;
 }
 
 impl Header {
@@ -43,6 +61,7 @@ impl Header {
             deleting_from,
             work_per_triple,
             upper,
+            slices: None,
         }
     }
 }

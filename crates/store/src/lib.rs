@@ -41,7 +41,7 @@ pub use derived::Derived;
 pub use dictionary::Dictionary;
 pub use entry::{Entry, Flags, Order, Span};
 pub use error::{Error, PartitionFull, guarded};
-pub use header::{Header, UpperPhase, UpperPosition, UpperProgress};
+pub use header::{Header, Slices, UpperPhase, UpperPosition, UpperProgress};
 pub use id::{Id, PARTITIONS_MAX, TERMS_MAX};
 pub use layout::Layout;
 pub use partition::{Partition, segments_to_merge};

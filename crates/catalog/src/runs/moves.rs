@@ -14,6 +14,8 @@ const FREE_MOVES: u32 = 2;
 const AGE_OVER_COST: u64 = 4;
 /// Portions get at most eight times smaller.
 const HALVINGS_MAX: u32 = 3;
+/// A smaller closure takes its input at once, whatever happens.
+const SLICED_TRIPLES_MIN: u64 = 20_000;
 /// They have their usual size again once an attempt has saved so many steps, and is not loading.
 const STEPS_TO_FORGET: u32 = 8;
 
@@ -25,6 +27,9 @@ pub(crate) struct LostAttempts {
     moved_ms: u64,
     /// How many failed before they had saved a step.
     fruitless: u32,
+    /// How many of those have come since the last checkpoint.
+    #[serde(default)]
+    in_a_row: u32,
 }
 
 impl LostAttempts {
@@ -45,6 +50,15 @@ impl Catalog {
         })
     }
 
+    /// Whether the open attempt takes its input in slices, if it begins a closure, and how often it halves those that were begun.
+    /// That stays the same until its first checkpoint.
+    pub fn slice_halvings(&self, slot: Slot) -> Option<u32> {
+        let lost = self.run(slot)?.lost;
+        let batches = &self.attempt(slot).filter(|_| lost.fruitless > 0)?.changesets[0].batches;
+        let loading: u64 = batches.iter().flat_map(|id| self.input(slot, id).1).map(|it| it.triples).sum();
+        (loading.max(self.latest().triples) >= SLICED_TRIPLES_MIN).then_some(lost.in_a_row)
+    }
+
     pub(crate) fn move_work(&mut self, id: JobId, reason: &str, cost: Duration) -> Result<(), Refusal> {
         let (slot, _) = self.open_attempt(id)?;
         let lost = &mut self.run_mut(slot).lost;
@@ -56,6 +70,7 @@ impl Catalog {
     /// Takes note that the open attempt has saved a step.
     pub(crate) fn count_checkpoint(&mut self, slot: Slot) {
         self.attempt_mut(slot).checkpoints += 1;
+        self.run_mut(slot).lost.in_a_row = 0;
         if self.attempt_mut(slot).checkpoints >= STEPS_TO_FORGET && self.run_mut(slot).loading.is_none() {
             self.run_mut(slot).lost.fruitless = 0;
         }
@@ -64,7 +79,9 @@ impl Catalog {
     /// Ends the open attempt because of its machines.
     pub(crate) fn lose_attempt(&mut self, slot: Slot, reason: &str) {
         let is_fruitless = self.attempt(slot).is_some_and(|attempt| attempt.checkpoints == 0);
-        self.run_mut(slot).lost.fruitless += u32::from(is_fruitless);
+        let lost = &mut self.run_mut(slot).lost;
+        (lost.fruitless, lost.in_a_row) =
+            (lost.fruitless + u32::from(is_fruitless), lost.in_a_row + u32::from(is_fruitless));
         self.end_attempt(slot, reason);
     }
 }

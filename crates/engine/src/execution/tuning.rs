@@ -17,6 +17,10 @@ pub struct Tuning {
     /// Whether to keep which graphs hold each triple. Without that, every triple of the input is taken as added, and no
     /// index is kept that only a later execution would use.
     pub keep_graphs: bool,
+    /// If it is set, a new closure that keeps its graphs takes in its input in slices. That costs time and disk, and is for when crashes come
+    /// more often than a round would take. Slices that were begun earlier get so many times halved. It must be the same in all processes.
+    /// See journal/slices.md.
+    pub slice_halvings: Option<u32>,
     /// Whether the host leaves out some graphs, on which no id may then depend. It is asked for its
     /// [deletions](crate::Host::next_deletions) apart, and a few new terms are numbered alike in whatever order their chunks come.
     pub filtered_input: bool,
@@ -90,6 +94,7 @@ impl Default for Tuning {
             outgrows_page_cache: false,
             compress_terms: true,
             keep_graphs: true,
+            slice_halvings: None,
             filtered_input: false,
             wave_bytes: 16 << 20,
             hub_entries_min: 4096,

@@ -43,6 +43,8 @@ pub(crate) enum Loaded {
     /// Else the lost triples, for each of this worker's partitions. The gains wait in the new quads, and have also been made
     /// candidates unless a batch is withdrawn.
     Lost { triples: Vec<SortedRun>, on_all_workers: u64, gained: Option<Candidates> },
+    /// The quads of a new closure, whose triples are to come in [slices](crate::maintain::next_slice).
+    Quads,
     /// Nothing yet, since further portions are to come.
     Partly,
 }
@@ -64,6 +66,8 @@ pub(crate) fn load(
     let (mut loaded, layout, is_new) = (0, store.layout.clone(), store.generation == 0);
     let chunks = chunks.inspect(|numbered| loaded += numbered.chunk.triples.len() as u64);
     let (mut candidates, mut losses) = (CandidateOutbox::new(&layout, exchange), Vec::new());
+    let is_sliced =
+        is_new && store.execution.tuning.keep_graphs && store.execution.tuning.slice_halvings.is_some();
     if store.execution.tuning.keep_graphs {
         let mut changes = ChangeOutbox::new(&layout, exchange);
         chunks.for_each(|chunk| changes.push(exchange, &chunk));
@@ -85,7 +89,7 @@ pub(crate) fn load(
             aliases.segments.append(&mut earlier.aliases.segments);
             let changeset = (changeset, earlier);
             let takes_over = is_new && stored.quads().within(Span::ALL).next().is_some();
-            let Netted { mut quads, lost } = match takes_over {
+            let Netted { mut quads, lost } = match takes_over || is_sliced {
                 true => received.net(changeset, stored, &mut |_| {}),
                 false => send_gains((&aliases, &layout), &mut candidates, exchange, |gain| {
                     received.net(changeset, stored, gain)
@@ -98,7 +102,7 @@ pub(crate) fn load(
             }
             let runs = &mut store.partitions[place].new_quads.runs;
             runs.push(quads);
-            if takes_over {
+            if takes_over && !is_sliced {
                 loaded += send_gains((&aliases, &layout), &mut candidates, exchange, |gain| {
                     QuadReader::new(&*runs).within(Span::ALL).map(|quad| gain(&[quad])).count() as u64
                 });
@@ -120,7 +124,9 @@ pub(crate) fn load(
     let lost = Sum(losses.iter().map(SortedRun::len).sum());
     let (candidates, lost) = exchange.complete((Candidates::port(), lost));
     // A triple that a withdrawal brings back is in no chunk, so its representatives were not at hand above.
-    Ok(if !is_new && (lost > 0 || !changeset.forgotten.is_empty()) {
+    Ok(if is_sliced {
+        Loaded::Quads
+    } else if !is_new && (lost > 0 || !changeset.forgotten.is_empty()) {
         let gained = changeset.forgotten.is_empty().then_some(candidates);
         Loaded::Lost { triples: losses, on_all_workers: lost, gained }
     } else {

@@ -8,6 +8,7 @@ mod allowance;
 mod context;
 mod deletion;
 mod early;
+mod slices;
 mod triples;
 mod upper;
 
@@ -16,6 +17,7 @@ pub(crate) use self::{
     context::Context,
     deletion::{Deletion, Retirements},
     early::{Early, Forecast},
+    slices::{Slicing, next_slice},
     triples::Triples,
     upper::Upper,
 };

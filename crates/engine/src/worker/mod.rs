@@ -29,7 +29,7 @@ use crate::{
     dataflow::{Exchange, Sum},
     execution::{Changeset, Error, Execution, Header, Host, Phases, RoundEnd, Statistics, UpperProgress},
     load::{Loaded, load, number},
-    maintain::{Allowance, Context, Forecast, InputSize, Upper},
+    maintain::{Allowance, Context, Forecast, InputSize, Slicing, Upper, next_slice},
     operators::{Candidates, Doubling, Neighbours, RunAhead, SentFilter},
     plan::Program,
     state::{Degrees, Replicated, Store},
@@ -81,6 +81,7 @@ pub(crate) struct Worker<'a> {
     postponed: Vec<Id>,
     waited: waiting::Waited,
     upper: UpperProgress,
+    slices: Option<Slicing>,
     allowance: Allowance,
     /// Whether the run has done nothing before the present changeset, so that a rebuild would throw away only work on that.
     is_first_changeset: bool,
@@ -135,6 +136,7 @@ impl<'a> Worker<'a> {
             postponed: Vec::new(),
             waited: waiting::Waited::default(),
             upper: execution.start.upper.clone(),
+            slices: Slicing::resumed(execution),
             allowance,
             is_first_changeset: execution.first_round == 0,
             statistics,
@@ -174,6 +176,10 @@ impl<'a> Worker<'a> {
                     self.end_round(false)?;
                     continue;
                 }
+                Loaded::Quads => {
+                    self.slices = Some(Slicing::BEGUN);
+                    Candidates::none(&self.store)
+                }
                 Loaded::Gained(candidates) if self.program.removed.is_empty() => candidates,
                 Loaded::Gained(gained) => {
                     let none = Vec::from_iter(self.store.stored().map(|_| SortedRun::default()));
@@ -205,10 +211,16 @@ impl<'a> Worker<'a> {
         self.timed(UPKEEP, Self::change_rules);
         let mut forecast = Forecast::new(1, self.execution);
         loop {
+            // The first round stores the quads.
+            if let Some(slices) = self.slices.filter(|_| self.store.generation > 0) {
+                let (more, left) = self.lend(LOAD, |it| next_slice(slices, it));
+                (candidates, self.slices) = (candidates.with(more), left);
+            }
             self.begin_delta();
             let (inserted, early) = self.insert_and_join(candidates, &mut forecast);
             let joined = self.replicated.cardinalities.total.delta;
             let changed = inserted.changed | self.timed(EQUALITY, |it| it.equate(inserted));
+            let changed = changed || self.slices.is_some();
             self.timed(INSERT, Self::index_ranges);
             self.doubling.advance(self.statistics.new, &self.execution.tuning);
             if !changed && self.program.unsettled().is_empty() {
@@ -313,6 +325,7 @@ impl<'a> Worker<'a> {
             deleting_from: self.store.deleting_from,
             work_per_triple: self.store.work_per_triple,
             upper: self.upper.clone(),
+            slices: self.slices.map(|it| it.slices),
         }
     }
 

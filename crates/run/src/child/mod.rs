@@ -116,6 +116,7 @@ impl Resident<'_> {
                     spec.memory_bytes - spec.cache_bytes() - 2 * spec.config.memory().tables(),
                 ),
                 filtered_input: spec.graphs.is_some(),
+                slice_halvings: spec.slice_halvings,
                 scratch: spec.config.data.clone(),
                 outgrows_page_cache: spec.segment_bytes() > spec.config.memory_bytes / 4 * 5,
                 ..Tuning::default()

@@ -69,6 +69,7 @@ pub fn prepare(
         is_rebuild: catalog.run(slot).and_then(|run| catalog.report(run.id)).is_some_and(|it| it.rebuild),
         is_small: catalog.is_small_change(slot),
         is_sequel: false,
+        slice_halvings: catalog.slice_halvings(slot),
         workers,
         owners: homes.iter().map(owner).collect(),
         segments: closure.partitions.iter().zip(homes).map(own).collect(),

@@ -27,6 +27,7 @@ use std::mem;
 use tessera_failpoints::planted;
 use tessera_store::{Id, SortedRun, Span, Tuples};
 
+pub(super) use self::terms::Aliases;
 use self::{
     cliques::Threatened,
     search::Reasons,

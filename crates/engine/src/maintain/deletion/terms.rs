@@ -72,7 +72,7 @@ pub(super) fn ask<'r>(
 }
 
 /// For each of a worker's partitions, the representatives of the aliases in some triples.
-pub(super) struct Aliases(Vec<Partition>);
+pub(in crate::maintain) struct Aliases(Vec<Partition>);
 
 impl Aliases {
     /// For the `triples` of each partition. `None` only if no worker has any, and then on all.
