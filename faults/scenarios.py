@@ -100,6 +100,7 @@ SUITE = {
     "slowness": Scenario(5, SLOWNESS),
     "relief": Scenario(5, [relief.short_of_cores, relief.shortage_that_moves], look_ups=True),
     "stand-ins": Scenario(5, [relief.version_made_with_stand_ins], load=False),
+    "slices": Scenario(5, [relief.rebuild_in_slices], load=False),
     "slow-links": Scenario(
         5, [hindrances.slow_link(incoming, coordinator) for incoming in (False, True) for coordinator in (False, True)]
     ),
@@ -329,6 +330,7 @@ PLANTED = {
     "early-acknowledgement": ("copies-when-acknowledged", {"saved"}),
     "resume-without-delta": ("unfinished-attempt", {"exact"}),
     "stand-in-counts-as-whole": ("stand-ins", {"durable"}),
+    "last-slice-left-out": ("slices", {"exact"}),
     "unerased-old-disk": ("disk-from-before-a-purge", {"erased"}),
     "omitted-batch": ("batch-in-the-midst", {"exact"}),
     "deleted-fact-survives": ("last-reasons", {"exact"}),

@@ -11,6 +11,7 @@ from typing import Any
 
 from .. import data
 from . import arranged
+from .failpoints import restart_all
 
 READS_OF_A_VERSION = 8
 
@@ -75,3 +76,22 @@ def version_made_with_stand_ins(t: Any) -> None:
     t.require("durable", "a version survives one more machine", 200 in statuses, statuses=statuses)
     away.start()
     victim.start()
+
+
+def rebuild_in_slices(t: Any) -> None:
+    """A rebuild loses an attempt that has saved nothing, and so takes its input in slices. It loses another in the midst of those."""
+    t.ranked()
+    arranged.publish(t, t.progress.save(t.others(), "wide", data.deep("wide", lanes=500))["body"]["version"])
+    restart_all(t, "checkpoint-before-commit=sleep:3000")
+    *_, victim = t.ranked()
+    nodes = t.others(victim)
+    run = t.progress.start_run(nodes, rebuild=True)
+    for has_come in (lambda it: it["attempts"], lambda it: len(it["attempts"]) > 1 and it["round"] >= 1):
+        t.progress.report("the rebuild gets there", nodes, run, has_come)
+        t.strike("kill", victim)
+        victim.kill()
+        victim.start()
+    restart_all(t, None)
+    report = t.progress.finish(t.others(), run)
+    t.require("the test itself", "an attempt saved nothing", report["attempts"][1]["from_round"] == 0, report=report)
+    arranged.read_whole(t, report["version"])
