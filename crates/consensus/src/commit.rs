@@ -8,7 +8,7 @@ use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Command, MemberCommand, Outcome, Refusal, policy};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Consensus;
 use crate::Error;
@@ -257,12 +257,22 @@ impl Consensus {
         self.catch_up(self.committed().await?.position).await
     }
 
+    /// Says that the node has more readers than it can answer. For this long, they ask the leader less often.
+    pub fn share_reads_for(&self, time: Duration) {
+        *self.0.sharing_until.lock() = Instant::now() + time;
+    }
+
+    /// Whether it is short of CPU, for either reason.
+    pub(crate) fn shares_reads(&self) -> bool {
+        self.is_relieved() || Instant::now() < *self.0.sharing_until.lock()
+    }
+
     /// How far the log is committed.
     pub(crate) async fn committed(&self) -> Result<Committed, Error> {
         let (node, runtime) = (self.clone(), self.0.network.urgent_runtime());
         let read = self.0.reads.join(&runtime, async move {
             let node = &node;
-            if node.is_relieved() {
+            if node.shares_reads() {
                 sleep(SHARING_TIME).await;
             }
             node.ask_leader(|leader| async move {

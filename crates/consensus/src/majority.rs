@@ -85,11 +85,11 @@ impl Consensus {
         through_leader: impl Future<Output = Result<(), Error>>,
     ) -> Result<(), Error> {
         // A node that is short of CPU is mostly late itself, and five more calls would not help.
-        let is_relieved = self.is_relieved();
-        let followers = self.followers_to_ask_first().filter(|_| !is_relieved).unwrap_or_default();
+        let is_short = self.shares_reads();
+        let followers = self.followers_to_ask_first().filter(|_| !is_short).unwrap_or_default();
         let through_voters = async {
             if followers.is_empty() {
-                sleep(if is_relieved { 10 * LEADER_IS_LATE } else { LEADER_IS_LATE }).await;
+                sleep(if is_short { 10 * LEADER_IS_LATE } else { LEADER_IS_LATE }).await;
             }
             loop {
                 let copy = self.0.copy.borrow().replica.clone();

@@ -91,6 +91,7 @@ impl Consensus {
             unfit_in_term: Default::default(),
             handed_over: Default::default(),
             fitness: Default::default(),
+            sharing_until: Instant::now().into(),
             strain: Default::default(),
             disk_fault: Default::default(),
             slow: Default::default(),

@@ -103,6 +103,8 @@ pub(crate) struct Shared {
     /// When this node last asked another to lead in its place, and for how long after that it would rather stay.
     pub handed_over: Mutex<Option<(std::time::Instant, Duration)>>,
     pub fitness: Mutex<Fitness>,
+    /// Until when each read of the catalog waits for more callers.
+    pub sharing_until: Mutex<Instant>,
     pub strain: Mutex<crate::slow::strain::Strain>,
     pub disk_fault: Mutex<Option<String>>,
     pub slow: Mutex<BTreeSet<NodeId>>,

@@ -61,6 +61,7 @@ impl Drop for ConnectionSlot {
 pub(crate) struct ClientConnection {
     from: IpAddr,
     pub outlet: Arc<Outlet>,
+    pub shedding: Arc<crate::shedding::Shedding>,
     state: Arc<Mutex<ConnectionState>>,
     slots: Arc<Mutex<ConnectionSlots>>,
 }
@@ -78,6 +79,7 @@ impl ClientConnection {
         slots: Arc<Mutex<ConnectionSlots>>,
     ) -> Self {
         Self {
+            shedding: Arc::default(),
             from,
             outlet,
             state: Arc::new(Mutex::new(ConnectionState::Pending { _pending: pending })),

@@ -50,6 +50,7 @@ mod runs;
 mod save;
 mod sequences;
 mod server;
+mod shedding;
 mod socket;
 mod source_metrics;
 mod sources;

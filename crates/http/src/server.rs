@@ -7,7 +7,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -155,7 +155,10 @@ async fn answer_requests(
             error
         };
         let begun = may_be_doubled(&request).then(Instant::now);
-        let answer = routes.call(request.map(|body| Paced::wrap(Body::new(body))));
+        let answer = match client.shedding.refusal(&request) {
+            Some(refusal) => std::future::ready(Ok(refusal)).left_future(),
+            None => routes.call(request.map(|body| Paced::wrap(Body::new(body)))).right_future(),
+        };
         let (socket, pauses) = (socket.clone(), pauses.clone());
         let has_left = move || socket.has_hung_up() || begun.is_some_and(|it| pauses.may_have_held(it));
         let answer = tessera_consensus::for_client(has_left, answer);

@@ -69,7 +69,7 @@ async fn endpoint(
         };
     };
     Caller::of(&head).audit.note_question(text);
-    reads.queries.check_load(&Caller::of(&head).principal())?;
+    crate::shedding::check_load(&node, &reads, &head)?;
     make_readable(&head, &parameters.draft).await?;
     let timer = QueryTimer::start(&node);
     Ok(timer.until_sent(answer_when_confirmed(&node, &reads, &head, text, &parameters).await?))

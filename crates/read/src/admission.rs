@@ -25,6 +25,9 @@ const LOOK_UP_BYTES: usize = 12 << 20;
 const LOOK_UPS_PER_UPDATE: usize = 4;
 /// A long text takes far more than that to parse, so it also needs one of a few larger places: (text longer than, size of a place).
 const LONG_TEXTS: [(usize, usize); 2] = [(128 << 10, 64 << 20), (32 << 10, 24 << 20)];
+/// Under overload, more look-ups at once than this for each worker would answer no more, and take the cores from uploads and runs.
+const LOOK_UPS_UNDER_OVERLOAD: usize = 12;
+const OVERLOAD_REMEMBERED: Duration = Duration::from_millis(500);
 const HEAVY_QUERIES_WAITING_MAX: usize = 32;
 /// A heavy query may pass for a look-up, and have its first moments at their priority. A stream of such queries would take every core.
 /// So a sender has no more look-ups at once than would cost this much for each worker, going by its latest ones.
@@ -90,7 +93,7 @@ impl Admission {
         let light_gate =
             |places| Gate::new(places, usize::MAX).with_budget(LOOK_UP_BUDGET * config.workers as u32);
         Self {
-            look_ups: light_gate(look_ups).with_shedding(tune("P", 12) as usize * config.workers),
+            look_ups: light_gate(look_ups).with_shedding(LOOK_UPS_UNDER_OVERLOAD * config.workers),
             consensus: consensus.clone(),
             has_had_query: false.into(),
             updates: light_gate(look_ups.div_ceil(LOOK_UPS_PER_UPDATE)),
@@ -129,11 +132,8 @@ impl Admission {
     pub async fn look_up(&self, sender: SenderId) -> Result<Place, Error> {
         self.has_had_query.store(true, Relaxed);
         let place = self.look_ups.enter(sender, QUEUE_TIME_MAX).await.ok_or_else(|| too_many("queries"))?;
-        static T: std::sync::LazyLock<(u64, u64)> =
-            std::sync::LazyLock::new(|| (tune("A", 15), tune("B", 60)));
-        let left_ms = T.0.saturating_sub(tessera_node::now_ms() % T.1);
-        if left_ms > 0 && self.look_ups.is_overloaded() && self.consensus.local().has_large_attempt() {
-            tokio::time::sleep(Duration::from_millis(left_ms)).await;
+        if self.look_ups.is_overloaded() {
+            self.consensus.share_reads_for(OVERLOAD_REMEMBERED);
         }
         Ok(place)
     }
@@ -208,10 +208,6 @@ impl Admission {
     pub async fn audit(&self) -> Result<Permit, Error> {
         queue_for(&self.audits, 1, "audits").await
     }
-}
-
-fn tune(name: &str, or: u64) -> u64 {
-    std::env::var(format!("TUNE_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(or)
 }
 
 async fn queue_for(permits: &Arc<Semaphore>, count: u32, what: &str) -> Result<Permit, Error> {

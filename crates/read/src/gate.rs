@@ -38,8 +38,10 @@ const ALONE: (u32, Duration) = (8, Duration::from_secs(3));
 /// About so many of a sender's latest pieces of work make up its average.
 const AVERAGED: u32 = 8;
 
-/// A sender overloads a gate once so many of its requests in a row, over so long a time, have each waited for [`QUEUE_TIME_UNDER_OVERLOAD`].
-const STANDING: (u32, Duration) = (200, Duration::from_millis(300));
+/// A sender overloads a gate if its requests wait so long, and the wait has not shrunk while so many have got their places, over so much time.
+/// What a stall has left in the queue waits less and less, and so is not refused.
+const STANDING: (Duration, u32, Duration) = (Duration::from_millis(400), 32, Duration::from_millis(200));
+/// Its queue is then kept to this.
 const QUEUE_TIME_UNDER_OVERLOAD: Duration = Duration::from_millis(40);
 /// The overload is over once nothing has been refused for so long.
 const OVERLOAD_LASTS: Duration = Duration::from_millis(500);
@@ -67,8 +69,8 @@ struct Tally {
     held: usize,
     /// Each with its number in the order of arrival, and when it came.
     waiting: VecDeque<(u64, oneshot::Sender<()>, Instant)>,
-    /// How many in a row have had to wait long, and when the first of them got its place.
-    late: Option<(u32, Instant)>,
+    /// How many in a row have had to wait long, when the first of them got its place, and how long that one had waited.
+    late: Option<(u32, Instant, Duration)>,
     overloads_until: Option<Instant>,
     /// Since when the first of those has been the first.
     first_since: Option<Instant>,
@@ -141,9 +143,13 @@ impl Tally {
     }
 
     fn note_wait(&mut self, came: Instant, now: Instant) {
-        let (count, since) = self.late.unwrap_or((0, now));
-        self.late = (now - came >= QUEUE_TIME_UNDER_OVERLOAD).then_some((count + 1, since));
-        if self.late.is_some() && count >= STANDING.0 && now - since >= STANDING.1 {
+        let (count, since, first_wait) = self.late.unwrap_or((0, now, now - came));
+        self.late = (now - came >= STANDING.0).then_some((count + 1, since, first_wait));
+        if count >= STANDING.1
+            && now - since >= STANDING.2
+            && self.late.take().is_some()
+            && now - came >= first_wait
+        {
             self.overloads_until = Some(now + OVERLOAD_LASTS);
         }
     }
@@ -293,20 +299,21 @@ mod tests {
 
     #[test]
     fn only_a_queue_that_stands_while_it_moves_is_shed() {
-        // (case, how many get their places, the milliseconds between those, how long each has waited, whether the next is shed)
+        // (case, how many get their places, the milliseconds between those, how long the first has waited and the last, whether the next is shed)
         let cases = [
-            ("an overload", 400, 1, 100, true),
-            ("a short queue", 400, 1, 10, false),
-            ("a burst after a stall", 2000, 0, 1500, false),
-            ("a few slow queries", 20, 100, 1000, false),
+            ("an overload", 400, 1, (450, 650), true),
+            ("a short queue", 400, 1, (100, 100), false),
+            ("what a stall has left", 1000, 1, (1900, 900), false),
+            ("a few slow queries", 20, 100, (1000, 1500), false),
         ];
-        for (case, count, apart_ms, waited_ms, is_shed) in cases {
+        for (case, count, apart_ms, (first_ms, last_ms), is_shed) in cases {
             let (gate, mut now) = (Gate::new(1, 9).with_shedding(1), Instant::now());
-            let (state, waited) = (&mut *gate.0.lock(), Duration::from_millis(waited_ms));
+            let (state, waited) = (&mut *gate.0.lock(), Duration::from_millis(last_ms));
             let tally = state.senders.entry(SenderId(1)).or_default();
-            for _ in 0..count {
+            for done in 0..count {
                 now += Duration::from_millis(apart_ms);
-                tally.note_wait(now, now + waited);
+                let wait_ms = (first_ms * (count - done) + last_ms * done) / count;
+                tally.note_wait(now + waited - Duration::from_millis(wait_ms), now + waited);
             }
             tally.waiting.push_back((1, oneshot::channel().0, now));
             assert_eq!(state.sheds(SenderId(1), now + waited), is_shed, "{case}");

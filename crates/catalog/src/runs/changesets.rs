@@ -129,16 +129,6 @@ impl Catalog {
         is_first && forgotten.is_empty() && sealed.is_empty() && triples() <= SMALL_TRIPLES_MAX
     }
 
-    /// Whether the live slot has an attempt that is more than a few updates.
-    pub fn has_large_attempt(&self) -> bool {
-        let Some(attempt) = self.attempt(Slot::Live) else { return false };
-        let batches = attempt.changesets.iter().flat_map(|it| it.batches.iter().chain(&it.forgotten));
-        let triples: u64 = batches.flat_map(|id| self.input(Slot::Live, id).1).map(|it| it.triples).sum();
-        let is_long =
-            |run: &crate::Run| self.report(run.id).is_some_and(|it| it.rebuild || it.attempts.len() > 1);
-        triples > SMALL_TRIPLES_MAX || self.run(Slot::Live).is_some_and(is_long)
-    }
-
     pub(crate) fn apply_changeset(&self, slot: Slot, changeset: &Changeset, closure: &mut ClosureFiles) {
         changeset.forgotten.iter().for_each(|id| closure.batches.remove(self.input(slot, id).0));
         changeset.batches.iter().for_each(|id| closure.batches.insert(self.input(slot, id).0));
