@@ -1,20 +1,28 @@
 # Twice as many reads as the nodes can answer
 
-**Not mended.** The targets are that 85% of the capacity is answered with a 99th percentile under 0.3 s, and that a night takes three times as long.
+The targets are that 85% of the capacity is answered with a 99th percentile under 0.3 s, and that a night takes three times as long.
 
-## What happens
-`benchmarks.failures --scene overload --triples 4M` had never ended. On a quiet machine of 32 cores the reason showed: **the night's upload does not get through.** It takes about a second without the overload.
-In three turns of three it was still under way after a minute. So the overload stops the main job, and not just slows it.
+## The problem
+In `benchmarks.failures --scene overload` the night's upload, which takes a second, was still under way after a minute. So an overload stopped the main job.
 
-Parsing and reasoning run at a niceness of 10. That gives them a tenth of a core against one busy thread, but a node of one core admits dozens of look-ups, each with a thread and a sandbox. We take that to be the cause. No profile was taken.
+**A wrong guess:** that parsing and reasoning starve at a niceness of 10. Neither an upload nor a night is lowered. They shared the core with dozens of look-ups, and the runtime's one thread with thousands of requests.
 
 ## What was tried
-Commit 439fe1a0 keeps the queue of look-ups to 100 ms once 64 have left it in a row with others behind them. A queue that a stall or a burst has made keeps its 2 s, so a paused leader still refuses no read.
-The upload was stuck in two turns of three, and in the third the command gave up, since the node had not answered it for 10 s. The scene gives no figures until the night ends, so what the change does for the reads is unknown. It was taken out.
+| | |
+|---|---|
+| A queue of 100 ms (439fe1a0) | The upload was still stuck. |
+| A queue of 40 ms, and few look-ups at once | The night ends. But only 25 to 65% of the capacity was answered in the seconds before it, and 76 to 80% during it. |
+| with 6, 12 or 24 at once for each worker | The night took 0.9, 1.6 and 4.0 times as long, once each, on a noisy host. We took 12. |
+| with no admissions for 15 or 25 ms in each 60 while a large run is open (d3d0aa04) | 32 to 44% were answered, and the night was no quicker. Taken out. |
 
-## What to try next
-A short queue leaves the core as busy as before. Look-ups must leave some of it idle, since a thread cannot take back a higher priority.
+A profile of the second row showed where the core went. **A refusal cost about a third of a look-up,** since it passed all the router's layers. And confirming the version took a fifth, since few look-ups at once share few reads of the catalog.
 
-1. While the queue stands and the node has an upload or an attempt, admit nothing for 10 ms in every 30. That gives up a third of the reads during a night, so the two targets cannot both hold then.
-2. Admit fewer at once. The thread that accepts and refuses requests competes with them too, so the real queue may be in front of the gate.
-3. Have the scene end the overload after its limit during the upload too, and report the reads apart from the night.
+## What was built
+- **An overload is a wait of 400 ms that does not shrink** (`read/gate`), for one sender. The first rule counted any 200 long waits in a row, which the backlog of a short stall also has.
+- That sender's queue is then kept to 40 ms, and it gets 12 places for each worker.
+- A connection on which a query was shed has later ones refused before the router (`http/shedding`). Those are counted, but are not in the audit log.
+- Meanwhile each read of the catalog waits 30 ms for more callers, as on a relieved node.
+
+With the last two, three nodes went from about half of their capacity to all of it, under a generator that takes little CPU. They were not timed apart. [BENCHMARKS.md](../BENCHMARKS.md#a-night-under-failures) has the figures of the scene.
+
+An overload is recognised only after one or two seconds, in which answers are up to a second late.

@@ -28,6 +28,8 @@ pub struct Heartbeat {
     pub leader: Leader,
     pub site: Site,
     pub news: CatchUp,
+    /// Where to fetch a whole replica, in place of that.
+    pub donation: Option<crate::leader::donors::Donation>,
     /// How long ago a quorum last answered the leader.
     pub quorum_silence: Duration,
     pub slow: BTreeSet<NodeId>,

@@ -44,7 +44,11 @@ impl Request for Heartbeat {
             let replica = instance.applied.borrow().replica.clone();
             node.take_from(&self.leader, CatchUp::Replica(replica))?;
         }
-        node.take_from(&self.leader, self.news)?;
+        let news = match self.donation {
+            Some((donor, request, limit)) => CatchUp::Replica(node.call(&donor, request, limit).await?),
+            None => self.news,
+        };
+        node.take_from(&self.leader, news)?;
         Ok(HeartbeatReply {
             incarnation: node.0.profile.incarnation,
             host: boot_id(),

@@ -137,6 +137,7 @@ impl Consensus {
         self.serve::<Echo>();
         self.serve::<Heartbeat>();
         self.serve::<Relay>();
+        self.serve::<crate::leader::donors::Donate>();
         self.serve::<TakeTurn>();
         self.serve::<Propose>();
         self.serve::<ReadIndex>();

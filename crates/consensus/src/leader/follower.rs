@@ -11,6 +11,7 @@ use tessera_catalog::{Catalog, Command, Health, Holder, MemberCommand, NodeId, S
 use tessera_peer::PeerError;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::donors::{DONATING_NODES_MIN, Donate, Donation, Sender};
 use super::state::{LeaderState, quorum_silence};
 use crate::Error;
 use crate::entry::Proposal;
@@ -65,7 +66,9 @@ impl LeaderState {
             member = current.cloned().unwrap_or(member);
             let address = &member.profile.address;
             let answer = match position.map_or(Some(Vec::new()), |position| state.since(position)) {
-                Some(entries) => self.send(node, address, CatchUp::Entries(entries), PUSH_TIME_MAX).await,
+                Some(entries) => {
+                    self.send(node, address, CatchUp::Entries(entries), None, PUSH_TIME_MAX).await
+                }
                 None => self.send_replica(node, address, silence).await,
             };
             let is_dead = match &answer {
@@ -107,11 +110,18 @@ impl LeaderState {
         }
     }
 
-    async fn send(&self, node: NodeId, address: &str, news: CatchUp, limit: Duration) -> Answer {
+    async fn send(
+        &self,
+        node: NodeId,
+        address: &str,
+        news: CatchUp,
+        donation: Option<Donation>,
+        limit: Duration,
+    ) -> Answer {
         let (quorum_silence, slow) = (quorum_silence(&self.instance), self.slow.lock().clone());
         let site = self.node.0.site.lock().choose();
         let (leader, strain) = (self.leader.clone(), self.strain_for(node));
-        let heartbeat = Heartbeat { leader, site, news, quorum_silence, slow, strain };
+        let heartbeat = Heartbeat { leader, site, news, donation, quorum_silence, slow, strain };
         self.node.deliver(address, heartbeat, limit).await
     }
 
@@ -129,10 +139,27 @@ impl LeaderState {
     /// Waits for its turn. The node has just answered, so however long all this takes, it is not called gone for that.
     async fn send_replica(&self, node: NodeId, address: &str, silence: &AtomicU32) -> Answer {
         let send = async {
-            let _turn = self.replicas_under_way.acquire().await;
+            let sender = self.donors.next_sender().await;
             let replica = self.instance.applied.borrow().replica.clone();
             let limit = REPLICA_TIME_MAX + replica.transfer_time();
-            self.send(node, address, CatchUp::Replica(replica), limit).await
+            let has_donors = replica.catalog.members.nodes().len() >= DONATING_NODES_MIN;
+            let (news, donation, limit) = match &sender {
+                Sender::Leader(_) => (CatchUp::Replica(replica), None, limit),
+                Sender::Donor(donor) => (
+                    CatchUp::Entries(Vec::new()),
+                    Some((donor.clone(), Donate(replica.position()), limit)),
+                    2 * limit,
+                ),
+            };
+            tracing::debug!(%node, is_donated = donation.is_some(), "sending the whole catalog");
+            let answer = self.send(node, address, news, donation, limit).await;
+            if has_donors && matches!(answer, Ok(Ok(_))) {
+                self.donors.add(address.to_owned());
+                if let Sender::Donor(donor) = sender {
+                    self.donors.add(donor);
+                }
+            }
+            answer
         };
         let mut send = pin!(send);
         loop {

@@ -3,6 +3,7 @@
 //! It does so only while it hears from a quorum. A leader that is cut off would otherwise
 //! conclude that everyone else has failed.
 
+pub mod donors;
 mod follower;
 mod state;
 mod voters;
@@ -12,7 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -22,8 +22,6 @@ use crate::heartbeat::Leader;
 use crate::raft::Instance;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Each whole replica that is being sent takes its size in memory, and a share of the link that Raft needs too.
-const REPLICAS_AT_ONCE_MAX: usize = 4;
 
 impl Consensus {
     pub(crate) async fn lead_when_elected(self) {
@@ -67,7 +65,7 @@ impl Consensus {
             strain: self.0.network.strain().into(),
             slow: self.unfit_nodes().into(),
             latest_replies: Default::default(),
-            replicas_under_way: Semaphore::new(REPLICAS_AT_ONCE_MAX),
+            donors: Default::default(),
             started: Default::default(),
             changing: Default::default(),
         });

@@ -8,7 +8,6 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tessera_catalog::NodeId;
-use tokio::sync::Semaphore;
 
 use crate::Consensus;
 use crate::heartbeat::{HeartbeatReply, Leader};
@@ -31,7 +30,7 @@ pub struct LeaderState {
     pub slow: Mutex<BTreeSet<NodeId>>,
     /// From whichever process has each member's address. One that cannot call the leader cannot join either.
     pub latest_replies: Mutex<BTreeMap<NodeId, HeartbeatReply>>,
-    pub replicas_under_way: Semaphore,
+    pub donors: super::donors::Donors,
     /// The latest instance that each node was given.
     pub started: Mutex<BTreeMap<NodeId, InstanceId>>,
     pub changing: tokio::sync::Mutex<()>,

@@ -27,3 +27,14 @@ async fn a_node_that_reaches_nobody_says_that_it_has_no_quorum() {
         check_says_no_quorum(&cluster, node).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_large_enough_for_donors_restarts_whole() {
+    let mut cluster = Cluster::created(20).await;
+    cluster.save(0).await;
+    cluster.kill(0..20).await;
+    cluster.start(0..20).await;
+    cluster.ready().await;
+    cluster.save(19).await;
+    cluster.check_nothing_lost().await;
+}
