@@ -231,6 +231,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [A night under failures: the baseline](failures-baseline.md)
 - [Epochs: moving work cheaply](epochs.md)
 - [Strain: 200 nodes that are short of CPU](strain.md)
+- [A new closure in slices](slices.md)
 - [Costs that grow with the cluster, and overload](costs-that-grow.md)
 - [A spare copy in large clusters](spare-copy.md)
 - [A query on thousands of partitions](many-partitions.md)

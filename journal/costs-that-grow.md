@@ -1,6 +1,6 @@
 # Costs that grow with the cluster, and overload
 
-**A proposal. Nothing here is built.** Marks are as in [epochs](epochs.md). None of these parts needs another, or needs epochs, unless it says so.
+**A proposal.** [Overload](overload.md) has been mended since, and so have [the leader's heartbeats and catalogs](strain.md). Marks are as in [epochs](epochs.md). None of these parts needs another, or needs epochs, unless it says so.
 
 ## The problem
 | nodes, on 0.5 (*measured*, once each, on eight cores) | 8 | 32 | 100 | target |

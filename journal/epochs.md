@@ -71,7 +71,7 @@ For whoever builds it: timely cannot change its workers, so each epoch is a new 
 `run_in_turn` and the router leak their connections after an error, and sorting and merging do not read the flag that unwinds. The hard part is to agree who is still in the old computation.
 
 ## Rounds in slices
-**Only loading is cut:** portions halve, down to an eighth, whenever an attempt fails without having saved a step. Eight saved steps undo that. So a round that is longer than the time between crashes still hardly ends. The rest of this section is the plan.
+Portions halve, down to an eighth, whenever an attempt fails without having saved a step. Eight saved steps undo that. A new closure also [takes its input in slices](slices.md), which was built in place of the plan below.
 
 `slices` is 1 at first, so **a night without faults does no more than now**. It doubles, up to 64, whenever an epoch ends by a failure without having saved a step. It halves after eight saved steps in a row, and the next run starts with it. No clock is involved.
 A slice ends like a round, with a checkpoint, and the header says which phase and slice comes next. Reports and the promise still count whole rounds. A thin round is never cut.

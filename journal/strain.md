@@ -30,3 +30,19 @@ The three were not timed apart.
 ## What it costs
 On a crowded cluster a silent node or leader is given up as much as eight times later. Among 200 healthy nodes a silent one that does not vote is down after 1.6 to 4.7 s, and among 1,000 after 8 to 23 s, in place of 1 to 3.
 A process that has died still breaks its attempt at once.
+
+## The leader at 1,000 machines
+A restart would have had it send its catalog of about 155 MB to each node: 155 GB. Now a node that has just got one is a *donor* (`consensus/leader/donors`). While the leader's four turns are taken, its heartbeat
+tells the next node to fetch from a donor, so the senders double. In a test of that schedule with 1,000 nodes the leader sends at most 40, which is 6 GB, in ten turns in place of 250. Each node still lists every chunk.
+
+| what the leader does, *counted from the code* | 200 nodes | 1,000 before | 1,000 |
+|---|--:|--:|--:|
+| heartbeats and pings a second | 800 | 6,000 | 800 |
+| reports of growth a second, in a run | 260 | 2,000 | 500 |
+| reports of a saved round | 200 | 1,000 | 1,000 |
+
+So only the members' reports still grow with the nodes. No cluster of over 200 nodes was run.
+
+## Not built
+- **Fewer threads and connections.** Timely starts two threads for each peer, and [cannot be made to share them](costs-that-grow.md#threads) without taking the links from it. Two connections for each peer need calls to be multiplexed.
+- **The limit of 16 million terms** holds only for an IRI that is a predicate, since its number must fit the 37 bits of a hidden predicate. To lift it, predicates need numbers of their own, which changes the stored ids.
