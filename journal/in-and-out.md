@@ -42,6 +42,7 @@ The plan was to go straight into chunks. That would have been a second path thro
 - **The mapping tells the header and the delimiter,** since it names the columns. So nothing is sniffed.
 - **The `csv` crate takes a quote that is never closed for one long field,** and says nothing. In the last column the row even has the right width, and the rest of the file is lost. A mark after the file shows that.
 - **`serde_json` rounds an integer beyond 64 bits.** Its feature against that would change every crate's JSON, so such a number is refused.
+- **A table without rows first got only a warning,** since many of a hospital's tables are always empty. An independent test showed that a JSON file which holds only an error then halves a release, with status 0. It is now refused, unless the sender names that table.
 - Of 38 variants of a table as spreadsheets save it, none was misread. Two ordinary ones were refused at first, with a header in capitals and with spaces after the commas, and are now read.
 
 All 85 cases of RML-Core pass, and 21 of the 33 cases of sources. The other twelve are refused by name: seven have XML, two databases, and three archives.

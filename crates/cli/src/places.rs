@@ -19,6 +19,9 @@ use crate::remote::{Mirror, Objects, fetch, in_bucket, on_the_web};
 const FETCHES_AT_ONCE: usize = 8;
 const CHANGED: &str = "has changed while it was being read, so nothing more is saved. Run the command again";
 
+/// Files in order, each with its size and time.
+type Listing = Vec<(PathBuf, u64, SystemTime)>;
+
 /// Where a command finds its files.
 #[derive(clap::Args, Clone, Default)]
 #[group(id = "places")]
@@ -43,8 +46,7 @@ impl Options {
             || (!is_hidden && (self.only.is_empty() || self.only.iter().any(|it| path.ends_with(it))))
     }
 
-    /// In order, each with its size and time.
-    fn list(&self, folder: &Path) -> io::Result<Vec<(PathBuf, u64, SystemTime)>> {
+    fn list(&self, folder: &Path) -> io::Result<Listing> {
         let walk = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
         let mut found = Vec::new();
         for entry in
@@ -65,7 +67,7 @@ impl Options {
 #[derive(Clone, Default)]
 pub struct Listings {
     options: Options,
-    listed: Vec<(PathBuf, Vec<(PathBuf, u64, SystemTime)>)>,
+    listed: Vec<(PathBuf, Listing)>,
 }
 
 impl Listings {

@@ -6,4 +6,4 @@ mod rml;
 mod xsd;
 
 pub use parquet_out::{ParquetWriter, Rows};
-pub use rml::{Error, Mapping, Settings};
+pub use rml::{Error, Findings, Mapping, Settings};

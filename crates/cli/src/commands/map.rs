@@ -5,7 +5,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use tessera_tables::{Mapping, Rows, Settings};
+use tessera_tables::{Findings, Mapping, Rows, Settings};
 
 use crate::exit::bad_input;
 use crate::output::{Content, Output, tell};
@@ -41,7 +41,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The triples of a mapping, in a temporary folder. The same tables give the same bytes, so `ingest` knows them again.
-pub fn to_file(path: &Path, tables: &[PathBuf], finder: &mut Finder) -> anyhow::Result<(TempDir, PathBuf)> {
+/// It fails if a table has no rows, unless that `may_be_empty`.
+pub fn to_file(
+    path: &Path,
+    tables: &[PathBuf],
+    finder: &mut Finder,
+    may_be_empty: impl Fn(&String) -> bool,
+) -> anyhow::Result<(TempDir, PathBuf)> {
     if tables.len() > 1 {
         return Err(bad_input(
             "the mapping names its tables. With --map, give only the folder or address in which they lie",
@@ -56,24 +62,33 @@ pub fn to_file(path: &Path, tables: &[PathBuf], finder: &mut Finder) -> anyhow::
     // Without any frame, it would be an archive that is cut short.
     output.write_all(&zstd::bulk::compress(&[], 1)?)?;
     let settings = Settings { threads: crate::host::cores(), limit: None, compress: true };
-    apply(&mapping, tables.first().map(PathBuf::as_path), finder, settings, &mut output)?;
+    let empty = apply(&mapping, tables.first().map(PathBuf::as_path), finder, settings, &mut output)?;
+    if let Some(name) = empty.iter().find(|it| !may_be_empty(it)) {
+        return Err(bad_input(format!(
+            "the table {name} is taken for a failed download, so nothing is saved. If it has no rows by right, pass --may-be-empty {name}"
+        )));
+    }
     output.flush()?;
     Ok((folder, file))
 }
 
+/// Gives the names of the tables that have no rows.
 fn apply(
     mapping: &Mapping,
     root: Option<&Path>,
     finder: &mut Finder,
     settings: Settings,
     out: &mut (impl Write + Send),
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<String>> {
     let (places, mut files) = (mapping.places(root), Vec::<Vec<PathBuf>>::new());
     for place in &places {
         let earlier = places.iter().zip(&files).find(|it| it.0 == place).map(|it| it.1.clone());
         files.push(earlier.map_or_else(|| finder.files_at(place, |_| Ok(())), Ok)?);
     }
     finder.finish()?;
-    mapping.apply(&files, settings, out)?.iter().for_each(|notice| tell(format_args!("warning: {notice}")));
-    Ok(finder.listings.check_unchanged()?)
+    let Findings { notices, empty } = mapping.apply(&files, settings, out)?;
+    finder.listings.check_unchanged()?;
+    notices.iter().for_each(|notice| tell(format_args!("warning: {notice}")));
+    empty.iter().for_each(|name| tell(format_args!("warning: {name} has no rows")));
+    Ok(empty)
 }

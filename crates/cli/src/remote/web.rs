@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use percent_encoding::percent_decode_str;
-use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, IF_NONE_MATCH, TRANSFER_ENCODING};
+use reqwest::header::{
+    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, IF_NONE_MATCH, TRANSFER_ENCODING,
+};
 use reqwest::redirect::Policy;
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use tessera_rdf::{Compression, Format};
@@ -79,7 +81,14 @@ fn fetch_once(runtime: &Runtime, slot: &Slot, url: &Url, is_unframed: bool) -> a
     if let Some(file) = slot.unchanged(now) {
         return Ok(file);
     }
-    let name = name_of(url, &answer);
+    let mut name = name_of(url, &answer);
+    // Some servers compress unasked, and others say so of a file that is an archive.
+    match header(&answer, CONTENT_ENCODING).and_then(Compression::from_encoding) {
+        _ if Compression::of_name(&name.to_ascii_lowercase()).0 != Compression::None => {}
+        Some(Compression::Gzip) => name += ".gz",
+        Some(Compression::Zstd) => name += ".zst",
+        _ => {}
+    }
     let has_end = answer.version() >= Version::HTTP_2
         || answer.headers().contains_key(CONTENT_LENGTH)
         || header(&answer, TRANSFER_ENCODING).is_some_and(|it| it.eq_ignore_ascii_case("chunked"))

@@ -171,15 +171,24 @@ fn a_prefix_is_a_release_unless_its_listing_changes_meanwhile() {
 
     let mapping = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/hospital.rml.ttl");
     send("PUT", "tables/person.csv", "person_id,birth_date,record_number\n1,,7\n");
-    send("PUT", "tables/condition.csv/part-0.csv", "condition_id,record_number,code,start_date\n2,7,,\n");
+    send("PUT", "tables/condition.csv/part-0.csv", "condition_id,record_number,code,start_date\n2,7,E11,\n");
     let mapped = [&REPLACE[..], &["s3://bucket/tables/", "--map", mapping]].concat();
     assert!(
         cluster.tessera(&mapped).contains(" saved as") && cluster.tessera(&mapped).contains("already saved")
     );
     cluster.tessera(&["run"]);
-    assert_eq!(lines(&cluster, &["export", "--asserted"]).len(), 3);
+    assert_eq!(lines(&cluster, &["export", "--asserted"]).len(), 4);
     send("PUT", "tables/person.csv", "person_id,birth_date,record_number\n1,1/2/1950,7\n");
     refused(&cluster, &mapped, 2, "person.csv: line 2: column \"birth_date\"");
+
+    send("PUT", "tables/person.csv", "person_id,birth_date,record_number\n");
+    refused(
+        &cluster,
+        &[&mapped[..], &["--may-be-empty", "condition.csv"]].concat(),
+        2,
+        "--may-be-empty person.csv",
+    );
+    cluster.tessera(&[&mapped[..], &["--may-be-empty", "person.csv"]].concat());
 
     let server = serve(move |_| {
         send("PUT", "night/late.nt", &triple("late"));
@@ -191,5 +200,5 @@ fn a_prefix_is_a_release_unless_its_listing_changes_meanwhile() {
         1,
         "has changed while",
     );
-    assert_eq!(cluster.status(0)["batches"], 4);
+    assert_eq!(cluster.status(0)["batches"], 5);
 }

@@ -31,6 +31,15 @@ impl Settings {
     }
 }
 
+/// What may be a mistake in the tables of a mapping.
+#[derive(Debug)]
+pub struct Findings {
+    /// For the user.
+    pub notices: Vec<String>,
+    /// The names of the tables that have no rows.
+    pub empty: Vec<String>,
+}
+
 /// What some rows have given.
 #[derive(Default)]
 struct Mapped {
@@ -150,14 +159,14 @@ fn keys(
 type Work<'a> = (Box<dyn Batch + 'a>, &'a Path, u64, SyncSender<Result<Mapped>>);
 
 impl Mapping {
-    /// Writes N-Quads, given the `files` at each of its [places](Self::places). A line may come twice. Gives what the user should be told.
+    /// Writes N-Quads, given the `files` at each of its [places](Self::places). A line may come twice.
     pub fn apply(
         &self,
         files: &[Vec<PathBuf>],
         settings: Settings,
         out: &mut impl Write,
-    ) -> Result<Vec<String>> {
-        let (mut joined, mut notices) = (Joined::new(), Vec::new());
+    ) -> Result<Findings> {
+        let (mut joined, mut notices, mut empty) = (Joined::new(), Vec::new(), Vec::new());
         let mut write = |mapped: &Mapped| {
             joined.add(Side::Child, &mapped.sides[0])?;
             joined.add(Side::Parent, &mapped.sides[1])?;
@@ -176,15 +185,14 @@ impl Mapping {
                 has_value.iter_mut().zip(&mapped.has_value).for_each(|(all, some)| *all |= some);
                 write(&mapped)
             })?);
-            // An address may have credentials.
-            let name = files[0].file_name().unwrap_or_default().display();
+            let name = table.name();
             let unused = table
                 .references
                 .iter()
                 .zip(has_value)
                 .filter(|it| rows > 0 && !it.1 && settings.limit.is_none());
             notices.extend(unused.map(|it| format!("{name}: no row has a value for {:?}", it.0)));
-            notices.extend((rows == 0).then(|| format!("{name} has no rows")));
+            empty.extend((rows == 0).then(|| name.to_owned()));
         }
         let mut lines = Vec::new();
         let orphans = joined.for_each_line(|pieces| {
@@ -199,7 +207,7 @@ impl Mapping {
         notices.extend(
             (orphans > 0).then(|| format!("{orphans} keys of joins match no parent, and give no triple")),
         );
-        Ok(notices)
+        Ok(Findings { notices, empty })
     }
 
     fn map_table(

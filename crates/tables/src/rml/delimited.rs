@@ -6,7 +6,7 @@ use std::sync::Arc;
 use csv::{ByteRecord, ReaderBuilder};
 
 use super::row::Row;
-use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table};
+use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table, TakeBatch};
 use super::{Error, Result, bad};
 
 /// The header must end within so many bytes and records.
@@ -87,7 +87,7 @@ pub fn read<'a>(
     table: &'a Table,
     mut text: impl Read,
     has_tabs: bool,
-    take: &mut dyn FnMut(Box<dyn Batch + 'a>) -> bool,
+    take: TakeBatch<'_, 'a>,
 ) -> Result<Option<String>> {
     let mut start = Vec::new();
     text.by_ref().take(START_BYTES).read_to_end(&mut start)?;

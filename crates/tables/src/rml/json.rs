@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use serde_json_path::JsonPath;
 
 use super::row::Row;
-use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table};
+use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table, TakeBatch};
 use super::{Error, Result, bad};
 use crate::xsd::spelling_of;
 
@@ -59,7 +59,7 @@ pub fn read<'a>(
     iterator: &str,
     mut text: impl BufRead,
     has_lines: bool,
-    take: &mut dyn FnMut(Box<dyn Batch + 'a>) -> bool,
+    take: TakeBatch<'_, 'a>,
 ) -> Result<()> {
     let (whole, array) = (parsed(iterator)?, streamed(iterator).filter(|_| !has_lines));
     let paths = Arc::new(Paths {

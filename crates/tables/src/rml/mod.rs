@@ -15,7 +15,7 @@ mod triples;
 
 use std::io;
 
-pub use self::apply::Settings;
+pub use self::apply::{Findings, Settings};
 pub use self::mapping::Mapping;
 
 /// Why a mapping was not applied.

@@ -11,7 +11,7 @@ use parquet::record::Field;
 use parquet::schema::types::Type;
 
 use super::row::Row;
-use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table};
+use super::table::{BATCH_BYTES, BATCH_ROWS, Batch, Table, TakeBatch};
 use super::{Error, Result, bad};
 use crate::xsd::spelling_of;
 
@@ -28,11 +28,7 @@ fn unreadable(error: ParquetError) -> Error {
     Error::BadInput(error.to_string())
 }
 
-pub fn read<'a>(
-    table: &'a Table,
-    file: File,
-    take: &mut dyn FnMut(Box<dyn Batch + 'a>) -> bool,
-) -> Result<()> {
+pub fn read<'a>(table: &'a Table, file: File, take: TakeBatch<'_, 'a>) -> Result<()> {
     let reader = SerializedFileReader::new(file).map_err(unreadable)?;
     let schema = reader.metadata().file_metadata().schema();
     let all = schema.get_fields();

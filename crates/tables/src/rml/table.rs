@@ -52,13 +52,18 @@ pub trait Batch: Send {
     fn place(&self, record: usize) -> String;
 }
 
+/// Takes a batch, and says whether more are wanted.
+pub type TakeBatch<'t, 'a> = &'t mut dyn FnMut(Box<dyn Batch + 'a>) -> bool;
+
 impl Table {
+    /// The last part of its path, without the query of an address, which may have credentials.
+    pub fn name(&self) -> &str {
+        let path = self.path.split_once('?').filter(|it| it.0.contains("://")).map_or(&*self.path, |it| it.0);
+        path.trim_end_matches('/').rsplit(['/', '@']).next().unwrap_or_default()
+    }
+
     /// Hands `take` the batches of one file, for as long as that wants more. Gives what the user should be told.
-    pub fn read<'a>(
-        &'a self,
-        path: &Path,
-        take: &mut dyn FnMut(Box<dyn Batch + 'a>) -> bool,
-    ) -> Result<Option<String>> {
+    pub fn read<'a>(&'a self, path: &Path, take: TakeBatch<'_, 'a>) -> Result<Option<String>> {
         let name = path.to_string_lossy().to_ascii_lowercase();
         let (compression, name) = Compression::of_name(&name);
         let (ending, file) = (name.rsplit('.').next().unwrap_or_default(), File::open(path)?);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 
-use tessera_tables::{Error, Mapping, ParquetWriter, Rows, Settings};
+use tessera_tables::{Error, Findings, Mapping, ParquetWriter, Rows, Settings};
 
 use crate::XSD;
 
@@ -27,7 +27,8 @@ fn mapped(
     }
     let mapping = Mapping::read(&folder.path().join("mapping.ttl"))?;
     let files = Vec::from_iter(mapping.places(Some(folder.path())).into_iter().map(|it| vec![it]));
-    let notices = mapping.apply(&files, settings, &mut lines)?;
+    let Findings { mut notices, empty } = mapping.apply(&files, settings, &mut lines)?;
+    notices.extend(empty.iter().map(|name| format!("{name} has no rows")));
     Ok((String::from_utf8(lines).unwrap(), notices))
 }
 

@@ -15,7 +15,8 @@ pub(super) fn gather(args: &mut Args) -> anyhow::Result<(Finder, Option<TempDir>
         format!("{:?} {:?}", args.source.as_ref().or(args.graph.as_ref()), args.part.map(|it| it.number));
     let mut finder = Finder::new(&args.places, job, args.pipes.piping().is_unframed);
     if let Some(mapping) = &args.map {
-        let (folder, file) = crate::commands::map::to_file(mapping, &args.files, &mut finder)?;
+        let may_be_empty = |name: &String| !args.replace || args.force || args.may_be_empty.contains(name);
+        let (folder, file) = crate::commands::map::to_file(mapping, &args.files, &mut finder, may_be_empty)?;
         args.files = vec![file];
         return Ok((finder, Some(folder)));
     }

@@ -44,6 +44,9 @@ pub struct Args {
     /// Send the triples that this RML mapping makes of its tables. FILE is then the folder or address in which those lie
     #[arg(long, value_name = "MAPPING", conflicts_with_all = ["exec", "patch", "skip_bad_lines"])]
     map: Option<PathBuf>,
+    /// Take the release even if the table with this file name has no rows; may be repeated
+    #[arg(long, value_name = "NAME", requires_all = ["map", "replace"])]
+    may_be_empty: Vec<String>,
     /// The id of the one batch; stdin needs it [default: from the file's name and content]
     #[arg(long)]
     id: Option<String>,
