@@ -23,7 +23,8 @@ use crate::remote::{Upload, in_bucket};
 use crate::terminal::Harmless;
 use crate::unended::Unended;
 
-const BUFFER_BYTES: usize = 256 << 10;
+/// The larger pieces of a download pass it by.
+const BUFFER_BYTES: usize = 64 << 10;
 /// The system follows no more in one path.
 const LINKS_MAX: usize = 40;
 const ACCESS_LIST: &str = "system.posix_acl_access";

@@ -107,6 +107,12 @@ async fn answer_when_confirmed(
     answer(reader).await
 }
 
+/// Whether the client says that it has an answer from this closure.
+pub(crate) fn is_known(head: &Parts, reader: &VersionReader) -> bool {
+    let tag = etag(&reader.name);
+    header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag)
+}
+
 pub(crate) async fn answer(
     reads: &Reads,
     reader: VersionReader,
@@ -114,9 +120,8 @@ pub(crate) async fn answer(
     text: String,
     &Parameters { view, ref dataset, plan, time_limit, .. }: &Parameters,
 ) -> Result<Response, Problem> {
-    let (headers, tag) = (version_headers(&reader.name), etag(&reader.name));
-    let is_known = header(head, IF_NONE_MATCH).split(',').any(|known| known.trim() == tag);
-    if is_known && head.method != Method::POST && !reads.queries.may_vary(&text) {
+    let headers = version_headers(&reader.name);
+    if is_known(head, &reader) && head.method != Method::POST && !reads.queries.may_vary(&text) {
         return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
     }
     let (base_iri, dataset, accept) =

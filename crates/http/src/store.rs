@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::header::{CONTENT_TYPE, IF_NONE_MATCH};
+use axum::http::header::{ACCEPT, CONTENT_TYPE, IF_NONE_MATCH};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -15,8 +15,9 @@ use tessera_api::{Batch, BatchKind, GraphPatterns};
 use tessera_catalog::{Catalog, Position};
 use tessera_ingest::{Condition, NewBatch};
 use tessera_node::{Error, Node};
+use tessera_query::{Exported, Syntax};
 use tessera_rdf::{Format, UNNAMED_GRAPH, means_unnamed_graph};
-use tessera_read::Reads;
+use tessera_read::{Reads, negotiate};
 
 use crate::body::{check_length, in_turn, while_wanted};
 use crate::draft_checks::ONLY_EMPTIES;
@@ -24,8 +25,17 @@ use crate::output::version_headers;
 use crate::parameters::{Parameters, TIME_LIMIT_MAX, header};
 use crate::save::{encoding, save_body};
 use crate::tags::named;
+use crate::versions::export;
 use crate::write::{TRIES_MAX, WriteRequest, publish_waiting};
 use crate::{InDraft, Problem, Reading, sparql};
+
+const EXPORTED_TRIPLES_MIN: u64 = 20_000;
+/// Those of a query's graph, each with the media type under which N-Triples will do for it.
+const SYNTAXES: [(&str, Option<&str>); 3] = [
+    ("text/turtle", Some("text/turtle; charset=utf-8")),
+    ("application/n-triples", Some("application/n-triples")),
+    ("application/rdf+xml", None),
+];
 
 #[derive(Deserialize)]
 pub(crate) struct ReadOptions {
@@ -67,10 +77,17 @@ pub(crate) async fn read(
         .versions
         .open(Reading::of(&head).wanted(named(target.version.as_deref(), target.at.as_deref())?))
         .await?;
-    let version = reader.version;
-    if graph.is_some()
-        && !reads.versions.open_in(&node.consensus.local(), Some(version))?.has_graph(graph).await?
-    {
+    // A query costs several times as much for each triple, but waits for no other export.
+    let lines = negotiate(header(&head, ACCEPT), &SYNTAXES).and_then(|it| it.1);
+    let lines =
+        lines.filter(|_| !graph.iter().any(|it| it.ends_with('*')) && !sparql::is_known(&head, &reader));
+    let counter = reads.versions.open_in(&node.consensus.local(), Some(reader.version))?;
+    let size =
+        counter.size_up_to(graph.clone(), if lines.is_some() { EXPORTED_TRIPLES_MIN } else { 1 }).await?;
+    if let Some(media_type) = lines.filter(|_| size >= EXPORTED_TRIPLES_MIN) {
+        let graphs = GraphPatterns(vec![graph.unwrap_or(UNNAMED_GRAPH.into())]);
+        return export(&reads, reader, Exported::Asserted(graphs, Syntax::NTriples), media_type, &head).await;
+    } else if graph.is_some() && size == 0 {
         let absent = Problem::not_found(format!("the graph holds nothing in {}", reader.name));
         return Ok((version_headers(&reader.name), absent).into_response());
     }

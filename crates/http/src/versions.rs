@@ -18,7 +18,7 @@ use tessera_api::{Graphs, PatchForm, Verifying};
 use tessera_catalog::InputCommand;
 use tessera_node::{Node, shortened};
 use tessera_query::{Exported, Form, Syntax};
-use tessera_read::{ProofFormat, Reads, negotiate};
+use tessera_read::{ProofFormat, Reads, VersionReader, negotiate};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -28,7 +28,7 @@ use crate::parameters::{TIME_LIMIT_MAX, header};
 use crate::protection::patterns;
 use crate::server::Closing;
 use crate::tags::named;
-use crate::{InDraft, Problem, Reading};
+use crate::{Caller, InDraft, Problem, Reading};
 
 const SAMPLE: usize = 1000;
 /// A read does not wait for an election.
@@ -69,7 +69,6 @@ async fn triples(
     reads: WithReads,
     Path(version): Path<String>,
     Query(options): Query<ExportOptions>,
-    caller: WithCaller,
     reading: Reading,
     head: Parts,
 ) -> Result<Response, Problem> {
@@ -93,10 +92,20 @@ async fn triples(
         PatchForm::Expanded => as_triples(Exported::Closure(Form::Expanded)),
         PatchForm::Canonical => as_triples(Exported::Closure(Form::Canonical)),
     };
-    let wanted = reading.wanted(named(Some(&version), options.at.as_deref())?);
-    let (name, output) = reads.versions.export(wanted, what).await?;
-    let output = body(caller.audit.counting_lines(output), head.version)?;
-    Ok((version_headers(&name), [(CONTENT_TYPE, media_type)], output).into_response())
+    let reader = reads.versions.open(reading.wanted(named(Some(&version), options.at.as_deref())?)).await?;
+    export(&reads, reader, what, media_type, &head).await
+}
+
+pub(crate) async fn export(
+    reads: &Reads,
+    reader: VersionReader,
+    what: Exported,
+    media_type: &'static str,
+    head: &Parts,
+) -> Result<Response, Problem> {
+    let headers = version_headers(&reader.name);
+    let output = Caller::of(head).audit.counting_lines(reads.versions.export(reader, what).await?);
+    Ok((headers, [(CONTENT_TYPE, media_type)], body(output, head.version)?).into_response())
 }
 
 async fn changes(

@@ -25,18 +25,12 @@ const EXPORT_THREADS: usize = 4;
 const TURN_BYTES_MAX: usize = 32 << 10;
 
 impl Versions {
-    /// The triples of a closure, and its name.
-    pub async fn export(
-        self: &Arc<Self>,
-        wanted: Wanted,
-        what: Exported,
-    ) -> Result<(ClosureName, Output), Error> {
-        let reader = self.open(wanted).await?;
-        let name = reader.name.clone();
-        let output = self.stream(vec![reader], move |closures, threads, mut out| {
+    /// The lines of a closure, or of some part.
+    pub async fn export(&self, reader: VersionReader, what: Exported) -> Result<Output, Error> {
+        let write = move |closures: &[Closure], threads, mut out: &mut (dyn Write + Send)| {
             closures[0].dump(&what, threads, &mut out).map(drop)
-        });
-        Ok((name, output.await?))
+        };
+        self.stream(vec![reader], write).await
     }
 
     /// The patch that leads to a closure, and its name. By default it starts from the version before, or from a draft's base.

@@ -169,6 +169,12 @@ impl VersionReader {
         Ok(())
     }
 
+    /// How many triples a named graph, or the unnamed one, holds, or at least `enough`.
+    pub async fn size_up_to(self, graph: Option<String>, enough: u64) -> Result<u64, Error> {
+        let _permit = self.replicas.versions.admission.look_up(SenderId::current()).await?;
+        self.run(move |closure| closure.size_up_to(graph.as_deref(), enough)).await
+    }
+
     /// Whether a named graph, or the unnamed one, holds anything.
     pub async fn has_graph(self, graph: Option<String>) -> Result<bool, Error> {
         let _permit = self.replicas.versions.admission.look_up(SenderId::current()).await?;

@@ -98,7 +98,7 @@ impl Write for OutputWriter {
         let bytes = &bytes[..bytes.len().min(PIECE_BYTES - self.buffer.len())];
         self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= PIECE_BYTES {
-            let piece = std::mem::take(&mut self.buffer);
+            let piece = std::mem::replace(&mut self.buffer, Vec::with_capacity(PIECE_BYTES));
             self.send(OutputPiece::More(piece.into_boxed_slice().into()))?;
         }
         Ok(bytes.len())

@@ -167,6 +167,11 @@ fn a_long_answer_is_compressed_for_those_who_accept_that() {
             );
         }
     }
+    assert!(get("/store?default", "identity").1 == lines(&cluster, &["export"]), "a large graph is exported");
+    let known = cluster.get(0, "/store?default").headers["etag"].clone();
+    let again =
+        request("GET", &cluster.url(0, "/store?default"), &[("If-None-Match", known.to_str().unwrap())], &[]);
+    assert_eq!(again.status, 304);
     assert_eq!(get("/sparql?query=ASK%7B%7D", "gzip").0, "");
     assert!(lines(&cluster, &["export", "--compress=true"]) == lines(&cluster, &["export"]));
 }

@@ -8,7 +8,7 @@ use tessera_api::GraphPatterns;
 use tessera_rdf::{Terms, UNNAMED_GRAPH, means_unnamed_graph};
 use tessera_store::{Flags, Id, Order};
 
-use super::export::{Rows, take_product, terms_of, write_rows};
+use super::export::{Rows, take_product, terms_of, without_most_repeats, write_rows};
 use super::graphs::FETCH_QUADS_MAX;
 use super::pages::FETCH_ROWS;
 use crate::error::Result;
@@ -39,7 +39,8 @@ pub enum Syntax {
     TriG,
 }
 
-type Quad = ([Id; 3], Id);
+/// The graph comes last.
+type Quad = [Id; 4];
 
 impl Closure {
     /// Writes `what`, reading `threads` partitions at once. Returns the number of lines.
@@ -55,14 +56,15 @@ impl Closure {
                         (listed.as_ref().unwrap_or(&GraphFilter::All), Stride::only(partition));
                     let mut last = None;
                     self.quads(&[[None; 3]], graphs, Some(only), FETCH_QUADS_MAX, &mut |found| {
-                        let mut quads = Vec::from_iter(found.into_iter().map(|it| (it.1, it.2)));
+                        let mut quads =
+                            Vec::from_iter(found.into_iter().map(|(_, [s, p, o], graph)| [s, p, o, graph]));
                         if listed.is_none() {
                             self.keep_graphs(&mut quads, patterns)?;
                         }
                         if *syntax == Syntax::NTriples {
                             // The quads of a triple come together.
-                            quads.retain(|it| last.replace(it.0) != Some(it.0));
-                            quads.iter_mut().for_each(|it| it.1 = Id::UNNAMED_GRAPH);
+                            quads.iter_mut().for_each(|it| it[3] = Id::UNNAMED_GRAPH);
+                            quads.retain(|it| last.replace(*it) != Some(*it));
                         }
                         self.write_quads(&quads, *syntax, rows)
                     })
@@ -85,7 +87,7 @@ impl Closure {
     }
 
     fn keep_graphs(&self, quads: &mut Vec<Quad>, patterns: &GraphPatterns) -> Result<()> {
-        let mut kept = HashSet::<Id>::from_iter(quads.iter().map(|it| it.1));
+        let mut kept = HashSet::<Id>::from_iter(without_most_repeats(quads.iter().map(|it| it[3])));
         let named = Vec::from_iter(kept.drain().filter(|&graph| graph != Id::UNNAMED_GRAPH));
         self.for_each_texts(View::Asserted, &named, |range, texts| {
             let graphs = named[range].iter().zip(texts);
@@ -97,28 +99,20 @@ impl Closure {
         if patterns.covers(UNNAMED_GRAPH) || patterns.0.iter().any(means_unnamed_graph) {
             kept.insert(Id::UNNAMED_GRAPH);
         }
-        quads.retain(|it| kept.contains(&it.1));
+        quads.retain(|it| kept.contains(&it[3]));
         Ok(())
     }
 
     fn write_quads(&self, quads: &[Quad], syntax: Syntax, rows: &mut Rows) -> Result<()> {
         let keys = |range: Range<usize>| {
-            let column =
-                |at: usize| quads[range.clone()].iter().map(move |it| *it.0.get(at).unwrap_or(&it.1));
-            let mut keys = Vec::from_iter((0..4).flat_map(column).filter(|&key| key != Id::UNNAMED_GRAPH));
-            keys.dedup();
-            keys
+            let column = |at: usize| quads[range.clone()].iter().map(move |it| it[at]);
+            without_most_repeats((0..4).flat_map(column).filter(|&key| key != Id::UNNAMED_GRAPH))
         };
         self.for_each_names(View::Asserted, quads.len(), self.names_bytes_max, keys, |range, names| {
-            quads[range].iter().try_for_each(|&(triple, graph)| {
-                let [subject, predicate, object] = triple.map(|key| names.one(key));
-                match syntax {
-                    _ if graph == Id::UNNAMED_GRAPH => rows.push("", &[subject, predicate, object], ".\n"),
-                    Syntax::TriG => {
-                        rows.push("", &[names.one(graph), b"{", subject, predicate, object], "}\n")
-                    }
-                    _ => rows.push("", &[subject, predicate, object, names.one(graph)], ".\n"),
-                }
+            names.for_each_row(&quads[range], |_, [subject, predicate, object, graph]| match syntax {
+                _ if graph.is_empty() => rows.push("", &[subject, predicate, object], ".\n"),
+                Syntax::TriG => rows.push("", &[graph, b"{", subject, predicate, object], "}\n"),
+                _ => rows.push("", &[subject, predicate, object, graph], ".\n"),
             })
         })
     }
@@ -136,21 +130,21 @@ impl Closure {
                 self.names_bytes_max / 2,
                 keys,
                 |range, names| {
-                    for (triple, entry) in triples[range.clone()].iter().zip(&entries[range]) {
-                        let terms = names.as_ref().map(|names| triple.map(|key| names.of(key)));
-                        let is_alone =
-                            terms.as_ref().is_some_and(|terms| terms.iter().all(|it| it.len() == 1));
-                        let take = &mut |line: [&[u8]; 3]| match is_alone {
-                            true if entry.flags().has(Flags::ASSERTED) => Ok(()),
-                            true => rows.push("", &line, ".\n"),
-                            false => self.write_when_many(line, &mut doubtful, "", rows),
-                        };
-                        match terms {
-                            Some(terms) => take_product(terms, take),
-                            None => self.expand_in_portions(*triple, take),
-                        }?;
-                    }
-                    Ok(())
+                    let Some(names) = names else {
+                        let take =
+                            &mut |line: [&[u8]; 3]| self.write_when_many(line, &mut doubtful, "", rows);
+                        return self.expand_in_portions(triples[range.start], take);
+                    };
+                    let mut entries = entries[range.clone()].iter();
+                    names.for_each_row(&triples[range], |keys, terms| {
+                        match (terms, entries.next().is_some_and(|it| it.flags().has(Flags::ASSERTED))) {
+                            ([[_, ..], [_, ..], [_, ..]], true) => Ok(()),
+                            ([[_, ..], [_, ..], [_, ..]], false) => rows.push("", &terms, ".\n"),
+                            _ => take_product(keys.map(|key| names.of(key)), &mut |line| {
+                                self.write_when_many(line, &mut doubtful, "", rows)
+                            }),
+                        }
+                    })
                 },
             )
         })?;

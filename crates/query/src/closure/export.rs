@@ -17,7 +17,8 @@ use crate::error::Result;
 use crate::request::pattern::visible;
 use crate::{Closure, Names, View};
 
-const WRITE_BYTES: usize = 1 << 18;
+/// Small enough to stay in the cache until it is copied.
+const WRITE_BYTES: usize = 1 << 16;
 
 /// How cliques are written out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
@@ -47,7 +48,9 @@ impl Closure {
 
     /// Writes the closure as N-Triples, reading `threads` partitions at once. Returns the number of lines.
     pub fn export(&self, form: Form, threads: usize, out: &mut (impl Write + Send)) -> Result<u64> {
-        self.write_lines("", threads, out, |partition, take| self.for_each_line(form, partition, take))
+        write_rows(&self.all_partitions(), threads, out, |partition, rows| {
+            self.for_each_line(form, partition, |triple| rows.push("", &triple, ".\n"))
+        })
     }
 
     /// Writes the triples that `list` gives for each partition, each on a line that begins with `prefix`.
@@ -112,17 +115,10 @@ impl Closure {
         let view = form.view();
         self.for_each_named(view, partition, visible(), &[0, 1, 2], |triples, names| {
             let Some(names) = names else { return self.expand_in_portions(triples[0], &mut take) };
-            for alike in triples.chunk_by(|one, other| one[1] == other[1]) {
-                for predicate in iris(names, alike[0][1]) {
-                    for &[subject, _, object] in alike {
-                        let objects = names.of(object);
-                        for subject in names.of(subject) {
-                            objects.clone().try_for_each(|object| take([subject, predicate, object]))?;
-                        }
-                    }
-                }
-            }
-            Ok(())
+            names.for_each_row(triples, |keys, terms| match terms {
+                [[_, ..], [b'<', ..], [_, ..]] => take(terms),
+                _ => take_product(keys.map(|key| names.of(key)), &mut take),
+            })
         })?;
         if form == Form::Expanded {
             return Ok(());
@@ -177,9 +173,11 @@ pub(crate) struct Rows<'a> {
 
 impl Rows<'_> {
     /// Adds a row in which a space follows each of the `terms`.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, start: &str, terms: &[&[u8]], end: &str) -> Result<()> {
-        self.buffer.extend_from_slice(start.as_bytes());
+        if !start.is_empty() {
+            self.buffer.extend_from_slice(start.as_bytes());
+        }
         for term in terms {
             self.buffer.extend_from_slice(term);
             self.buffer.push(b' ');
@@ -233,9 +231,20 @@ fn iris(names: &Names, predicate: Id) -> impl Iterator<Item = &[u8]> {
 /// The terms at `positions` of `triples`, with some of the repeats left out.
 pub(crate) fn terms_of(triples: &[[Id; 3]], positions: &[usize]) -> Vec<Id> {
     let column = |&position: &usize| triples.iter().map(move |triple| triple[position]);
-    let mut ids: Vec<Id> = positions.iter().flat_map(column).collect();
-    ids.dedup();
-    ids
+    without_most_repeats(positions.iter().flat_map(column))
+}
+
+/// Leaves out each of `ids` that a small table still remembers.
+pub(crate) fn without_most_repeats(ids: impl Iterator<Item = Id>) -> Vec<Id> {
+    const RECENT_BITS: u32 = 10;
+    let (mut recent, mut kept) = ([u64::MAX; 1 << RECENT_BITS], Vec::new());
+    ids.for_each(|id| {
+        let slot = id.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - RECENT_BITS);
+        if std::mem::replace(&mut recent[slot as usize], id.bits()) != id.bits() {
+            kept.push(id);
+        }
+    });
+    kept
 }
 
 /// Does `work` for each of `partitions`, and starts no more once one has failed.

@@ -200,17 +200,23 @@ impl Closure {
 
     /// Whether the graph `iri`, or else the unnamed one, holds anything.
     pub fn holds_any_in(&self, iri: Option<&str>) -> Result<bool> {
-        let Some(iri) = iri else { return self.has_graph(Id::UNNAMED_GRAPH) };
-        let id = self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0];
-        id.map_or(Ok(false), |id| self.has_graph(id))
+        self.key_of_graph(iri)?.map_or(Ok(false), |id| self.has_graph(id))
+    }
+
+    /// As [`Self::size_of`], but it stops counting once the triples are `enough`.
+    pub fn size_up_to(&self, iri: Option<&str>, enough: u64) -> Result<u64> {
+        let Some(graph) = self.key_of_graph(iri)? else { return Ok(0) };
+        self.count_up_to([None; 3], graph, enough)
+    }
+
+    fn key_of_graph(&self, iri: Option<&str>) -> Result<Option<Id>> {
+        let Some(iri) = iri else { return Ok(Some(Id::UNNAMED_GRAPH)) };
+        Ok(self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0])
     }
 
     /// How many triples a named graph, or the unnamed one, holds.
     pub fn size_of(&self, iri: Option<&str>) -> Result<u64> {
-        let id = match iri {
-            Some(iri) => self.keys(View::Asserted, &[format!("<{iri}>").as_bytes()])?[0],
-            None => Some(Id::UNNAMED_GRAPH),
-        };
+        let id = self.key_of_graph(iri)?;
         id.map_or(Ok(0), |id| Ok(self.graph_sizes(id, 1)?.get(&id).copied().unwrap_or(0)))
     }
 
@@ -228,8 +234,12 @@ impl Closure {
             self.keys(View::Asserted, &Vec::from_iter(terms.iter().flatten().map(|it| it.as_bytes())))?;
         let Some(mut keys) = Option::<Vec<Id>>::from_iter(keys).map(Vec::into_iter) else { return Ok(0) };
         let [predicate, object, graph] = terms.map(|term| term.and_then(|_| keys.next()));
-        let (graphs, mut count) = (GraphFilter::among([graph.unwrap_or(Id::UNNAMED_GRAPH)]), 0);
-        let ended = self.quads(&[[None, predicate, object]], &graphs, None, FETCH_ROWS, &mut |matches| {
+        self.count_up_to([None, predicate, object], graph.unwrap_or(Id::UNNAMED_GRAPH), enough)
+    }
+
+    fn count_up_to(&self, pattern: Pattern, graph: Id, enough: u64) -> Result<u64> {
+        let (graphs, mut count) = (GraphFilter::among([graph]), 0);
+        let ended = self.quads(&[pattern], &graphs, None, FETCH_ROWS, &mut |matches| {
             count += matches.len() as u64;
             if count >= enough { Err(Error::Cancelled) } else { Ok(()) }
         });

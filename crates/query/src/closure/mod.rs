@@ -299,7 +299,8 @@ impl Closure {
 /// Also removes repeats.
 pub(crate) fn sort_by_owner(ids: &mut Vec<Id>) {
     let mut words = Vec::from_iter(ids.drain(..).map(|id| (id.partition() as u64) << Id::BITS | id.bits()));
-    words.sort_unstable();
+    let mut spare = vec![0; words.len()];
+    tessera_store::sort_words(&mut words, &mut spare);
     words.dedup();
     ids.extend(words.into_iter().map(Id::from_bits));
 }

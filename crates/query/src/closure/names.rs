@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use tessera_rdf::Terms;
+use tessera_rdf::{Terms, prefetch_bytes};
 use tessera_store::Id;
 
 use super::cache::{Clique, FEW_TERMS_MAX};
@@ -26,6 +26,8 @@ pub(super) const REPLIES_BYTES_MAX: usize = 4 << 20;
 const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 /// For more keys than this, it pays to learn first where the cliques are.
 const RANGES_KEYS_MIN: usize = 1 << 10;
+/// The processor itself fetches the rest of a longer term.
+const PREFETCHED_BYTES_MAX: usize = 128;
 
 /// The terms that some keys stand for.
 #[derive(Debug, Default)]
@@ -70,6 +72,38 @@ impl Names {
     pub(crate) fn place(&self, key: Id) -> (usize, Range<usize>) {
         let (list, start, end) = self.places[&key];
         (list as usize, start as usize..end as usize)
+    }
+
+    /// Hands `take` each of `rows`, with the term of each key that stands for just one, and else an empty one.
+    ///
+    /// A page's names do not fit the processor's cache. So each step is taken for many rows at once, and their misses overlap.
+    #[inline]
+    pub(crate) fn for_each_row<const N: usize>(
+        &self,
+        rows: &[[Id; N]],
+        mut take: impl FnMut(&[Id; N], [&[u8]; N]) -> Result<()>,
+    ) -> Result<()> {
+        const ROWS_AT_ONCE: usize = 64;
+        let (mut places, mut terms) = ([(0, 0, 0); ROWS_AT_ONCE], [[&[][..]; N]; ROWS_AT_ONCE]);
+        for rows in rows.chunks(ROWS_AT_ONCE) {
+            for column in 0..N {
+                let is_one_key = rows.iter().all(|row| row[column] == rows[0][column]);
+                let distinct = if is_one_key { &rows[..1] } else { rows };
+                for (row, place) in distinct.iter().zip(&mut places) {
+                    *place = self.places.get(&row[column]).copied().unwrap_or_default();
+                }
+                for (&(list, start, end), terms) in places[..distinct.len()].iter().zip(&mut terms) {
+                    let is_alone = end == start + 1;
+                    terms[column] =
+                        if is_alone { self.lists[list as usize].texts().get(start as usize) } else { &[] };
+                    prefetch_bytes(terms[column].as_ptr(), terms[column].len().min(PREFETCHED_BYTES_MAX));
+                }
+                let first = terms[0][column];
+                terms[distinct.len()..rows.len()].iter_mut().for_each(|it| it[column] = first);
+            }
+            rows.iter().zip(&terms).try_for_each(|(row, terms)| take(row, *terms))?;
+        }
+        Ok(())
     }
 
     /// The first term that `key` stands for.
