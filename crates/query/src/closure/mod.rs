@@ -15,6 +15,7 @@ pub(crate) mod literals;
 pub(crate) mod mentions;
 pub(crate) mod names;
 pub(crate) mod pages;
+mod places;
 pub(crate) mod search;
 mod statistics;
 mod supplied;

@@ -13,6 +13,7 @@ use tessera_store::Id;
 
 use super::cache::{Clique, FEW_TERMS_MAX};
 use super::cliques::too_large;
+use super::places::Places;
 use super::sort_by_owner;
 use crate::error::Result;
 use crate::request::expect_reply;
@@ -28,14 +29,14 @@ const SLACK_BYTES_PER_OWNER: usize = 1 << 15;
 const RANGES_KEYS_MIN: usize = 1 << 10;
 /// The processor itself fetches the rest of a longer term.
 const PREFETCHED_BYTES_MAX: usize = 128;
+const KEYS_AHEAD: usize = 16;
 
 /// The terms that some keys stand for.
 #[derive(Debug, Default)]
 pub struct Names {
     /// Lists of terms, each with its clique if it is one.
     lists: Vec<NameList>,
-    /// A list, and a range of it.
-    places: HashMap<Id, (u32, u32, u32)>,
+    places: Places,
 }
 
 #[derive(Debug)]
@@ -70,7 +71,7 @@ impl Names {
     /// Which of those has the terms of `key`, and where.
     #[inline]
     pub(crate) fn place(&self, key: Id) -> (usize, Range<usize>) {
-        let (list, start, end) = self.places[&key];
+        let (list, start, end) = self.places.get(key).expect("the key has been named");
         (list as usize, start as usize..end as usize)
     }
 
@@ -89,8 +90,9 @@ impl Names {
             for column in 0..N {
                 let is_one_key = rows.iter().all(|row| row[column] == rows[0][column]);
                 let distinct = if is_one_key { &rows[..1] } else { rows };
+                distinct.iter().for_each(|row| self.places.prefetch(row[column]));
                 for (row, place) in distinct.iter().zip(&mut places) {
-                    *place = self.places.get(&row[column]).copied().unwrap_or_default();
+                    *place = self.places.get(row[column]).unwrap_or_default();
                 }
                 for (&(list, start, end), terms) in places[..distinct.len()].iter().zip(&mut terms) {
                     let is_alone = end == start + 1;
@@ -131,8 +133,9 @@ impl Names {
             *self = other;
         } else {
             let first = self.lists.len() as u32;
-            let moved = |(key, (list, start, end))| (key, (first + list, start, end));
-            self.places.extend(other.places.into_iter().map(moved));
+            for (key, (list, start, end)) in other.places.iter() {
+                self.places.insert(key, (first + list, start, end));
+            }
             self.lists.extend(other.lists);
         }
     }
@@ -254,10 +257,11 @@ impl Closure {
                 self.note_texts(view, texts);
             }
         });
-        let mut names = Names { lists: Vec::new(), places: HashMap::with_capacity(wanted) };
+        let mut names = Names { lists: Vec::new(), places: Places::with_capacity(wanted) };
         let mut shared = Vec::new();
         for (list, (texts, terms)) in (0..).zip(fetched.chain([known])) {
-            for (position, (id, clique)) in (0..).zip(terms) {
+            for (position, &(id, clique)) in (0..).zip(&terms) {
+                terms.get(position as usize + KEYS_AHEAD).inspect(|it| names.places.prefetch(it.0));
                 names.places.insert(id, (list, position, position + 1));
                 shared.extend(self.unless_alone(clique).map(|representative| (id, representative)));
             }
