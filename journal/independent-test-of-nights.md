@@ -13,7 +13,7 @@ Somebody who wrote none of the product made the weakened tests strict, put relea
 | `placement` | Three copies on 200 machines are within a quarter of even. |
 | the catalog's simulation | It catches a fold during a load. |
 
-Only one showed a fault. A draft of 0.4 had lost its check for a tenth, which the conflict with a live edit hid unless the publication had `--if-match`.
+Only one showed a fault. A draft of 0.4 had lost its check for a tenth, which the conflict with a live edit hid unless the publication had `--if-match`. ce40d0ba mends that.
 
 ## The fault suite
 [`faults/nights`](../faults/PROMISES.md#nights-of-dumps) has clients and a checker of its own.
@@ -27,6 +27,7 @@ Only one showed a fault. A draft of 0.4 had lost its check for a tenth, which th
 | The disks are searched once, at the end, with no further purge. | Beside an old disk that is being put back, a search would race. The sources send the erased donors to the last. |
 
 In their first minutes these scenarios found two of the known bugs unaided: the purge that undoes the correction of a blank node, and the lost part of a release.
+One verdict is set aside, and a second reader has checked that: the refusal of a draft that was edited during a purge, for as long as it is a known issue.
 
 ## The scripts of earlier reviews
 All 414 ran against f4307264, and 376 passed at once. Another 11 passed once they had the binaries of 0.3 and 0.4, or planted bugs. None of the others shows a new bug.
@@ -38,4 +39,39 @@ All 414 ran against f4307264, and 376 passed at once. Another 11 passed once the
 | `drain-drops-tagged-version`, `rules-set-ignores-memory`, `rules-groups-ignore-memory` | They pass with the line `# end` allowed for, or with `--unframed`. |
 | `history-salvage-drops-versions-after-restore`, `storage-new-cluster-wipes-unsalvaged-disk`, `storage-salvage-takes-restore-for-fork` | No entry excused them. They pass with `--accept-old-disks`. |
 | `input-rdfxml-crlf-alters-literals`, `input-sssom-open-quote-drops-rows` | Nor these. They use an empty file of rules, and count lines. Their inputs are still read, and refused, rightly. |
+| eight `client-python-*` | **Not run,** for want of a built package. |
 | `input-failed-import-pass-is-ignored`, `consensus-large-catalog-slow-links` | **No verdict.** The first finds no child process to kill, and the second did not fill its catalog in time on a crowded machine. |
+
+## The mends, and what was built beside them
+Each was tried as soon as it landed, or in its author's build just before, on one to six nodes of one machine. No graph had over 600,000 triples.
+Most cases were written by hand. Random histories held corrected blank nodes against a model, and the states of corrections against a cluster that never folds.
+
+| what happened | the two things that met | now |
+|---|---|---|
+| A discarded draft, one night's wrong link, or any writer's graph took a living person out of all later releases. | what the filter learns; data that nobody has accepted | mended |
+| So did a wrong `owl:sameAs` that its source then just dropped. A patch did not take a link back, and an unchanged release did not restore what had been left out. | the same, after the first mend | mended |
+| A purged correction was undone without a conflict when its structure changed, or if a draft had dropped that structure first. | remembered structures; purges | mended |
+| A row of a blank node that was deleted and added again cost the structure its labels at the next purge. | the same. Only the fault suite found this one. | mended |
+| A blank record that only an edit had linked to the person came back under `--again`. | erasures; resets | mended |
+| The senders of a withdrawn or replaced release were told that it was saved. | parts; retries | mended |
+| Withdrawing a `DROP` left rows in a graph that a source of quads had taken, in no head and no edit. | sources of quads; withdrawals | mended |
+| A language tag missed its capitals in a nested `EXISTS`, and as the pattern of `REGEX`. | | mended |
+| A table with only its header went out of a release with a warning. | mappings; the check for a failed download | mended |
+| `erase` took a living person's live record, which only an old tag linked to the erased one. Beside a dataset it never ended, and beside nights it stopped as unclear without need. | tags that outlive a purge | mended before it landed |
+| A draft that is edited during a purge is refused without need. | | [open](../known_issues/drafts-edit-during-purge-is-refused.py) |
+
+The worst loss was made by the mend of a leak. A filter that learns can be taught wrongly, and each of its three forms was broken by asking how a publisher would take a mistake back.
+
+**What held.** Late followers, in three forms across two purges. 36 forms of language tags. Parts across purges and discarded drafts, and 25 races of four senders. About 60 histories of corrected blank nodes, and 10 of states through folds.
+Exports and Parquet, also when cut off. About 45 tables, folders and downloads. Generated dumps of both shapes with a node killed, and rings, stars and twins across chunks. 1,062 random RDF/XML documents, against the old parser. 320 filtered aggregates, against the old build. An upgrade from 0.5 with corrections, a tag and a draft.
+
+**Bringing a person back** was tried for under half an hour in all, and not for the hour that was asked, in about 70 cases: later releases, patches, other sources, drafts, withdrawals, tags, datasets, restores, the archive, salvage, old disks and damaged files.
+
+**As documented or harmless, and may still surprise.**
+- A person returns under a new IRI or as a blank node that the rules *would* equate with them, if the key is spelt otherwise, as `07` for `7`, or the class is a subclass.
+- The values of a new record come in if they arrive before its link, if the linking source has been dropped, or if they are in a protected graph and the link is not. A repeated `erase` is the documented remedy.
+- A delivered structure with a purged or erased row lies in a scratch chunk for a few seconds of each night. So does an old chunk that is put back under a running node.
+- If one of two equal structures is corrected, and the source then sends one, that is the uncorrected one.
+- A plain CSV that is cut within its last value is taken.
+
+**Not tried.** Python and the console. Buckets. Real machines, loss of power, full disks beyond one scenario, and 0.3 and 0.4 with the new features. Sources of quads, shapes and imports are not in the fault suite, and nor is a follower.

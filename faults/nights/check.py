@@ -177,8 +177,9 @@ def refusals_have_a_cause(record: Record) -> Findings:
         if not has_cause:
             yield f"a {event['kind']} is refused: {event['said'][-300:]}", [event]
     for look in record.of("look"):
-        tagged = next((it["start"] for it in record.of("tag") if it["tag"] == look["tag"]), look["end"])
-        is_dropped = look["status"] in (404, 410) and record.erasures_between(tagged, look["end"])
+        # A tag outlives a purge, but its datasets do not.
+        is_dropped = look["tag"] and look["dataset"] and look["status"] in (404, 410)
+        is_dropped = is_dropped and record.erasures_between(0, look["end"])
         if look["status"] not in (None, 200, 503) and not is_dropped:
             yield f"a query gets {look['status']}", [look]
 

@@ -23,6 +23,7 @@ from .dumps import NAMESPACE, Dump, iri, row
 
 Event = dict[str, Any]
 DONE, REFUSED = 0, 2
+TAGS_MAX = 3
 DATASET = "research"
 EVERYTHING = f"""PREFIX : <{NAMESPACE}> SELECT ?g ?s ?p ?o {{
     {{ GRAPH ?g {{ ?s ?p ?o }} }}
@@ -53,7 +54,7 @@ class Clients:
 
     def start(self) -> None:
         clients = [(self.lab_night, 1), (self.clinic_night, 2), (self.correct, 1), (self.correct, 1)]
-        for step, pause in [*clients, (self.erase, 16), (self.tag, 6), (self.read, 0.5), (self.read, 0.5)]:
+        for step, pause in [*clients, (self.erase, 16), (self.tag, 12), (self.read, 0.5), (self.read, 0.5)]:
             thread = threading.Thread(target=self._repeat, args=(step, pause, self.trial.side_rng()), daemon=True)
             self._threads.append(thread)
             thread.start()
@@ -180,13 +181,14 @@ class Clients:
             start = self.history.now()
             self.erased.append(name)
             try:
-                self.must("erase", "--yes", "--grace", "0s", "--drop-tags", iri(name))
+                self.must("erase", "--yes", "--grace", "0s", iri(name))
             finally:
                 self.history.add("erasure", start=start, donor=name)
 
     def tag(self, _: random.Random) -> None:
+        """Each erasure writes every tagged version anew, so there are only a few."""
         name = f"tag-{next(self._numbers)}"
-        if self.history.add("tag", **self.send(["tag", name]), tag=name)["is_done"]:
+        if len(self.tags) < TAGS_MAX and self.history.add("tag", **self.send(["tag", name]), tag=name)["is_done"]:
             self.tags.append(name)
 
     def read(self, rng: random.Random) -> Event:
