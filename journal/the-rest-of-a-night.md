@@ -41,6 +41,19 @@ Under all of these lie the same few steps of a look-up. On the generated graph, 
 
 We first thought of making hubs of all classes in the rules' tables, which needs no message. But an ontology may have 100,000 restrictions, of which a tail uses a few.
 
+## On a quiet machine
+[The figures](../BENCHMARKS.md#a-night-over-release-05) are of release builds, with eight benchmarks side by side on 32 cores. The build was 61d01e05 merged with the cheaper small updates and checkpoints of that hour, so they do not tell the two apart.
+They come from the functions of `benchmarks.night`, called for one graph and one layout at a time, and 0.5 always went first.
+
+**A night's CPU is 0.88 of 0.5's, and its time 0.92,** by the geometric mean of the six medians. The worst shape, `taxa`, is at 1.02. All three miss their bounds.
+On one node that is no better than [the last measurement](first-measurement-of-0.6.md), which had another seed, eight workers and another processor. So no gain in CPU from the changes above has been shown on a cluster.
+The nights of `taxa` cost 1.5 to 2.6 s on four nodes, of which the workers are about a quarter.
+
+The exchanges average 322. That is 0.60 of the 540 that 0.5 took with other seeds, and so just at the bound.
+
+**With 17 bytes a triple there is no figure.** One node of 512 MiB did not finish both builds within the 180 s that we gave it, in any turn. We do not know how far it got, or which build was the slow one.
+One node on `taxa` and `cohort`, hard nights of the generator, cold nights and the queries' 99th percentile were not measured.
+
 ## Not built
 - **Inherited types, left implicit** ([section 6](half-a-night.md#6-sets-of-classes)). Its bound of 0.50 to 0.74 is of the workers, so 0.7 to 0.85 of a night on one node, and about 0.9 on four.
   Every rule that reads a type, and queries, counts, proofs, differences, fingerprints and 0.5's stored closures would all have to expand them. No smaller form is exact: a type that is left out for one reader is missing for the next.
