@@ -93,7 +93,8 @@ fn a_tag_answers_without_the_erased_and_says_so() {
             .tessera(&["explain", "--version", "paper", "<x:visit-cemile-1>", "<x:in>", "<x:clinic>"])
             .contains("x:ward1")
     );
-    for (command, why) in [(["verify", "--version", "1"], "not kept"), (["diff", "--since", "1"], "dropped")]
+    for (command, why) in
+        [(["verify", "--version", "1"], "not kept"), (["diff", "--since", "1"], "no longer kept")]
     {
         let said = cluster.command(&command).output().unwrap();
         assert!(!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(why), "{said:?}");
