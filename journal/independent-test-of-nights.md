@@ -27,6 +27,7 @@ Only one showed a fault. A draft of 0.4 had lost its check for a tenth, which th
 | The disks are searched once, at the end, with no further purge. | Beside an old disk that is being put back, a search would race. The sources send the erased donors to the last. |
 
 In their first minutes these scenarios found two of the known bugs unaided: the purge that undoes the correction of a blank node, and the lost part of a release.
+The planted bug of a fold was missed once. I blamed the line in the log that the scenario took for the fold, waited for the record instead, and it was missed more often: the next whole release had brought the lost rows back. Those nights are patches now.
 One verdict is set aside, and a second reader has checked that: the refusal of a draft that was edited during a purge, for as long as it is a known issue.
 
 ## The scripts of earlier reviews

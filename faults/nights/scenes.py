@@ -1,6 +1,9 @@
 """How a trial of nights begins and ends, and one that plays each kind of request in turn."""
 
+import json
+import os
 import random
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -52,12 +55,20 @@ def look_everywhere(t: Trial) -> None:
             )
 
 
-def nights_until_a_fold(t: Trial, rng: random.Random) -> None:
-    marks = {node: node.log.stat().st_size for node in t.nodes}
+def folded_releases(t: Trial) -> set[str]:
+    command = [t.cluster.binary, "batches", "--json"]
+    settings = {"TESSERA_URL": ",".join(f"http://{it}" for it in t.others()), "TESSERA_TOKEN": t.cluster.token}
+    listed = subprocess.run(command, env=os.environ | settings, capture_output=True, check=True).stdout
+    return {it["batch"] for it in map(json.loads, listed.splitlines()) if (it.get("folded") or {}).get("is_rewritten")}
+
+
+def nights_until_a_fold(t: Trial, rng: random.Random, form: str = "files") -> None:
+    """The records must show it. A run that begins before they do makes the fold start again."""
+    earlier = folded_releases(t)
 
     def is_folded(_: None) -> bool:
-        clients_of(t).lab_night(rng, "files")
-        return any(b"wrote a release whole" in node.log.read_bytes()[mark:] for node, mark in marks.items())
+        clients_of(t).lab_night(rng, form)
+        return bool(folded_releases(t) - earlier)
 
     t.progress.demand("a chain of releases is folded", [None], is_folded)
 
@@ -100,6 +111,8 @@ def each_in_turn(t: Trial) -> None:
     name = dumps.donor(1)
     clients.edit("lab", [(False, dumps.row(name, "name", f'"{name}"')), (True, dumps.row("reading0", "is", '"0"'))])
     clients.erase(rng)
-    nights_until_a_fold(t, rng)
+    clients.lab_night(rng, "files")
+    # A whole release would bring back what a fold has lost.
+    nights_until_a_fold(t, rng, "patch")
     t.progress.finish(t.others(), t.progress.start_run(t.others(), rebuild=True))
     look_everywhere(t)
