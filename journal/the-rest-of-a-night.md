@@ -64,3 +64,5 @@ One node on `taxa` and `cohort`, hard nights of the generator, cold nights and t
 - **Skipping old segments for a triple with a new term.** A new subject already costs one block for each predicate. A new object would need every partition's count of terms, for at most 2%.
 - **Probing each subproperty on `cohort`,** in place of reading its subjects under 5,000 predicates. By our count both open about 80,000 blocks.
 - **Dropping dead terms and old quads in merges.** One partition cannot tell that a term is dead, since the others may use it. It takes a pass of the whole cluster, and the [known issue](../docs/known-issues.md) stays.
+
+Separate runs of the same generated nights can end with different fingerprints, in 0.5 too. A night's additions and its deletions have up to six triples in common at 30 million, and the benchmark sends those files side by side.
