@@ -47,7 +47,7 @@ def test_each_part_of_a_closure_is_exported(filled, tmp_path):
     assert len(rdflib.Dataset().parse(tmp_path / "mine.trig").graph(rdflib.URIRef("x:g"))) == 10
     filled.export(tmp_path / "mine.parquet", asserted=True)
     quads = duckdb.read_parquet(str(tmp_path / "mine.parquet"))
-    assert quads.aggregate("count(*), min(graph), sum(integer), sum(number)").fetchone() == (10, "x:g", 3, 75.5)
+    assert quads.aggregate("count(*), min(graph), sum(integer), sum(number)").fetchall() == [(10, "x:g", 3, 75.5)]
     filled.export(tmp_path / "inferred.nt", inferred=True)
     assert len(rdflib.Graph().parse(tmp_path / "inferred.nt")) == len(filled) - 10 > 0
     for options in ({}, {"asserted": True, "canonical": True}, {"graphs": []}):
