@@ -1248,6 +1248,7 @@ paths:
         content: { application/rdf-patch: {} }
       responses:
         "200": { description: Readers get the result after the next purge., content: { application/json: { schema: { type: "null" } } } }
+        "404": { $ref: "#/components/responses/Problem", description: The version has no tag. }
         default: { $ref: "#/components/responses/Problem" }
   /admin/purge:
     parameters: [$ref: "#/components/parameters/Turn"]
