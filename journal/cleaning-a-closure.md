@@ -69,3 +69,5 @@ Each tag adds 0.48 to an erasure that redacts it, and 65% to the disk. The first
 - A rewritten chunk does not keep its copyset, as a folded one does, so the next comparison fetches it.
 - Each worker has a bit for every term of the cluster: 375 MB for three billion.
 - A tag that has outlived a purge shares no segment, and is in no backup.
+
+The test of cleaned closures was once run on 843 further seeds of its five kinds of case, and passed. Why it fails under an upper layer is still not known.

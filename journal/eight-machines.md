@@ -30,3 +30,33 @@ The kernel had 44% of the first machine's CPU. It read 14 GB from its disk and w
 
 **The trial itself made the tail.** The last machine was always the first, which also asked all 200 small queries a second. Each machine now asks its share.
 None of those queries failed or was wrong. Their 99th percentile in each minute was 30 to 180 ms, and 1.5 s in one of twelve minutes.
+
+## Two billion, after that work
+This was 61d01e05 with the changes to queries, so after [staging](staging.md) and [comparing](comparing-at-scale.md) had been redone. The first version took 616 s. **Three nights took 412, 375 and 399 s,** where 600 are allowed and 300 were hoped for. All answers were right.
+
+| nights 1 and 2 | median machine, s | last, s |
+|---|--:|--:|
+| staging | 127; 137 | 203; 191, by subtraction |
+| reading the head | 84; 79 | 98; 90 |
+| picking | 38; 33 | 50; 38 |
+| pairing, twice, and writing | 6; 5 | 10; 7 |
+| the run | | 52; 49 |
+
+Staging took the machines 91 to 200 s for equal files, and nobody relieves the last. That is the largest part now, and reading the head the next. A night is about 1.6 µs for each row and core, and the limit 0.5.
+The disks grew by 2.5% a night, and had under 4 GB free while a release was staged. So few more nights would have fitted without a purge, and a purge, which needs room for a second closure, was not tried.
+None of 336,000 small queries failed or was wrong until night 3. In 16 of the machines' 224 minutes the 99th percentile was over a second, and at most 4.3 s. That was not traced.
+
+## Thirty nights, at 80 million
+At two billion, generating and running thirty nights would take over five hours. So they ran on a 25th of that, with the release build of 49f7dc1c and a purge after every seventh.
+
+| | named | blank |
+|---|--:|--:|
+| a night, s: the least; the median; the most | 13; 15; 19 | 16; 20; 29 |
+| a purge, s | 34 to 40 | 39 to 51 |
+| MiB on all disks after the purges | 3,874; 4,108; 4,350; 4,600 | 4,073; 4,330; 4,602; 4,872 |
+| the same after night 30; after a fresh load of it | 4,789; 4,977 | 5,120; 4,918 |
+| small queries; the worst 99th percentile of a machine's minute, ms | 204,000; 263 | 240,000; 866 |
+
+**Night 30 had a fresh load's fingerprint in both shapes.** The answers of every fifth night were right, and no small query failed. The disks follow the graph, which grows by a fifth in that time. The fresh loads were measured before all their merges may have ended.
+
+Before [the holders rewrote their own files](cleaning-a-closure.md), the leader rewrote all chunks. A purge of 160 million named triples then took 551 s, and one with blank nodes had not ended after ten minutes.

@@ -46,7 +46,7 @@ This was a `fast` build of 4c4083a0, with the mended rule for slow nodes.
 
 - **The first release** was staged in about 160 s on a typical machine, and saved after 12 minutes. Each sender offered five files at once to a node of one core, and 166 were refused or timed out, and sent again. A sender now offers one file for three workers.
 - **Loading** took about 630 s. **The first round of rules had not ended after 13 minutes,** and I cancelled it. 43% of the profile was `Join::match_slice`, and most of the rest decoded and sorted shipped rows.
-  That round grows linearly from 3 to 24 million triples on one machine, and takes 10 s at 1.2 billion. The cause is not known.
+  That round grows linearly from 3 to 24 million triples on one machine, and takes 10 s at 1.2 billion. [The cause](large-schemas.md) was found later.
 - **The next release, without a run, took 855 s.** The target is 600 for the whole night, and the limit about 125: 250 million rows a core at 500 ns. Of 12,117,126,067 rows, 180,945,638 came and 103,095,151 went.
 
 | phase | s | half; 90%; last | node % | other % | stolen % | idle % | GB sent; read; written | the last |
