@@ -28,7 +28,7 @@ Only one showed a fault. A draft of 0.4 had lost its check for a tenth, which th
 
 In their first minutes these scenarios found two of the known bugs unaided: the purge that undoes the correction of a blank node, and the lost part of a release.
 The planted bug of a fold was missed once. I blamed the line in the log that the scenario took for the fold, waited for the record instead, and it was missed more often: the next whole release had brought the lost rows back. Those nights are patches now.
-One verdict is set aside, and a second reader has checked that: the refusal of a draft that was edited during a purge, for as long as it is a known issue.
+For an hour the check excused the refusal of a draft that was edited during a purge. That loosened a test which had failed, so it was taken out. The soak can fail on that known issue until it is mended.
 
 ## The scripts of earlier reviews
 All 414 ran against f4307264, and 376 passed at once. Another 11 passed once they had the binaries of 0.3 and 0.4, or planted bugs. None of the others shows a new bug.

@@ -150,13 +150,6 @@ def drafts_are_whole(record: Record) -> Findings:
             yield f"the batches of {publication['draft']} are in the versions {versions}", [publication, *own]
 
 
-def is_edited_during_purge(record: Record, publication: Event) -> bool:
-    """The refusal of known_issues/drafts-edit-during-purge-is-refused.py. This goes with that script."""
-    edits = [it for it in record.of("edit") if it["draft"] and it["draft"] == publication["draft"]]
-    blamed = [it for it in edits if f"{it['batch']} has not seen some live changes" in publication["said"]]
-    return any(record.erasures_between(it["start"], it["end"]) for it in blamed)
-
-
 def refusals_have_a_cause(record: Record) -> Findings:
     """Nothing but an erasure is a cause here: a night never conflicts with curators."""
     for event in record.of("release", "edit", "taking-back", "publication", "tag"):
@@ -173,7 +166,6 @@ def refusals_have_a_cause(record: Record) -> Findings:
             begun = min(it["start"] for it in record.writes.values() if it["draft"] == event["draft"])
             is_blocked = event["kind"] == "publication" and event["draft"] and "which is blocked" in event["said"]
             has_cause = bool(is_blocked and record.erasures_between(begun, event["end"]))
-            has_cause |= is_edited_during_purge(record, event)
         if not has_cause:
             yield f"a {event['kind']} is refused: {event['said'][-300:]}", [event]
     for look in record.of("look"):
