@@ -76,3 +76,8 @@ Exports and Parquet, also when cut off. About 45 tables, folders and downloads. 
 - A plain CSV that is cut within its last value is taken.
 
 **Not tried.** Python and the console. Buckets. Real machines, loss of power, full disks beyond one scenario, and 0.3 and 0.4 with the new features. Sources of quads, shapes and imports are not in the fault suite, and nor is a follower.
+
+## A failure that is not mended
+`nights-at-failpoints`, seed 1, passed in two runs of CI and then failed once, on the product of fc55f571. It was not run again.
+Three senders were sending the parts of one release when all nodes restarted. Each retried while the cluster was compared with its archive. One was then told "already saved", and two got 409, "saved before with other content". The release had taken effect.
+The same run also reports a blank node with other labels in later versions. Whether that only follows from the check's taking the release for refused is not known. Neither is the cause.
