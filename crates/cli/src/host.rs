@@ -8,6 +8,7 @@ use std::{fs, io};
 
 use rustix::process::{Pid, WaitOptions, waitpid};
 use sysinfo::System;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Its host name.
@@ -105,6 +106,26 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Calls `block`, and holds up no other task meanwhile, unless the runtime has just this thread.
+///
+/// A thread of a runtime keeps the task that it has last woken to itself. If it simply blocked, that task would wait too, whichever it is.
+pub fn block_own_task(block: &dyn Fn()) {
+    match Handle::try_current() {
+        Ok(runtime) if runtime.metrics().num_workers() > 1 => tokio::task::block_in_place(block),
+        _ => block(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_task_that_blocks_does_not_hold_up_the_one_that_it_has_just_woken() {
+    let blocking = tokio::spawn(async {
+        let (done, is_done) = std::sync::mpsc::channel();
+        tokio::spawn(async move { done.send(()) });
+        block_own_task(&|| is_done.recv_timeout(std::time::Duration::from_secs(60)).unwrap());
+    });
+    blocking.await.unwrap();
 }
 
 #[test]

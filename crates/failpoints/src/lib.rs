@@ -4,8 +4,8 @@
 //! can only crash or delay a process, which the cluster must survive anyway. Planted bugs do
 //! break promises, so they exist only with the cargo feature `planted-bugs`.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
@@ -16,6 +16,16 @@ static FAILPOINTS: LazyLock<Vec<Failpoint>> = LazyLock::new(|| {
     let entries = text.split(',').filter(|entry| !entry.is_empty());
     entries.map(|entry| Failpoint::parse(entry).unwrap_or_else(|| panic!("bad failpoint {entry}"))).collect()
 });
+
+/// Calls a function that blocks.
+pub type Blocker = fn(&dyn Fn());
+
+static BLOCKER: OnceLock<Blocker> = OnceLock::new();
+
+/// From now on each sleep is done through `blocker`, which can first pass the thread's other work on.
+pub fn sleep_through(blocker: Blocker) {
+    BLOCKER.get_or_init(|| blocker);
+}
 
 /// Marks a moment at which `TESSERA_FAILPOINTS` may crash, stop or delay this process.
 ///
@@ -33,7 +43,10 @@ pub fn failpoint(name: &str) {
                     // thread, and until that is scheduled this one runs on, past the moment.
                     kill_process(gettid(), signal).expect("a process may signal itself");
                 }
-                Action::Sleep(time) => std::thread::sleep(time),
+                Action::Sleep(time) => match BLOCKER.get() {
+                    Some(blocker) => blocker(&|| std::thread::sleep(time)),
+                    None => std::thread::sleep(time),
+                },
             }
         }
     }

@@ -167,6 +167,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Every open segment and every call under way takes a descriptor.
     rlimit::increase_nofile_limit(u64::MAX)?;
 
+    tessera_failpoints::sleep_through(host::block_own_task);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_stack_size(THREAD_STACK_BYTES)
         .enable_all()

@@ -24,6 +24,16 @@ fn a_node_whose_runtime_is_kept_busy_keeps_its_lead_and_its_part_in_the_attempt(
 }
 
 #[test]
+fn a_node_that_does_not_get_to_listen_does_not_take_its_process_for_silent() {
+    let mut site = Site::before_a_night(1);
+    site.restart(|_| vec![("TOKIO_WORKER_THREADS", "2"), (FAILPOINTS, "member-after-hearing=sleep:8000@10")]);
+    let report = site.run(false);
+    assert_eq!(report.attempts.len(), 1, "{:?}", report.attempts);
+    assert!(site.log(0).contains("failpoint member-after-hearing"));
+    site.assert_exact(2, 2);
+}
+
+#[test]
 fn a_stall_counts_once_however_many_rounds_are_being_saved() {
     let mut site = Site::before_a_night(3);
     // With such disks, rounds 3 to 5 are saved side by side.

@@ -5,9 +5,11 @@
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
+use tessera_failpoints::failpoint;
 use tessera_peer::Network;
 use tessera_sandbox::wire;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -21,7 +23,7 @@ use crate::calls::Fault;
 use crate::pipe::{AttemptSpec, Event, Order};
 
 /// A process shows signs of life twice a second, from a thread that does nothing else.
-/// It may miss so many in a row. A time in which this node did not get to listen counts as one.
+/// It may miss so many in a row. The task that listens counts them, so a time in which it did not get to listen counts as one.
 const SILENT_BEATS_MAX: u32 = 10;
 const BEAT: Duration = Duration::from_millis(500);
 /// To start another process is quicker than to wait longer for this one to come to rest.
@@ -55,7 +57,7 @@ impl Process {
         command.env(FREED_KEPT_MS, FREED_KEPT_MS_MIN.max(kept_ms.unwrap_or(0)).to_string());
         let child = command.kill_on_drop(true).spawn()?;
         let ((orders, unsent), (heard, events)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let serving = tokio::spawn(serve(socket, unsent, heard));
+        let serving = tokio::spawn(serve(socket, unsent, heard, network.clone()));
         Ok(Self {
             child,
             orders,
@@ -111,24 +113,24 @@ impl Process {
     }
 
     async fn next_event(&mut self) -> Result<Event, Fault> {
-        for _ in 0..SILENT_BEATS_MAX {
-            match timeout(self.network.stretched(BEAT), self.events.recv()).await {
-                Ok(Some(Event::Failed(fault))) => return Err(fault),
-                Ok(Some(event)) => return Ok(event),
-                Ok(None) => {
-                    let status =
-                        self.child.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
-                    return Err(Fault::Crashed(status));
-                }
-                Err(_) => {}
+        match self.events.recv().await {
+            Some(Event::Failed(fault)) => Err(fault),
+            Some(event) => Ok(event),
+            None => {
+                let status = self.child.wait().await.map_or_else(|it| it.to_string(), |it| it.to_string());
+                Err(Fault::Crashed(status))
             }
         }
-        Err(Fault::Crashed("it fell silent".into()))
     }
 }
 
 /// Ends once nothing more can be heard. That closes the socket, which ends a process that still runs.
-async fn serve(mut socket: UnixStream, mut orders: UnboundedReceiver<Order>, events: UnboundedSender<Event>) {
+async fn serve(
+    mut socket: UnixStream,
+    mut orders: UnboundedReceiver<Order>,
+    events: UnboundedSender<Event>,
+    network: Network,
+) {
     let (incoming, mut outgoing) = socket.split();
     let speak = async {
         while let Some(frame) = orders.recv().await.map(|order| wire::frame(&order))
@@ -139,7 +141,23 @@ async fn serve(mut socket: UnixStream, mut orders: UnboundedReceiver<Order>, eve
     };
     let listen = async {
         let mut incoming = BufReader::new(incoming);
-        while receive(&mut incoming).await.is_ok_and(|event| events.send(event).is_ok()) {}
+        loop {
+            let mut next = pin!(receive(&mut incoming));
+            let mut silent_beats = 0;
+            let event = loop {
+                if let Ok(event) = timeout(network.stretched(BEAT), &mut next).await {
+                    break event;
+                }
+                silent_beats += 1;
+                if silent_beats == SILENT_BEATS_MAX {
+                    _ = events.send(Event::Failed(Fault::Crashed("it fell silent".into())));
+                }
+            };
+            failpoint("member-after-hearing");
+            if !event.is_ok_and(|event| events.send(event).is_ok()) {
+                return;
+            }
+        }
     };
     tokio::select! {
         () = speak => {}
