@@ -38,6 +38,9 @@ const ALONE: (u32, Duration) = (8, Duration::from_secs(3));
 /// About so many of a sender's latest pieces of work make up its average.
 const AVERAGED: u32 = 8;
 
+/// Until a request has waited for so long, a queue that does not move may only have stalled, which says nothing of its pace.
+const STALL_MAX: Duration = Duration::from_secs(1);
+
 /// A sender overloads a gate if its requests wait so long, and the wait has not shrunk while so many have got their places, over so much time.
 /// What a stall has left in the queue waits less and less, and so is not refused.
 const STANDING: (Duration, u32, Duration) = (Duration::from_millis(400), 32, Duration::from_millis(200));
@@ -142,6 +145,14 @@ impl Tally {
         self.overloads_until.is_some_and(|until| now < until)
     }
 
+    /// Whether a newcomer would wait for longer than `patience`, at the pace at which the queue now moves.
+    fn is_too_slow(&self, patience: Duration, now: Instant) -> bool {
+        self.waiting.front().zip(self.first_since).is_some_and(|((_, _, came), first_since)| {
+            now - *came >= STALL_MAX.min(patience)
+                && (now - first_since) * self.waiting.len() as u32 > patience
+        })
+    }
+
     fn note_wait(&mut self, came: Instant, now: Instant) {
         let (count, since, first_wait) = self.late.unwrap_or((0, now, now - came));
         self.late = (now - came >= STANDING.0).then_some((count + 1, since, first_wait));
@@ -170,10 +181,11 @@ impl State {
         if let Some(other) = self.latest[0].replace((sender, now)).filter(|(who, _)| *who != sender) {
             self.latest[1] = Some(other);
         }
-        let (ahead, first_since) =
-            self.senders.get(&sender).map_or((0, None), |tally| (tally.waiting.len(), tally.first_since));
-        let expected = first_since.map_or(Duration::ZERO, |since| (now - since) * ahead as u32);
-        if expected > patience
+        let (ahead, is_too_slow) = self
+            .senders
+            .get(&sender)
+            .map_or((0, false), |it| (it.waiting.len(), it.is_too_slow(patience, now)));
+        if is_too_slow
             || !is_within_share(ahead, self.waiting, self.queue_length_max)
             || self.sheds(sender, now)
         {
@@ -319,6 +331,24 @@ mod tests {
             assert_eq!(state.sheds(SenderId(1), now + waited), is_shed, "{case}");
             assert!(!state.sheds(SenderId(2), now + waited), "{case}: another sender");
             assert!(!state.sheds(SenderId(1), now + waited + OVERLOAD_LASTS), "{case}: later");
+        }
+    }
+
+    #[test]
+    fn a_stall_is_not_taken_for_the_pace_of_a_queue() {
+        // (case, how many wait, the milliseconds since the first of them came and since it has been the first, whether the next is refused)
+        let cases = [
+            ("a stall of a busy node", 64, (250, 250), false),
+            ("what a longer one has left", 300, (1200, 2), false),
+            ("a queue that crawls", 64, (1200, 100), true),
+            ("one that stands still", 2, (1200, 1200), true),
+        ];
+        for (case, waiting, (came_ms, first_ms), is_refused) in cases {
+            let now = Instant::now() + Duration::from_secs(2);
+            let ago = |ms| now - Duration::from_millis(ms);
+            let waiting = (0..waiting).map(|arrival| (arrival, oneshot::channel().0, ago(came_ms))).collect();
+            let tally = Tally { waiting, first_since: Some(ago(first_ms)), ..Tally::default() };
+            assert_eq!(tally.is_too_slow(Duration::from_secs(2), now), is_refused, "{case}");
         }
     }
 
