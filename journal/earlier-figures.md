@@ -150,7 +150,7 @@ On one machine, [dependent equalities](equality.md) and [the disk during thirty 
 **Not run:** 12 billion triples, 200 machines, and 16 small ones.
 
 ## Nights that take away
-The same 50 machines and graph, at ae7a799, with [these commands](../docs/internals/generator.md#timing-them-on-many-machines). A night that only adds takes 5.8 s by the median.
+The same 50 machines and graph, at ae7a799, with [these commands](#timing-deletions-on-many-machines). A night that only adds takes 5.8 s by the median.
 Each first figure gave the expected answers. After the second figures, the closure had a rebuild's fingerprint.
 
 | | must | aim | seconds | |
@@ -327,3 +327,33 @@ and waits for the slowest. A rebuild is taken to grow with the triples on a mach
 At 1,000 machines the dataflow would give way first, with two threads and a socket for each peer and a million messages an exchange.
 Next come the limit of 4,096 partitions, which leaves one for each worker, and the catalog: the leader sends each checkpoint to only eight
 nodes, which [relay it](many-nodes.md#relays), but every node still applies it.
+
+## Timing deletions on many machines
+Once the base is published, machine `$i` of 50 runs these. `TESSERA_URL` names the cluster.
+
+```sh
+graph="--triples 3B --part $i/50"
+add()     { tessera generate $graph --night $1 | tessera ingest - --id night-$1-$i; }
+delete()  { tessera generate $graph --night $1 --delete $2 | tessera ingest - --patch --id $2-$1-$i; }
+release() { tessera generate $graph --source 100M --release $1 | tessera ingest - --graph urn:source:$i --replace --id release-$1-$i; }
+```
+
+When all have finished a step, one machine times the run and checks its answers with
+`tessera bench --triples 3B --from-night D --nights D --ingested`, adding the last column's options for this step and all earlier
+ones. `triple`, `link` and `schema` are one row each, so one machine can send them without `--part`.
+
+| to time | each machine runs | D | and add |
+|---|---|---|---|
+| a night that only adds | `add 1` | 1 | |
+| one triple deleted | `delete 1 triple` | 1 | `--delete 1:triple` |
+| one link that splits a clique of 50,000 | `delete 1 link` | 1 | `--delete 1:link` |
+| a night that also deletes 0.5% | `add 2; delete 2 random` | 2 | `--delete 2:random` |
+| another such night | `add 3; delete 3 random` | 3 | `--delete 3:random` |
+| withdrawing last night's batches | `tessera withdraw night-3-$i; tessera withdraw random-3-$i` | 2 | |
+| a new source | `release 0` | 2 | `--source 100M` |
+| replacing it, with 1% changed | `release 1` | 2 | `--release 1` |
+| hard changes | `delete 2 sources`, `delete 2 schema` or `delete 2 flood` | 2 | `--delete 2:sources`, and so on |
+| a rebuild, to compare | | 2 | `--rebuild` |
+
+Deletions of nights after D are ignored. `tessera verify` prints the fingerprint, which must be the same before and after a rebuild.
+On a cluster small enough for one machine to send all its data, `tessera bench --nights 30 --delete 1-30:random` sends the patches itself.

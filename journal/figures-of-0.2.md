@@ -11,7 +11,7 @@ The virtual machines have 4 cores and 16 GiB. They are noisy: their speeds diffe
 tessera bench --triples 50M --nodes 6 --workers 4 --nights 2     # the nightly job, on a cluster that it starts here
 ```
 
-[docs/internals/generator.md](../docs/internals/generator.md#timing-them-on-many-machines) has the commands for many machines, and [benchmarks/](../benchmarks/README.md) the other scripts.
+[docs/internals/generator.md](earlier-figures.md#timing-deletions-on-many-machines) has the commands for many machines, and [benchmarks/](../benchmarks/README.md) the other scripts.
 
 ## The nightly job
 A *first run* computes the closure from nothing, under `owl-horst`. A *night* then adds 1.25% to the graph. These are generated graphs at f62ce1d, with the same load on each machine.

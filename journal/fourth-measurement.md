@@ -37,7 +37,7 @@ Ratios are against 0.3 (be36735e) unless the row names something else.
 
 Not measured: a full million updates, 96 nodes, night 60 against night 5, a night with standing shapes, LUBM, the dense case on other shapes, and `tessera reason` and queries against 0.3.
 
-## The first session, at babbd91e
+## The first trial, at babbd91e
 
 ### One node of six fails at peak traffic
 Six nodes had one core and a network namespace each, with TLS, and held 10 million triples. Clients sent 1,500 reads, 10 saved updates and 10 visible ones each second, tried each once, and avoided the victim.
@@ -77,7 +77,7 @@ Jena's report had 3,071 lines with `focusNode`, and tessera's 2,932. On a small 
 The deletions and the comparison with Virtuoso both reached a limit of 430 s that we had guessed. Only the end of each output was kept, and that was the traceback, so all their figures were lost.
 Write each figure to a file as it comes, and print a summary last.
 
-## The second session, at e17a4483
+## The second trial, at e17a4483
 There were 24 minutes, where 50 had been planned. The three builds on 100 million triples had the machine to themselves. After that up to five benchmarks ran side by side, on their own cores but on one disk,
 so **0.3 has only one run of the dense case and of the shapes**. Its dense times agree with its three runs in the third measurement. The disk's limits were lifted while answers were checked. All were right.
 

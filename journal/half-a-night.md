@@ -24,7 +24,7 @@ The *reference night* is night 2 of `generate --real-nights --seed 31 --triples 
 | all | 13.3 | 542 | 2.0 million | | **7.9** |
 
 **So all of this plan comes to about 0.6 on one node, and perhaps 0.55 on four,** where rounds weigh more. Shapes with many cliques or subproperties should gain more.
-For 0.5 on the generator's nights, the upload has to fall too (it is three times its limit), or change 6 has to pay. Give the upload a developer from the start. It is not planned here.
+For 0.5 on the generator's nights, the upload has to fall too (it is three times its limit), or change 6 has to pay. The upload needs work from the start. It is not planned here.
 
 ## Where 0.6 starts
 *Measured:* cb474036 (0.5) and 08768416 in turn, three times, on a virtual machine of 32 cores that ran nothing else. Its host was quiet only in the first turn, and 0.5 always went first. All answers were right.

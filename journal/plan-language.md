@@ -46,7 +46,7 @@ of 7d1b5fd took 0.99 to 1.03 times as long. It saved 42 lines, where we had hope
 Making the conclusion an ordinary last *step* would save about 100 more. It was not built, since it takes one more exchange in every round, and expands the sets before those of different rules have met.
 
 ## Proofs keep their own order of atoms
-The issue asked for proofs to use the matcher of queries. They do use it for each look-up, but they join by themselves. That matcher follows a fixed order for one list of patterns. A step of a proof
+The plan was for proofs to use the matcher of queries. They do use it for each look-up, but they join by themselves. That matcher follows a fixed order for one list of patterns. A step of a proof
 asks about all rules at once, lets each goal choose its narrowest atom, and cuts each off at a limit of its own. With one search for each rule, the 200 round trips of a deep proof would become
 thousands. The matcher also cannot see the argument of a packed helper relation. This was reasoned about, and [built later](one-prover.md).
 

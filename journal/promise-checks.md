@@ -1,6 +1,6 @@
 # Checks of the promises
 
-The brief and the documents made 90 promises at 948f3c0, numbered P1 to P90. Someone who wrote none of the code runs every node as its own process, records
+The requirements and the documents made 90 promises at 948f3c0, numbered P1 to P90. Someone who wrote none of the code runs every node as its own process, records
 all that some twenty clients send and get while nodes fail, and holds the record against each promise. Closures and answers are compared with an independent
 reasoner and query engine. Each check uses new seeds, and no run was repeated to make it pass.
 

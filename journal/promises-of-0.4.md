@@ -1,6 +1,6 @@
 # The promises of 0.4, checked
 
-A model that wrote none of tessera listed its promises from the brief, the interface and the manual: 151 in all. Clients recorded all that they sent and got while nodes failed,
+A model that wrote none of tessera listed its promises from the requirements, the interface and the manual: 151 in all. Clients recorded all that they sent and got while nodes failed,
 and the record was held against each promise. Closures were compared with clingo's, and answers with Oxigraph's. The check is kept outside the repository.
 
 ## The result

@@ -55,6 +55,6 @@ The figures are CPU time without the mechanism, over that with it, at its worst.
 - The Bloom filter gains nothing by geometric mean. But the grids are where [Soufflé is furthest ahead](peers.md#on-a-machine-of-its-own), and without the filter they took 5.1 and 3.2 times its time.
 - Pairs and stars cost no CPU time to speak of. But a test showed that without them a merge of many links takes 17 more exchanges and not 3, and exchanges are what a night on 50 machines waits for.
 
-**The engine did not get smaller.** The issue asked for under 18,300 lines in `engine`, `store` and `proof`. There were 20,005 before this work. It deleted about 290, and added about 300 for the plan language and for
+**The engine did not get smaller.** The goal was under 18,300 lines in `engine`, `store` and `proof`. There were 20,005 before this work. It deleted about 290, and added about 300 for the plan language and for
 `verify`. Other work added some 900 to the same files, so there are 20,900, and 24,200 with the upper layer's own modules. We had guessed that a third of the mechanisms were idle.
 But they were each added after a profile, and most still pay on some program. Deleting the five small ones that gain under a fifth would save about 450 more lines, and cost the bounds against the peers.

@@ -1,5 +1,6 @@
 //! Generates the reference from the code. With `TESSERA_WRITE_DOCS=1` these tests write their pages, and otherwise compare them.
 
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
 
 use clap::CommandFactory;
@@ -50,29 +51,53 @@ fn option_row(option: &clap::Arg) -> String {
     format!("| `{}` | {} |\n", option.to_string().replace('|', r"\|"), escaped(help.trim()))
 }
 
-fn option_table(command: &clap::Command, of_connection: bool) -> String {
+fn options(command: &clap::Command, of_connection: bool) -> impl Iterator<Item = &clap::Arg> {
     let options = command.get_arguments().filter(|it| !it.is_hide_set() && it.get_id() != "help");
-    let options = options.filter(|it| (it.get_help_heading() == Some(CONNECTION)) == of_connection);
-    let rows = String::from_iter(options.map(option_row));
-    if rows.is_empty() { rows } else { format!("\n| | |\n|---|---|\n{rows}") }
+    options.filter(move |it| (it.get_help_heading() == Some(CONNECTION)) == of_connection)
 }
 
-fn command_sections(command: &clap::Command) -> String {
-    let shown = command.get_subcommands().filter(|it| !it.is_hide_set() && it.get_name() != "help");
-    let (inner, options) = (String::from_iter(shown.map(command_sections)), option_table(command, false));
-    if command.is_subcommand_required_set() {
-        return inner;
+fn table(rows: &str) -> String {
+    if rows.is_empty() { String::new() } else { format!("\n| | |\n|---|---|\n{rows}") }
+}
+
+/// An option is described once. `described` has each row so far, with the command under which it stands.
+fn command_sections<'a>(command: &'a clap::Command, described: &mut HashMap<String, &'a str>) -> String {
+    let mut text = String::new();
+    if !command.is_subcommand_required_set() {
+        let name = command.get_bin_name().unwrap();
+        let (mut rows, mut repeated) = (String::new(), BTreeMap::<&str, Vec<String>>::new());
+        for option in options(command, false) {
+            let row = option_row(option);
+            match (*described.entry(row.clone()).or_insert(name), option.get_long()) {
+                (first, Some(long)) if first != name => {
+                    repeated.entry(first).or_default().push(format!("`--{long}`"));
+                }
+                _ => rows += &row,
+            }
+        }
+        write!(text, "\n## {name}\n{}.", escaped(&command.get_about().unwrap().to_string())).unwrap();
+        let as_in = |(first, names): (&str, Vec<String>)| {
+            let short = first.trim_start_matches("tessera ");
+            format!("[{short}](#{})'s {}", first.replace(' ', "-"), names.join(", "))
+        };
+        if !repeated.is_empty() {
+            write!(text, " Takes {}.", Vec::from_iter(repeated.into_iter().map(as_in)).join("; ")).unwrap();
+        }
+        write!(text, "\n{}", table(&rows)).unwrap();
     }
-    let about = escaped(&command.get_about().unwrap().to_string());
-    format!("\n## {}\n{about}.\n{options}{inner}", command.get_bin_name().unwrap())
+    let shown = command.get_subcommands().filter(|it| !it.is_hide_set() && it.get_name() != "help");
+    text.extend(shown.map(|inner| command_sections(inner, described)));
+    text
 }
 
 #[test]
 fn the_page_of_commands_is_current() {
     let mut tessera = Command::command();
     tessera.build();
-    let connection = option_table(tessera.find_subcommand("status").unwrap(), true);
-    assert_current("commands", &format!("\n## {CONNECTION}\n{connection}{}", command_sections(&tessera)));
+    let connection = options(tessera.find_subcommand("status").unwrap(), true).map(option_row);
+    let connection = table(&String::from_iter(connection));
+    let commands = command_sections(&tessera, &mut HashMap::new());
+    assert_current("commands", &format!("\n## {CONNECTION}\n{connection}{commands}"));
 }
 
 fn yaml(path: &str) -> Value {
@@ -87,6 +112,7 @@ fn items(list: &Value) -> impl Iterator<Item = &Value> {
 fn the_page_of_routes_is_current() {
     let api = yaml("crates/http/openapi.yaml");
     let mut table = "\n| route | | role | open to tokens confined to |\n|---|---|---|---|\n".to_owned();
+    let mut for_admins = "\n## Routes that need the role `admin`\n| route | |\n|---|---|\n".to_owned();
     for (path, route) in api["paths"].as_mapping().unwrap() {
         for method in ["get", "put", "post", "delete"] {
             let Some(operation) = route.get(method) else { continue };
@@ -104,10 +130,14 @@ fn the_page_of_routes_is_current() {
                 security[0]["token"][0].as_str().unwrap_or("none").to_owned(),
                 Vec::from_iter(items(&operation["x-confined"]).filter_map(Value::as_str)).join(", "),
             ];
+            let (table, cells) = match &cells {
+                [.., role, open] if role == "admin" && open.is_empty() => (&mut for_admins, &cells[..2]),
+                _ => (&mut table, &cells[..]),
+            };
             writeln!(table, "| {} |", cells.join(" | ")).unwrap();
         }
     }
-    assert_current("http", &table);
+    assert_current("http", &(table + &for_admins));
 }
 
 #[test]
