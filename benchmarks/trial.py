@@ -113,7 +113,9 @@ class Machine:
             self.graph += ["--hard", f"{night}:{kind}"]
         if options.dump:
             self.graph = [*self.size, "--dump", options.dump]
-        options.folder.mkdir(parents=True, exist_ok=True)
+        self.files: Path = options.files or options.folder
+        for folder in (options.folder, self.files):
+            folder.mkdir(parents=True, exist_ok=True)
         stack.callback(self.ended.set)
         command = [options.binary, "node", "--data", options.folder / "node", "--listen", f"0.0.0.0:{options.port}"]
         command += ["--advertise", self.addresses[options.index], "--machine", options.hosts[options.index]]
@@ -147,13 +149,13 @@ class Machine:
         machines, files = len(self.addresses), []
         pieces = 1 if night and not self.options.dump else -(-self.options.triples // machines // FILE_TRIPLES)
         if self.options.dump:
-            self.own_part(night, "--into", str(self.options.folder), "--files", str(machines * pieces))
-            return sorted(self.options.folder.glob(f"night-{night}-*"))
+            self.own_part(night, "--into", str(self.files), "--files", str(machines * pieces))
+            return sorted(self.files.glob(f"night-{night}-*"))
         for part in range(self.options.index * pieces, (self.options.index + 1) * pieces):
             command = [self.options.binary, "generate", *self.graph, "--night", str(night)]
             command += ["--part", f"{part}/{machines * pieces}"]
             for ending, more in [("nt", []), ("rdfp", ["--patch"])] if night else [("nt", [])]:
-                files.append(self.options.folder / f"{night}-{part}.{ending}.zst")
+                files.append(self.files / f"{night}-{part}.{ending}.zst")
                 with files[-1].open("wb") as file:
                     pipeline = f"{shlex.join(command + more)} | zstd -1"
                     subprocess.run(["bash", "-o", "pipefail", "-c", pipeline], stdout=file, check=True)
@@ -163,7 +165,7 @@ class Machine:
         if self.options.dump:
             release = ["--replace", "--graph", SOURCE, "--release", f"night-{night}", "--part", self.part]
             # A release's files are spread over the nodes that are named, and this machine's are to stay here.
-            own = self.addresses[self.options.index]
+            own = self.addresses[self.options.index] if self.node.poll() is None else self.urls
             subprocess.run([self.options.binary, "ingest", *release, *files, "--url", own], check=True)
         for file in files:
             if not self.options.dump:
@@ -315,7 +317,8 @@ def main() -> None:
     parser.add_argument("--index", type=int, required=True, help="which of them this is, from 0")
     parser.add_argument("--binary", required=True)
     parser.add_argument("--triples", type=int, required=True, help="of the whole base")
-    parser.add_argument("--folder", type=Path, required=True, help="for the node's data and the generated files")
+    parser.add_argument("--folder", type=Path, required=True, help="for the node's data")
+    parser.add_argument("--files", type=Path, help="for the generated files (default: --folder)")
     parser.add_argument("--logs", type=Path, required=True)
     parser.add_argument("--dump", choices=["named", "blank"], help="send whole dumps of this shape")
     parser.add_argument("--cold", type=int, metavar="NIGHT", help="drop the page cache before it, which needs root")
