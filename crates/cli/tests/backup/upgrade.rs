@@ -1,4 +1,4 @@
-//! What release 0.2 has left behind, with rules that only it accepted.
+//! What release 0.2 and the builds before it have left behind, some with rules that only they accepted.
 
 use std::fs;
 use std::process::Command;
@@ -86,4 +86,29 @@ fn the_rules_of_a_repeated_restore_apply_unless_it_has_published_under_others() 
         assert_eq!(get(&new, "/versions/2")["rules"], serde_json::json!(["rdfs"]));
     }
     refused(&new, &restore("owl-rl"), 2, "under other rules");
+}
+
+/// The folder was written at 29ef0f3, between releases 0.1 and 0.2, after `<x:ada>` had been deleted and purged.
+/// A second release of `<x:genes>`, a withdrawal and a quad were waiting for a run.
+#[test]
+fn a_backup_of_data_format_8_restores() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let written = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup-format-8");
+    cluster.tessera(&["restore", written, "--last-seen", "3"]);
+    cluster.tessera(&["verify"]);
+    let quads = cluster.tessera(&["export", "--asserted"]);
+    let quads = regex::Regex::new(r"_:\S+").unwrap().replace_all(&quads, "_:");
+    let mut quads = Vec::from_iter(quads.lines().filter(|line| !line.starts_with('#')));
+    quads.sort_unstable();
+    let expected = [
+        "<x:New> <http://www.w3.org/2000/01/rdf-schema#subClassOf> <x:Gene> <x:genes> .",
+        "<x:bob> <x:home> _: <x:people> .",
+        "<x:bob> <x:name> \"Bob\" <x:people> .",
+        "<x:gene> <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> <x:New> <x:genes> .",
+        "<x:late> <x:p> <x:o> <x:other> .",
+        "_: <x:town> \"Ely\" <x:people> .",
+    ];
+    assert_eq!(quads, expected);
+    let inferred_and_joined = "ASK { <x:gene> a <x:Gene> . <x:bob> <x:home>/<x:town> 'Ely' }";
+    assert_eq!(cluster.tessera(&["query", inferred_and_joined]).trim(), "true");
 }
