@@ -38,7 +38,19 @@ A chunk's dead rows are kept in a bit each between passes, and only the last pas
 |---|---|
 | only what the latest version still has | Promise 6 would hold word for word, but each weekly purge would take the week's changes out of a cited release. |
 | all but what edits have deleted | Each curator's correction would alter it. |
-| **all but what `erase` has taken** | Chosen. The promise names the exception, and `admin purge` lists the tags. |
+| **all but what `erase` has taken** | Chosen. |
+
+At first every purge kept the tags, and promise 6 named the exception. That was a weaker promise: a job of 0.5 that ran `DELETE DATA` for a patient and then purged had been refused, and now got status 0 with the patient still on the disks.
+
+| a plain purge, while there are tags | outcome |
+|---|---|
+| succeeds, and lists the tags | No program reads that line. |
+| takes from the tags what edits have deleted | It guesses that a deletion was a withdrawal of consent, and not a correction. |
+| is refused only if a tag has deleted data | That needs a comparison with each tag, or a mark of the last removal that older catalogs lack. After one night of dumps every tag has such data, so a job would pass its trial and fail in its first week. |
+| **is refused, unless it says `--keep-tags` or `--drop-tags`** | Chosen. It is the check of 0.5, in the state machine, so no tag can come between the check and the purge. |
+
+`erase` says `--keep-tags` itself, since it has been told whom to erase, and checks each tag for them afterwards.
+With `--drop-tags` it searches no tag, and used to leave their dropping to its purge. Killed before that, it left the person in tags that the next purge would keep. It now deletes them before it saves its patch.
 
 | how | outcome |
 |---|---|
@@ -62,6 +74,15 @@ The result is a preview with a number of its own. Swapping the version's files i
 
 The target was 0.4, and is missed. A profile is flat: no function has over 5%, and the largest are the scans of entries and the unpacking of chunks, which the search and the purge each read.
 Each tag adds 0.48 to an erasure that redacts it, and 65% to the disk. The first erasure with two new tags, after one dump, cost 2.7. Both were measured before `erase` searched a second time without the tags.
+
+**100,000 people in one command,** of 200,000 with two records and six triples each, on three nodes that shared four cores of a very busy machine, once each:
+
+| | seconds | CPU of the nodes | CPU of the command |
+|---|---|---|---|
+| without a tag | 47 | 29 | 7 |
+| with one | 100 | 64 | 17 |
+
+Exactly the other 600,000 triples stayed, also in the tag, and no disk had an erased name. The same dump again lost 600,000 rows, for 3.5 and 4.4 s of the nodes' CPU.
 
 ## What is left
 - Deletions and releases still wait while a purge runs. That is now the time to read the chunks and write the closure once.

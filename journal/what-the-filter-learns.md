@@ -49,3 +49,34 @@ A patch that deletes the link, and nothing else of the record in that chunk, tak
 
 An alias is learnt only from the filter itself, and not from another lesson, or two sources that both link two names would keep a corrected mistake alive. A repeated `erase` shows the lessons to the operator, and makes them final.
 Until then each release of that source repeats them, at 16 bytes each. A release whose lessons differ is saved even if no row does.
+
+## Where it ends
+Two cases stayed on the list of known issues. One hid a plain bug, and the rest cannot be decided by the cluster. The options below were reasoned about, and only the chosen ones were built.
+
+### Values before their link
+"They leave with their source's next release" was false for a quiet source. `ingest` passed over the laboratory's unchanged file, so its values stayed for as long as that file did, and what was asserted depended on the order of two sources.
+Now an unchanged file is compared again while any other source's head has lessons. That costs its upload each night, and changes nothing if it loses no row.
+A digest of the lessons in each head would spare the upload, but needs an empty release from every source whenever a hospital shows one more record.
+
+Between the values and the link, nothing says whose they are, so they are published under any design. After the link, the question is whether it is true, and independent tests have twice lost a living person to one that was not.
+To leave rows out of a *later* write is safe against that: its sender is told, and still has them. To delete *earlier* rows is not.
+
+| when a release links saved rows to an erased person | outcome |
+|---|---|
+| refuse the release | The values stay all the same, the lesson is lost, and one hospital stops the night. |
+| delete them by an edit | The mask outlives the correction of a wrong link, the next purge makes the loss final, and their sender is never told. Any writer could erase any record. |
+| delete them by a patch to each other head | It cannot reach plain files and updates. The other publisher's release stops being the head, so it cannot be withdrawn, and withdrawing the wrong link brings nothing back. |
+| hide them from answers | They stay on the disks, and so do their conclusions. |
+| **say so in the answer; the source's next release or an admin's `erase` takes them** | Chosen. Only an admin's purge could take them off the disks anyway. |
+
+### A blank alias by other triples
+A node with `a :Twin ; :number 7` was never in the cluster. That it is Ada follows only from the rules and Ada's own `:number 7`, which the erasure must not keep.
+A keyed hash answers whether a guess is equal, and rules also ask whether it is near, within a period, or equal as a number (`07`; the built-in rules compare terms, and never equate that with `7`).
+
+| option | outcome |
+|---|---|
+| keep the identifying values, and run the rules on each release | A hospital number and a birthday are the person. It breaks promise 6. |
+| leave the class out of the key | Room 7 goes with donor 7. |
+| add a key for each subclass, subproperty, inverse and domain at the erasure | The keys are the product of each row's forms, and the next release may declare a new subclass. It is a list of guesses that still has this limit. |
+
+So it is the limit that a new IRI has always had, and the promises name both.

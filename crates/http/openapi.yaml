@@ -160,7 +160,7 @@ paths:
                     graphs: { type: array, items: { type: string }, description: The IRIs of the graphs that it owns. }
                     head: { $ref: "#/components/schemas/ListedBatch" }
                     unclear: { type: integer, description: How many nodes of the head have lost only their links to a blocked term. }
-                    mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost or a restore has put another between. The next release is then compared even if its files are the same." }
+                    mixed: { type: boolean, description: "Whether the head may differ from its release, because an earlier one was lost, a restore has put another between, or another source has shown records of an erased person. The next release is then compared even if its files are the same." }
                     older_files: { $ref: "#/components/schemas/Names", description: "The plain files that tessera 0.5 or earlier added after the release. They count as edits. Not with `graph`." }
                     is_overdue: { type: boolean, description: Whether the head is older than is expected. }
                     corrections: { oneOf: [$ref: "#/components/schemas/StateCounts", type: "null"] }
@@ -1259,13 +1259,14 @@ paths:
       parameters:
         - { name: Tessera-Request, in: header, schema: { type: integer }, description: "A random number that is the same in each try. A try after a lost answer then learns the run of the first, and starts no second purge." }
         - { name: drop-tags, in: query, schema: { type: boolean }, description: "Drops tagged versions too, with their tags." }
+        - { name: keep-tags, in: query, schema: { type: boolean }, description: "Lets tagged versions keep what has been deleted or replaced since, but not what an erasure has taken." }
       responses:
-        "409": { $ref: "#/components/responses/Problem", description: A tagged version cannot be read. }
+        "409": { $ref: "#/components/responses/Problem", description: "There are tags, and the request does not say what becomes of them, or one cannot be kept." }
         "202":
-          description: The run, which follows any that is in progress.
+          description: The run, which follows any that is in progress, and the tags that keep deleted data.
           content:
             application/json:
-              schema: { type: object, required: [run], properties: { run: { type: integer } } }
+              schema: { type: object, required: [run, kept_tags], properties: { run: { type: integer }, kept_tags: { type: array, items: { type: string } } } }
         default: { $ref: "#/components/responses/Problem" }
   /admin/recover:
     post:

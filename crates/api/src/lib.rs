@@ -45,7 +45,10 @@ pub use releases::{
     Awaited, Delivery, Difference, FILES_MEDIA_TYPE, Holdings, ListedSource, PARTS_WAIT_MS, Part, Parted,
     SenderNumber, WaitingRelease, first_derived_id, leaves_a_tenth,
 };
-pub use run::{Attempt, Derivations, Load, Loading, Phase, Restarts, Round, Run, RunStarted, RunState};
+pub use run::{
+    Attempt, Derivations, Load, Loading, Phase, PurgeStarted, Restarts, Round, Run, RunStarted, RunState,
+    TagsInPurge,
+};
 use serde::{Deserialize, Serialize};
 pub use settings::{Setting, SettingKind};
 pub use source::{Filtered, Found, HashedMasks, KeyedHash, Reach, Source, Traces, Transfer};

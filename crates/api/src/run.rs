@@ -14,6 +14,24 @@ pub struct RunStarted {
     pub run: u64,
 }
 
+/// What a purge is to do with tagged versions, which may hold what has since been deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TagsInPurge {
+    /// They lose only what an erasure has taken.
+    Keep,
+    /// They go, with their tags.
+    Drop,
+}
+
+/// The answer to `POST /admin/purge`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeStarted {
+    /// Its run.
+    pub run: u64,
+    /// The tags whose versions keep what has been deleted since.
+    pub kept_tags: Vec<String>,
+}
+
 /// The answer to `GET /runs/{run}`, live while it runs, and the report of `tessera reason`.
 /// With `?wait_ms=N` the node holds the answer until the run has ended, but for no longer than that;
 /// with `&wait_for=changes` too, until its `changes` are known.

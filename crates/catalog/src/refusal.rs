@@ -217,6 +217,10 @@ pub enum Refusal {
     #[error(
         "a purge cannot keep these tags, since no node can read all of their versions, or since they have `.srl` rules and no erasure has rebuilt them: {0}. Bring back the disks, delete those tags, or say --drop-tags"
     )]
+    TagsCannotBeKept(String),
+    #[error(
+        "nothing was purged, since these tags keep whatever has been deleted or replaced after their versions: {0}. Say --drop-tags to erase that too, or --keep-tags to erase from them only what `tessera erase` has taken"
+    )]
     Tagged(String),
     #[error("a purge is about to drop all versions so far; tag one once it has published")]
     TagDuringPurge,
@@ -273,6 +277,7 @@ impl Refusal {
                 | Self::UnknownTag(_)
                 | Self::TagInUse { .. }
                 | Self::TagLost { .. }
+                | Self::TagsCannotBeKept(_)
                 | Self::Tagged(_)
                 | Self::TagDuringPurge
                 | Self::TagBeforeErasure(_)

@@ -946,7 +946,7 @@ fn finish_run(catalog: &mut Catalog) {
     publish_another(catalog);
 }
 
-const PURGE: Command = Command::Inputs(InputCommand::Purge { at_ms: 0, drop_tags: false, request: None });
+const PURGE: Command = Command::Inputs(InputCommand::Purge { at_ms: 0, tags: None, request: None });
 
 const FOLLOW: Command = Command::Inputs(InputCommand::NoteFollowers { until_ms: 1 });
 

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessera_api::{
     BATCH_HEADER, Batch, CANCELLATION_HEADER, Graphs, History, Init, ListedBatch, PatchForm, Restore, Run,
-    RunStarted, RunState, Status, TURN_HEADER, Version, Withdrawal, Written,
+    RunStarted, RunState, Status, TURN_HEADER, TagsInPurge, Version, Withdrawal, Written,
 };
 
 use crate::retry::{Failure, Leaving};
@@ -198,12 +198,13 @@ impl Client {
     }
 
     /// Has a purge accepted, and returns its run.
-    pub fn start_purge(&self, drop_tags: bool) -> Result<u64, Error> {
+    pub fn start_purge(&self, tags: Option<TagsInPurge>) -> Result<u64, Error> {
         let (seen, request) = (self.last_cancellation()?, fastrand::u64(..));
+        let choice = tags.map(|it| (if it == TagsInPurge::Keep { "keep-tags" } else { "drop-tags" }, true));
         let started: RunStarted = self.call(Method::POST, &["admin", "purge"], |it| {
             it.header(tessera_api::REQUEST_HEADER, request)
                 .header(CANCELLATION_HEADER, seen)
-                .query(&[("drop-tags", drop_tags.then_some(true))])
+                .query(choice.as_slice())
         })?;
         Ok(started.run)
     }
@@ -234,6 +235,16 @@ impl Client {
     /// The record of `version`, or of the latest.
     pub fn version(&self, version: Option<u64>) -> Result<Version, Error> {
         self.get(&["versions", &version.map_or("latest".into(), |version| version.to_string())])
+    }
+
+    /// Only its number. Of a dataset's version that is no longer kept, the nodes know little more.
+    pub fn version_number(&self, version: Option<u64>) -> Result<u64, Error> {
+        #[derive(serde::Deserialize)]
+        struct Numbered {
+            version: u64,
+        }
+        let name = version.map_or("latest".into(), |version| version.to_string());
+        Ok(self.get::<Numbered>(&["versions", &name])?.version)
     }
 
     /// The closure of `version`, or of the latest, as N-Triples.

@@ -14,7 +14,7 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::FutureExt;
 use serde::Deserialize;
-use tessera_api::{Batch, BatchKind, Prefixes, RunStarted, Withdrawal};
+use tessera_api::{Batch, BatchKind, Prefixes, PurgeStarted, TagsInPurge, Withdrawal};
 use tessera_catalog::{DraftCommand, InputCommand, Outcome};
 use tessera_ingest::{Uploads, prefixes};
 use tessera_node::Node;
@@ -239,17 +239,30 @@ pub(crate) async fn withdraw_in_draft(
 struct PurgeOptions {
     #[serde(default, rename = "drop-tags")]
     drop_tags: bool,
+    #[serde(default, rename = "keep-tags")]
+    keep_tags: bool,
 }
 
 async fn start_purge(
     State(node): State<Arc<Node>>,
-    Query(PurgeOptions { drop_tags }): Query<PurgeOptions>,
+    Query(PurgeOptions { drop_tags, keep_tags }): Query<PurgeOptions>,
     headers: HeaderMap,
-) -> Result<(StatusCode, Json<RunStarted>), Problem> {
+) -> Result<(StatusCode, Json<PurgeStarted>), Problem> {
+    if drop_tags && keep_tags {
+        return Err(Problem::bad_request("say drop-tags or keep-tags, and not both"));
+    }
+    let tags = drop_tags.then_some(TagsInPurge::Drop).or(keep_tags.then_some(TagsInPurge::Keep));
     let request = crate::in_draft::number_in(&headers, tessera_api::REQUEST_HEADER)?;
-    let purge = InputCommand::Purge { at_ms: node.checked_ms().await, drop_tags, request }.into();
+    let purge = InputCommand::Purge { at_ms: node.checked_ms().await, tags, request }.into();
     match node.propose(purge).await? {
-        Outcome::Run(run) => Ok((StatusCode::ACCEPTED, Json(RunStarted { run }))),
+        Outcome::Run(run) => {
+            // No version can be tagged until the purge has published.
+            let kept_tags = match keep_tags {
+                true => node.catalog().await?.settings.tags().keys().cloned().collect(),
+                false => Vec::new(),
+            };
+            Ok((StatusCode::ACCEPTED, Json(PurgeStarted { run, kept_tags })))
+        }
         other => Err(Problem::internal(format!("a purge yielded {other:?}"))),
     }
 }

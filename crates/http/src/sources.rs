@@ -64,6 +64,10 @@ pub(crate) async fn list(
         true => older_files(&reads, &uploads, &view, &sources).boxed().await?,
         false => BTreeMap::new(),
     };
+    let (has_filter, learners) = (!uploads.filter(&catalog).is_empty(), sources.heads_that_learnt());
+    // A confined caller must not be told what the releases of hidden graphs have shown.
+    let may_lose_more =
+        |source: &str| has_filter && (caller.is_confined() || learners.iter().any(|it| it.source != source));
     for head in heads {
         let found = node.with_batch(view.clone(), &head.batch).await?;
         if let Ok(batch) = caller.batch(&found, None, &head.batch) {
@@ -78,7 +82,8 @@ pub(crate) async fn list(
             let filtered = batch.source.traces.filtered.as_ref().filter(|it| it.triples > it.masked);
             release.batch.left_out = filtered.map(ToString::to_string);
             listed.push(ListedSource {
-                mixed: !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?)
+                mixed: may_lose_more(&head.source)
+                    || !is_linked(&uploads.head_batches(&catalog, draft.name(), named).await?)
                     || (batch.source.released_graphs().is_some()
                         && sources.taken_from(&head.source, u64::MAX).is_some()),
                 source: head.source_name().to_owned(),

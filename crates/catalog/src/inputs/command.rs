@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tessera_api::TagsInPurge;
 
 use crate::{
     Catalog, Chunk, Event, FileId, History, Holder, JobId, NewChunk, NewFile, Outcome, Refusal, Remaining,
@@ -48,10 +49,10 @@ pub enum InputCommand {
     /// Records what an update did, so that a retry is told the same.
     NoteEffect { batch: String, effect: tessera_api::Effect },
     /// Accepts a purge of the batches saved so far, as a run after any that is in progress. Yields [`Outcome::Run`].
-    /// Tagged versions [outlive](crate::ForTag) it, unless it is to `drop_tags` when it publishes.
+    /// While there are `tags`, it must say whether their versions [outlive](crate::ForTag) it, or go when it publishes.
     /// If there are followers, waiting changes that may delete get a version of their own before it.
     /// A `request` that has been accepted before only learns its run.
-    Purge { at_ms: u64, drop_tags: bool, request: Option<u64> },
+    Purge { at_ms: u64, tags: Option<TagsInPurge>, request: Option<u64> },
     /// Somebody has asked for the latest changes, which count as followed until then.
     NoteFollowers { until_ms: u64 },
     /// So much of the followers' grace for this version has passed.
@@ -148,8 +149,12 @@ impl Catalog {
             C::Purge { request: Some(request), .. } if let Some(run) = self.purge_asked_by(*request) => {
                 return Ok(Outcome::Run(run));
             }
-            C::Purge { at_ms, request, drop_tags } => {
-                let keeps_tags = !drop_tags && self.inputs.purge.as_ref().is_none_or(|it| it.keeps_tags);
+            C::Purge { at_ms, request, tags } => {
+                if tags.is_none() {
+                    self.check_untagged()?;
+                }
+                let keeps_tags = *tags == Some(TagsInPurge::Keep)
+                    && self.inputs.purge.as_ref().is_none_or(|it| it.keeps_tags);
                 if keeps_tags {
                     self.check_tags_can_be_kept()?;
                 }

@@ -67,6 +67,14 @@ impl Catalog {
             .find(is_due)
     }
 
+    /// Refuses a purge that has not said what becomes of the tags. It could only lose a cited version, or leave deleted data on the disks.
+    pub(crate) fn check_untagged(&self) -> Result<(), Refusal> {
+        match self.settings.tags.is_empty() {
+            true => Ok(()),
+            false => Err(Refusal::Tagged(crate::inputs::lost::summary(self.settings.tags.keys()))),
+        }
+    }
+
     /// Refuses a purge that would lose a tag whose segments may yet be found. So it does if the upper layer may have kept terms from
     /// deleted triples, unless a redaction has rebuilt that.
     pub(crate) fn check_tags_can_be_kept(&self) -> Result<(), Refusal> {
@@ -81,7 +89,7 @@ impl Catalog {
         if tags.is_empty() {
             Ok(())
         } else {
-            Err(Refusal::Tagged(crate::inputs::lost::summary(tags.into_iter())))
+            Err(Refusal::TagsCannotBeKept(crate::inputs::lost::summary(tags.into_iter())))
         }
     }
 

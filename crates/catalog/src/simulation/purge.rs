@@ -29,7 +29,7 @@ pub async fn request(world: World) {
         // The followers are long gone at the later time.
         let at_ms = if world.state().catalog.revision.is_multiple_of(2) { 0 } else { u64::from(u32::MAX) };
         world.propose(InputCommand::NoteFollowers { until_ms: 1 }.into()).await;
-        world.propose(InputCommand::Purge { at_ms, drop_tags: false, request: None }.into()).await;
+        world.propose(InputCommand::Purge { at_ms, tags: None, request: None }.into()).await;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tessera_api::{CopyCounts, Status};
+use tessera_api::{CopyCounts, Status, TagsInPurge};
 use tessera_client::{Client, Method};
 
 use crate::connection::{Connection, DraftConnection};
@@ -133,9 +133,12 @@ pub enum Args {
     /// Erase from every disk what has been withdrawn, deleted or replaced, and wait for that. It cannot be undone: earlier
     /// versions are dropped, and the batches so far can no longer be withdrawn
     Purge {
-        /// Drop tagged versions too, with their tags. Otherwise those lose only what `tessera erase` has taken
+        /// Drop tagged versions too, with their tags. While there are tags, a purge needs this or --keep-tags
         #[arg(long)]
         drop_tags: bool,
+        /// Let tagged versions keep what has been deleted or replaced since. They lose only what `tessera erase` has taken
+        #[arg(long, conflicts_with = "drop_tags")]
+        keep_tags: bool,
         #[command(flatten)]
         connection: Connection,
     },
@@ -214,9 +217,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 .client()?
                 .call(Method::PUT, &["admin", "changes-kept"], |it| it.json(&time.as_secs()))?
         }
-        Args::Purge { drop_tags, connection } => {
+        Args::Purge { drop_tags, keep_tags, connection } => {
+            let tags = drop_tags.then_some(TagsInPurge::Drop).or(keep_tags.then_some(TagsInPurge::Keep));
             let (client, progress) = (connection.client()?, Progress::start());
-            let report = super::run::follow(&client, client.start_purge(drop_tags)?, &progress, |_| {})?;
+            let report = super::run::follow(&client, client.start_purge(tags)?, &progress, |_| {})?;
             let status = client.status()?;
             let former = super::status::former_archives(&status);
             progress.line(format!(

@@ -12,7 +12,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
-use tessera_api::Mentions;
+use tessera_api::{Mentions, TagsInPurge};
 use tessera_client::Client;
 
 use super::erase_filter::{Terms, change_block};
@@ -49,6 +49,12 @@ pub struct Args {
     drop_tags: bool,
     #[command(flatten)]
     connection: Connection,
+}
+
+impl Args {
+    fn tags(&self) -> TagsInPurge {
+        if self.drop_tags { TagsInPurge::Drop } else { TagsInPurge::Keep }
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -103,6 +109,9 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         return erase(args, asked);
     }
     // The tags come first, so that no purge finds the erasure and an unredacted tag.
+    if args.drop_tags {
+        client.tags()?.keys().try_for_each(|name| client.delete(&["tags", name], true))?;
+    }
     waves.for_each(|wave| wave.redact(&client))?;
     tessera_failpoints::failpoint("erase-after-redaction");
     waves.for_each(|wave| wave.delete(&client))?;
@@ -122,15 +131,17 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         let is_gone = live.quads.is_empty() && drafts.iter().all(|(_, found)| found.quads.is_empty());
         ensure!(is_gone, "deleted, but {SENT_AGAIN}");
         progress.line(format!(
-            "deleted in version {}. The disks and backups keep the triples until `tessera admin purge`",
-            deleted.version
+            "deleted in version {}. The disks and backups keep the triples until `tessera admin purge{}`",
+            deleted.version,
+            if tags.is_empty() { "" } else { " --keep-tags" }
         ));
         return Ok(());
     }
+    tessera_failpoints::failpoint("erase-before-purge");
     if is_live {
         std::thread::sleep(args.grace);
     }
-    let purged = super::run::follow(&client, client.start_purge(args.drop_tags)?, &progress, |_| {})?;
+    let purged = super::run::follow(&client, client.start_purge(Some(args.tags()))?, &progress, |_| {})?;
     tessera_failpoints::failpoint("erase-after-purge");
     let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), None))?;
     check_erased(&left, &progress)?;
@@ -147,11 +158,12 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     );
     progress.line(format!(
         "{}: no version has these terms, and those before {} are dropped{}. Earlier backups still have them: \
-         make a new one with `tessera backup TO --keep 1`{}",
+         make a new one with `tessera backup TO --keep 1`{}{}",
         if is_whole && left.similar.is_empty() { "erased" } else { "purged" },
         purged.version,
         if tags.is_empty() { "" } else { ", unless they have tags" },
-        super::status::former_archives(&client.status()?)
+        super::status::former_archives(&client.status()?),
+        super::tag::kept_by_purge(&client)?
     ));
     Ok(())
 }
@@ -180,7 +192,7 @@ fn refuse_unknown(
     // If only those were blocked who had been here, a refusal would tell a writer who has.
     change_block(client, "block", (args.unclear, false), if purges { terms } else { &found.unknown })?;
     let outcome = if purges {
-        super::run::follow(client, client.start_purge(args.drop_tags)?, &Progress::start(), |_| {})?;
+        super::run::follow(client, client.start_purge(Some(args.tags()))?, &Progress::start(), |_| {})?;
         "The cluster has been purged, in case this repeats an erasure of an earlier release"
     } else if terms.len() > found.unknown.len() {
         "Nothing was erased, and the other terms are not blocked: give them to `tessera erase` alone"

@@ -202,7 +202,7 @@ fn download(
         // What was the latest when an earlier try began may be gone.
         let version = match client.draft() {
             Some(name) => named.unwrap_or(client.find_draft(name)?.base),
-            None => client.version(named)?.version,
+            None => client.version_number(named)?,
         };
         let show = &|bytes| show(version, bytes);
         let mut sink = Sink { output: Output::create(&args.output, content)?, written: 0, show };

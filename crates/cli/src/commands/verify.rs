@@ -37,7 +37,7 @@ pub struct Args {
 /// Only the fingerprint goes to stdout, so that it can be compared with that of `reason` or `reference`.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.client()?.in_dataset(args.dataset.as_deref());
-    let version = client.version(args.version)?.version;
+    let version = client.version_number(args.version)?;
     let progress = Progress::start();
     let found = audit(&client, version, &args, &progress)?;
     let part = args.dataset.as_ref().map(|name| format!("dataset {name} of ")).unwrap_or_default();

@@ -53,7 +53,8 @@ fn a_tag_keeps_its_version_and_a_time_never_means_a_neighbour() {
     site.ok("tag study --delete", "");
     // A read of it, above, may still hold it for a moment.
     wait_until("version 1 is dropped", || read("version=1".into()) == 410);
-    site.ok("admin purge", "");
+    assert!(site.fails("admin purge", "").contains("--drop-tags"));
+    site.ok("admin purge --keep-tags", "");
     assert_eq!(site.select("--version recent", ":a :is ?x"), "1 2 3 4 5 6 7");
     site.ok("admin purge --drop-tags", "");
     assert_eq!((site.ok("tag --json", "").trim(), site.select("", ":a :is ?x").len()), ("{}", 13));

@@ -165,6 +165,32 @@ fn a_patch_takes_a_wrong_link_back_and_an_unchanged_release_then_has_all_its_row
 }
 
 #[test]
+fn what_came_before_the_link_leaves_with_the_next_release_even_if_its_files_are_the_same() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "^<x:patient>"]);
+    release(&cluster, "ward-1?graph=x:ward", ":ben :age 1 . :ann :says 'kept' .");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
+    let files = [
+        ("lab.nt", "<x:visit> <x:says> \"canary\" .\n<x:other> <x:says> \"kept\" .\n"),
+        ("store.nq", "<x:visit> <x:has> \"canary\" <x:store> .\n<x:other> <x:has> \"kept\" <x:store> .\n"),
+    ];
+    let [lab, store] = files.map(|(name, text)| {
+        std::fs::write(cluster.directory().join(name), text).unwrap();
+        cluster.directory().join(name).display().to_string()
+    });
+    let night = || {
+        cluster.tessera(&["ingest", "--replace", "--graph", "x:lab", &lab]);
+        cluster.tessera(&["ingest", "--replace", "--source", "store", &store]);
+    };
+    night();
+    release(&cluster, "ward-2?graph=x:ward", ":visit :patient :ben . :ann :says 'kept' .");
+    night();
+    assert_only_kept(&cluster, 3);
+    cluster.tessera(&["admin", "purge"]);
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}
+
+#[test]
 fn a_repeated_erasure_takes_what_came_before_the_link() {
     let cluster = Cluster::start(TESSERA, 3);
     cluster.tessera(&["admin", "owns", "^<x:patient>", "^<x:patient>/<x:result>"]);

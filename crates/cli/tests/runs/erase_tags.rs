@@ -86,7 +86,7 @@ fn a_tag_answers_without_the_erased_and_says_so() {
     cluster.wait_ready();
     ["adaline", "benedict"].into_iter().for_each(|word| assert_on_no_disk(&cluster, word));
     night(&cluster, 5, &["benedict", "cemile"]);
-    cluster.tessera(&["admin", "purge"]);
+    cluster.tessera(&["admin", "purge", "--keep-tags"]);
     assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
     assert!(
         cluster
@@ -102,10 +102,39 @@ fn a_tag_answers_without_the_erased_and_says_so() {
     cluster.tessera(&["verify"]);
 
     cluster.tessera(&["tag", "paper", "--delete"]);
-    cluster.tessera(&["admin", "purge"]);
+    cluster.tessera(&["admin", "purge", "--keep-tags"]);
     assert_on_no_disk(&cluster, "night-1-only");
     cluster.tessera(&["admin", "purge", "--drop-tags"]);
     assert_on_no_disk(&cluster, "night-3-only");
+}
+
+#[test]
+fn no_purge_leaves_deleted_data_in_a_tag_unless_it_is_told_to() {
+    let cluster = Cluster::start(TESSERA, 3);
+    night(&cluster, 1, &["adaline", "benedict", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    cluster.tessera(&["update", "DELETE DATA { GRAPH <x:g> { <x:adaline> <x:says> 'adaline-says' } }"]);
+    let refused = cluster.command(&["admin", "purge"]).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("paper") && said.contains("--keep-tags"), "{said}");
+    let purge =
+        |options: &str| retried(|| cluster.send(0, "POST", &format!("/admin/purge{options}"), "", ""));
+    let unclear = ["", "?keep-tags=false", "?keep-tags=true&drop-tags=true"];
+    assert_eq!(unclear.map(|it| purge(it).status), [409, 409, 400]);
+
+    assert_eq!(purge("?keep-tags=true").json()["kept_tags"], serde_json::json!(["paper"]));
+    // It does not join a purge that does less than it would.
+    assert_eq!(purge("").status, 409);
+    let kept = cluster.command(&["admin", "purge", "--keep-tags"]).output().unwrap();
+    assert!(
+        kept.status.success() && String::from_utf8_lossy(&kept.stderr).contains("taken: paper"),
+        "{kept:?}"
+    );
+    assert_ends(&cluster, &["--grace", "0s", "--unclear", "erase", "<x:benedict>"], 0, "taken: paper");
+    assert!(exported(&cluster, "paper").concat().contains("adaline-says"));
+
+    cluster.tessera(&["admin", "purge", "--drop-tags"]);
+    assert_on_no_disk(&cluster, "adaline-says");
 }
 
 #[test]
@@ -127,13 +156,26 @@ fn no_order_of_steps_leaves_the_erased_in_a_tag() {
     cluster.kill(1);
     cluster.start_node(1, &[("TESSERA_FAILPOINTS", "purge-after-segment=crash")]);
     cluster.wait_ready();
-    let mut purge = cluster.command(&["admin", "purge"]).spawn().unwrap();
+    let mut purge = cluster.command(&["admin", "purge", "--keep-tags"]).spawn().unwrap();
     cluster.wait_for_exit(1);
     cluster.start_node(1, &[]);
     assert!(purge.wait().unwrap().success());
     cluster.wait_ready();
     assert_eq!(exported(&cluster, "paper"), expected(1, &["cemile"]));
     assert_on_no_disk(&cluster, "adaline");
+}
+
+#[test]
+fn an_interrupted_erasure_that_drops_tags_leaves_none_for_a_purge_to_keep() {
+    let cluster = Cluster::start(TESSERA, 1);
+    release(&cluster, "1?graph=x:g", ":ann :says 'canary' . :ben :says 'kept' .");
+    cluster.tessera(&["run"]);
+    cluster.tessera(&["tag", "paper"]);
+    let mut interrupted = erase(&cluster, &["--drop-tags", "<x:ann>"]);
+    let output = interrupted.env("TESSERA_FAILPOINTS", "erase-before-purge=crash").output().unwrap();
+    assert_eq!(output.status.code(), None);
+    cluster.tessera(&["admin", "purge", "--keep-tags"]);
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }
 
 #[test]
@@ -148,6 +190,13 @@ fn a_link_that_only_a_tag_has_takes_nobody_who_is_live() {
     assert_ends(&cluster, &["--grace", "0s", "<x:ann>"], 2, "only a tagged version links");
     assert_ends(&cluster, &["--grace", "0s", "--unclear", "keep", "<x:ann>"], 0, "erased:");
     assert!(cluster.tessera(&["export"]).contains("bens"));
+    for command in ["export", "verify"] {
+        let said = cluster.command(&[command, "--dataset", "all", "--version", "1"]).output().unwrap();
+        assert!(
+            !said.status.success() && String::from_utf8_lossy(&said.stderr).contains("not kept"),
+            "{said:?}"
+        );
+    }
     assert_eq!(release(&cluster, "next?graph=x:g", ":ben :says 'more' ."), "");
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
 }

@@ -104,7 +104,7 @@ async fn a_proposal_that_was_given_up_is_not_applied_after_a_later_one() {
         ),
         (drain(true), drain(false)),
         (
-            InputCommand::Purge { at_ms: 0, drop_tags: false, request: None }.into(),
+            InputCommand::Purge { at_ms: 0, tags: None, request: None }.into(),
             SettingCommand::KeepVersions { count: 8, at_ms: 0 }.into(),
         ),
     ];

@@ -265,9 +265,10 @@ impl History {
         let (drops_tags, old_disk) = (self.writes.len().is_multiple_of(4), self.writes.len() % 3 == 2);
         let old_disk = old_disk.then_some(self.writes.len() / 3 % NODES);
         old_disk.into_iter().for_each(|node| self.site.copy_disks(&[node]));
+        let keep = if words == "admin purge" && !self.tags.is_empty() { "--keep-tags" } else { "" };
         self.attempt(
             Verdict::Done,
-            &format!("{words} {}", if drops_tags { "--drop-tags" } else { "" }),
+            &format!("{words} {}", if drops_tags { "--drop-tags" } else { keep }),
             last,
         );
         if let Some(old) = old_disk {
