@@ -266,6 +266,7 @@ SUITE = {
     "both-holders-away": Scenario(5, [arranged.both_holders_away], load=False),
     "both-holders-gone": Scenario(5, [arranged.both_holders_given_up], load=False),
     "shares": Scenario(5, [shares.paced_links, shares.crowd_of_exports], load=False),
+    "shedding": Scenario(3, [overload.only_the_greedy_are_shed], load=False),
     "guard": Scenario(5, [shares.guard_between_attempts], load=False),
     "restore-smaller": Scenario(5, [processes.storm], ending=backups.back_up_and_restore(3)),
     "restore-larger": Scenario(4, [processes.storm], ending=backups.back_up_and_restore(6)),
@@ -324,6 +325,7 @@ SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping
 # The scenario must arrange the moment at which the bug acts, and not leave that to its clients.
 PLANTED = {
     "message-in-flight": ("wide-rounds", {"exact"}),
+    "shed-every-sender": ("shedding", {"fair"}),
     "stale-read": ("left-behind", {"rising"}),
     "superseded-publication": ("only-loaded", {"exact"}),
     "early-acknowledgement": ("copies-when-acknowledged", {"saved"}),

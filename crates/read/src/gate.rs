@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tessera_failpoints::planted;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -168,6 +169,11 @@ impl Tally {
 
 impl State {
     fn sheds(&mut self, sender: SenderId, now: Instant) -> bool {
+        if planted("shed-every-sender")
+            && self.senders.iter().any(|(it, tally)| *it != sender && tally.overloads(now))
+        {
+            return true;
+        }
         let Some(tally) = self.senders.get_mut(&sender).filter(|it| it.overloads(now)) else { return false };
         let is_full = tally.waiting.front().is_some_and(|first| now - first.2 >= QUEUE_TIME_UNDER_OVERLOAD);
         if is_full {
