@@ -12,6 +12,15 @@
 
 With 4,096 partitions in place of 32, an update costs 5 times as much, and a grouped join 78 times.
 
+Release 0.6 misses all four. These are from `benchmarks.failures --scene growth --sizes 8 32 100` at 8ee6482d, once, with a `fast` build on six cores of a busy machine. Its counts include a node's child processes and all their sockets, so they are not those above.
+
+| nodes | 8 | 32 | 100 |
+|---|--:|--:|--:|
+| one update, CPU s in all | 0.14 | 0.73 | 5.0 |
+| a small night, CPU s for each node | 0.27 | 0.39 | 0.56 |
+| sockets of a node for each peer | 13.6 | 9.2 | 8.0 |
+| the most threads of a node in a first run | 42 | 90 | 425 |
+
 ## A small update
 An addition has 11 exchanges and a deletion 22, and each wakes every process. The target leaves about 5 ms for each of 100 nodes, in all.
 

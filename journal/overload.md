@@ -30,3 +30,27 @@ That scene misses the 85%: it gave 70 to 74% during the night, and 50 to 74% bef
 In `benchmarks.crowd`, once each on a busy machine, 1,000 clients saw 11 and 6 versions in eight seconds in place of 3 and 2, against about 16 for 30 clients. The crowd's good answers fell from 477 and 1,468 a second to 412 and 1,159.
 
 An overload is recognised only after one or two seconds, in which answers are up to a second late.
+
+## Reads that were refused without an overload
+The scenes `stops`, `crashes`, `slow` and `moving` refused up to some dozen reads. **The guess** was that a node which stops or starts turns them away. But every one that we saw said "too many queries at once".
+A build that logged the gate's reason showed three, in one turn of six scenes on a crowded machine:
+
+| reason | refusals | nodes |
+|---|--:|--:|
+| the queue seemed to move too slowly | 1,381 | 7 |
+| shedding | 3,812 | 3 |
+| no place in 2 s | 73 | 1 |
+
+Four of the seven had only the first reason. The expected wait was the queue's length times how long its first request had been the first. So with 64 waiting, a stall of 32 ms refused the next.
+**That estimate now counts only once the first request has waited for a second.** In the next turn only the node with the busy neighbours gave this reason. The machine's load was up to 156, so the two turns say nothing about rates.
+
+The other two reasons are true: that node had more look-ups than it could answer, and on a crowded machine nobody is relieved. Even on a quiet one, relief takes a moment, and only one node in ten gets it. So **"no read is refused" is not shown to hold.**
+It would take passing on each look-up that finds a queue, as a relieved node does. That was not built: under a general overload it adds work, and it could not be measured.
+
+An update that is only saved waited longest in the same moments as the reads did. We take its 0.15 to 0.26 of a night of under two seconds to be that wait for the core, and not the seal (*guess*).
+
+## What checks it
+The scenario `shedding` slows the owners by a failpoint, so that 150 clients of one token overload a node on any machine. Another token's look-ups must all be let in. It catches the planted bug `shed-every-sender`.
+Its first form sent one query over and over, and nothing was refused in two minutes, since nodes remember such answers.
+
+[Strain](strain.md) has no planted bug. It changes only how long things take, and is rightly high on a busy machine, so a scenario could only assert a speed.
