@@ -9,7 +9,7 @@ the old leader had "lost its reasoning process: it fell silent". That was five s
 Each thread of tokio's runtime has a slot for the task that it has last woken, and no other thread can take that task. The failpoint slept on such a thread, and so froze a second task, whichever happened to be in the slot.
 If that is the task which reads the process's socket, the member's own task hears nothing. It counted the beats that it missed, and blamed the process.
 
-That it was this task is inferred from the times. The test passed 44 times of 44 with the old build, six at once on six busy cores. A failpoint that holds up only that task gives the same two attempts and the same message each time.
+That it was this task is inferred from the times. The test passed 44 times of 44 with the old build, six at once on six busy cores. A failpoint that holds up only that task gives the same two attempts and the same message.
 
 ## The fix has two halves
 | | |
