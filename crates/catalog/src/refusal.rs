@@ -215,9 +215,13 @@ pub enum Refusal {
     #[error("the version {version} that had the tag {tag} was lost, or did not come through a restore")]
     TagLost { tag: String, version: u64 },
     #[error(
-        "a purge cannot keep these tags, since no node can read all of their versions, or since they have `.srl` rules and no erasure has rebuilt them: {0}. Bring back the disks, delete those tags, or say --drop-tags"
+        "a purge cannot keep these tags, since they have `.srl` rules and no erasure has rebuilt them: {0}. Delete those tags, or say --drop-tags"
     )]
     TagsCannotBeKept(String),
+    #[error(
+        "a purge cannot keep these tags, since no node can read all of their versions: {0}. Bring back the disks, delete those tags, or say --drop-tags"
+    )]
+    TagsUnreadable(String),
     #[error(
         "nothing was purged, since these tags keep whatever has been deleted or replaced after their versions: {0}. Say --drop-tags to erase that too, or --keep-tags to erase from them only what `tessera erase` has taken"
     )]

@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use futures::FutureExt;
 use tessera_api::{Expectation, Part, SettingKind};
 use tessera_catalog::{Catalog, SettingCommand};
-use tessera_ingest::LossTest;
+use tessera_ingest::{HeadTest, LossTest};
 use tessera_node::{Error, Node, now_ms};
 use tessera_rdf::UNNAMED_GRAPH;
 
@@ -64,6 +64,16 @@ fn shown(caller: &Caller, graph: Option<&str>, loss: String) -> String {
 }
 
 impl Target {
+    pub fn head_test(self) -> HeadTest {
+        let test = move |rows| async move {
+            let (catalog, graph, draft) =
+                (self.uploads.node.catalog().await?, self.graph.as_deref(), self.draft.name());
+            let head = self.uploads.head_batches(&catalog, draft, graph).await?;
+            self.reads.batches.rows_in_head(&catalog.with_draft(draft), &head, rows).await
+        };
+        Box::new(move |rows| test(rows).boxed())
+    }
+
     /// Refuses a release that loses more than its source may, if it `is_judged` now. A source's patch is counted even if not.
     pub async fn loss_test(self, is_judged: bool, is_patch: bool) -> Result<Option<LossTest>, Error> {
         let limit = match is_judged {

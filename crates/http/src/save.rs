@@ -167,6 +167,7 @@ pub(crate) async fn save(
     let is_judged_now = tenth && replace && part != Part::Dropped && (draft.0.is_none() || is_list);
     let size_test = is_judged_now.then(|| target.clone().size_test());
     let loss_test = target.clone().loss_test(is_judged_now, options.source.is_some()).await?;
+    let head_test = options.source.is_some().then(|| target.clone().head_test());
     let condition = match if_match(&headers)? {
         version if part == Part::Own && with.is_empty() => version.map(Condition::Unchanged),
         None if replace && (graph.is_some() || part == Part::Own) => {
@@ -196,6 +197,7 @@ pub(crate) async fn save(
         condition,
         size_test,
         loss_test,
+        head_test,
         is_patient: false,
         is_erasure: options.erasure,
         draft: draft.0.clone(),

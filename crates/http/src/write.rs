@@ -74,6 +74,7 @@ impl Caller {
             numbers_by_graph: true,
             size_test: None,
             loss_test: None,
+            head_test: None,
             condition: None,
             is_patient: true,
             is_erasure: false,

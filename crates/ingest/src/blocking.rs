@@ -7,7 +7,7 @@ use tessera_api::{BatchKind, GraphPatterns};
 use tessera_catalog::{Batch, Catalog, Refusal};
 use tessera_consensus::GuardCheck;
 use tessera_node::Error;
-use tessera_rdf::{Action, Chunk, NOTHING_SAVED, UNNAMED_GRAPH};
+use tessera_rdf::{Action, Chunk, Kind, NOTHING_SAVED, UNNAMED_GRAPH};
 
 use crate::Uploads;
 use crate::filter::{Filter, Marks, datatype_of};
@@ -43,13 +43,28 @@ impl Filter {
         ))
     }
 
-    /// The rows that it stops, of those that count by their action and their graph.
+    /// The rows that it stops, of those that count by their action and their graph. An erased blank node counts as a record.
     fn rows_in(
         &self,
         chunk: &Chunk,
         counts: impl Fn(Action, Option<u32>) -> bool,
     ) -> impl Iterator<Item = BlockedRow> {
-        let marked = self.marks_in(chunk);
+        let mut marked = self.marks_in(chunk);
+        let is_erased =
+            |term: &[u8]| Kind::of(term) == Kind::Blank && self.marks(term).contains(Marks::LABEL);
+        let terms = (0..).zip(chunk.terms.iter()).take_while(|_| !self.is_empty());
+        terms
+            .filter(|it| is_erased(it.1))
+            .for_each(|(at, _)| *marked.entry(at).or_default() |= Marks::RECORD);
+        self.marked_rows(chunk, marked, counts)
+    }
+
+    fn marked_rows(
+        &self,
+        chunk: &Chunk,
+        marked: HashMap<u32, Marks>,
+        counts: impl Fn(Action, Option<u32>) -> bool,
+    ) -> impl Iterator<Item = BlockedRow> {
         let is_any = !marked.is_empty();
         let changes = chunk.changes().filter(move |&(action, graph, _)| is_any && counts(action, graph));
         let rows = changes
@@ -87,7 +102,7 @@ impl Uploads {
         )))
     }
 
-    /// Whether an `erasure` has rows, and each has a blocked term.
+    /// Whether an `erasure` has rows, and each has a blocked term. A label does not count, since the same node may have had another before.
     pub(crate) async fn has_only_blocked_rows(
         &self,
         catalog: &Catalog,
@@ -99,8 +114,11 @@ impl Uploads {
         }
         for chunk in &erasure.chunks {
             let blocked = blocked.clone();
-            rows +=
-                self.with_chunk(chunk, move |it| blocked.rows_in(&it, |_, _| true).count() as u64).await?;
+            rows += self
+                .with_chunk(chunk, move |it| {
+                    blocked.marked_rows(&it, blocked.marks_in(&it), |_, _| true).count() as u64
+                })
+                .await?;
         }
         Ok(rows > 0 && rows == erasure.triples())
     }

@@ -133,6 +133,8 @@ pub struct NewBatch {
     pub size_test: Option<SizeTest>,
     /// Given its record and its chunks, refuses a release that loses too much, or else gives how many rows come and go. A source's patch needs one.
     pub loss_test: Option<LossTest>,
+    /// Gives those rows of a chunk that the source's head may have. A source's patch needs one.
+    pub head_test: Option<HeadTest>,
     /// What must be so for it to be saved.
     pub condition: Option<Condition>,
     /// Whether to wait a while for a run that takes in no more, since the client may not know to retry.
@@ -189,6 +191,9 @@ pub type LossTest = Box<
         + Send
         + Sync,
 >;
+
+/// See [`NewBatch::head_test`].
+pub type HeadTest = Box<dyn FnOnce(Chunk) -> BoxFuture<'static, Result<Chunk, Error>> + Send + Sync>;
 
 /// How many rows a chunk has, and what reads it.
 pub type ReadChunk = (u64, Arc<dyn Fn() -> BoxFuture<'static, Result<bytes::Bytes, Error>> + Send + Sync>);

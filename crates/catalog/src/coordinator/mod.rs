@@ -152,9 +152,11 @@ impl Coordinator {
         if observed.now < self.not_before {
             return Step::Wait(self.not_before);
         }
+        let is_live = self.slot == Slot::Live;
+        let stuck_purge = || catalog.why_purge_is_stuck().filter(|_| is_live).map(|it| it.to_string());
         let (command, pause) = match (catalog.run(self.slot), answering) {
             (None, _) => (self.when_idle(catalog, observed), LOOK_EVERY),
-            (Some(run), _) if let Some(reason) = self.tries.failure.take() => (
+            (Some(run), _) if let Some(reason) = self.tries.failure.take().or_else(stuck_purge) => (
                 Some(
                     RunCommand::FailRun { term: self.term, run: run.id, reason, at_ms: observed.at_ms }
                         .into(),

@@ -78,19 +78,29 @@ impl Catalog {
     /// Refuses a purge that would lose a tag whose segments may yet be found. So it does if the upper layer may have kept terms from
     /// deleted triples, unless a redaction has rebuilt that.
     pub(crate) fn check_tags_can_be_kept(&self) -> Result<(), Refusal> {
-        let is_broken = |number| {
-            self.kept_closure(number).is_none_or(|it| {
-                self.is_lost(it) || (it.rules.iter().any(|it| it.is_upper()) && !self.is_redacted(number))
-            })
+        let is_lost = |number| self.kept_closure(number).is_none_or(|it| self.is_lost(it));
+        let needs_rebuild = |number| {
+            self.kept_closure(number).is_some_and(|it| it.rules.iter().any(|it| it.is_upper()))
+                && !self.is_redacted(number)
         };
+        let refusal = self.tags_whose_closure(needs_rebuild).map(Refusal::TagsCannotBeKept);
+        refusal.or_else(|| self.tags_whose_closure(is_lost).map(Refusal::TagsUnreadable)).map_or(Ok(()), Err)
+    }
+
+    /// Why the running purge must fail, if the holders of the tag that it is to clean next are gone. To wait for them would hold up every
+    /// version, and to go on would lose the tag.
+    pub(crate) fn why_purge_is_stuck(&self) -> Option<Refusal> {
+        let next = self.closure_to_clean().filter(|it| it.is_for_tag)?.closure;
+        self.kept_closure(next).filter(|it| self.is_lost(it))?;
+        self.tags_whose_closure(|it| it == next).map(Refusal::TagsUnreadable)
+    }
+
+    /// Their names, for a message, if there are any.
+    fn tags_whose_closure(&self, is_meant: impl Fn(u64) -> bool) -> Option<String> {
         let tags =
-            self.settings.tags.iter().filter(|(_, it)| **it > 0 && is_broken(self.closure_for_tag(**it)));
+            self.settings.tags.iter().filter(|(_, it)| **it > 0 && is_meant(self.closure_for_tag(**it)));
         let tags = Vec::from_iter(tags.map(|it| it.0));
-        if tags.is_empty() {
-            Ok(())
-        } else {
-            Err(Refusal::TagsCannotBeKept(crate::inputs::lost::summary(tags.into_iter())))
-        }
+        (!tags.is_empty()).then(|| crate::inputs::lost::summary(tags.into_iter()))
     }
 
     pub(crate) fn keep_cleaned_for_tag(&mut self, old: u64, files: Arc<ClosureFiles>) {

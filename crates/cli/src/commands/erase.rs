@@ -96,7 +96,8 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
     change_block(&client, "block", (args.unclear, true), &terms)?;
-    waves.for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.records).map(drop))?;
+    waves
+        .for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.to_block()).map(drop))?;
     tessera_failpoints::failpoint("erase-after-block");
     let (version, mut has_more) =
         (super::run::publish(&client, false, &Progress::start(), |_| {})?.version, false);

@@ -2,7 +2,7 @@
 //!
 //! The waves wait in a nameless file, so that all are checked and shown before any is deleted, and only one is in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
@@ -30,7 +30,7 @@ pub struct Wave {
     drafts: Vec<(String, Mentions)>,
     tagged: Vec<Mentions>,
     /// The IRIs of their records, each after the term that it belongs to.
-    pub records: Vec<[String; 2]>,
+    records: Vec<[String; 2]>,
 }
 
 pub struct Waves(File);
@@ -102,6 +102,33 @@ impl Wave {
 
     fn every_place(&self) -> impl Iterator<Item = &Mentions> {
         self.drafts.iter().map(|it| &it.1).chain(&self.tagged).chain([&self.live])
+    }
+
+    /// The records, and the labels of the blank nodes that go, each after the term that it belongs to. With those blocked, no edit can
+    /// add to what has been found.
+    pub fn to_block(&self) -> Vec<[&String; 2]> {
+        let (mut neighbours, mut labels) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let is_blank = |term: &String| term.starts_with("_:");
+        for quad in self.places().flat_map(|(_, found)| &found.quads) {
+            // A node that stays may lose its link to the person.
+            let datatype = quad[2].rsplit_once("^^").map(|it| it.1);
+            let mut named = quad[1..].iter().map(String::as_str).chain(datatype);
+            let is_link =
+                named.any(|term| self.live.terms.binary_search_by_key(&term, |it| it.as_str()).is_ok());
+            labels.extend(Some(&quad[0]).filter(|it| is_blank(it) && !is_link));
+            for [from, to] in [[0, 2], [2, 0]].into_iter().filter(|[_, to]| is_blank(&quad[*to])) {
+                neighbours.entry(&quad[from]).or_default().push(&quad[to]);
+            }
+        }
+        let mut all = Vec::from_iter(self.records.iter().map(|it| it.each_ref()));
+        let named = self.live.terms.iter().filter(|it| !is_blank(it)).map(|it| [it; 2]);
+        let mut next = Vec::from_iter(named.chain(all.iter().copied()));
+        while let Some([owner, node]) = next.pop() {
+            all.extend(labels.take(node).map(|label| [owner, label]));
+            next.extend(neighbours.remove(node).into_iter().flatten().map(|it| [owner, it]));
+        }
+        all.extend(labels.into_iter().map(|label| [&self.asked[0], label]));
+        all
     }
 
     pub fn finds_any(&self) -> bool {

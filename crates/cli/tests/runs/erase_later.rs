@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use tessera_testkit::cluster::Cluster;
 
 use super::TESSERA;
-use super::erase::assert_ends;
+use super::erase::{assert_ends, erase};
 use super::erase_releases::{asserted, release};
 use super::purge::files_with;
 
@@ -188,6 +188,68 @@ fn what_came_before_the_link_leaves_with_the_next_release_even_if_its_files_are_
     assert_only_kept(&cluster, 3);
     cluster.tessera(&["admin", "purge"]);
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn a_publishers_patch_deletes_what_the_head_has_of_a_blocked_term_and_stores_nothing_erased() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let patch = |name: &str, rows: &[&str]| {
+        let path = cluster.directory().join(format!("{name}.rdfp"));
+        std::fs::write(&path, String::from_iter(rows.iter().map(|it| format!("{it} .\n")))).unwrap();
+        cluster.tessera(&["ingest", "--source", "x:lab", path.to_str().unwrap()]);
+    };
+    let others = ":ann :says 'kept 1', 'kept 2', 'kept 3' .";
+    release(
+        &cluster,
+        "1?graph=x:lab",
+        &format!("{others} :ben :says 'published', 'kept' . :cem :says 'canary' ."),
+    );
+    assert_ends(&cluster, &["--grace", "0s", "<x:cem>"], 0, "erased:");
+    patch("first", &["A <x:ben> <x:says> \"waiting\""]);
+    cluster.tessera(&["admin", "block", "<x:ben>"]);
+    let deleted = ["published", "waiting", "absent canary"].map(|it| format!("D <x:ben> <x:says> \"{it}\""));
+    patch("second", &[&deleted[0], &deleted[1], &deleted[2], "D <x:cem> <x:says> \"canary\""]);
+    assert_only_kept(&cluster, 4);
+    let rows = asserted(&cluster, &[]);
+    assert_eq!(rows.iter().filter(|it| it.contains("<x:says>")).count(), 4, "{rows:?}");
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+
+    let (backup, new) =
+        (cluster.directory().join("backup").display().to_string(), Cluster::start(TESSERA, 1));
+    cluster.tessera(&["backup", &backup]);
+    new.tessera(&["restore", "--last-seen", "20", &backup]);
+    assert_eq!(asserted(&new, &[]), rows);
+}
+
+#[test]
+fn no_edit_adds_to_a_blank_record_between_the_search_and_the_deletion() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "<x:address>"]);
+    let people = ":ann :address [ :zip 'kept' ] . [] :about :ben ; :zip 'kept too' .
+        :ben :address [ :zip 'canary' ; :flat [ :zip 'canary below' ] ] . :cem :address [ :zip 'canary' ] .";
+    release(&cluster, "1?graph=x:lab", people);
+    cluster.tessera(&["run"]);
+    let arguments = ["--grace", "0s", "--unclear", "keep", "<x:ben>", "<x:cem>"];
+    let killed =
+        erase(&cluster, &arguments).env("TESSERA_FAILPOINTS", "erase-after-redaction=crash").output();
+    assert_eq!(killed.unwrap().status.code(), None);
+    let edit = |pattern: &str| {
+        let text = format!("WITH <x:lab> INSERT {{ ?it <x:note> 1 }} WHERE {{ {pattern} }}");
+        cluster.command(&["update", &text]).output().unwrap().status.code().unwrap()
+    };
+    let nodes = [
+        "<x:ben> <x:address> ?it",
+        "[] <x:flat> ?it",
+        "<x:cem> <x:address> ?it",
+        "<x:ann> <x:address> ?it",
+        "?it <x:about> []",
+    ];
+    assert_eq!(nodes.map(edit), [2, 2, 2, 0, 0]);
+    cluster.tessera(&["admin", "block", "--undo", "<x:cem>"]);
+    assert_eq!([nodes[0], nodes[2]].map(edit), [2, 0]);
+    assert_ends(&cluster, &arguments, 0, "erased:");
+    assert_only_kept(&cluster, 2);
+    assert_eq!(asserted(&cluster, &[]).concat().matches("<x:note>").count(), 2);
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! A tagged version outlives purges, and loses only what is erased.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use tessera_testkit::cluster::{Cluster, retried};
+use tessera_testkit::cluster::{Cluster, retried, wait_until};
 
 use super::erase::{assert_ends, erase};
 use super::erase_releases::release;
@@ -176,6 +177,53 @@ fn an_interrupted_erasure_that_drops_tags_leaves_none_for_a_purge_to_keep() {
     assert_eq!(output.status.code(), None);
     cluster.tessera(&["admin", "purge", "--keep-tags"]);
     assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}
+
+/// The two of five nodes that alone have the most files. A chunk has three copies, so those are segments.
+fn holders_of_a_partition(cluster: &Cluster) -> [usize; 2] {
+    let (mut holders, mut counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, u32>::new());
+    for (node, file) in (0..5).flat_map(|node| cluster.files(node).into_iter().map(move |it| (node, it))) {
+        holders.entry(file.file_name().unwrap().to_owned()).or_default().push(node);
+    }
+    let pairs = holders.into_values().filter_map(|it| <[usize; 2]>::try_from(it).ok());
+    pairs.for_each(|pair| *counts.entry(pair).or_default() += 1);
+    counts.into_iter().max_by_key(|it| it.1).unwrap().0
+}
+
+#[test]
+fn a_purge_fails_once_the_holders_of_a_tag_are_gone_and_runs_go_on() {
+    let mut cluster = Cluster::stopped(TESSERA, 5);
+    let settings =
+        [("TESSERA_GONE_AFTER", "5s"), ("TESSERA_FAILPOINTS", "purge-after-cleaning=sleep:3600000@1")];
+    (0..5).for_each(|node| cluster.start_node(node, &settings));
+    cluster.init();
+    night(&cluster, 1, &["adaline", "cemile"]);
+    cluster.tessera(&["tag", "paper"]);
+    let rows = exported(&cluster, "paper");
+    let pair = holders_of_a_partition(&cluster);
+    let purge = retried(|| cluster.send(0, "POST", "/admin/purge?keep-tags=true", "", ""));
+    wait_until("the tag is being cleaned", || {
+        (0..5).any(|it| cluster.log(it).contains("failpoint purge-after-cleaning"))
+    });
+    pair.into_iter().for_each(|node| cluster.kill(node));
+    let (other, run) = (cluster.running()[0], format!("/runs/{}", purge.json()["run"]));
+    let report = || retried(|| cluster.get(other, &run)).json();
+    wait_until("the purge ends", || report()["state"] != "running");
+    assert!(report()["error"].as_str().unwrap().contains("no node can read all of their versions: paper"));
+    let update = || {
+        cluster.send(
+            other,
+            "POST",
+            "/sparql",
+            "application/sparql-update",
+            "INSERT DATA { <x:a> <x:b> <x:c> }",
+        )
+    };
+    assert_eq!(retried(update).status, 200);
+
+    pair.into_iter().for_each(|node| cluster.start_node(node, &[]));
+    cluster.wait_ready();
+    assert_eq!(exported(&cluster, "paper"), rows);
 }
 
 #[test]

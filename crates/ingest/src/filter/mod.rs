@@ -43,6 +43,8 @@ bitflags::bitflags! {
         const LATER = 32;
         /// A release has led a path to it, which goes on from there.
         const WAYPOINT = 64;
+        /// It is the label of a blank node that an erasure takes. No edit may give that a row, which nothing would lead to afterwards.
+        const LABEL = 128;
     }
 }
 
@@ -245,7 +247,7 @@ impl Filter {
             }
         }
         found.retain(|_, marks| {
-            *marks -= Marks::LATER | Marks::WAYPOINT;
+            *marks -= Marks::LATER | Marks::WAYPOINT | Marks::LABEL;
             !marks.is_empty()
         });
         found
@@ -284,9 +286,16 @@ impl Filter {
         let of_terms = terms.chunks(LIST_ENTRIES_MAX).map(|some| entries(some, marks));
         let of_records = records.iter().flat_map(|(owner, records)| {
             let owner = [(hash(key, owner.as_bytes()), Marks::empty())];
-            records
-                .chunks(LIST_ENTRIES_MAX)
-                .map(move |some| [&owner[..], &entries(some, Marks::RECORD | (marks & answers))].concat())
+            records.chunks(LIST_ENTRIES_MAX).map(move |some| {
+                let (labels, iris): (Vec<_>, Vec<_>) =
+                    some.iter().cloned().partition(|it| it.starts_with("_:"));
+                [
+                    &owner[..],
+                    &entries(&iris, Marks::RECORD | (marks & answers)),
+                    &entries(&labels, Marks::LABEL),
+                ]
+                .concat()
+            })
         });
         changes.extend(of_terms.chain(of_records).filter_map(|entries| List { key, entries }.added()));
         changes

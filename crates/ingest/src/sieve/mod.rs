@@ -18,6 +18,7 @@
 mod claims;
 mod lessons;
 mod paths;
+mod rows;
 mod sharing;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -30,11 +31,12 @@ use tessera_node::Error;
 use tessera_rdf::erasure::{Key, leads_to_class};
 use tessera_rdf::{Chunk, ChunkBuilder, Kind};
 use tessera_writes::Masks;
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use self::claims::Claims;
 use self::lessons::Trail;
 use self::paths::{Link, Reached, Steps};
+use self::rows::without;
 use crate::blocking::stopping_term;
 use crate::filter::{Filter, Marks};
 use crate::keys::Begun;
@@ -57,6 +59,7 @@ pub(crate) struct Sieve {
     seed: u64,
     nodes_max: usize,
     found: Arc<Mutex<Found>>,
+    deletions: Arc<Mutex<ChunkBuilder>>,
 }
 
 /// What a sieve knows so far.
@@ -115,6 +118,7 @@ impl Sieve {
             seed: fastrand::u64(..),
             nodes_max,
             found: Arc::default(),
+            deletions: Arc::default(),
         }
     }
 
@@ -181,7 +185,7 @@ impl Sieve {
         let (hides, mut gone) = (self.masks.hides_in(chunk), Filtered::default());
         let mut rows = chunk.changes().filter(|_| !self.masks.is_empty());
         rows.any(|(_, graph, triples)| triples.iter().any(|&it| hides(graph, it))).then_some(())?;
-        let left = without(chunk, &mut gone, hides);
+        let left = without(chunk, (&mut gone, None), hides);
         let all = &mut self.found.lock().filtered;
         (all.triples, all.masked) = (all.triples + gone.triples, all.masked + gone.triples);
         all.hash = all.hash.wrapping_add(gone.hash);
@@ -201,7 +205,8 @@ impl Sieve {
         let mut leads = aliases.clone();
         let aliases = aliases.into_iter().map(|[known, alias]| (self.node(text(alias)), marks(known)));
         let mut claims = Vec::new();
-        let left = without(chunk, &mut found.filtered, |graph, triple @ [subject, predicate, object]| {
+        let notes = (&mut found.filtered, Some(&*self.deletions));
+        let left = without(chunk, notes, |graph, triple @ [subject, predicate, object]| {
             if stopping_term(&marked, graph, triple).is_none() {
                 return false;
             }
@@ -381,7 +386,11 @@ impl Sieve {
                 let goes =
                     |node| found.goes(node) || (found.hanging.contains(node) && !found.shared.contains(node));
                 let going = Vec::from_iter(nodes.iter().map(goes));
-                let left = || without(chunk, &mut found.filtered, |_, it| going[it[0] as usize]);
+                let left = || {
+                    without(chunk, (&mut found.filtered, Some(&self.deletions)), |_, it| {
+                        going[it[0] as usize]
+                    })
+                };
                 return Ok(going.contains(&true).then(left).flatten());
             }
         }
@@ -456,25 +465,4 @@ fn descend(nodes: &mut Nodes, links: impl Iterator<Item = [u128; 2]> + Clone) {
         nodes.insert(node);
         next.extend(below.remove(&node).unwrap_or_default());
     }
-}
-
-/// A chunk of additions without the rows that go, and without their terms, unless none does. They are counted as `filtered`.
-fn without(
-    chunk: &Chunk,
-    filtered: &mut Filtered,
-    mut goes: impl FnMut(Option<u32>, [u32; 3]) -> bool,
-) -> Option<Chunk> {
-    let (mut left, before) = (ChunkBuilder::default(), filtered.triples);
-    for (action, graph, triples) in chunk.changes() {
-        for &triple in triples {
-            let terms = triple.map(|at| chunk.terms.get(at as usize));
-            if goes(graph, triple) {
-                let hash = terms.iter().fold(0, |seed, term| xxh3_64_with_seed(term, seed));
-                (filtered.triples, filtered.hash) = (filtered.triples + 1, filtered.hash.wrapping_add(hash));
-            } else {
-                left.push(action, chunk.graph(graph), terms);
-            }
-        }
-    }
-    (filtered.triples > before).then(|| left.finish())
 }

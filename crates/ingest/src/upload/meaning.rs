@@ -65,6 +65,11 @@ impl Meaning {
         self.release.as_ref()?.purged_in.get().copied()
     }
 
+    /// For a release that deletes rows of a `catalog`, which a later purge may have erased.
+    pub fn forbid_purges_after(&self, catalog: &Catalog) {
+        self.release.iter().for_each(|it| _ = it.purged_in.set(catalog.inputs.last_purge().version));
+    }
+
     /// For each chunk that was sent, in their order if it is a repeat.
     pub fn check_rows(&self, chunk: &Chunk) -> Result<(), Error> {
         let graphs =
@@ -125,9 +130,8 @@ impl Uploads {
                 has_erased || head.is_some_and(|(id, head)| new.may_compare_with(&id, &head))
             }
         };
-        // A difference deletes rows that a later purge may have erased.
-        if let Some(release) = meaning.release.as_ref().filter(|_| meaning.is_compared) {
-            _ = release.purged_in.set(catalog.inputs.last_purge().version);
+        if meaning.is_compared {
+            meaning.forbid_purges_after(catalog);
         }
         Ok(meaning)
     }

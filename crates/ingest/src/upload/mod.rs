@@ -153,7 +153,7 @@ impl Uploads {
 
     async fn receive(
         self: &Arc<Self>,
-        new: NewBatch,
+        mut new: NewBatch,
         opening: Opening,
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
@@ -169,6 +169,7 @@ impl Uploads {
         *state.sent.whole.lock() = Some(sent);
         chunks.extend(admitted);
         self.finish_sifting(&state, &mut chunks).boxed().await?;
+        chunks.extend(self.keep_deletions(&state, new.head_test.take()).boxed().await?);
         self.note_lessons(&state).boxed().await?;
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let (keyed_hash, repeats) = (state.sent.keyed_hash(sent), state.sent.distinct.lock().repeats());

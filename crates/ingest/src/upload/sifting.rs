@@ -10,8 +10,8 @@ use tessera_rdf::Chunk;
 use tokio::task::spawn_blocking;
 
 use super::UploadState;
-use crate::Uploads;
 use crate::sieve::{Pass, Sieve};
+use crate::{HeadTest, Uploads};
 
 impl UploadState {
     /// What its record is to say of the records of erased people.
@@ -50,6 +50,32 @@ impl Uploads {
             *written = self.sift_written(state, (sieve, pass), std::mem::take(written)).await?;
         }
         Ok(())
+    }
+
+    /// Writes those deletions of a source's patch that the sieve has taken out, but whose rows the head has. That is so for a term that
+    /// is only blocked, or is still being erased, and for values that came before their link.
+    pub(super) async fn keep_deletions(
+        &self,
+        state: &UploadState,
+        test: Option<HeadTest>,
+    ) -> Result<Option<NewChunk>, Error> {
+        let Some((sieve, test)) = state.content.sieve.clone().zip(test) else { return Ok(None) };
+        let (deletions, catalog) = (sieve.take_deletions(), self.node.consensus.local());
+        if deletions.is_empty() {
+            return Ok(None);
+        }
+        let held = test(deletions).await?;
+        let triples = held.triples.len() as u64;
+        if triples == 0 {
+            return Ok(None);
+        }
+        state.meaning.forbid_purges_after(&catalog);
+        let encode = move || {
+            sieve.put_back(&held);
+            Bytes::from(held.encode())
+        };
+        let content = spawn_blocking(encode).await.map_err(Error::internal)?;
+        Ok(Some(NewChunk { file: self.write_chunk(state, content).await?, triples }))
     }
 
     async fn sift_written(

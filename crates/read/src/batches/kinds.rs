@@ -121,6 +121,18 @@ impl Replay {
     }
 }
 
+/// How many of the first batches of a `head` the latest version shows.
+pub(super) fn shown_of(catalog: &Catalog, head: &[(String, Arc<Batch>)]) -> usize {
+    let Some((_, last)) = head.last() else { return 0 };
+    let is_published = |version| (1..=catalog.latest().version).contains(&version);
+    let is_withdrawing = catalog.inputs.batches().values().any(|it| {
+        (it.source.kind, &it.source.graph) == (BatchKind::Replace, &last.source.graph)
+            && is_published(it.version)
+            && it.withdrawn.is_some_and(|it| !is_published(it))
+    });
+    head.iter().take_while(|it| !is_withdrawing && is_published(it.1.version)).count()
+}
+
 impl Batches {
     /// Those of a stored `batch`.
     pub fn chunks_of(&self, batch: &Batch) -> Vec<ReadChunk> {
@@ -143,16 +155,8 @@ impl Batches {
         head: &[(String, Arc<Batch>)],
     ) -> Result<Change, Error> {
         let Some((_, last)) = head.last() else { return Ok(Change::default()) };
-        let (node, latest, is_whole) =
-            (&self.versions.node, catalog.latest().version, release.difference().is_none());
-        let is_published = |version| (1..=latest).contains(&version);
-        let is_withdrawing = catalog.inputs.batches().values().any(|it| {
-            (it.source.kind, &it.source.graph) == (BatchKind::Replace, &release.graph)
-                && is_published(it.version)
-                && it.withdrawn.is_some_and(|it| !is_published(it))
-        });
-        let shown =
-            head.iter().take_while(|it| !is_whole && !is_withdrawing && is_published(it.1.version)).count();
+        let (node, is_whole) = (&self.versions.node, release.difference().is_none());
+        let shown = if is_whole { 0 } else { shown_of(catalog, head) };
         let unshown = head[shown..]
             .iter()
             .zip(1..RELEASE)
