@@ -32,6 +32,18 @@ export async function learnDatasets(options) {
   datasets.shown = datasets.all?.find((name) => name === sessionStorage.getItem("dataset")) ?? datasets.all?.[0];
 }
 
+const PRESS_MS_MAX = 2000;
+let pressed;
+addEventListener("pointerdown", () => {
+  pressed = new Promise((resolve) => {
+    for (const event of ["pointerup", "pointercancel"]) addEventListener(event, () => setTimeout(resolve), { once: true });
+    setTimeout(resolve, PRESS_MS_MAX);
+  });
+});
+
+/** An answer that was drawn in the middle of a click would move the button from under the pointer, and the click would be lost. */
+const betweenClicks = (answer) => answer.finally(() => pressed);
+
 /** Answers with the response, or fails with the problem's detail and status. */
 export async function request(path, options = {}) {
   const headers = { ...options.headers, ...(token() && { Authorization: `Bearer ${token()}` }) };
@@ -43,7 +55,7 @@ export async function request(path, options = {}) {
   throw Object.assign(new Error(problem.detail), { status: response.status });
 }
 
-export const get = async (path, options) => (await request(path, options)).json();
+export const get = (path, options) => betweenClicks(request(path, options).then((it) => it.json()));
 
 /** A browser sends a request again by itself if the connection closes. That must not start again a run that has been cancelled. */
 const lastCancellation = async (signal) => ({ "Tessera-Last-Cancellation": await get("runs/last-cancellation", { signal }) });
@@ -105,7 +117,7 @@ async function withConnection(use) {
 export async function select(query, parameters = {}, signal = undefined) {
   const body = new URLSearchParams({ query: declared(query), ...parameters });
   const options = { method: "POST", headers: { Accept: "text/tab-separated-values" }, body, signal };
-  const text = await withConnection(async () => (await request("sparql", options)).text());
+  const text = await betweenClicks(withConnection(async () => (await request("sparql", options)).text()));
   return text.split("\n").slice(1, -1).map((line) => line.split("\t"));
 }
 
@@ -127,7 +139,7 @@ export async function opening(response, length) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   while (text.length < length) {
-    const { value, done } = await reader.read();
+    const { value, done } = await betweenClicks(reader.read());
     if (done) return { text, isWhole: true };
     text += value;
   }

@@ -20,9 +20,9 @@ export async function draftPage(status, name) {
   const { id, base, owner, created_ms: begun, changes } = await get(`drafts/${encodeURIComponent(name)}`);
   const [shown, sides] = [{ draft: name, id, count: changes.length }, [base, name]];
   nameAsIn(...sides);
-  async function leave(...words) {
-    location.hash = "#drafts";
-    addEventListener("hashchange", () => tell(...words), { once: true });
+  function leave(...words) {
+    history.pushState(null, "", "#drafts");
+    tell(...words);
   }
   async function makeLive() {
     const { version } = await publish(shown);

@@ -68,7 +68,7 @@ export function endPreview() {
   previewed?.place.replaceChildren();
   previewed = undefined;
 }
-for (const event of ["hashchange", "pagehide", "edited"]) addEventListener(event, endPreview);
+for (const event of ["popstate", "pagehide", "edited"]) addEventListener(event, endPreview);
 
 /** A button for a row of a table, which shows a form below it. */
 export const edit = (fact, version) => unfolding("edit", "editor", () => editor(fact.map(inFull), version));

@@ -217,7 +217,8 @@ outcome.replaceChildren(...keptOutcome());
 outcome.hidden = !outcome.firstChild;
 runSearchBox(find);
 keepNaming(main);
-addEventListener("hashchange", () => {
+// This comes with the change of the address. `hashchange` comes later, and until then the buttons of the last page would still act.
+addEventListener("popstate", () => {
   // One may look around before deciding on Undo.
   outcome.hidden ||= !outcome.querySelector("button");
   visit();

@@ -75,6 +75,31 @@ def a_refusal_outlasts_its_page(page):
     expect(page.locator("#outcome")).to_contain_text("not today")
 
 
+def a_page_goes_together_with_its_address(page):
+    correct(page, "slide", '"dry"', "wet")
+    expect(page.locator(".preview")).to_be_visible()
+    follow = "it => (it.click(), document.querySelectorAll('main button').length)"
+    with page.expect_response(lambda it: it.request.method == "DELETE"):
+        assert page.get_by_role("link", name="Graphs", exact=True).evaluate(follow) == 0
+
+
+def a_late_answer_does_not_take_a_button_from_under_the_pointer(page):
+    correct(page, "plate", ":dry", "<x:wet>")
+    press(page, "Cancel")
+    page.evaluate("""() => {
+        const [ask, wait] = [fetch, setTimeout];
+        const pressed = new Promise((resolve) => addEventListener("mousedown", (it) => it.target.closest(".preview") && resolve()));
+        // The rows above Save wait for this answer.
+        window.fetch = (path, it) => (/wet.*EXISTS/.test(it.body) ? pressed : Promise.resolve()).then(() => ask(path, it));
+        // On a busy machine the press may last longer than the page would wait.
+        addEventListener("pointerdown", () => (window.setTimeout = (then, ms) => wait(then, 100 * ms)), true);
+        addEventListener("pointerdown", () => (window.setTimeout = wait));
+    }""")
+    press(page, "Correct")
+    page.get_by_role("button", name="Save", exact=True).click(delay=1000)
+    expect(page.locator("#outcome")).to_contain_text("1 added, 1 deleted")
+
+
 def a_page_whose_version_is_gone_saves_nothing(page):
     sign_in(page, "WRITER")
     shown = sparql(page, update='INSERT DATA { :beaker :note "4500" }')["version"]
@@ -302,6 +327,8 @@ def a_link_keeps_its_dataset(page):
 STEPS = [
     a_save_outlasts_its_page,
     a_refusal_outlasts_its_page,
+    a_page_goes_together_with_its_address,
+    a_late_answer_does_not_take_a_button_from_under_the_pointer,
     a_page_whose_version_is_gone_saves_nothing,
     stop_stops_an_update,
     a_save_whose_answer_was_lost_can_be_repeated,
