@@ -80,3 +80,12 @@ A keyed hash answers whether a guess is equal, and rules also ask whether it is 
 | add a key for each subclass, subproperty, inverse and domain at the erasure | The keys are the product of each row's forms, and the next release may declare a new subclass. It is a list of guesses that still has this limit. |
 
 So it is the limit that a new IRI has always had, and the promises name both.
+
+### Still open: a correction that outlives its record
+A curator corrects a street, the source then sends another address, and the corrected row stays asserted with nothing that leads to it. `erase` says "erased". The cluster once knew whose it was, so this is a bug and no limit.
+
+| option, none built | |
+|---|---|
+| follow the links in earlier releases | The next purge takes those, so it would help for a week, and a purge would change a later outcome. It also follows links that were corrected. |
+| warn of every correction whose subject has left the head | It cannot say whose they are, so each erasure would say `purged` for as long as any is left. |
+| let the release that drops a corrected record keep a keyed hash of its owner | It would work. It needs the paths of `admin owns` in the comparison of releases, and a new field in their records. |
