@@ -13,6 +13,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from . import check, history, report
+from .consortium import check as consortium
 from .nights import check as nights
 from .progress import Unmet
 from .scenarios import SCENARIOS
@@ -28,6 +29,8 @@ class Outcome:
 
 
 def judge(events, binary, folder, processes):
+    if consortium.is_of_consortium(events):
+        return consortium.check(events, folder)
     if nights.is_of_nights(events):
         return nights.check(events, folder)
     return check.check(events, check.by_reference(binary, folder, processes))

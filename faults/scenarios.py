@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from .consortium import scenes as consortium
 from .kinds import (
     arranged,
     backups,
@@ -59,6 +60,10 @@ def at_failpoints(part, parts):
 
 def of_nights(nodes, faults):
     return Scenario(nodes, faults, load=False, beginning=nights.begin, ending=nights.conclude)
+
+
+def of_consortium(nodes, faults):
+    return Scenario(nodes, faults, load=False, beginning=consortium.begin, ending=consortium.conclude)
 
 
 PROCESSES = [
@@ -317,6 +322,13 @@ SCENARIOS |= {
     for part in range(3)
 }
 SCENARIOS["nights-and-everything"] = of_nights(6, PROCESSES + OUTAGES + PARTITIONS + DISKS + CORRUPTION + CONFUSION)
+SCENARIOS |= {
+    "consortium-processes": of_consortium(5, [*PROCESSES, *OUTAGES, consortium.kill_commands]),
+    "consortium-network": of_consortium(5, [*PARTITIONS, *CONFUSION, partitions.loss, consortium.kill_commands]),
+    "consortium-disks": of_consortium(5, DISKS + CORRUPTION),
+    "consortium-failpoints": of_consortium(4, [failpoints.fault_at(name, "crash") for name in consortium.FAILPOINTS]),
+    "consortium-disasters": of_consortium(4, [consortium.lose_every_disk, consortium.kill_commands, processes.storm] * 2),
+}
 # Beyond nine nodes, some hear of the catalog only through others.
 SCENARIOS["relays"] = Scenario(13, PROCESSES + PARTITIONS + [partitions.flapping] * 3, look_ups=True)
 

@@ -5,7 +5,7 @@ masks it. The versions' records say which requests each version has, and in whic
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -36,6 +36,28 @@ def owner(triple: str) -> str | None:
     return found[0] if found else None
 
 
+def placed(line: str, default_graph: str) -> tuple[str, str]:
+    if line.count(" ") == 2:
+        return default_graph, line
+    triple, graph = line.rsplit(" ", 1)
+    return graph[:-1].rsplit("/")[-1], triple
+
+
+def difference(expected: Rows, seen: Rows, fading: set[str]) -> str | None:
+    """Any rows of the `fading` donors may be missing."""
+    missing = [it for it in expected - seen if owner(it[1]) not in fading]
+    # A blank node of such a donor may have lost its tag already.
+    extra = [it for it in seen - expected if not (fading and "_:" in it[1] and owner(it[1]) in (None, *fading))]
+    if missing or extra:
+        return f"{len(missing)} rows are missing, as {missing[:2]}, and {len(extra)} extra, as {extra[:2]}"
+    return None
+
+
+def visible(rows: Rows, dataset: str | None, gone: set[str]) -> Rows:
+    meant = (it for it in rows.elements() if not dataset or it[0] in DATASET_GRAPHS)
+    return Counter(it for it in meant if owner(it[1]) not in gone)
+
+
 class Record:
     def __init__(self, events: list[Event], folder: Path) -> None:
         self.events = events
@@ -58,17 +80,20 @@ class Record:
     def erasures_between(self, start: float, end: float) -> set[str]:
         return {it["donor"] for it in self.of("erasure") if it["start"] < end and start < it["end"]}
 
-    def asserted(self, version: int) -> Rows:
+    def purges_between(self, start: float, end: float) -> bool:
+        return any(it["start"] < end and start < it["end"] for it in self.of("erasure", "purging"))
+
+    def asserted(self, version: int, drafted: Iterable[Event] = ()) -> Rows:
         """But for the filter."""
         heads: dict[str, str] = {}
         edits: dict[tuple[str, str], bool] = {}
-        for batch, first in self.added.items():
-            if (write := self.writes.get(batch)) and first <= version < self.withdrawn.get(batch, version + 1):
-                if write["kind"] == "release":
-                    heads[write["graph"]] = write["content"]
-                else:
-                    edits |= {(write["graph"], triple): adds for adds, triple in write["rows"]}
-        rows = Counter((graph, it) for graph, content in heads.items() for it in self.text(content).splitlines())
+        batches = (it for it, first in self.added.items() if first <= version < self.withdrawn.get(it, version + 1))
+        for write in (*(self.writes[it] for it in batches if it in self.writes), *drafted):
+            if write["kind"] == "release":
+                heads[write["graph"]] = write["content"]
+            else:
+                edits |= {(write["graph"], triple): adds for adds, triple in write["rows"]}
+        rows = Counter(placed(it, graph) for graph, content in heads.items() for it in self.text(content).splitlines())
         for row, adds in edits.items():
             rows[row] = int(adds)
         return +rows
@@ -94,15 +119,9 @@ def answers_are_exact(record: Record) -> Findings:
         if look["version"] > record.known_through or case in judged:
             continue
         judged.add(case)
-        rows = record.asserted(look["version"])
-        meant = (it for it in rows.elements() if not look["dataset"] or it[0] in DATASET_GRAPHS)
-        expected = with_inferences(Counter(it for it in meant if owner(it[1]) not in gone))
-        seen = record.seen(look)[0]
-        missing = [it for it in expected - seen if owner(it[1]) not in fading]
-        # A blank node of such a donor may have lost its tag already.
-        extra = [it for it in seen - expected if not (fading and "_:" in it[1] and owner(it[1]) in (None, *fading))]
-        if missing or extra:
-            yield f"{len(missing)} rows are missing, as {missing[:2]}, and {len(extra)} extra, as {extra[:2]}", [look]
+        expected = with_inferences(visible(record.asserted(look["version"]), look["dataset"], gone))
+        if wrong := difference(expected, record.seen(look)[0], fading):
+            yield wrong, [look]
 
 
 def erased_donors_stay_out(record: Record) -> Findings:
@@ -151,16 +170,16 @@ def drafts_are_whole(record: Record) -> Findings:
 
 
 def refusals_have_a_cause(record: Record) -> Findings:
-    """Nothing but an erasure is a cause here: a night never conflicts with curators."""
+    """Nothing but an erasure or a purge is a cause here: a night never conflicts with curators."""
     for event in record.of("release", "edit", "taking-back", "publication", "tag"):
         if event["is_done"]:
             continue
         if event["kind"] == "edit":
             has_cause = owner(event["rows"][0][1]) in record.erasures_between(0, event["end"])
         elif event["kind"] == "taking-back":
-            has_cause = bool(record.erasures_between(record.writes[event["batch"]]["start"], event["end"]))
+            has_cause = record.purges_between(record.writes[event["batch"]]["start"], event["end"])
         elif event["kind"] == "tag":
-            has_cause = bool(record.erasures_between(event["start"], event["end"]))
+            has_cause = record.purges_between(event["start"], event["end"])
         else:
             # A draft may not be published between the block of a donor and the deletion of their rows in it.
             begun = min(it["start"] for it in record.writes.values() if it["draft"] == event["draft"])
@@ -171,7 +190,7 @@ def refusals_have_a_cause(record: Record) -> Findings:
     for look in record.of("look"):
         # A tag outlives a purge, but its datasets do not.
         is_dropped = look["tag"] and look["dataset"] and look["status"] in (404, 410)
-        is_dropped = is_dropped and record.erasures_between(0, look["end"])
+        is_dropped = is_dropped and record.purges_between(0, look["end"])
         if look["status"] not in (None, 200, 503) and not is_dropped:
             yield f"a query gets {look['status']}", [look]
 

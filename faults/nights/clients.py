@@ -22,6 +22,7 @@ from . import dumps
 from .dumps import NAMESPACE, Dump, iri, row
 
 Event = dict[str, Any]
+Step = Callable[[random.Random], object]
 DONE, REFUSED = 0, 2
 TAGS_MAX = 3
 DATASET = "research"
@@ -52,9 +53,13 @@ class Clients:
         for dump in self.heads.values():
             self.release(dump, rng)
 
+    def steps(self) -> list[tuple[Step, float]]:
+        """What each client does again and again, and its longest pause in seconds."""
+        writers: list[tuple[Step, float]] = [(self.lab_night, 1), (self.clinic_night, 2), *[(self.correct, 1)] * 2]
+        return [*writers, (self.erase, 16), (self.tag, 12), (self.read, 0.5), (self.read, 0.5)]
+
     def start(self) -> None:
-        clients = [(self.lab_night, 1), (self.clinic_night, 2), (self.correct, 1), (self.correct, 1)]
-        for step, pause in [*clients, (self.erase, 16), (self.tag, 12), (self.read, 0.5), (self.read, 0.5)]:
+        for step, pause in self.steps():
             thread = threading.Thread(target=self._repeat, args=(step, pause, self.trial.side_rng()), daemon=True)
             self._threads.append(thread)
             thread.start()
@@ -64,22 +69,27 @@ class Clients:
         for thread in self._threads:
             thread.join()
 
-    def _repeat(self, step: Callable[[random.Random], object], pause: float, rng: random.Random) -> None:
+    def _repeat(self, step: Step, pause: float, rng: random.Random) -> None:
         with suppress(Unmet):
             while not self._stopped.wait(rng.uniform(0, pause)):
                 step(rng)
 
-    def _run(self, words: list[str]) -> tuple[int | None, str]:
-        cluster, start = self.trial.cluster, self.history.now()
+    def spawn(self, words: list[str]) -> subprocess.Popen[str]:
+        cluster, pipe = self.trial.cluster, subprocess.PIPE
         urls = ",".join(f"http://{it}" for it in random.sample(cluster.addresses, len(cluster.addresses)))
         settings = {"TESSERA_URL": urls, "TESSERA_TOKEN": cluster.token, "TESSERA_PATIENCE": str(DEADLINE)}
-        try:
-            done = subprocess.run(
-                [cluster.binary, *words], env=os.environ | settings, capture_output=True, text=True, timeout=DEADLINE
-            )
-            code, said = done.returncode, (done.stdout + done.stderr)[-800:]
-        except subprocess.TimeoutExpired:
-            code, said = None, "it has not ended"
+        return subprocess.Popen(
+            [cluster.binary, *words], env=os.environ | settings, stdout=pipe, stderr=pipe, text=True
+        )
+
+    def _run(self, words: list[str]) -> tuple[int | None, str]:
+        start = self.history.now()
+        with self.spawn(words) as process:
+            try:
+                said, code = "".join(process.communicate(timeout=DEADLINE))[-800:], process.returncode
+            except subprocess.TimeoutExpired:
+                process.kill()
+                code, said = None, "it has not ended"
         self.history.add("command", start=start, words=words, code=code, said=said)
         return code, said
 
@@ -144,10 +154,13 @@ class Clients:
         draft = f"night-{dump.number}"
         self.release(dump, rng, rng.choice(["files", "parts"]), draft)
         self.edit("notes", [(True, row("clinic", "sent", f'"{dump.number}"'))], draft)
-        if self.history.add("publication", **self.send(["draft", "publish", draft]), draft=draft)["is_done"]:
+        if self.publish_draft(draft):
             self.heads["clinic"] = dump
         else:
             self.send(["draft", "discard", draft])
+
+    def publish_draft(self, draft: str) -> bool:
+        return self.history.add("publication", **self.send(["draft", "publish", draft]), draft=draft)["is_done"]
 
     def edit(self, graph: str, rows: list[tuple[bool, str]], draft: str | None = None) -> Event:
         """Each row is added or else deleted. If they have a blank node, the update finds it by its tag."""
@@ -195,21 +208,30 @@ class Clients:
         tag = rng.choice(self.tags) if self.tags and rng.random() < 0.3 else None
         return self.look(rng.choice(self.trial.cluster.addresses), rng.choice([None, None, DATASET]), tag)
 
+    def token_for(self, _dataset: str | None) -> str:
+        return self.trial.cluster.token
+
     def look(self, node: str, dataset: str | None = None, tag: str | None = None) -> Event:
+        return self.history.add("look", **self.ask(node, dataset, tag))
+
+    def ask(self, node: str, dataset: str | None = None, tag: str | None = None, draft: str | None = None) -> Event:
         """Asks for all that is asserted in named graphs, and for what follows from it."""
         path = f"/datasets/{dataset}" * bool(dataset) + "/sparql?" + urlencode({"query": EVERYTHING})
-        headers = {"Authorization": f"Bearer {self.trial.cluster.token}", "Accept": "text/tab-separated-values"}
+        headers = {"Authorization": f"Bearer {self.token_for(dataset)}", "Accept": "text/tab-separated-values"}
         fields: Event = {"start": self.history.now(), "node": node, "dataset": dataset, "tag": tag, "status": None}
         connection = http.client.HTTPConnection(node, timeout=20)
         with suppress(OSError, http.client.HTTPException):
-            connection.request("GET", path + f"&version={tag}" * bool(tag), None, headers)
+            connection.request(
+                "GET", path + f"&version={tag}" * bool(tag) + f"&draft={draft}" * bool(draft), None, headers
+            )
             answer = connection.getresponse()
             text = answer.read()
             fields |= {"end": self.history.now(), "status": answer.status}
             if answer.status == 200:
                 content = self.history.keep_sent(b"\n".join(sorted(text.splitlines()[1:])))
                 fields |= {"version": int(answer.headers["Tessera-Version"]), "content": content}
+                fields["is_redacted"] = answer.getheader("Tessera-Redacted") == "true"
             else:
                 fields["said"] = text[:300].decode(errors="replace")
         connection.close()
-        return self.history.add("look", **fields)
+        return fields
