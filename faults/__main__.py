@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from . import data, history, report
+from . import data, history, report, tally
 from .progress import Progress, Unmet
 from .runner import ROOT, judge, run
 from .scenarios import PLANTED, SCENARIOS, SUITE
@@ -38,6 +38,16 @@ def soak(options):
     while time.monotonic() < end:
         outcomes += run_all(options, [(name, random.randrange(10**6)) for name in reversed(SCENARIOS)])
     return summed_up(outcomes)
+
+
+def promises(options):
+    """the scenarios that the list in PROMISES.md needs, and then a verdict on each promise"""
+    listed = tally.promises()
+    names = tally.scenarios(listed)
+    outcomes = run_all(options, [(name, options.seed) for name in names])
+    all_kept = summed_up(outcomes)
+    print(tally.verdicts(listed, dict(zip(names, outcomes))))
+    return all_kept
 
 
 def planted(options):
@@ -96,6 +106,7 @@ def main():
 
     command(suite).add_argument("scenarios", nargs="*", help=", ".join(SCENARIOS))
     command(soak).add_argument("--minutes", type=float, default=60)
+    command(promises)
     command(planted).add_argument("bugs", nargs="*", help=", ".join(PLANTED))
     loading = command(load)
     loading.add_argument("nodes", nargs="+", metavar="HOST:PORT")

@@ -7,6 +7,7 @@ import gzip
 import http.client
 import json
 import random
+import signal
 import subprocess
 import threading
 from contextlib import suppress
@@ -84,7 +85,7 @@ class Consortium(Clients):
             connection.request("GET", path, None, {"Authorization": f"Bearer {token or self.trial.cluster.token}"})
             answer = connection.getresponse()
             text = answer.read()
-            return answer.status, json.loads(text) if text.startswith(b"{") else None
+            return answer.status, json.loads(text) if answer.status == 200 and text.startswith(b"{") else None
         except (OSError, http.client.HTTPException):
             return None, None
         finally:
@@ -171,8 +172,20 @@ class Consortium(Clients):
                 self.send(["draft", "discard", batch])
 
     def publish_draft(self, draft: str) -> bool:
+        """If a command that was killed has published it, the next finds no draft. Its release then tells."""
         self.history.add("preview", **self.ask(self.any_node(random.Random()), draft=draft), draft=draft)
-        return super().publish_draft(draft)
+        words = ["draft", "publish", draft]
+        outcome = self.send(words)
+        if "there is no draft" in outcome["said"] and self.was_interrupted(words):
+            path, rng = "/batches/" + draft.replace("night", "clinic"), random.Random()
+            told = self.trial.progress.demand(
+                "a batch is told", [None], lambda _: self.get(self.any_node(rng), path)[1]
+            )
+            outcome["is_done"] = told.get("version", 0) > 0
+        return self.history.add("publication", **outcome, draft=draft)["is_done"]
+
+    def was_interrupted(self, words: list[str]) -> bool:
+        return any(it.get("words") == words and it["code"] == -signal.SIGKILL for it in list(self.history.events))
 
     def tag(self, rng: random.Random) -> None:
         if len(self.tags) == TAGS_MAX:

@@ -46,8 +46,10 @@ class Follower:
                 if line.startswith("T"):
                     rows = []
             end.cancel()
-            said = process.stderr.read()[-800:]
-        self.history.add("command", start=start, words=words, code=process.returncode, said=said)
+            said = process.stderr.read()
+        for _ in range(said.count("your copy is compared")):
+            self.history.add("lateness", start=start, dataset=self.dataset)
+        self.history.add("command", start=start, words=words, code=process.returncode, said=said[-800:])
 
     def apply(self, version: int, rows: list[str]) -> None:
         added, deleted = ({it[2:] for it in rows if it[0] == code} for code in "AD")
