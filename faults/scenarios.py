@@ -85,6 +85,7 @@ MEMBERSHIP = [
     operations.drain_amid_kills,
     operations.return_after_removal,
 ]
+TWO_COPIES = [disks.two_disks_lost, disks.both_copies_spoiled]
 CONFUSION = [disks.forgetful_voter, partitions.flapping]
 
 SUITE = {
@@ -325,7 +326,9 @@ SCENARIOS["nights-and-everything"] = of_nights(6, PROCESSES + OUTAGES + PARTITIO
 SCENARIOS |= {
     "consortium-processes": of_consortium(5, [*PROCESSES, *OUTAGES, consortium.kill_commands]),
     "consortium-network": of_consortium(5, [*PARTITIONS, *CONFUSION, partitions.loss, consortium.kill_commands]),
-    "consortium-disks": of_consortium(5, DISKS + CORRUPTION),
+    "consortium-disks": of_consortium(
+        5, [consortium.beyond_one_machine(it) if it in TWO_COPIES else it for it in DISKS + CORRUPTION]
+    ),
     "consortium-failpoints": of_consortium(4, [failpoints.fault_at(name, "crash") for name in consortium.FAILPOINTS]),
     "consortium-disasters": of_consortium(4, [consortium.lose_every_disk, consortium.kill_commands, processes.storm] * 2),
 }

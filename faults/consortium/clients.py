@@ -33,14 +33,17 @@ class Consortium(Clients):
         self.backups: list[Event] = []
         self.purged: list[str] = []
         self.next_record = 0
+        self.may_have_lost_tags = False
         # While this is held, no command starts, and no client picks a node.
         self.gate = threading.RLock()
+        self._untagging = threading.Lock()
         self._commands: list[subprocess.Popen[str]] = []
 
     def steps(self) -> list[tuple[Step, float]]:
         writers: list[tuple[Step, float]] = [(self.lab_night, 3), (self.clinic_night, 4), (self.registry_night, 3)]
         writers += [(self.correct, 2), (self.correct, 2), (self.write_erased_donor, 10)]
         operator: list[tuple[Step, float]] = [(self.erase, 50), (self.purge, 50), (self.tag, 30), (self.back_up, 30)]
+        operator.append((self.delete_lost_tags, 2))
         readers: list[tuple[Step, float]] = [(self.read, 1), (self.read, 1), (self.export, 6), (self.intrude, 10)]
         return [*writers, *operator, *readers, *((it.follow, 15) for it in self.followers), (self.read_records, 1)]
 
@@ -59,6 +62,14 @@ class Consortium(Clients):
         with self.gate:
             self._commands.append(super().spawn(words))
             return self._commands[-1]
+
+    def send(self, *commands: list[str]) -> Event:
+        """An operator whose purge is refused for a lost tag does as the error says."""
+        outcome = super().send(*commands)
+        if not outcome["is_done"] and self.may_have_lost_tags and "--drop-tags" in outcome["said"]:
+            self.delete_lost_tags(random.Random())
+            return super().send(*commands) | {"start": outcome["start"]}
+        return outcome
 
     def interrupt(self, share: float, rng: random.Random) -> None:
         """Kills commands. Their clients repeat them."""
@@ -85,7 +96,7 @@ class Consortium(Clients):
             connection.request("GET", path, None, {"Authorization": f"Bearer {token or self.trial.cluster.token}"})
             answer = connection.getresponse()
             text = answer.read()
-            return answer.status, json.loads(text) if answer.status == 200 and text.startswith(b"{") else None
+            return answer.status, json.loads(text) if answer.status == 200 and text.startswith((b"{", b"[")) else None
         except (OSError, http.client.HTTPException):
             return None, None
         finally:
@@ -188,10 +199,23 @@ class Consortium(Clients):
         return any(it.get("words") == words and it["code"] == -signal.SIGKILL for it in list(self.history.events))
 
     def tag(self, rng: random.Random) -> None:
-        if len(self.tags) == TAGS_MAX:
-            name = self.tags.pop(0)
-            self.history.add("untag", **self.send(["tag", name, "--delete"]), tag=name)
+        for name in self.tags[: -TAGS_MAX + 1]:
+            self.untag(name)
         super().tag(rng)
+
+    def untag(self, name: str) -> None:
+        with self._untagging:
+            if name in self.tags:
+                self.tags.remove(name)
+                words = ["tag", name, "--delete"]
+                outcome = super().send(words)
+                outcome["is_done"] |= self.was_interrupted(words)
+                self.history.add("untag", **outcome, tag=name)
+
+    def delete_lost_tags(self, rng: random.Random) -> None:
+        if self.may_have_lost_tags:
+            for name in self.get(self.any_node(rng), "/lost-tags")[1] or []:
+                self.untag(name)
 
     def export(self, rng: random.Random) -> None:
         """A tagged version or a recent one, as the quads that it asserts."""
@@ -216,15 +240,8 @@ class Consortium(Clients):
         if rng.random() < 0.5 or not self.withdraw(batch):
             self.edit("notes", [(False, note)])
         life = [start, self.history.now()]
-        can = (
-            "--keep-tags"
-            in subprocess.run(
-                [self.trial.cluster.binary, "admin", "purge", "-h"], capture_output=True, text=True
-            ).stdout
-        )
-        if self.history.add("purging", **self.send(["admin", "purge", *["--keep-tags"] * can]), word=word, life=life)[
-            "is_done"
-        ]:
+        outcome = self.send(["admin", "purge", "--keep-tags"])
+        if self.history.add("purging", **outcome, word=word, life=life)["is_done"]:
             self.purged.append(word)
             with self.gate:
                 node = rng.choice(self.trial.nodes)

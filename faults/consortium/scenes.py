@@ -1,6 +1,7 @@
 """How a trial of the consortium begins and ends, and the faults that only it has."""
 
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from ..kinds.purges import files_with
@@ -53,6 +54,16 @@ def kill_commands(t: Trial) -> None:
         t.strike("kill of commands")
         clients_of(t).interrupt(0.5, rng)
         time.sleep(rng.uniform(0, 3))
+
+
+def beyond_one_machine(fault: Callable[[Trial], None]) -> Callable[[Trial], None]:
+    """A fault that destroys both copies of a segment may take a tagged version, which nothing can compute again."""
+
+    def strike(t: Trial) -> None:
+        clients_of(t).may_have_lost_tags = True
+        fault(t)
+
+    return strike
 
 
 def restore(t: Trial, size: int, place: Path, last_seen: int) -> None:
