@@ -26,6 +26,7 @@ from itertools import count, cycle
 from pathlib import Path
 
 FILE_TRIPLES = 50_000_000
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 SOURCE = "https://purl.proteins.example/dump"
 LOG_FILTER = "info,openraft=off,tessera::audit=off,tessera::rounds=debug"
 SAMPLE_SECONDS, POLL_SECONDS, LOAD_SECONDS = 0.5, 0.1, 60
@@ -83,7 +84,10 @@ def usage(folder: Path) -> Counter[str]:
 
 
 def usage_by_process(node: int) -> Counter[str]:
-    """The CPU of the node, of its reasoning processes and of this machine's clients, in hundredths of a second."""
+    """The CPU of the node, of its reasoning processes and of this machine's clients, in hundredths of a second.
+
+    Also the memory of the first two, without mapped files.
+    """
     used, callers = Counter[str](), {node: "reasoner", os.getpid(): "clients"}
     for path in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):
@@ -96,6 +100,9 @@ def usage_by_process(node: int) -> Counter[str]:
                 used["node"] += own
             elif parent in callers:
                 used[callers[parent]] += own
+            if node in (process, parent):
+                resident, shared = map(int, path.with_name("statm").read_text().split()[1:3])
+                used["node_mib" if process == node else "reasoner_mib"] += (resident - shared) * PAGE_BYTES >> 20
     return used
 
 
