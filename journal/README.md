@@ -277,4 +277,5 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The outside checks of release 0.2](release-check.md)
 - [Checks of the promises](promise-checks.md)
 - [An upgrade from 0.2](upgrade.md)
+- [Upgrading real data to 0.6](upgrade-to-0.6.md)
 - [The bugs that have been fixed since](bugs/README.md), each in a file: how it showed, its cause, its fix, its test and the cost. The manual has [those still open](../docs/known-issues.md).

@@ -35,3 +35,20 @@ Every command of the guides worked at the first try. The mistakes were in senten
 - "`tessera report` says what a stalled run waits for." Only `tessera run`, the status and the JSON do.
 
 So the tests keep commands, messages and links true, but not the prose. Of the runbooks, we followed those for missing voters, a lost batch and too few machines on real nodes. The others rest on the old pages and the source.
+
+## Shorter again, for 0.6
+`docs/` had 51,691 words at 0.5, by `wc -w`, and 59,851 once sources, corrections, tables and the new erasure were in. It had to end below the first.
+
+| what was done | words, about |
+|---|--:|
+| The page of commands describes an option once, and names it under the other commands. | -1,700 |
+| The pages for contributors lose what the code states: most failpoints, the table of planted bugs, the constants of slow links. | -2,100 |
+| Loading and drafts lose their tables of cases. The imports' table followed from one sentence: an import is a release of its own graph. | -950 |
+| The steps from 0.3 move to the changelog, and the method of old figures to [their entry](earlier-figures.md#timing-deletions-on-many-machines). This only moves words. | -900 |
+| The pages on erasing are rewritten. | -700 |
+| Sentences that two pages had, and small cuts in 25 others. | -2,500 |
+
+We guessed that repeated options were a third of the page of commands. They were a fifth. `wc` counts a table's bars as words, so lists in place of that page's tables would have "saved" 700 more. We left that, and checked that the manual is shorter without the bars too.
+The table of failpoints had to stay, since the fault tests read it.
+
+Reading found three stale sentences that no test could: sizing said that a backup lacks `init --partitions`, which a restore does bring back; a purge was still called a rebuild; and a lost link was said to take its whole clique apart.
