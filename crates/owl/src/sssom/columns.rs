@@ -36,6 +36,8 @@ enum Range {
     Entity,
     EntityType,
     Number,
+    /// A number from 0 to 1. So a comma in it can only be the decimal sign of a spreadsheet.
+    Fraction,
     Date,
 }
 
@@ -84,7 +86,8 @@ impl Column {
     }
 
     fn value(&self, text: &str, prefixes: &Prefixes) -> Option<Node> {
-        let typed = |datatype| Node::term(Literal::new_typed_literal(text, standard(datatype)));
+        let typed = |text: &str, datatype| Node::term(Literal::new_typed_literal(text, standard(datatype)));
+        let number = |text: &str| text.parse().is_ok_and(f64::is_finite).then(|| typed(text, "xsd:double"));
         match self.range {
             Range::Text => None,
             Range::Entity => entity(text, prefixes).map(Node::term),
@@ -92,10 +95,11 @@ impl Column {
                 let known = ENTITY_TYPES.iter().find(|it| it.0 == text);
                 entity(known.map_or(text, |it| it.1), prefixes).map(Node::term)
             }
-            Range::Number => text.parse().is_ok_and(f64::is_finite).then(|| typed("xsd:double")),
+            Range::Number => number(text),
+            Range::Fraction => number(&text.replace(',', ".")),
             Range::Date => {
                 let shape = text.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it });
-                shape.eq(*b"0000-00-00").then(|| typed("xsd:date"))
+                shape.eq(*b"0000-00-00").then(|| typed(text, "xsd:date"))
             }
         }
     }
@@ -120,7 +124,7 @@ fn range_of(name: &str) -> Option<(Range, bool)> {
         (Range::Entity, true, "author_id reviewer_id creator_id curation_rule subject_match_field object_match_field \
             subject_preprocessing object_preprocessing"),
         (Range::EntityType, false, "subject_type object_type"),
-        (Range::Number, false, "confidence similarity_score"),
+        (Range::Fraction, false, "confidence similarity_score"),
         (Range::Date, false, "mapping_date publication_date"),
     ];
     RANGES.iter().find(|it| it.2.split(' ').any(|it| it == name)).map(|it| (it.0, it.1))

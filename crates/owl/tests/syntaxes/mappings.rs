@@ -94,7 +94,7 @@ fn the_other_columns_and_what_the_metadata_says_of_all_rows_annotate_the_mapping
         subject_id\tpredicate_id\tobject_id\tpredicate_modifier\tmapping_justification\tconfidence\tauthor_id\tmapping_date\t\
         subject_type\tcomment\tweight\tLab Note\n\
         A:1\tA:p\tA:2\t\tsemapv:LexicalMatching\t0.25\tA:ann|http://b/bo\t2020-02-29\towl class\ta|b\t2\tseen\n\
-        A:1\tA:p\tA:3\tNot\tsemapv:ManualMappingCuration\t0,9\torcid:1\t29/02/2020\t\t\t\t\n";
+        A:1\tA:p\tA:3\tNot\tsemapv:ManualMappingCuration\t0,9\torcid:1\t29/02/2020\t\t\t1,000\t\n";
     let turtle = "PREFIX : <https://w3id.org/sssom/> PREFIX A: <http://a/> PREFIX owl: <http://www.w3.org/2002/07/owl#>
         PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
         PREFIX semapv: <https://w3id.org/semapv/vocab/> PREFIX pav: <http://purl.org/pav/>
@@ -104,7 +104,8 @@ fn the_other_columns_and_what_the_metadata_says_of_all_rows_annotate_the_mapping
             pav:authoredOn '2020-02-29'^^xsd:date ; :subject_type owl:Class ; rdfs:comment 'a|b' ; A:weight '2'^^xsd:double ;
             <http://sssom.invalid/lab_note> 'seen' .
         [] a owl:NegativePropertyAssertion ; owl:sourceIndividual A:1 ; owl:assertionProperty A:p ; owl:targetIndividual A:3 ; COMMON ;
-            :mapping_justification semapv:ManualMappingCuration ; :confidence '0,9' ; pav:authoredBy 'orcid:1' ; pav:authoredOn '29/02/2020' .";
+            :mapping_justification semapv:ManualMappingCuration ; :confidence '0.9'^^xsd:double ; A:weight '1,000' ;
+            pav:authoredBy 'orcid:1' ; pav:authoredOn '29/02/2020' .";
     let common = ":mapping_tool 'match, 2' ; :subject_match_field rdfs:label, <http://www.w3.org/2004/02/skos/core#altLabel>";
     assert_eq!(
         read(table, Format::Sssom).unwrap(),
