@@ -65,6 +65,7 @@ The price is that the whole release passes through one command and one node. Ove
 0.5 recognised an old `ingest` by the shape of its requests, and missed some. Now a command says its release in `User-Agent`, and a node refuses an older one.
 0.3 and 0.4 send no such header. They were first left to be plain clients, as curl is, but then the command of 0.3 saved a file a second time, and that of 0.4 could apply one anew over an edit.
 So a `PUT` under an id of the form that the command derives must have a `User-Agent`. `/sparql` takes any release, since a `SERVICE` of an older cluster sends the same header.
+`GET /admin/backup` has a like check. It looks like code for old commands, but it turns them away: that of 0.4 would write only the fields that it knows, and call the backup whole. So it stays.
 
 ## A plain file that races a first release
 The state machine knows no sources, since it reads no volume. So it counts replacements, and refuses a plain file that was checked under another count. The node then checks again.

@@ -89,7 +89,7 @@ fn describe(catalog: &Catalog, name: &str, draft: &Draft) -> api::Draft {
     }
 }
 
-/// Whether two ids are those of one draft. A client may still have the one that release 0.4 showed.
+/// Whether two ids are those of one draft. Either may be its public id, which is what a client or a restore gives.
 fn are_same(catalog: &Catalog, one: u64, other: u64) -> bool {
     public_draft_id(catalog.cluster, one) == public_draft_id(catalog.cluster, other)
 }
