@@ -7,7 +7,8 @@ const READS_A_CLOSURE = /^(sparql|explain|graphs|prefixes|status|validation|vers
 /** The datasets that the token is confined to, if it is, and the one that is shown. */
 export const datasets = { all: undefined, shown: undefined };
 
-export const rights = { mayWrite: false };
+/** Undefined until the node has told. */
+export const rights = { mayWrite: undefined };
 
 /** The dataset that the sender of a link was looking at. */
 export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");

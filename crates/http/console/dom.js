@@ -52,6 +52,12 @@ export function actions(named) {
   return html("div", {}, bar, trouble);
 }
 
+/** For `work` that cannot be undone: `ask` shows a `warning` in `place`, with a button of this `name` that does it. */
+export function askingFirst(warning, name, work) {
+  const place = html("div", {});
+  return { place, ask: () => place.replaceChildren(note(warning), actions({ [name]: work, "Keep it": () => place.replaceChildren() })) };
+}
+
 /** A narrow screen has room for so many columns. Of a table with more, it shows each row as a paragraph. */
 const COLUMNS_NARROW = 3;
 

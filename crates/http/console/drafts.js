@@ -2,7 +2,7 @@
 
 import { discard, get, publish, send, untilRun } from "./api.js";
 import { overview } from "./changes.js";
-import { actions, badge, card, count, html, later, note, table, tell } from "./dom.js";
+import { actions, askingFirst, badge, card, count, html, later, note, table, tell } from "./dom.js";
 import { nameAsIn } from "./names.js";
 import { objections } from "./objections.js";
 import { newConflicts } from "./sources.js";
@@ -30,8 +30,7 @@ export async function draftPage(status, name) {
   }
   const drop = () => discard(shown).then(() => leave(`Draft ${name} is discarded.`));
   const rebase = async () => untilRun(await send("POST", `runs?draft=${name}`)).then(() => tell(`Draft ${name} is now on the latest version.`));
-  const sure = html("div", {});
-  const askFirst = () => sure.replaceChildren(note("Its changes cannot be brought back."), actions({ "Discard it for good": drop, "Keep it": () => sure.replaceChildren() }));
+  const { ask, place } = askingFirst("Its changes cannot be brought back.", "Discard it for good", drop);
 
   const stack = (...cards) => html("div", { class: "stack" }, cards);
   const wrong = objections(sides).then((cards) => stack(cards.length > 0 ? cards : note("It brings no contradiction, and no violation of any shapes.")));
@@ -39,7 +38,7 @@ export async function draftPage(status, name) {
   const report = wrong.then(() => get(`drafts/${encodeURIComponent(name)}`)).then(({ run }) => run && get(`runs/${run}?wait_ms=60000&wait_for=changes`));
   return [
     html("div", { class: "heading" }, html("h1", {}, `Draft ${name}`), note(`on version ${base} · begun ${date(begun)} by ${owner}`)),
-    html("div", {}, actions({ Publish: makeLive, Discard: askFirst, ...(base < status.version && { [`Move it onto version ${status.version}`]: rebase }) }), sure),
+    html("div", {}, actions({ Publish: makeLive, Discard: ask, ...(base < status.version && { [`Move it onto version ${status.version}`]: rebase }) }), place),
     later(wrong),
     later(report.then((it) => newConflicts(it?.changes))),
     later(overview(name, sides)),

@@ -1,6 +1,6 @@
 // Correcting or deleting an asserted triple. Each edit is a SPARQL update in a draft of its own, which is shown before it is published.
 
-import { ASSERTED, datasets, discard, freshName, get, inFull, publish, select, send, untilRun, update, values } from "./api.js";
+import { ASSERTED, datasets, discard, freshName, get, inFull, publish, rights, select, send, untilRun, update, values } from "./api.js";
 import { editCards } from "./changes.js";
 import { actions, attempt, badge, count, failure, html, note, tell, unfolding } from "./dom.js";
 import { isBlank, isResource, literal, shorten } from "./names.js";
@@ -12,7 +12,8 @@ const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple'
 const BUILT_ON = "Nothing was undone, as somebody has changed the same triples since.";
 const VERSION_GONE = "Nothing was saved, as the version that this page shows is no longer kept. Load this page again.";
 
-export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
+/** The page of a batch is closed to a reader. */
+export const batchLink = (batch) => (rights.mayWrite === false ? batch : html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch));
 
 /** What an update did, and a way to undo it. */
 function outcomeOf({ batch, version, added, deleted, still_holding: stillHolding }) {

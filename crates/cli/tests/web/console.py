@@ -139,6 +139,7 @@ def versions(page):
     expect(row(page, MARKUP, "owl-horst")).to_be_visible()
     admin(page, "DELETE", "batches/links")
     expect(row(page, "links", "withdrawn from version 3")).to_be_visible()
+    expect(page.locator("main a[href^='#batch/']")).to_have_count(0)
 
 
 def queries(page):

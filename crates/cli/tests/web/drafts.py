@@ -169,9 +169,27 @@ def a_correction_is_listed_with_its_reason_and_retired_once_it_is_in_conflict(pa
     expect(conflicts).to_contain_text(f"Åse saw it {MARKUP}")
     look(page, "corrections")
     press(page, "Retire")
+    press(page, "Keep it")
+    press(page, "Retire")
+    press(page, "Retire it for good")
     expect(page.locator("#outcome")).to_contain_text("the correction is retired")
     expect(conflicts).to_contain_text("None.")
     assert not sparql(page, query="ASK { :vial :rack 'lower' }")["boolean"]
+
+
+def a_source_of_several_graphs_has_the_corrections_of_them_all(page):
+    for source, graphs in [("registry", ["x:born", "x:died"]), ("clinic", ["x:seen"])]:
+        quads = "".join(f'<x:ada> <x:year> "1950" <{graph}> .\n' for graph in graphs)
+        url = f"{URL}batches/{source}?replace=true&source={source}"
+        answer = page.request.put(url, data=quads, headers={"Content-Type": "application/n-quads"})
+        assert answer.ok, answer.text()
+        for graph in graphs:
+            sparql(page, update=f'INSERT DATA {{ GRAPH <{graph}> {{ <x:ada> <x:year> "1951" }} }}')
+    page.get_by_role("link", name="Sources").click()
+    page.get_by_role("link", name="registry").first.click()
+    changes = page.locator("section", has_text="Applying").locator("td[data-heading=change]")
+    expect(changes).to_contain_text(["1951 in x:born", "1951 in x:died"])
+    expect(changes).to_have_count(2)
 
 
 STEPS = [
@@ -182,6 +200,7 @@ STEPS = [
     a_draft_is_moved_on_and_published,
     a_correction_is_listed_with_its_reason_and_retired_once_it_is_in_conflict,
     versions_go_back_to_the_first,
+    a_source_of_several_graphs_has_the_corrections_of_them_all,
 ]
 
 main(STEPS)
