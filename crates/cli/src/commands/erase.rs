@@ -146,13 +146,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     tessera_failpoints::failpoint("erase-after-purge");
     let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), None))?;
     check_erased(&left, &progress)?;
-    for version in tagged_versions()? {
-        let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
-        ensure!(
-            left.is_empty(),
-            "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"
-        );
-    }
+    tagged_versions()?.into_iter().try_for_each(|version| check_redacted(&client, &terms, version))?;
     ensure!(
         too_long.is_empty(),
         "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"
@@ -238,6 +232,15 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
         } else {
             ". If those longer terms mean the same person, erase them too, or reword them and purge"
         }
+    );
+    Ok(())
+}
+
+fn check_redacted(client: &Client, terms: &[String], version: u64) -> anyhow::Result<()> {
+    let left = mentions(client, terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
+    ensure!(
+        left.is_empty(),
+        "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"
     );
     Ok(())
 }
