@@ -71,6 +71,10 @@ pub struct Traces {
     pub ages: std::sync::Arc<[u64]>,
     /// If it is a release: what it and those before it have shown to belong to erased people, as lists of the filter.
     pub learnt: Vec<std::sync::Arc<crate::Setting>>,
+    /// If it is a release of several senders: the number of each one's rows, and the sum of their keyed hashes. So a retry needs no other sender.
+    pub parts: std::sync::Arc<[[u64; 2]]>,
+    /// If it only keeps the id of an unchanged release, the id of the head that had the same rows.
+    pub same_as: Option<Box<str>>,
 }
 
 impl Traces {
@@ -223,7 +227,7 @@ impl Reach {
 }
 
 /// A hash of the rows that a batch was sent with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyedHash {
     /// Drawn for this batch, and never shown to its sender.
     pub key: [u8; 16],

@@ -148,6 +148,7 @@ impl Ordering {
                 | D::RestoreInDraft { .. }
                 | D::NoteRefusal { .. }
                 | D::NoteSeen { .. }
+                | D::NoteConflict { .. }
                 | D::RewriteDrafts { .. },
             )
             | C::Settings(S::NoteArchive { .. })

@@ -56,6 +56,9 @@ impl Uploads {
         }
         // The first try may have ended between the catalog's yes and the history files.
         self.node.consensus.confirm_history(Some(id)).await?;
+        if let Some(draft) = draft {
+            Box::pin(self.compare_if_late(draft, id)).await?;
+        }
         Ok(batch.acknowledgement(id))
     }
 

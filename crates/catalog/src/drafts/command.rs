@@ -54,6 +54,8 @@ pub enum DraftCommand {
     RestoreInDraft { job: JobId, key: String, chunks: Vec<NewChunk> },
     /// Records what the purge of `run` has found out about these batches of the draft with this name and id.
     NoteSeen { run: u64, draft: String, id: u64, seen: Vec<(String, tessera_api::Seen)> },
+    /// A `batch` that came [too late](crate::Catalog::is_late_for_purge) for a purge to compare it has a conflict.
+    NoteConflict { draft: String, id: u64, batch: String },
     /// Records what the purge of `run` is to leave of those [batches of drafts](crate::Catalog::drafts_to_rewrite) that change. Closes the job.
     RewriteDrafts { job: JobId, run: u64, stamp: u64, batches: Vec<(crate::DraftBatchKey, Vec<Remaining>)> },
 }
@@ -127,6 +129,9 @@ impl Catalog {
                 return Err(Refusal::Superseded);
             }
             C::NoteSeen { draft, id, seen, .. } => self.note_seen(draft, *id, seen),
+            C::NoteConflict { draft, id, batch } => {
+                self.change_seen(draft, *id, batch, |seen| seen.has_conflict = true)
+            }
             C::RewriteDrafts { job, run, stamp, batches } => {
                 self.rewrite_drafts(*job, (*run, *stamp), batches)?
             }

@@ -2,6 +2,9 @@
 //!
 //! A rewritten batch keeps the rows that remove something from the live graphs. So its record says that it was purged in version 0, which
 //! makes it final, and yet has a later purge carry out those removals.
+//!
+//! A batch that comes while a purge runs is *late*. The request that saves it compares it with the live edits before it answers. If the purge
+//! publishes sooner, the batch counts as one that has come after it, on the new base.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,6 +72,13 @@ impl Catalog {
         Some((purge.stamp, batches))
     }
 
+    /// Whether the batch `id` has come to the draft of this `name` since a purge was accepted that has yet to publish.
+    pub fn is_late_for_purge(&self, name: &str, id: &str) -> bool {
+        self.drafts.purge.as_ref().zip(self.drafts.open.get(name)).is_some_and(|(purge, draft)| {
+            draft.positions.get(id).is_some_and(|at| at >= purge.counts.get(&draft.id).unwrap_or(&0))
+        })
+    }
+
     pub(crate) fn accept_purge_of_drafts(&mut self) {
         let counts =
             BTreeMap::from_iter(self.drafts.open.values().map(|draft| (draft.id, draft.changes.len())));
@@ -133,7 +143,8 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn publish_purge_of_drafts(&mut self) {
+    /// For a purge of the live batches up to the sequence `through`.
+    pub(crate) fn publish_purge_of_drafts(&mut self, through: u64) {
         let Some(purge) = self.drafts.purge.take() else { return };
         if !purge.counts.is_empty() {
             self.drafts.last_purge = Some(self.new_link_of_job());
@@ -150,6 +161,9 @@ impl Catalog {
                 batch.purged = Some(Purged { triples_sent: old.triples(), triples_left, version: Some(0) });
             }
             self.draft_mut(name).erase_quotes(count);
+            for (id, _) in draft.positions.iter().filter(|(_, at)| **at >= count) {
+                self.change_seen(name, draft.id, id, |seen| seen.compared_through = through);
+            }
         }
     }
 

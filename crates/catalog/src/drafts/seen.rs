@@ -21,9 +21,15 @@ impl Catalog {
     /// Changes what some batches of a draft have seen, as far as it still has them.
     pub(super) fn note_seen(&mut self, name: &str, id: u64, seen: &[(String, Seen)]) {
         for (batch, seen) in seen {
-            if self.draft(name).is_ok_and(|it| it.id == id && it.batch(batch).is_some()) {
-                self.draft_mut(name).batch_mut(batch).0.source.traces.seen = Some(seen.clone().into());
-            }
+            self.change_seen(name, id, batch, |old| {
+                *old = Seen { has_conflict: old.has_conflict || seen.has_conflict, ..seen.clone() };
+            });
+        }
+    }
+
+    pub(super) fn change_seen(&mut self, name: &str, id: u64, batch: &str, change: impl FnOnce(&mut Seen)) {
+        if self.draft(name).is_ok_and(|it| it.id == id && it.batch(batch).is_some()) {
+            change(self.draft_mut(name).batch_mut(batch).0.source.traces.seen.get_or_insert_default());
         }
     }
 }

@@ -348,7 +348,7 @@ impl Catalog {
         }
         self.erase_sources(through, &sealed_graphs);
         self.replace_volumes(volumes, version);
-        self.publish_purge_of_drafts();
+        self.publish_purge_of_drafts(through);
         self.inputs.purge = None;
         self.settings.tags().clone().keys().filter(|_| !keeps_tags).for_each(|tag| self.forget_tag(tag, 0));
         self.keep_only_clean_tags();

@@ -230,6 +230,81 @@ fn the_senders_of_a_release_that_is_not_saved_never_all_succeed() {
 }
 
 #[test]
+fn each_sender_learns_by_itself_that_its_release_was_saved() {
+    // (the last sender's node, the options, the night before)
+    for (failpoint, options, before) in [
+        ("", "", 0),
+        ("upload-after-save=crash", "", 0),
+        ("upload-after-save=crash", "--draft night", 0),
+        ("", "--again", 0),
+        ("", "", 1),
+    ] {
+        let (mut site, case) = (Site::start(1), format!("{failpoint} {options} {before}"));
+        site.send_dump(before, "--id before");
+        site.restart(0, failpoint);
+        let files = [site.dump(1), site.dump(2)];
+        let part = |files: &[String], part: usize| {
+            format!(
+                "{REPLACE} {options} --release night --part {part}/3 {}",
+                files[2 * part..][..2].join(" ")
+            )
+        };
+        (0..2).for_each(|it| assert!(site.ok(&part(&files[0], it), "").contains("waits for")));
+        let last = part(&files[0], 2);
+        let last = site.command(&crate::arguments(&last, "")).env("TESSERA_PATIENCE", "0").output();
+        assert!(last.unwrap().status.success() || !failpoint.is_empty(), "{case}");
+        for step in ["sources", "admin purge"] {
+            site.restart(0, "");
+            site.ok(step, "");
+            for number in [1, 0, 2] {
+                assert!(site.fails(&part(&files[1], number), "").contains("other content"), "{case}");
+                assert!(site.ok(&part(&files[0], number), "").contains("already saved"), "{case}");
+            }
+        }
+        assert!(site.fails(&part(&files[0], 0).replace("0/3", "0/2"), "").contains("other content"));
+        if options.contains("draft") {
+            site.ok("draft publish night", "");
+            assert!(site.ok(&part(&files[0], 1), "").contains("already saved"));
+        }
+        site.assert_holds(1);
+    }
+}
+
+#[test]
+fn the_retry_of_an_unchanged_release_is_not_told_of_other_rows() {
+    let site = Site::start(1);
+    for (night, id) in [(0, "monday"), (1, "tuesday"), (1, "wednesday")] {
+        site.send_dump(night, &format!("--id {id}"));
+    }
+    assert!(site.send_dump(1, "--id wednesday").contains("already saved as batch tuesday"));
+    site.ok("withdraw tuesday", "");
+    let retry = format!("{REPLACE} --id wednesday {}", site.dump(1).join(" "));
+    assert!(site.fails(&retry, "").contains("has since been replaced or withdrawn"));
+    site.assert_holds(0);
+}
+
+#[test]
+fn a_retry_that_overtakes_its_first_try_is_no_other_content() {
+    let mut site = Site::start(3);
+    site.send_dump(0, "");
+    site.restart(0, "upload-before-save=sleep:3000@1");
+    let whole = site.directory().join("whole.nt");
+    std::fs::write(&whole, String::from_iter((0..ENTRIES).map(|it| entry(it, 1)))).unwrap();
+    let send = |node| {
+        site.ok(
+            &format!("{REPLACE} --again --id night --url {}", site.url(node, "")),
+            whole.to_str().unwrap(),
+        )
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| send(0));
+        wait_until("it has been compared", || site.log(0).contains("failpoint upload-before-save"));
+        send(1);
+    });
+    site.assert_holds(1);
+}
+
+#[test]
 fn a_release_that_another_overtakes_is_compared_again() {
     for overtaking in ["withdraw night-1", "release"] {
         let mut site = Site::start(1);

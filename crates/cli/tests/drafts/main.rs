@@ -109,6 +109,13 @@ impl Site {
         answer.json()
     }
 
+    /// Kills a node, and starts it with these `failpoints`.
+    fn restart(&mut self, node: usize, failpoints: &str) {
+        self.kill(node);
+        self.start_node(node, &[("TESSERA_FAILPOINTS", failpoints)]);
+        self.wait_ready();
+    }
+
     fn latest(&self) -> u64 {
         self.json("GET", "/versions/latest")["version"].as_u64().unwrap()
     }

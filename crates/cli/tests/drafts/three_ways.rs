@@ -1,5 +1,7 @@
 //! A publication overwrites no change that its draft has not seen.
 
+use tessera_testkit::cluster::wait_until;
+
 use crate::Site;
 
 impl Site {
@@ -97,6 +99,31 @@ fn an_edit_is_not_published_over_one_that_its_draft_has_not_seen() {
             false => assert!(site.fails("draft publish review", "").contains("has not seen"), "{steps}"),
         }
         assert_eq!(site.in_the_lab(), left, "{steps}");
+    }
+}
+
+#[test]
+fn an_edit_that_comes_while_a_purge_runs_is_compared_like_any_other() {
+    for (late, is_published, left) in [
+        ("draft note b", true, "cy"),
+        ("draft add ben, draft delete cy", true, "ben"),
+        ("draft delete ann", true, "cy"),
+        ("draft add ann", false, "cy"),
+        ("draft add ben, draft add ann, draft note b", false, "cy"),
+    ] {
+        let mut site = Site::start(1);
+        site.play("add dee, add cy, add ann, draft note a, delete ann, delete dee");
+        site.restart(0, "purge-before-rewrite=sleep:600000");
+        let purge = site.json("POST", "/admin/purge")["run"].clone();
+        wait_until("the purge has compared the draft", || site.log(0).contains("failpoint purge-before"));
+        site.play(late);
+        site.restart(0, "");
+        wait_until("the purge ends", || site.json("GET", &format!("/runs/{purge}"))["state"] == "published");
+        match is_published {
+            true => _ = site.ok("draft publish review", ""),
+            false => assert!(site.fails("draft publish review", "").contains("batch ann"), "{late}"),
+        }
+        assert_eq!(site.in_the_lab(), left, "{late}");
     }
 }
 

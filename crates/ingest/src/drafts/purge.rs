@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessera_api::HashedMasks;
-use tessera_catalog::{Catalog, DraftBatchKey, DraftCommand, NewChunk, Purpose, Remaining, ToRewrite};
+use tessera_catalog::{
+    Catalog, DraftBatchKey, DraftCommand, NewChunk, Purpose, Remaining, ToRewrite, is_scratch_draft,
+};
 use tessera_node::Error;
 use tessera_node::priority::spawn_in_background;
 use tessera_rdf::{Action, Band, Chunk};
@@ -126,6 +128,26 @@ async fn compare(
             .await?;
     }
     Ok(())
+}
+
+impl Uploads {
+    /// Compares the batch `id`, which a `draft` has saved, if it is [late](Catalog::is_late_for_purge) for a purge. Only then may it be acknowledged.
+    pub(crate) async fn compare_if_late(&self, draft: &str, id: &str) -> Result<(), Error> {
+        let catalog = self.node.consensus.local();
+        if is_scratch_draft(draft) || !catalog.is_late_for_purge(draft, id) {
+            return Ok(());
+        }
+        let mut own = self.own_batches(&catalog, draft).await?;
+        own.retain(|((batch, record), _)| batch == id || record.source.release() == Some(id));
+        // A failure has the sender try again, and by then the purge may be over.
+        if let Some(conflict) = self.conflict_of(&catalog, draft, own, 0).await.map_err(Error::unavailable)? {
+            let (id, batch) = (catalog.draft(draft)?.id, conflict.batch);
+            self.node
+                .propose(DraftCommand::NoteConflict { draft: draft.to_owned(), id, batch }.into())
+                .await?;
+        }
+        Ok(())
+    }
 }
 
 impl Rewriter<'_> {

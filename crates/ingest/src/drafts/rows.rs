@@ -127,7 +127,17 @@ impl Uploads {
         draft: &str,
         checked: u64,
     ) -> Result<Option<EditConflict>, Error> {
-        let mut own = self.own_batches(catalog, draft).await?;
+        self.conflict_of(catalog, draft, self.own_batches(catalog, draft).await?, checked).await
+    }
+
+    /// The same for some of the draft's `own` batches.
+    pub(super) async fn conflict_of(
+        &self,
+        catalog: &Arc<Catalog>,
+        draft: &str,
+        mut own: Vec<(Record, Seen)>,
+        checked: u64,
+    ) -> Result<Option<EditConflict>, Error> {
         own.retain(|((id, it), _)| it.band(id) != Band::Release);
         let Some(oldest) = own.iter().map(|it| it.1.version).min() else { return Ok(None) };
         let left_out = catalog.draft(draft)?.contents().withdrawn;
@@ -234,7 +244,7 @@ impl Uploads {
         let has_removed = |(_, it): &&Record| it.purged_in().is_some() && it.source.kind != BatchKind::Add;
         let erased = Vec::from_iter(unseen.iter().filter(has_removed));
         for (record @ (id, _), seen) in own {
-            // It came too late for that purge to compare it.
+            // That purge has stopped at the conflict of another batch, or was one of release 0.5.
             let mut uncompared = erased.iter().filter(|it| is_unseen(&it.1, seen));
             if seen.has_conflict
                 || uncompared.any(|it| it.1.may_reach(&reach_of([record])))

@@ -121,7 +121,7 @@ impl Uploads {
         // No sender can give a file this name.
         let own_file = format!("\n{}", fastrand::u64(..));
         self.staged.insert(&name, &own_file, file)?;
-        let (located, own_file) = (Located { key, files: BTreeMap::new(), sent }, Some(own_file));
+        let (located, own_file) = (Located { key, sent, ..Located::default() }, Some(own_file));
         Ok(Comparison { uploads, name, located, own_file, members: Vec::new(), scopes: KnownScopes::new() })
     }
 }
@@ -153,6 +153,11 @@ impl Comparison {
 
     pub fn sent(&self) -> Sent {
         self.located.sent
+    }
+
+    /// For the release's [record](tessera_api::Traces::parts).
+    pub fn parts(&self) -> Arc<[[u64; 2]]> {
+        self.located.parts.iter().map(|it| [it.rows, it.sum]).collect()
     }
 
     /// Whether another try needs nothing of the sender.

@@ -20,11 +20,14 @@ use crate::{NewBatch, Uploads};
 const ASKING_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Where all the files of a release are.
+#[derive(Default)]
 pub struct Located {
     pub(super) key: [u8; 16],
     /// Each node that has answered, with the files that it is to read.
     pub(super) files: BTreeMap<NodeId, Vec<String>>,
     pub(super) sent: Sent,
+    /// What each of several senders has sent.
+    pub(super) parts: Vec<Sent>,
 }
 
 impl Located {
@@ -117,23 +120,23 @@ impl Uploads {
         let (name, _) = (Name::of(new), new.scope()?);
         let catalog = self.node.catalog_with_batch(&name.id).await?;
         let holdings = self.look(&catalog, &name, None).await;
-        let (missing, located) = find(&holdings, name.saved_key(&catalog), &sender.files)?;
+        let (missing, located, _) = find(&holdings, name.saved_key(&catalog), &sender.files)?;
         match sender.count {
             _ if !missing.is_empty() => {
                 Ok(Err(Awaited { files: Vec::from_iter(missing), parts: Vec::new() }))
             }
             1 if !catalog.inputs.parts().contains_key(&name.id) => Ok(Ok(located)),
-            _ => self.join(&name, sender).await,
+            _ => self.join(&name, sender, located).await,
         }
     }
 }
 
-/// Those of the `wanted` files that no node has, and where the others are. Each is read by one node.
+/// Those of the `wanted` files that no node has, where the others are, and what each of those has. Each is read by one node.
 pub(super) fn find(
     holdings: &BTreeMap<NodeId, Holding>,
     saved_key: Option<[u8; 16]>,
     wanted: &[String],
-) -> Result<(BTreeSet<String>, Located), Error> {
+) -> Result<(BTreeSet<String>, Located, Vec<Sent>), Error> {
     let mut missing = BTreeSet::from_iter(wanted.iter().cloned());
     if missing.len() < wanted.len() {
         return Err(Error::bad_input("two files of the release have the same name"));
@@ -146,13 +149,14 @@ pub(super) fn find(
         }
     }
     let files = holdings.keys().map(|node| (*node, Vec::new())).collect();
-    let mut located = Located { key, files, sent: Sent::default() };
+    let (mut located, mut each) = (Located { key, files, ..Located::default() }, Vec::new());
     for file in wanted {
         if let Some(&(node, sent)) = copies.get(file).and_then(|it| it.first()) {
             located.files.entry(node).or_default().push(file.clone());
             located.sent.add(sent);
+            each.push(sent);
             missing.remove(file);
         }
     }
-    Ok((missing, located))
+    Ok((missing, located, each))
 }

@@ -55,6 +55,11 @@ impl Name {
     }
 }
 
+/// For a request that has begun before another saved its release.
+pub(crate) fn just_saved() -> tessera_node::Error {
+    tessera_node::Error::unavailable("a batch with this id has just been saved: send it again")
+}
+
 /// Answers the other nodes.
 pub(crate) fn start(uploads: &Arc<Uploads>) {
     locating::serve(uploads);

@@ -1,14 +1,17 @@
 //! A release that several senders bring. The catalog has the numbers of those that have come, and every node is told their lists of files.
+//!
+//! Once the release is saved, its record tells each sender whether that had the same rows. The nodes may have forgotten the other senders by then.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessera_api::{Awaited, Parted, SenderNumber};
-use tessera_catalog::{InputCommand, Parts, PartsChange, Refusal};
+use tessera_catalog::{Catalog, InputCommand, Parts, PartsChange, Refusal};
 use tessera_node::{Error, now_ms};
 
-use super::Name;
 use super::locating::{Located, find};
+use super::staged::Sent;
+use super::{Name, just_saved};
 use crate::{Uploads, without_ending};
 
 /// One of those who send the files of a release.
@@ -31,6 +34,20 @@ impl Sender {
     fn list(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(self.files.join("\n").as_bytes())
     }
+
+    /// For a release that the `catalog` has saved. If its `own` files have the rows of its part, they stand for all files.
+    fn repeat(&self, catalog: &Catalog, name: &Name, own: Located) -> Result<Located, Error> {
+        let saved = catalog.batch_in(name.draft.as_deref(), &name.id)?;
+        let parts = Vec::from_iter(saved.source.traces.parts.iter().map(|&[rows, sum]| Sent { rows, sum }));
+        if name.saved_key(catalog).is_some_and(|key| key != own.key) {
+            return Err(just_saved());
+        } else if self.count == 1 {
+            return Ok(own);
+        } else if parts.len() != self.count as usize || parts[self.number as usize] != own.sent {
+            return Err(Refusal::Conflict(name.id.clone()).into());
+        }
+        Ok(Located { sent: parts.iter().copied().sum(), parts, ..own })
+    }
 }
 
 fn lost(parts: &[u32]) -> Error {
@@ -45,24 +62,30 @@ impl Uploads {
         self.node.propose(InputCommand::Parts { release: id.to_owned(), change }.into()).await.map(drop)
     }
 
-    /// For a `sender` whose own files are staged. Gives the files of all senders, or the numbers of those that have yet to come.
-    pub(super) async fn join(&self, name: &Name, sender: Sender) -> Result<Result<Located, Awaited>, Error> {
-        // Whoever finds this sender on record must be able to find its list.
+    /// For a `sender` whose `own` files are staged. Gives the files of all senders, or the numbers of those that have yet to come.
+    pub(super) async fn join(
+        &self,
+        name: &Name,
+        sender: Sender,
+        own: Located,
+    ) -> Result<Result<Located, Awaited>, Error> {
         let mut catalog = self.node.catalog_with_batch(&name.id).await?;
-        self.look(&catalog, name, Some(sender.clone())).await;
         if name.needs_rows(&catalog) {
+            // Whoever finds this sender on record must be able to find its list.
+            self.look(&catalog, name, Some(sender.clone())).await;
             let (graph, draft, number) = (name.graph.clone(), name.draft.clone(), sender.number);
             let release = Parted { graph, draft, again: name.resets, count: sender.count };
             let arrive = PartsChange::Arrive { release, number, list: sender.list(), at_ms: sender.at_ms };
             self.change_parts(&name.id, arrive).await?;
             catalog = self.node.catalog_with_batch(&name.id).await?;
         }
-        let record = match catalog.inputs.parts().get(&name.id) {
-            _ if !name.needs_rows(&catalog) => None,
-            None => return Err(Error::unavailable("the release has just been saved and withdrawn")),
-            record => record,
+        if !name.needs_rows(&catalog) {
+            return sender.repeat(&catalog, name, own).map(Ok);
+        }
+        let Some(record) = catalog.inputs.parts().get(&name.id) else {
+            return Err(Error::unavailable("the release has just been saved and withdrawn"));
         };
-        if let Some(record) = record.filter(|it| !it.awaited().is_empty()) {
+        if !record.awaited().is_empty() {
             let is_of_other_token = |(id, other): (&String, &Parts)| {
                 *id != name.id
                     && without_ending(id) == without_ending(&name.id)
@@ -77,31 +100,28 @@ impl Uploads {
             };
         }
 
-        let holdings = self.look(&catalog, name, None).await;
+        let (holdings, key) = (self.look(&catalog, name, None).await, name.saved_key(&catalog));
         let mut told = Vec::from_iter(holdings.values().flat_map(|it| &it.senders));
-        told.retain(|it| {
-            it.count == sender.count && record.is_none_or(|all| all.lists.get(&it.number) == Some(&it.list()))
-        });
-        told.sort_by_key(|it| it.at_ms);
+        told.retain(|it| it.count == sender.count && record.lists.get(&it.number) == Some(&it.list()));
         let lists = BTreeMap::from_iter(told.into_iter().chain([&sender]).map(|it| (it.number, &it.files)));
         let all = Vec::from_iter(lists.values().copied().flatten().cloned());
-        let (missing, located) = find(&holdings, name.saved_key(&catalog), &all)?;
+        let (missing, located, sent) = find(&holdings, key, &all)?;
         let is_lost =
             |number: &u32| lists.get(number).is_none_or(|files| files.iter().any(|it| missing.contains(it)));
         let parts = Vec::from_iter((0..sender.count).filter(is_lost));
-        match record {
-            _ if parts.is_empty() => Ok(Ok(located)),
-            None if lists.len() < sender.count as usize => Err(Refusal::Conflict(name.id.clone()).into()),
-            None => Err(lost(&parts)),
-            // Another sender has been quicker, and the nodes have dropped the rows.
-            Some(_) if !name.needs_rows(&*self.node.catalog_with_batch(&name.id).await?) => {
-                Err(Error::unavailable("a batch with this id has just been saved: send it again"))
-            }
-            Some(&Parts { arrivals, .. }) => {
-                let (error, Sender { number: sender, request, .. }) = (lost(&parts), sender);
-                self.change_parts(&name.id, PartsChange::Lose { parts, sender, request, arrivals }).await?;
-                Err(error)
-            }
+        if parts.is_empty() {
+            let mut sent = sent.into_iter();
+            let parts =
+                lists.values().filter(|_| sender.count > 1).map(|it| sent.by_ref().take(it.len()).sum());
+            return Ok(Ok(Located { parts: parts.collect(), ..located }));
         }
+        // Another sender may have been quicker, so that the nodes have dropped the rows.
+        if !name.needs_rows(&*self.node.catalog_with_batch(&name.id).await?) {
+            return Err(just_saved());
+        }
+        let (error, Sender { number: sender, request, .. }) = (lost(&parts), sender);
+        let lose = PartsChange::Lose { parts, sender, request, arrivals: record.arrivals };
+        self.change_parts(&name.id, lose).await?;
+        Err(error)
     }
 }

@@ -73,6 +73,12 @@ impl Sent {
     }
 }
 
+impl std::iter::Sum for Sent {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |mut sum, it| (sum.add(it), sum).1)
+    }
+}
+
 impl Staged {
     /// What this node would choose for a release that has none yet.
     pub(super) fn key_for(&self, name: &Name) -> [u8; 16] {

@@ -83,6 +83,7 @@ struct Unsaved {
 }
 
 /// What has been made of the rows that were sent.
+#[derive(Default)]
 struct Taken {
     chunks: Vec<NewChunk>,
     content_hash: [u8; 32],
@@ -90,9 +91,17 @@ struct Taken {
     /// How many were sent, and at least how many of those repeat another.
     triples: u64,
     repeats: u64,
+    /// As in the [`Traces`].
+    parts: Arc<[[u64; 2]]>,
+    same_as: Option<Box<str>>,
 }
 
 impl UploadState {
+    /// Whether no batch had its id when it began.
+    fn is_new(&self) -> bool {
+        !self.is_repeat && self.unreadable.is_none()
+    }
+
     /// The first of more numbers for files than any node can use.
     pub fn many_file_numbers(&self) -> u64 {
         (self.files_made.fetch_add(1, Relaxed) + 1) << 32
@@ -122,7 +131,8 @@ impl Uploads {
         let (id, graph, sender) = (new.id.clone(), new.graph.clone(), new.sender.clone());
         let outcome = match state.unreadable.as_deref() {
             _ if state.meaning.is_compared => {
-                self.receive_release(new, opening, pieces, state.clone()).boxed().await
+                let outcome = self.receive_release(new, opening, pieces, state.clone()).boxed().await;
+                self.unless_overtaken(&id, &state, outcome).boxed().await
             }
             Some(saved) if (saved.source.kind, &saved.source.graph) != (new.kind, &graph) => {
                 Err(Refusal::Conflict(id.clone()).into())
@@ -146,6 +156,9 @@ impl Uploads {
         let is_unused = outcome.as_ref().map_or_else(Error::is_rejection, |(_, batch)| batch.batch != id);
         if let Some(job) = state.job.get().filter(|_| is_unused) {
             _ = self.node.propose(FileCommand::Close { job: job.id() }.into()).await;
+        }
+        if let (Ok(_), Some(draft)) = (&outcome, &state.draft) {
+            self.compare_if_late(draft, &id).boxed().await?;
         }
         let left_out = state.filtered_before.or(state.filtered()).map(|it| it.to_string());
         outcome.map(|(is_new, batch)| (is_new, Batch { left_out, ..batch }))
@@ -172,13 +185,9 @@ impl Uploads {
         self.note_lessons(&state).boxed().await?;
         let content_hash = ContentHash::new(&source).followed_by(sent).to_bytes();
         let (keyed_hash, repeats) = (state.sent.keyed_hash(sent), state.sent.distinct.lock().repeats());
-        self.record(
-            new,
-            &opening,
-            Taken { chunks, content_hash, keyed_hash, triples: sent.triples(), repeats },
-            state,
-        )
-        .await
+        let taken =
+            Taken { chunks, content_hash, keyed_hash, triples: sent.triples(), repeats, ..Taken::default() };
+        self.record(new, &opening, taken, state).await
     }
 
     /// The catalog would refuse it too, but only after all of it was sent.
@@ -195,7 +204,7 @@ impl Uploads {
         self: &Arc<Self>,
         new: NewBatch,
         opening: &Opening,
-        Taken { chunks, content_hash, keyed_hash, triples, repeats }: Taken,
+        Taken { chunks, content_hash, keyed_hash, triples, repeats, parts, same_as }: Taken,
         state: Arc<UploadState>,
     ) -> Result<(bool, Batch), Error> {
         let looks_like_a_file = new.delivery.is_edit && new.graph.is_some();
@@ -259,6 +268,8 @@ impl Uploads {
                 is_plain: intent.is_plain && kind == BatchKind::Add,
                 ages: Default::default(),
                 masks: Vec::from_iter(state.remembered.lock().take()),
+                parts,
+                same_as,
             },
             ..source
         };

@@ -9,7 +9,7 @@ use tessera_node::Error;
 use tessera_rdf::{Piece, UNNAMED_GRAPH};
 
 use super::{AS_IT_IS, Taken, UploadState};
-use crate::release::{Compared, Comparison};
+use crate::release::{Compared, Comparison, just_saved};
 use crate::{NewBatch, Uploads};
 
 /// How often the nodes begin again with a release that would otherwise have to be sent again whole.
@@ -36,7 +36,7 @@ fn check_same(new: &NewBatch, saved: &Batch, comparison: &Comparison) -> Result<
         return Err(Refusal::Conflict(new.id.clone()).into());
     }
     if saved.source.traces.keyed_hash.is_some_and(|it| it.key != comparison.key()) {
-        return Err(Error::unavailable("a batch with this id has just been saved: send it again"));
+        return Err(just_saved());
     }
     let is_same = saved.content_hash[..16] == content_hash(comparison, 0)[..16];
     if is_same { Ok(()) } else { Err(Refusal::Conflict(new.id.clone()).into()) }
@@ -51,7 +51,7 @@ impl Uploads {
         pieces: impl Iterator<Item = Result<Piece, Error>> + Send + 'static,
         state: Arc<UploadState>,
     ) -> Result<(bool, tessera_api::Batch), Error> {
-        let is_new = !state.is_repeat && state.unreadable.is_none();
+        let is_new = state.is_new();
         // It stands for all rows in the checks of the graph.
         state.content.opening().iter().try_for_each(|chunk| state.check_rows(chunk))?;
         if is_new {
@@ -106,13 +106,30 @@ impl Uploads {
                     went: went_rows,
                     is_patch: false,
                 });
+                let (triples, parts) = (comparison.sent().rows, comparison.parts());
                 let taken =
-                    Taken { chunks, content_hash, keyed_hash, triples: comparison.sent().rows, repeats };
+                    Taken { chunks, content_hash, keyed_hash, triples, repeats, parts, same_as: None };
                 self.record(new, &opening, taken, state).await?
             }
         };
         comparison.drop_rows().await;
         Ok(outcome)
+    }
+
+    /// Another try of the same release may have been saved meanwhile. That has another key, or has met another head, so only a repeat can tell.
+    pub(super) async fn unless_overtaken<T>(
+        &self,
+        id: &str,
+        state: &UploadState,
+        outcome: Result<T, Error>,
+    ) -> Result<T, Error> {
+        if state.is_new() && matches!(&outcome, Err(Error::Refused(it)) if !it.retry_may_help()) {
+            let catalog = self.node.catalog_with_batch(id).await?;
+            if catalog.batch_seen_from(state.draft.as_deref(), id).is_some() {
+                return Err(just_saved());
+            }
+        }
+        outcome
     }
 
     /// Gives the head that it has read, what it has written, and how many rows of the release are repeats.
@@ -181,7 +198,8 @@ impl Uploads {
             (new.delivery, new.intent.is_plain) =
                 (tessera_api::Delivery { rows: Some(0), ..Default::default() }, false);
             let (content_hash, keyed_hash) = (content_hash(comparison, 0), keyed_hash(comparison));
-            let taken = Taken { chunks: Vec::new(), content_hash, keyed_hash, triples: 0, repeats: 0 };
+            let (parts, same_as) = (comparison.parts(), Some(id.as_str().into()));
+            let taken = Taken { content_hash, keyed_hash, parts, same_as, ..Taken::default() };
             self.record(new, &tessera_rdf::Opening::default(), taken, state).await?;
         } else if let Some(draft) = new.draft {
             // The job's later steps name the draft.
@@ -227,7 +245,12 @@ impl Uploads {
         }
         let sequence = catalog.clone().with_draft(draft).batch(id)?.sequence;
         let head = self.head_before(&catalog, draft, new.graph.as_deref(), sequence).await?;
-        head.map(|(id, head)| head.acknowledgement(&id)).ok_or_else(|| Refusal::Conflict(id.clone()).into())
+        let head = head.filter(|it| saved.source.traces.same_as.as_deref().is_none_or(|same| it.0 == same));
+        head.map(|(id, head)| head.acknowledgement(&id)).ok_or_else(|| {
+            Error::Conflict(
+                "this release had the rows of an earlier one, which has since been replaced or withdrawn. To go back, give a new id".into(),
+            )
+        })
     }
 
     /// A first release gets the same labels again. Which of two equal structures a comparison has kept cannot be found out.

@@ -235,6 +235,8 @@ impl Batch {
             + texts_bytes(texts)
             + transfer
             + size_of_val(&*traces.ages)
+            + size_of_val(&*traces.parts)
+            + traces.same_as.as_ref().map_or(0, |it| it.len())
             + chunks
             + if prefixes.0.is_empty() { 0 } else { MAP_BYTES }
     }
