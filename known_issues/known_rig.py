@@ -2,7 +2,7 @@
 
 import os
 
-from rig import Cluster, file, scene, tessera
+from rig import Cluster, file, scene, tessera, wait
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -12,6 +12,16 @@ def ok(cluster, *args, **named):
     done = cluster.command(*args, **named)
     scene(done.returncode == 0, f"{' '.join(map(str, args))[:80]}: {done.stderr[-400:]}")
     return done
+
+
+def lose_chunks(cluster: Cluster) -> None:
+    """Takes all chunks from a cluster of one node, and waits until it has noticed."""
+    cluster.kill(0)
+    for path in cluster.disk(0).glob("files/**/*"):
+        if path.is_file() and path.read_bytes().startswith(b"TSCH"):
+            path.unlink()
+    cluster.start(0)
+    scene(wait(lambda: "lost_batches" in cluster.json("GET", "/status"), 120), "no batch is lost")
 
 
 def secured(nodes=1, **named):

@@ -256,6 +256,24 @@ def test_a_publishers_patch_leaves_the_corrections(url: str, tmp_path: Path) -> 
     assert cluster.query("SELECT ?o { ?s ?p ?o } ORDER BY ?o").o.tolist() == [2, 4]
 
 
+def test_a_release_of_quads_replaces_all_graphs_of_its_source(url: str, tmp_path: Path) -> None:
+    cluster = tessera.connect(url)
+
+    def release(*graphs: str, again: bool = False) -> list[str]:
+        files = [tmp_path / f"{graph}.nq" for graph in graphs]
+        for graph, file in zip(graphs, files, strict=True):
+            file.write_text(f'<x:s> <x:p> "{graph}" <x:{graph}> .\n')
+        cluster.release("lab", files, again=again)
+        return cluster.query("SELECT ?o { GRAPH ?g { <x:s> <x:p> ?o } } ORDER BY ?o").o.tolist()
+
+    assert release("a", "b") == ["a", "b"]
+    cluster.update('INSERT DATA { GRAPH <x:b> { <x:s> <x:p> "edit" } }')
+    assert release("b", "c") == ["b", "c", "edit"]
+    assert release("b", "c", again=True) == ["b", "c"]
+    with pytest.raises(tessera.InputError, match="no file"):
+        release()
+
+
 def test_a_cluster_is_edited(url: str) -> None:
     cluster = tessera.connect(url)
     for number in (1, 2, 1):

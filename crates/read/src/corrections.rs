@@ -57,9 +57,14 @@ pub(crate) fn may_edit((id, batch): &Record, graphs: &BTreeSet<String>) -> bool 
         && reach.is_none_or(|it| it.graphs.0.iter().any(covers))
 }
 
+/// Whether a purge has erased the rows of its masks. One of release 0.5 did not even keep their hashes.
+fn has_purged_masks(batch: &Batch) -> bool {
+    let is_older_patch = batch.source.kind == BatchKind::Patch && batch.source.traces.reading == 0;
+    !batch.source.traces.masks.is_empty() || (is_older_patch && batch.has_lost_triples())
+}
+
 pub(crate) fn may_mask(batch: &Batch) -> bool {
-    (batch.source.kind != BatchKind::Add && batch.purged_in().is_none())
-        || !batch.source.traces.masks.is_empty()
+    (batch.source.kind != BatchKind::Add && batch.purged_in().is_none()) || has_purged_masks(batch)
 }
 
 pub(crate) fn triples_of(
@@ -67,7 +72,7 @@ pub(crate) fn triples_of(
     (id, batch): &Record,
     takes: impl Fn(Action) -> bool,
 ) -> Vec<EditedTriple> {
-    let (sequence, has_purged_masks) = (batch.sequence, !batch.source.traces.masks.is_empty());
+    let (sequence, has_purged_masks) = (batch.sequence, has_purged_masks(batch));
     let batch = xxh3_64(id.as_bytes());
     let text = |at: u32| String::from_utf8_lossy(chunk.terms.get(at as usize)).into_owned();
     let triples = chunk.changes().filter(|it| takes(it.0)).flat_map(|it| it.2);

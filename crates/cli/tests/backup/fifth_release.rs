@@ -67,3 +67,24 @@ fn its_block_holds_and_its_other_erasures_do_once_they_are_repeated() {
         assert!(!all.any(|bytes| bytes.windows(6).any(|word| word == b"orphan")));
     });
 }
+
+#[test]
+fn a_value_that_it_has_purged_from_a_release_comes_back_as_a_conflict() {
+    let mut cluster = unpacked_from("0.5", "corrected", 1);
+    start(&mut cluster);
+    cluster.tessera(&["run"]);
+    assert_eq!(get(&cluster, "/corrections")["corrections"][0]["state"], "applies");
+    let next = cluster.directory().join("next.ttl").display().to_string();
+    fs::write(&next, fs::read_to_string(old(&cluster, "bank.ttl")).unwrap() + " :eve :age 6 .").unwrap();
+    cluster.tessera(&["ingest", "--replace", "--graph", "x:bank", "--draft", "night", &next]);
+    let said = cluster.command(&["draft", "publish", "night"]).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("conflict"), "{}", String::from_utf8_lossy(&said));
+    cluster.tessera(&[
+        "update",
+        "DELETE DATA { GRAPH <x:bank> { <http://example.org/bea> <http://example.org/age> 2 } }",
+    ]);
+    cluster.tessera(&["draft", "publish", "night"]);
+    let ages =
+        cluster.tessera(&["query", "SELECT ?age { <http://example.org/bea> <http://example.org/age> ?age }"]);
+    assert!(ages.lines().count() == 2 && ages.contains("20"), "{ages}");
+}

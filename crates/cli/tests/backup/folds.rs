@@ -237,17 +237,26 @@ fn fold_corrected([option, source]: [&str; 2], name: &str, body: fn(String) -> S
         let states = listed["corrections"].as_array().unwrap().iter().map(|it| it["state"].as_str().unwrap());
         Vec::from_iter(states).join(" ")
     };
-    night(0, ":ann :phone 1, 2 . :ben :phone 1 . :cy :phone 1, 2 . :di :phone 1, 2 . :ed :phone 1 .");
-    ["ann", "ben", "cy", "di"].into_iter().for_each(mask);
-    let others = ":ann :phone 2 . :ben :phone 3 . :ed :phone 3 .";
+    night(
+        0,
+        ":ann :phone 1, 2 . :ben :phone 1 . :cy :phone 1, 2 . :di :phone 1, 2 . :ed :phone 1 . :flo :phone 1 . :gil :phone 1, 2 . :hal :phone 1 .",
+    );
+    ["ann", "ben", "cy", "di", "gil"].into_iter().for_each(mask);
+    let others =
+        ":ann :phone 2 . :ben :phone 3 . :ed :phone 3 . :flo :phone 3 . :gil :phone 2 . :hal :phone 3 .";
     let before = format!("{others} :cy :phone 1, 2 . :di :phone 1, 2, 3 .");
     night(1, &before);
-    mask("ed");
+    ["ed", "hal"].into_iter().for_each(mask);
+    let update = "PREFIX : <x:> DELETE DATA { GRAPH :lab { :gil :phone 2 . :hal :phone 3 } }";
+    cluster.tessera(&["update", "--id", "others", update]);
     let mut number = 1;
     // The rows of `cy` and `di` leave only after the first fold.
     for (head, expected) in [
-        (before, "agreed conflict applies applies conflict"),
-        (format!("{others} :cy :phone 2 . :di :phone 2, 3 ."), "agreed conflict agreed conflict conflict"),
+        (before, "agreed conflict applies applies agreed conflict agreed applies"),
+        (
+            format!("{others} :cy :phone 2 . :di :phone 2, 3 ."),
+            "agreed conflict agreed conflict agreed conflict agreed applies",
+        ),
     ] {
         let first = number + 1;
         for _ in 0..7 {
@@ -262,6 +271,13 @@ fn fold_corrected([option, source]: [&str; 2], name: &str, body: fn(String) -> S
         assert_eq!(states(&cluster), expected);
         cluster.tessera(&["run", "--rebuild"]);
         assert_eq!(states(&cluster), expected);
+    }
+    // The row of `flo` had left before the folds. The other values of `gil` and `hal` were masked during them.
+    mask("flo");
+    cluster.tessera(&["withdraw", "others"]);
+    for run in [&["run"][..], &["run", "--rebuild"]] {
+        cluster.tessera(run);
+        assert_eq!(states(&cluster), "agreed conflict agreed conflict agreed conflict conflict agreed");
     }
     let place = cluster.directory().join("backup").display().to_string();
     back_up(&cluster, &[&place]);

@@ -1,7 +1,7 @@
 """Makes the archives in this folder: `python3 make.py BINARY_OF_0.4 FIRST_PORT BINARY_OF_0.3`.
 
 They are laid out as those of `../data-0.3`, and `../backup/fourth_release.rs` opens them. Never make them again with a later build.
-`../data-0.5` has the stories `crashed` and `erased` as 0.5 tells them: give that binary first, and add `../data-0.5 STORY`.
+`../data-0.5` has the stories `crashed`, `erased` and `corrected` of 0.5: give that binary first, and add `../data-0.5 STORY`.
 FIRST_PORT must be below 10000, such as 2100. The nodes call their old addresses, and would take in another test's empty nodes there.
 """
 
@@ -128,6 +128,16 @@ def erased(cluster: Any) -> None:
     shutil.copy("bank.ttl", cluster.folder)
 
 
+def corrected(cluster: Any) -> None:
+    """A purge has erased what a correction of the release deleted."""
+    cluster.init()
+    cluster.run("ingest", "bank.ttl", "--graph", "x:bank", "--replace")
+    row = "DATA { GRAPH <x:bank> { :bea :age %d } }"
+    cluster.update("correction", f"DELETE {row % 2} ; INSERT {row % 20}")
+    cluster.run("admin", "purge")
+    shutil.copy("bank.ttl", cluster.folder)
+
+
 def fold(cluster: Any, node: int) -> None:
     """Does what the manual says for a directory on which a node was killed."""
     cluster.start([node])
@@ -243,6 +253,7 @@ def main() -> None:
             (curated, 3, FOURTH_RELEASE),
             (crashed, 3, FOURTH_RELEASE),
             (erased, 1, FOURTH_RELEASE),
+            (corrected, 1, FOURTH_RELEASE),
             (cliques, 1, FOURTH_RELEASE),
             (overlong, 1, FOURTH_RELEASE),
             (tidying, 1, FOURTH_RELEASE),
@@ -250,7 +261,7 @@ def main() -> None:
             (behind, 1, FOURTH_RELEASE),
             (stale, 1, THIRD_RELEASE),
         ]:
-            if only != story.__name__ and (only or story is erased):
+            if only != story.__name__ and (only or story in (erased, corrected)):
                 continue
             third.BINARY = binary
             with third.Cluster(Path(scratch, story.__name__), size) as cluster:

@@ -10,6 +10,19 @@ impl Site {
         self.ok(&format!("{REPLACE} {options}"), &self.file("lab.ttl", &rows));
         self.in_the_lab()
     }
+
+    /// New clusters from a backup and from a salvage of this one, each with the path of that.
+    pub fn restored_both_ways(mut self) -> [(String, Self); 2] {
+        let (places, last) = (["backup", "salvage"].map(|it| self.path(it)), self.latest());
+        self.ok("backup", &places[0]);
+        self.running().into_iter().for_each(|node| self.kill(node));
+        self.salvage(&places[1]);
+        places.map(|place| {
+            let new = Self::start(1);
+            new.ok(&format!("restore --last-seen {last}"), &place);
+            (place, new)
+        })
+    }
 }
 
 #[test]
@@ -36,7 +49,7 @@ fn each_kind_of_deletion_outlives_releases_before_and_after_a_purge() {
 
 #[test]
 fn a_purged_mask_holds_for_a_draft_and_is_in_a_backup_and_a_salvage() {
-    let mut site = Site::sealing(3);
+    let site = Site::sealing(3);
     site.deliver_people("", "ann secret");
     site.update("", "DELETE DATA { GRAPH :lab { :secret :is :here } }");
     site.deliver_people("--draft night", "ann ben cy secret");
@@ -44,13 +57,7 @@ fn a_purged_mask_holds_for_a_draft_and_is_in_a_backup_and_a_salvage() {
     site.ok("admin purge", "");
     assert_eq!(site.select("--draft night", "GRAPH :lab { ?x :is :here }"), "ann ben");
     site.ok("draft publish night", "");
-    let (places, last) = (["backup", "salvage"].map(|it| site.path(it)), site.latest());
-    site.ok("backup", &places[0]);
-    (0..3).for_each(|node| site.kill(node));
-    site.salvage(&places[1]);
-    for place in places {
-        let new = Site::start(1);
-        new.ok(&format!("restore --last-seen {last}"), &place);
+    for (place, new) in site.restored_both_ways() {
         assert_eq!(new.deliver_people("", "ann cy dee secret"), "ann dee", "{place}");
     }
 }

@@ -50,7 +50,7 @@ fn a_corrected_structure_keeps_its_labels_through_purges_and_gaps_in_any_order()
 
 #[test]
 fn what_is_remembered_holds_in_a_draft_and_is_in_a_backup_and_a_salvage_but_shows_no_text() {
-    let mut site = Site::sealing(3);
+    let site = Site::sealing(3);
     let [ann, ben] = [":ann :weight _:Lindqvist . _:Lindqvist :value 7 ; :unit :kg ; :by :secret .", BEN];
     site.weigh("", &[ann, ben]);
     site.update("", "DELETE WHERE { GRAPH :lab { :ann :weight ?it . ?it ?p ?o } }");
@@ -63,13 +63,7 @@ fn what_is_remembered_holds_in_a_draft_and_is_in_a_backup_and_a_salvage_but_show
     for text in ["x:secret", "Lindqvist"] {
         assert_eq!(site.on_disk(text), Vec::<std::path::PathBuf>::new());
     }
-    let (places, last) = (["backup", "salvage"].map(|it| site.path(it)), site.latest());
-    site.ok("backup", &places[0]);
-    (0..3).for_each(|node| site.kill(node));
-    site.salvage(&places[1]);
-    for place in places {
-        let new = Site::start(1);
-        new.ok(&format!("restore --last-seen {last}"), &place);
+    for (place, new) in site.restored_both_ways() {
         assert_eq!(new.weigh("", &[ben, ann]), "70", "{place}");
     }
 }

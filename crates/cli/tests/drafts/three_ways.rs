@@ -6,9 +6,14 @@ use crate::Site;
 
 impl Site {
     /// Each step is `[draft] VERB NAME`, for the graph `x:lab`. A release and a row each say that one name is here.
+    /// A `late` update goes to the draft, and waits for no run.
     fn play(&self, steps: &str) {
         for (number, step) in steps.split(", ").enumerate() {
-            let (to, step) = step.strip_prefix("draft ").map_or(("", step), |it| ("--draft review", it));
+            let (to, step) = match step.split_once(' ') {
+                Some(("draft", step)) => ("--draft review", step),
+                Some(("late", step)) => ("--draft review --no-wait", step),
+                _ => ("", step),
+            };
             let (verb, name) = step.split_once(' ').unwrap_or((step, ""));
             let (options, row) = (format!("{to} --id {name}{number}"), format!(":{name} :is :here ."));
             match verb {
@@ -105,14 +110,14 @@ fn an_edit_is_not_published_over_one_that_its_draft_has_not_seen() {
 #[test]
 fn an_edit_that_comes_while_a_purge_runs_is_compared_like_any_other() {
     for (late, is_published, left) in [
-        ("draft note b", true, "cy"),
-        ("draft add ben, draft delete cy", true, "ben"),
-        ("draft delete ann", true, "cy"),
-        ("draft add ann", false, "cy"),
-        ("draft add ben, draft add ann, draft note b", false, "cy"),
+        ("late note b", true, "cy"),
+        ("late add ben, late delete cy", true, "ben"),
+        ("late delete ann", true, "cy"),
+        ("late add ann", false, "cy"),
+        ("late add ben, late add ann, late note b", false, "cy"),
     ] {
         let mut site = Site::start(1);
-        site.play("add dee, add cy, add ann, draft note a, delete ann, delete dee");
+        site.play("note y, note z, add cy, add ann, draft note a, delete ann");
         site.restart(0, "purge-before-rewrite=sleep:600000");
         let purge = site.json("POST", "/admin/purge")["run"].clone();
         wait_until("the purge has compared the draft", || site.log(0).contains("failpoint purge-before"));

@@ -2,6 +2,7 @@
 //!
 //! A base has the rows of all releases beneath it, so a closure that is built from it takes them for equally old, and knows of none that has left.
 //! Each fold therefore first notes, as hashes, in which order the rows near the corrections came and went.
+//! It goes by the base alone, since whatever has come later may be withdrawn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -62,12 +63,13 @@ impl Ages {
         !self.hashes.is_empty() && self.hashes.binary_search(&age.hash(self.graph)).is_ok()
     }
 
-    /// Of a masked `row`.
+    /// Of a masked `row`. What the fold has not noted is forgotten, even while the closure still knows it, so a rebuild changes no state.
     pub(super) fn left(&self, row: &EditedTriple, standing: StoredStanding) -> Left {
         match standing.retracted_by {
             _ if standing.supplied_since.is_some() => Left::Never,
-            left if left.is_none_or(|it| it <= self.base) && self.has(Age::Left(row)) => Left::Folded,
-            left => left.map_or(Left::Never, Left::With),
+            Some(left) if left > self.base => Left::With(left),
+            _ if self.has(Age::Left(row)) => Left::Folded,
+            _ => Left::Never,
         }
     }
 }
@@ -104,23 +106,24 @@ impl Closure {
         mut note: impl FnMut(Age),
     ) -> Result<()> {
         let mut standings = vec![StoredStanding::default(); known.len()];
-        for (at, _, standing) in self.standings(known.iter().map(|it| (it.1, WhichGraphs::One(graph))))? {
+        for (at, _, standing) in
+            self.standings_at(base, known.iter().map(|it| (it.1, WhichGraphs::One(graph))))?
+        {
             standings[at] = standing;
         }
-        let has_left = |left| matches!(left, Left::With(left) if left <= base) || left == Left::Folded;
         let mut suspects = Vec::new();
         for (&(at, triple), standing) in known.iter().zip(standings) {
             let (row, left) = (&edited[at], earlier.left(&edited[at], standing));
-            if has_left(left) {
+            if left != Left::Never {
                 note(Age::Left(row));
             }
-            if has_left(left) || row.sequence < base {
+            if left != Left::Never || row.sequence < base {
                 suspects.extend(Suspect::of(at, (triple, graph), left, row, earlier));
             }
         }
-        self.for_each_value(&suspects, |suspect, value, since, _| {
+        self.for_each_value(&suspects, Some((graph, base)), |suspect, value, since, _| {
             let (row, is_named) = (suspect.edited, suspect.pattern[0].is_some());
-            if since <= base && suspect.came_as_it_left(value, since) {
+            if suspect.came_as_it_left(value, since) {
                 note(Age::CameAsItLeft(row, value));
             }
             if is_named && row.sequence < base && !suspect.came_after_edit(value, since) {

@@ -10,11 +10,9 @@ use tessera_store::Id;
 
 use super::ages::{Age, Ages, Bases};
 use crate::error::Result;
-use crate::request::quads::WhichGraphs;
+use crate::request::quads::{CANDIDATES_MAX, GraphFilter, WhichGraphs};
 use crate::{Closure, Pattern, View};
 
-/// So many triples are looked at for a row's rival.
-const CANDIDATES_MAX: usize = 1024;
 const SUSPECTS_AT_ONCE: usize = 256;
 
 /// A triple for which an edit has a row.
@@ -113,7 +111,7 @@ impl Closure {
                 CorrectedRow { graph: iri, triple: row.terms.clone(), adds, state, rival: None },
             ));
         }
-        let crowded = self.for_each_value(&suspects, |suspect, value, since, is_edited| {
+        let crowded = self.for_each_value(&suspects, None, |suspect, value, since, is_edited| {
             let row = &mut rows[suspect.row].1;
             if row.rival.is_none()
                 && !is_edited
@@ -129,18 +127,30 @@ impl Closure {
     }
 
     /// Hands `take` the supplied values that may be rivals of `suspects`, with the releases that brought them, and whether they have been edited.
-    /// Gives the rows of blank nodes for which there are too many.
+    /// Those are the asserted values, or else all that a `base` has in its graph. Gives the rows of blank nodes for which there are too many.
     pub(super) fn for_each_value(
         &self,
         suspects: &[Suspect],
+        base: Option<(Id, u64)>,
         mut take: impl FnMut(&Suspect, &[&[u8]; 3], u64, bool),
     ) -> Result<Vec<usize>> {
         let mut crowded = Vec::new();
         for suspects in suspects.chunks(SUSPECTS_AT_ONCE) {
+            // Only the asserted triples can be found by their objects.
+            let (of_base, suspects): (Vec<_>, Vec<_>) =
+                suspects.iter().partition(|it| base.is_some() && it.pattern[0].is_some());
             let (patterns, mut candidates) =
                 (Vec::from_iter(suspects.iter().map(|it| it.pattern)), Vec::new());
+            if let Some((graph, base)) = base {
+                let (patterns, graph) =
+                    (of_base.iter().map(|it| it.pattern), GraphFilter::SuppliedAt(graph, base));
+                self.ask_for_quads(patterns.enumerate(), &graph, None, CANDIDATES_MAX, &mut |found| {
+                    candidates.extend(found.into_iter().map(|(at, triple, _)| (of_base[at], triple)));
+                    Ok(())
+                })?;
+            }
             for (suspect, mut found) in
-                suspects.iter().zip(self.triples(View::Asserted, &patterns, Some(CANDIDATES_MAX))?)
+                suspects.into_iter().zip(self.triples(View::Asserted, &patterns, Some(CANDIDATES_MAX))?)
             {
                 if suspect.pattern[0].is_none() {
                     crowded.extend((found.len() == CANDIDATES_MAX).then_some(suspect.row));
@@ -150,10 +160,13 @@ impl Closure {
             }
             let wanted =
                 candidates.iter().map(|(suspect, triple)| (*triple, WhichGraphs::One(suspect.graph)));
-            let mut supplied =
-                Vec::from_iter(self.standings(wanted)?.into_iter().filter_map(|(at, _, standing)| {
-                    Some((candidates[at], standing.supplied_since?, standing.edit.is_some()))
-                }));
+            let mut supplied = Vec::from_iter(
+                self.standings_at(base.map_or(u64::MAX, |it| it.1), wanted)?.into_iter().filter_map(
+                    |(at, _, standing)| {
+                        Some((candidates[at], standing.supplied_since?, standing.edit.is_some()))
+                    },
+                ),
+            );
             supplied.sort_unstable_by_key(|((suspect, triple), ..)| (suspect.row, *triple));
             for some in supplied.chunks(CANDIDATES_MAX) {
                 let names = self.names(View::Asserted, some.iter().flat_map(|it| it.0.1).collect())?;

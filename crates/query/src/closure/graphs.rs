@@ -81,6 +81,15 @@ impl Closure {
         &self,
         wanted: impl Iterator<Item = ([Id; 3], WhichGraphs)>,
     ) -> Result<Vec<(usize, Id, StoredStanding)>> {
+        self.standings_at(u64::MAX, wanted)
+    }
+
+    /// The same after the batches up to a `sequence`.
+    pub(super) fn standings_at(
+        &self,
+        sequence: u64,
+        wanted: impl Iterator<Item = ([Id; 3], WhichGraphs)>,
+    ) -> Result<Vec<(usize, Id, StoredStanding)>> {
         let mut placed =
             Vec::from_iter(wanted.enumerate().map(|(position, ([subject, predicate, object], graphs))| {
                 let triple = Entry::new(predicate, subject, object);
@@ -90,8 +99,9 @@ impl Closure {
         let mut found = Vec::new();
         for placed in placed.chunks(FETCH_QUADS_MAX) {
             let groups = || placed.chunk_by(|one, other| one.0 == other.0);
-            let requests = groups()
-                .map(|own| (own[0].0, Request::Standings(own.iter().map(|it| (it.1, it.2)).collect())));
+            let requests = groups().map(|own| {
+                (own[0].0, Request::Standings(sequence, own.iter().map(|it| (it.1, it.2)).collect()))
+            });
             for (own, reply) in groups().zip(self.ask(requests.collect())?) {
                 let standings = expect_reply!(reply, Reply::Standings(standings) => standings);
                 found.extend(standings.into_iter().map(|(at, graph, standing)| (own[at].3, graph, standing)));
@@ -286,7 +296,7 @@ impl Closure {
         })
     }
 
-    fn ask_for_quads(
+    pub(super) fn ask_for_quads(
         &self,
         patterns: impl IntoIterator<Item = (usize, Pattern)>,
         graphs: &GraphFilter,
@@ -296,12 +306,16 @@ impl Closure {
     ) -> Result<()> {
         let mut by_owner = BTreeMap::<usize, Vec<_>>::new();
         for wanted @ (_, pattern) in patterns {
-            let owners = if let [Some(subject), Some(predicate), Some(object)] = pattern {
-                let owner = self.layout().graphs_partition(Entry::new(predicate, subject, object));
-                owner..owner + 1
-            } else {
-                0..self.layout().partitions
+            let owner = match pattern {
+                [Some(subject), Some(predicate), Some(object)] => {
+                    Some(self.layout().graphs_partition(Entry::new(predicate, subject, object)))
+                }
+                [Some(subject), ..] if !self.layout().input_hubs.contains(&subject) => {
+                    Some(subject.partition())
+                }
+                _ => None,
             };
+            let owners = owner.map_or(0..self.layout().partitions, |it| it..it + 1);
             owners
                 .filter(|&owner| only.is_none_or(|only| only.has(owner)))
                 .for_each(|owner| by_owner.entry(owner).or_default().push(wanted));

@@ -8,8 +8,8 @@ use tessera_store::{Cause, Change, Entry, Id, Order, Partition, Quad, QuadReader
 use crate::Reply;
 use crate::request::pattern::{is_match, span};
 use crate::request::quads::{
-    EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest, StoredStanding,
-    WhichGraphs,
+    CANDIDATES_MAX, EffectPage, EffectRequest, FIRST_QUAD, GraphFilter, GraphSizes, QuadPage, QuadRequest,
+    StoredStanding, WhichGraphs,
 };
 
 /// How many quads an owner looks at for one reply.
@@ -51,9 +51,36 @@ impl QuadRequest {
         QuadPage { done: 1, ..page }
     }
 
+    /// Each pattern has a subject and a predicate. A page ends only between patterns.
+    fn supplied(&self, partition: &Partition, graph: Id, release: u64) -> QuadPage {
+        let mut page = QuadPage { found: Vec::new(), done: 0, from: FIRST_QUAD, work: 0 };
+        let mut reader = self.graphs.reader(partition);
+        for &(position, pattern) in &self.patterns {
+            let found_max = page.found.len() + CANDIDATES_MAX;
+            let history = reader.history(span(Order::BySubject, pattern)).inspect(|_| page.work += 1);
+            let mut history = history.filter(|it| it.graph == graph).peekable();
+            while page.found.len() < found_max
+                && let Some(&Quad { triple, .. }) = history.peek()
+            {
+                let stamps = std::iter::from_fn(|| history.next_if(|it| it.triple == triple));
+                if StoredStanding::through(release, stamps.map(|it| it.stamp)).supplied_since.is_some() {
+                    page.found.push((position, triple.triple(Order::BySubject), graph));
+                }
+            }
+            drop(history);
+            page.done += 1;
+            if page.found.len() >= self.found_max || page.work >= PAGE_WORK_MAX {
+                break;
+            }
+        }
+        page
+    }
+
     pub(crate) fn answer(&self, partition: &Partition) -> QuadPage {
-        if let GraphFilter::DeletedWithBlankNodesOutside(_) = self.graphs {
-            return self.deleted(partition);
+        match self.graphs {
+            GraphFilter::DeletedWithBlankNodesOutside(_) => return self.deleted(partition),
+            GraphFilter::SuppliedAt(graph, release) => return self.supplied(partition, graph, release),
+            _ => {}
         }
         let mut page = QuadPage { found: Vec::new(), done: 0, from: self.from, work: 0 };
         let mut reader = self.graphs.reader(partition);
@@ -118,6 +145,7 @@ pub(super) fn compare(here: &Partition, there: Option<&Partition>, from: (Entry,
 /// The answer to [`Request::Standings`](crate::Request::Standings).
 pub(super) fn standings(
     partition: &Partition,
+    sequence: u64,
     wanted: &[(Entry, WhichGraphs)],
 ) -> Vec<(usize, Id, StoredStanding)> {
     let (mut reader, mut found, mut first) = (partition.quads(), Vec::new(), 0);
@@ -132,7 +160,7 @@ pub(super) fn standings(
         let mut history = reader.history(Span::triple(same[0].0)).peekable();
         while let Some(&Quad { graph, .. }) = history.peek() {
             let stamps = std::iter::from_fn(|| history.next_if(|it| it.graph == graph));
-            let standing = stamps.fold(StoredStanding::default(), |before, it| before.after(it.stamp));
+            let standing = StoredStanding::through(sequence, stamps.map(|it| it.stamp));
             let ways = [Some(WhichGraphs::One(graph)), standing.edit.map(|it| WhichGraphs::EditedBy(it.0))];
             let positions = ways.iter().flatten().filter_map(|it| asked.get(it)).flatten();
             found.extend(positions.map(|&position| (position, graph, standing)));
@@ -142,6 +170,10 @@ pub(super) fn standings(
 }
 
 impl StoredStanding {
+    fn through(sequence: u64, stamps: impl Iterator<Item = Stamp>) -> Self {
+        stamps.filter(|it| it.sequence() <= sequence).fold(Self::default(), Self::after)
+    }
+
     fn after(self, stamp: Stamp) -> Self {
         let (sequence, is_held) = (stamp.sequence(), stamp.change() == Change::Added);
         let since = |first: Option<u64>, adds: bool| adds.then(|| first.unwrap_or(sequence));

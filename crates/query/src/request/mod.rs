@@ -91,8 +91,8 @@ pub enum Request {
     ScanKeys(View, Order, Span, Vec<Id>),
     /// How many terms there are.
     TermCount,
-    /// The standings of some sorted triples.
-    Standings(Vec<(Entry, quads::WhichGraphs)>),
+    /// The standings of some sorted triples, after the batches up to a sequence.
+    Standings(u64, Vec<(Entry, quads::WhichGraphs)>),
     /// As `Compare`, but the entries that a view shows in just one of the two versions, whichever that is.
     Differing(u64, View, Span),
     /// About one in so many of the triples that give the canonical form a line.

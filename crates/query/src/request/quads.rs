@@ -10,6 +10,9 @@ use crate::Pattern;
 /// A triple that matches the pattern at some position, and a graph that holds it.
 pub(crate) type QuadMatch = (usize, [Id; 3], Id);
 
+/// So many triples are looked at for the rival of a correction's row.
+pub(crate) const CANDIDATES_MAX: usize = 1024;
+
 /// Before all quads.
 pub(crate) const FIRST_QUAD: (Entry, Id) = (Span::ALL.start, Id::MIN);
 
@@ -25,6 +28,8 @@ pub(crate) enum GraphFilter {
     WithBlankNodesIn(Id),
     /// All but these, and there only the triples with a blank node that have been deleted, and that a withdrawal may bring back.
     DeletedWithBlankNodesOutside([Option<Id>; 2]),
+    /// One graph, and there the triples of the release with this sequence, masked or not. Each pattern gets only the first [`CANDIDATES_MAX`].
+    SuppliedAt(Id, u64),
 }
 
 impl GraphFilter {
@@ -37,7 +42,7 @@ impl GraphFilter {
         match self {
             Self::All | Self::Named | Self::DeletedWithBlankNodesOutside(_) => None,
             Self::Among(graphs) => Some(graphs),
-            Self::WithBlankNodesIn(graph) => Some(std::slice::from_ref(graph)),
+            Self::WithBlankNodesIn(graph) | Self::SuppliedAt(graph, _) => Some(std::slice::from_ref(graph)),
         }
     }
 
@@ -46,7 +51,7 @@ impl GraphFilter {
             Self::All => true,
             Self::Named => graph != Id::UNNAMED_GRAPH,
             Self::Among(graphs) => graphs.binary_search(&graph).is_ok(),
-            Self::WithBlankNodesIn(only) => graph == *only,
+            Self::WithBlankNodesIn(only) | Self::SuppliedAt(only, _) => graph == *only,
             Self::DeletedWithBlankNodesOutside(others) => !others.contains(&Some(graph)),
         }
     }
