@@ -221,6 +221,7 @@ has the present design, and [BENCHMARKS.md](../BENCHMARKS.md) the present figure
 - [The difference of two releases](difference.md)
 - [Staging a file: fewer bytes, and fewer wrong guesses](staging.md)
 - [Lost parts, hidden losses, and a sender that floods](lost-parts-and-hidden-losses.md)
+- [Retries of parts, edits during a purge, and the ages of folded rows](retries-and-late-edits.md)
 - [Comparing at scale](comparing-at-scale.md)
 - [Remembered structures](remembered-structures.md): how corrections of blank nodes outlive a purge, or a release that lacks them
 - [How edits outlive a release](edits-over-releases.md)

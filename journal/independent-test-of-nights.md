@@ -59,7 +59,7 @@ Most cases were written by hand. Random histories held corrected blank nodes aga
 | A language tag missed its capitals in a nested `EXISTS`, and as the pattern of `REGEX`. | | mended |
 | A table with only its header went out of a release with a warning. | mappings; the check for a failed download | mended |
 | `erase` took a living person's live record, which only an old tag linked to the erased one. Beside a dataset it never ended, and beside nights it stopped as unclear without need. | tags that outlive a purge | mended before it landed |
-| A draft that is edited during a purge is refused without need. | | [open](../known_issues/drafts-edit-during-purge-is-refused.py) |
+| A draft that is edited during a purge is refused without need. | | [mended later](retries-and-late-edits.md) |
 
 The worst loss was made by the mend of a leak. A filter that learns can be taught wrongly, and each of its three forms was broken by asking how a publisher would take a mistake back.
 
@@ -80,4 +80,4 @@ Exports and Parquet, also when cut off. About 45 tables, folders and downloads. 
 ## A failure that is not mended
 `nights-at-failpoints`, seed 1, passed in two runs of CI and then failed once, on the product of fc55f571. It was not run again.
 Three senders were sending the parts of one release when all nodes restarted. Each retried while the cluster was compared with its archive. One was then told "already saved", and two got 409, "saved before with other content". The release had taken effect.
-The same run also reports a blank node with other labels in later versions. Whether that only follows from the check's taking the release for refused is not known. Neither is the cause.
+The same run also reports a blank node with other labels in later versions. Whether that only follows from the check's taking the release for refused is not known. Neither is the cause. [A later entry](retries-and-late-edits.md) has both.

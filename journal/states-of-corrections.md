@@ -52,6 +52,6 @@ A reason is free text, so no search can tell whether it names an erased person. 
 ## What is left
 - A purged correction cannot be retired. The opposite edit undoes it, but is a correction too.
 - A purge leaves masks only as hashes, so nothing can be looked up for them. A new value beside one that the same correction adds counts as a conflict, which errs towards telling. A correction that only deletes is never in conflict again.
-- A fold notes the ages only of values that are then asserted, and for edits that then exist. So after a rebuild, a value that a withdrawal has brought back counts as new, and a later mask of a row that had left before the base is `agreed`.
+- A fold notes the ages only of values that are then asserted, and for edits that then exist. So after a rebuild, a value that a withdrawal has brought back counts as new, and a later mask of a row that had left before the base is `agreed`. [A later entry](retries-and-late-edits.md#states-of-corrections-through-a-fold) settles both.
 - The masks of a `PUT` or `COPY` that release 0.5 saved name no rows, and are not listed.
 - Listing reads one chunk for each correction.
