@@ -139,9 +139,7 @@ pub fn answer(
         Request::Literals(request) => Reply::Literals(request.answer(partition)),
         Request::Quads(request) => Reply::Quads(request.answer(partition)),
         Request::CompareQuads(_, from) => Reply::Quads(quads::compare(partition, other, *from)),
-        Request::Standings(sequence, wanted) => {
-            Reply::Standings(quads::standings(partition, *sequence, wanted))
-        }
+        Request::Standings(at, wanted) => Reply::Standings(quads::standings(partition, *at, wanted)),
         Request::Effect(request) => Reply::Effect(request.answer(partition)),
         Request::Totals(request) => Reply::Totals(totals::page(layout, partition, aliases, request)),
         Request::Labels(request) => request.answer(layout, partition).map_or(Reply::Unready, Reply::Labels),
