@@ -7,7 +7,7 @@ use anyhow::Context;
 use serde::Serialize;
 use serde_json::json;
 use tessera_api::{Draft, Mentions};
-use tessera_client::{Client, Method};
+use tessera_client::{Client, Error, Method};
 
 use crate::exit::bad_input;
 use crate::progress::Progress;
@@ -45,11 +45,11 @@ pub fn search(
 ) -> anyhow::Result<Found> {
     let mut seen = BTreeSet::new();
     let (all, mut today, further) = loop {
-        let all = search_everywhere(client, terms, (unclear, tags), outcome)?;
-        if tags.is_empty() || unclear == Some(Unclear::Erase) {
+        let all = search_everywhere(client, terms, client.drafts()?, (unclear, tags), outcome)?;
+        if tags.is_empty() || unclear == Some(Unclear::Erase) || all.untagged_quads().is_empty() {
             return Ok(all);
         }
-        let today = search_everywhere(client, terms, (unclear, &BTreeSet::new()), outcome)?;
+        let today = search_everywhere(client, terms, client.drafts()?, (unclear, &BTreeSet::new()), outcome)?;
         let further = BTreeSet::from_iter(
             all.untagged_quads().difference(&today.untagged_quads()).map(|it| it.join(" ")),
         );
@@ -82,15 +82,16 @@ impl Found {
     }
 }
 
-/// An alias or a record from one place is looked for in all others. Each draft first gets the latest version as its base, as the purge would give it.
+/// An alias or a record from one place is looked for in all others. Each of the drafts with these `names` first gets the latest version as its base, as the purge would give it.
 /// If one cannot be searched, the error begins with the `outcome`.
 fn search_everywhere(
     client: &Client,
     terms: &[String],
+    names: Vec<Draft>,
     (unclear, tags): (Option<Unclear>, &BTreeSet<u64>),
     outcome: &str,
 ) -> anyhow::Result<Found> {
-    let (names, mut live) = (client.drafts()?, mentions(client, terms, &[], (unclear, None))?);
+    let mut live = mentions(client, terms, &[], (unclear, None))?;
     tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
     let mut records = BTreeSet::new();
@@ -101,10 +102,18 @@ fn search_everywhere(
         for Draft { draft: name, .. } in &names {
             let draft = client.in_draft(name)?;
             let run = super::run::publish(&draft, false, &Progress::start(), |_| {});
-            let found = run.and_then(|_| mentions(&draft, &asked, &known, (unclear, None)));
-            if found.is_err() && client.drafts()?.iter().all(|it| it.draft != *name) {
-                // What it brought may be live now.
-                return search_everywhere(client, terms, (unclear, tags), outcome);
+            let found = match run {
+                // A draft whose release has been overtaken cannot be read, but its closure still has all that it brings.
+                Err(error) if error.downcast_ref().and_then(Error::status) != Some(409) => Err(error),
+                _ => mentions(&draft, &asked, &known, (unclear, None)),
+            };
+            if found.is_err()
+                && let mut open = client.drafts()?
+                && open.iter().all(|it| it.draft != *name)
+            {
+                // What it brought may be live now. Later drafts are left to the search after the block, or a busy job could keep this one from ending.
+                open.retain(|it| names.iter().any(|listed| listed.draft == it.draft));
+                return search_everywhere(client, terms, open, (unclear, tags), outcome);
             }
             let found = found.with_context(|| {
                 format!("{outcome}, as draft {name} cannot be searched. Try again, or discard it")

@@ -270,8 +270,35 @@ fn a_draft_that_is_published_during_the_search_is_erased_from_too() {
     let process = Pid::from_child(&erase);
     assert!(waitpid(Some(process), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
     cluster.tessera(&["draft", "publish", "d"]);
+    cluster.tessera(&["update", "--draft", "later", "INSERT DATA { <x:ada> <x:bed> 4 . <x:cy> <x:bed> 5 }"]);
     kill_process(process, Signal::CONT).unwrap();
     assert!(erase.wait().unwrap().success());
+    cluster.tessera(&["draft", "publish", "later"]);
     let export = cluster.tessera(&["export"]);
-    assert!(export.contains("x:bob") && !export.contains("x:ada"));
+    assert!(export.contains("x:bob") && export.contains("x:cy") && !export.contains("x:ada"));
+    // No number of new drafts can put off the block.
+    let [block, later] = ["/admin/block", "/admin/mentions?draft=later"].map(|it| cluster.log(0).find(it));
+    assert!(block.unwrap() < later.unwrap());
+}
+
+#[test]
+fn a_draft_whose_release_was_overtaken_is_erased_from_too() {
+    let cluster = Cluster::start(TESSERA, 1);
+    let release = |options: &[&str], rows: &str| {
+        let file = cluster.directory().join("lab.ttl");
+        std::fs::write(&file, format!("<x:ada> <x:age> 7 . {rows}")).unwrap();
+        cluster.tessera(
+            &[&["ingest", "--replace", "--graph", "x:lab", file.to_str().unwrap()], options].concat(),
+        );
+        cluster.tessera(&["run"]);
+    };
+    release(&[], "<x:bob> <x:bed> 1 .");
+    release(&["--draft", "night"], "<x:bob> <x:bed> 2 . <x:ada> <x:says> 'canary' .");
+    release(&[], "<x:bob> <x:bed> 3 .");
+    cluster.tessera(&["admin", "purge"]);
+    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased:");
+    for word in ["x:ada", "canary"] {
+        assert_eq!(files_with(&cluster.data(0), word), Vec::<std::path::PathBuf>::new());
+    }
+    assert_eq!(cluster.tessera(&["export"]).matches("x:bob").count(), 1);
 }
