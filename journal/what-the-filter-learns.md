@@ -81,11 +81,15 @@ A keyed hash answers whether a guess is equal, and rules also ask whether it is 
 
 So it is the limit that a new IRI has always had, and the promises name both.
 
-### Still open: a correction that outlives its record
-A curator corrects a street, the source then sends another address, and the corrected row stays asserted with nothing that leads to it. `erase` says "erased". The cluster once knew whose it was, so this is a bug and no limit.
+### A correction that outlives its record
+A curator corrects a street, the source then sends another address, and the corrected row stays asserted with nothing that leads to it. `erase` said "erased". An independent test found that.
 
-| option, none built | |
+| option | outcome |
 |---|---|
 | follow the links in earlier releases | The next purge takes those, so it would help for a week, and a purge would change a later outcome. It also follows links that were corrected. |
-| warn of every correction whose subject has left the head | It cannot say whose they are, so each erasure would say `purged` for as long as any is left. |
-| let the release that drops a corrected record keep a keyed hash of its owner | It would work. It needs the paths of `admin owns` in the comparison of releases, and a new field in their records. |
+| let the release that drops a corrected record keep a keyed hash of its owner | It would erase the row unasked, and is the better design. It needs the paths of `admin owns` in the comparison of releases, and a new field in their records. Not built. |
+| stop as unclear | The row may be anybody's, so one stale correction would hold up every withdrawal of consent, and `--unclear erase` would take other people's. |
+| **list every such row, and say `purged` until it is deleted** | Chosen. It goes by the present state alone, and costs each erasure one reading of the corrections. |
+
+An *orphan* is a subject that nothing links to, and of which the head has no row. That alone would list each new record of a curator's own.
+So its correction must also have deleted something, or it must be a blank node that has only literals. A correction that renames a thing is listed without need, and a mere addition to a dropped IRI is missed.

@@ -39,6 +39,7 @@ pub(crate) struct Asker<'a> {
     /// Without one, all count.
     pub caller: Option<&'a Caller>,
     pub draft: &'a InDraft,
+    pub only_orphans: bool,
 }
 
 impl Asker<'_> {
@@ -56,7 +57,14 @@ impl Asker<'_> {
             |iri: &str| self.caller.is_none_or(|it| it.readable.has(Some(iri)) && it.writable.has(Some(iri)));
         let shows = &|iri: &str| graph.is_none_or(|only| only == iri) && is_open(iri);
         let knows = &|batch: &Batch| self.caller.is_none_or(|it| it.knows(&batch.source));
-        self.reads.versions.corrections(&reader, Corrected { sources, shows, knows, after }, take).await
+        self.reads
+            .versions
+            .corrections(
+                &reader,
+                Corrected { sources, shows, knows, after, only_orphans: self.only_orphans },
+                take,
+            )
+            .await
     }
 }
 
@@ -68,15 +76,23 @@ struct ListOptions {
     /// The id of a batch.
     after: Option<String>,
     limit: Option<usize>,
+    #[serde(default)]
+    orphaned: bool,
 }
 
 async fn list(
     Extension(uploads): Extension<Arc<Uploads>>,
     Extension(reads): Extension<Arc<Reads>>,
     Extension(caller): Extension<Arc<Caller>>,
-    Query(ListOptions { graph, state, after, limit }): Query<ListOptions>,
+    Query(ListOptions { graph, state, after, limit, orphaned }): Query<ListOptions>,
     draft: InDraft,
 ) -> Result<Json<Corrections>, Problem> {
+    if orphaned && caller.is_confined() {
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "`orphaned` goes by the links in all graphs, so a confined token cannot ask for it",
+        ));
+    }
     let (node, mut page, limit) =
         (&uploads.node, Corrections::default(), limit.unwrap_or(PAGE_MAX).clamp(1, PAGE_MAX));
     let (mut sequence, mut awaited) = (0, None);
@@ -103,7 +119,13 @@ async fn list(
         }
         true
     };
-    let asker = Asker { uploads: &uploads, reads: &reads, caller: Some(&caller), draft: &draft };
+    let asker = Asker {
+        uploads: &uploads,
+        reads: &reads,
+        caller: Some(&caller),
+        draft: &draft,
+        only_orphans: orphaned,
+    };
     asker.for_each(graph.as_deref(), sequence, take).await?;
     Ok(Json(page))
 }

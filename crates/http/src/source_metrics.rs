@@ -44,8 +44,16 @@ impl ConflictCount {
         } else if last.is_some_and(|(counted, next)| counted == version || started < next) {
             return;
         }
-        let (asker, mut count) =
-            (Asker { uploads: &uploads, reads: &reads, caller: None, draft: &InDraft::default() }, 0);
+        let (asker, mut count) = (
+            Asker {
+                uploads: &uploads,
+                reads: &reads,
+                caller: None,
+                draft: &InDraft::default(),
+                only_orphans: false,
+            },
+            0,
+        );
         let counted = asker
             .for_each(None, 0, |it| (count += u64::from(it.state == CorrectionState::Conflict), true).1)
             .await;

@@ -57,6 +57,7 @@ pub(crate) async fn list(
             reads: &reads,
             caller: caller.is_confined().then_some(&caller),
             draft: &draft,
+            only_orphans: false,
         };
         asker.for_each(graph.as_deref(), 0, count).await?;
     }

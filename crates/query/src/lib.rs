@@ -27,6 +27,7 @@ pub use closure::{
     graphs::{GraphPage, Holding},
     mentions::{Known, Mentioned},
     names::Names,
+    orphans::CorrectedSubject,
 };
 pub use cluster::{Cluster, SpillExtent, Stage, Task, Thresholds};
 pub use diff::VersionPair;

@@ -16,6 +16,7 @@ use tessera_writes::Sources;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batches::with_chunk;
+use crate::orphans::OrphanPicker;
 use crate::versions::{VersionReader, Versions};
 
 const CHUNKS_AT_ONCE: usize = 16;
@@ -41,6 +42,8 @@ pub struct Corrected<'a> {
     pub knows: &'a (dyn Fn(&Batch) -> bool + Sync),
     /// Only those with a higher sequence do.
     pub after: u64,
+    /// Whether only the rows do that are about a subject which its source has dropped.
+    pub only_orphans: bool,
 }
 
 /// Whether a batch is an edit that may have a row for one of these `graphs`.
@@ -79,7 +82,7 @@ impl Versions {
     pub async fn corrections(
         self: &Arc<Self>,
         reader: &VersionReader,
-        Corrected { sources, shows, knows, after }: Corrected<'_>,
+        Corrected { sources, shows, knows, after, only_orphans }: Corrected<'_>,
         mut take: impl FnMut(Correction) -> bool + Send,
     ) -> Result<(), Error> {
         let graphs = BTreeSet::from_iter(sources.heads().map(|it| it.graph.clone()).filter(|it| shows(it)));
@@ -95,7 +98,8 @@ impl Versions {
             for batches in page.chunks(BATCHES_AT_ONCE) {
                 let mut found = Vec::from_iter(batches.iter().map(|(id, batch)| {
                     let holds = |graph| batch.is_in_draft() || sources.is_correction(batch.sequence, graph);
-                    let masks = batch.source.traces.masks.iter().filter(|it| holds(it.graph));
+                    let masks =
+                        batch.source.traces.masks.iter().filter(|it| holds(it.graph) && !only_orphans);
                     let mut correction = blank_correction(id, batch);
                     for (graph, masks) in masks.filter_map(|it| Some((*by_hash.get(&it.graph)?, it))) {
                         correction.graphs.insert(graph.clone());
@@ -111,7 +115,8 @@ impl Versions {
                 let note = |at: usize, _: &_, row: CorrectedRow| {
                     graphs.contains(&row.graph).then(|| add_row(&mut found[at], row));
                 };
-                self.judge(&catalog, reader.version, batches, note).await?;
+                let picker = only_orphans.then(OrphanPicker::default);
+                self.judge(&catalog, reader.version, (batches, picker), note).await?;
                 if !found.into_iter().filter(|it| !it.graphs.is_empty()).all(&mut take) {
                     return Ok(());
                 }
@@ -129,7 +134,8 @@ impl Versions {
         let (catalog, mut graphs) =
             (self.node.with_batch(self.node.consensus.local(), id).await?, BTreeSet::new());
         let batch = [(id.to_owned(), Arc::new(catalog.batch(id)?.clone()))];
-        self.judge(&catalog, reader.version, &batch, |_, _, row| _ = graphs.insert(row.graph)).await?;
+        self.judge(&catalog, reader.version, (&batch, None), |_, _, row| _ = graphs.insert(row.graph))
+            .await?;
         Ok(graphs)
     }
 
@@ -172,7 +178,7 @@ impl Versions {
                     conflicts.push((edited.clone(), edits[at].0.clone(), row));
                 }
             };
-            self.judge(&catalog, later, &edits, note).await?;
+            self.judge(&catalog, later, (&edits, None), note).await?;
             let Some(page) = (if released.is_empty() { None } else { earlier.next().await? }) else { break };
             edits = page
                 .into_iter()
@@ -201,11 +207,12 @@ impl Versions {
     }
 
     /// Hands `take` the rows on which some `batches` have the last word in a `closure`, each with the position of its batch.
+    /// With a `picker`, it gets only those about orphans.
     async fn judge(
         self: &Arc<Self>,
         catalog: &Catalog,
         closure: u64,
-        batches: &[Record],
+        (batches, mut picker): (&[Record], Option<OrphanPicker>),
         mut take: impl FnMut(usize, &EditedTriple, CorrectedRow) + Send,
     ) -> Result<(), Error> {
         let positions = BTreeMap::from_iter(batches.iter().enumerate().map(|(at, it)| (it.1.sequence, at)));
@@ -225,8 +232,11 @@ impl Versions {
                 let judge = move |closure: &tessera_query::Closure| {
                     Ok((closure.judge_edits(&edited, &bases)?, edited))
                 };
-                let rows;
+                let mut rows;
                 (rows, edited) = self.open_in(catalog, Some(closure))?.run(judge).await?;
+                if let Some(picker) = &mut picker {
+                    rows = picker.pick(self.open_in(catalog, Some(closure))?, &edited, rows).await?;
+                }
                 rows.into_iter()
                     .for_each(|(at, row)| take(positions[&edited[at].sequence], &edited[at], row));
                 edited.clear();

@@ -16,6 +16,7 @@ mod explain;
 mod export;
 mod gate;
 mod graphs;
+mod orphans;
 mod queries;
 mod reports;
 mod scatter;

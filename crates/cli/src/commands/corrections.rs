@@ -20,6 +20,9 @@ pub struct Args {
     /// Only those in this state
     #[arg(long, value_parser = ["applies", "agreed", "conflict"])]
     state: Option<String>,
+    /// Only what they add to records that their source has dropped. `tessera erase` cannot tell whose those are
+    #[arg(long)]
+    orphaned: bool,
     /// Print each correction as a line of JSON, with its first rows
     #[arg(long)]
     json: bool,
@@ -39,7 +42,7 @@ enum Retire {
     },
 }
 
-pub fn run(Args { retire, graph, state, json, connection }: Args) -> anyhow::Result<()> {
+pub fn run(Args { retire, graph, state, orphaned, json, connection }: Args) -> anyhow::Result<()> {
     if let Some(Retire::Retire { ids, connection }) = retire {
         let client = connection.client()?;
         return ids.iter().try_for_each(|id| {
@@ -51,16 +54,20 @@ pub fn run(Args { retire, graph, state, json, connection }: Args) -> anyhow::Res
         });
     }
     let (client, mut after, mut rows, mut conflicts) = (connection.client()?, None, Vec::new(), Vec::new());
+    let heading = if orphaned { "ORPHANED" } else { "CONFLICT" };
     loop {
         let query = [("graph", &graph), ("state", &state), ("after", &after)];
-        let page: Corrections = client.call(Method::GET, &["corrections"], |it| it.query(&query))?;
+        let page: Corrections = client.call(Method::GET, &["corrections"], |it| {
+            it.query(&query).query(&[("orphaned", orphaned.then_some(true))])
+        })?;
         for correction in page.corrections {
             if json {
                 print(serde_json::to_string(&correction)?)?;
                 continue;
             }
-            let in_conflict = correction.rows.iter().filter(|it| it.state == CorrectionState::Conflict);
-            conflicts.extend(in_conflict.map(|row| format!("\nCONFLICT: {} {row}", correction.batch)));
+            let in_conflict =
+                correction.rows.iter().filter(|it| orphaned || it.state == CorrectionState::Conflict);
+            conflicts.extend(in_conflict.map(|row| format!("\n{heading}: {} {row}", correction.batch)));
             rows.push(row(correction));
         }
         after = page.next;
@@ -81,4 +88,20 @@ fn row(
         (Vec::from_iter(graphs).join(" "), count(applies + agreed + conflict + purged_masks));
     let reason = reason.map_or("-".into(), |it| it.replace(char::is_control, " "));
     vec![batch, state.to_string(), graphs, rows, saved, by, reason]
+}
+
+/// Warns of corrections that have outlived their records, since those may be an erased person's. Says whether there are none.
+pub fn has_no_orphans(client: &tessera_client::Client) -> anyhow::Result<bool> {
+    let options = [("orphaned", "true"), ("limit", "20")];
+    let page: Corrections = client.call(Method::GET, &["corrections"], |it| it.query(&options))?;
+    if !page.corrections.is_empty() {
+        eprintln!(
+            "warning: these corrections stay, and are about records that their sources have dropped, so nothing says whose they are. \
+             Delete their triples, and purge. `tessera corrections --orphaned` lists all:"
+        );
+    }
+    for correction in &page.corrections {
+        correction.rows.iter().for_each(|row| eprintln!("  {} {row}", correction.batch));
+    }
+    Ok(page.corrections.is_empty())
 }

@@ -125,6 +125,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         );
         return erase(args, asked);
     }
+    is_whole &= super::corrections::has_no_orphans(&client)?;
     if args.no_purge {
         // This also gives each draft a base without the triples.
         let Found { live, drafts, .. } =

@@ -253,6 +253,38 @@ fn no_edit_adds_to_a_blank_record_between_the_search_and_the_deletion() {
 }
 
 #[test]
+fn nobody_is_called_erased_while_a_correction_has_outlived_its_record() {
+    let cluster = Cluster::start(TESSERA, 1);
+    cluster.tessera(&["admin", "owns", "<x:address>", "^<x:patient>"]);
+    let ann = ":ann :address [ :street 'anns' ] . :stays :patient :ann ; :says 'anns' . :a :b 1, 2, 3 .";
+    let ben = ":ben :address [ :street 'typo' ], [ :flat 1 ] . :visit :patient :ben ; :says 'typo' .";
+    release(&cluster, "1?graph=x:lab", &format!("{ann} {ben}"));
+    let edit =
+        |id: &str, text: &str| cluster.tessera(&["update", "--id", id, &format!("WITH <x:lab> {text}")]);
+    let change =
+        |old, new| format!("DELETE {{ ?s ?p '{old}' }} INSERT {{ ?s ?p '{new}' }} WHERE {{ ?s ?p '{old}' }}");
+    edit("bens", &change("typo", "canary"));
+    edit("phone", "INSERT { ?s <x:phone> 'canary' } WHERE { ?s <x:flat> 1 }");
+    edit("anns", &change("anns", "kept"));
+    edit("own", "INSERT { <x:new> <x:says> 'kept' . [] <x:about> <x:new> } WHERE {}");
+    assert!(!cluster.tessera(&["corrections", "--orphaned"]).contains("canary"));
+    release(&cluster, "2?graph=x:lab", &format!("{ann} :ben :address [ :street 'other' ] ."));
+
+    // The second time, a purge has taken what the corrections deleted.
+    for _ in 0..2 {
+        let output = erase(&cluster, &["--grace", "0s", "<x:ben>"]).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && said.contains("purged: ") && !said.contains("kept"), "{said}");
+        assert_eq!(said.matches("\"canary\"").count(), 3, "{said}");
+    }
+    assert_eq!(cluster.tessera(&["corrections", "--orphaned"]).matches("\"canary\"").count(), 3);
+    edit("gone", "DELETE { ?s ?p 'canary' } WHERE { ?s ?p 'canary' }");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ben>"], 0, "erased:");
+    assert_only_kept(&cluster, 3);
+    assert_eq!(files_with(&cluster.data(0), "canary"), [] as [PathBuf; 0]);
+}
+
+#[test]
 fn a_repeated_erasure_takes_what_came_before_the_link() {
     let cluster = Cluster::start(TESSERA, 3);
     cluster.tessera(&["admin", "owns", "^<x:patient>", "^<x:patient>/<x:result>"]);

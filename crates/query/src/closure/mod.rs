@@ -15,6 +15,7 @@ pub(crate) mod graphs;
 pub(crate) mod literals;
 pub(crate) mod mentions;
 pub(crate) mod names;
+pub(crate) mod orphans;
 pub(crate) mod pages;
 pub(crate) mod search;
 mod statistics;
