@@ -18,4 +18,7 @@ The cost is that a link to the page that is shown now loads it anew.
 **A wrong guess that was a bug.** I first blamed rows that arrive while Save is down, and push it from under the pointer. Holding the clicks did not show that, but holding back the one answer did: the click was lost.
 Answers now wait until the pointer is up, for at most 2 s.
 
-**Tests.** `a_page_goes_together_with_its_address` and `a_late_answer_does_not_take_a_button_from_under_the_pointer`, in `outcomes.py`.
+**A second race.** With the node stopped for up to 7 s, one more run of two left a draft behind. The node answered 503 to the `DELETE` that a reload had sent, and nobody was there to send it again.
+The tab now notes such a draft until the node has discarded it or refused to, and tries again, also after a reload. A tab that is closed at that moment still leaves its draft in the list.
+
+**Tests.** `a_preview_is_discarded_though_the_node_is_busy` in `drafts.py`. `a_page_goes_together_with_its_address` and `a_late_answer_does_not_take_a_button_from_under_the_pointer`, in `outcomes.py`.

@@ -34,7 +34,17 @@ export const keptOutcome = () => (sessionStorage.getItem("written") ? outcomeOf(
 
 /** A draft for one change. If somebody adds another to it, it is neither published nor discarded. */
 const freshDraft = () => ({ draft: freshName("edit"), count: 1 });
-const drop = (own) => discard(own).catch(console.warn);
+
+const [DISCARDING, RETRY_MS] = ["discarding ", 2000];
+
+/** The tab notes it until the node has done or refused it, since a busy node may answer only when the page has gone. */
+async function drop({ draft, count }) {
+  sessionStorage.setItem(DISCARDING + draft, count);
+  const isSettled = await discard({ draft, count }).then(() => true, (error) => error.status < 500);
+  if (isSettled) sessionStorage.removeItem(DISCARDING + draft);
+  else setTimeout(drop, RETRY_MS, { draft, count });
+}
+for (const [key, count] of Object.entries(sessionStorage)) if (key.startsWith(DISCARDING)) drop({ draft: key.slice(DISCARDING.length), count });
 
 async function undo(batch) {
   const path = `batches/${encodeURIComponent(batch)}`;

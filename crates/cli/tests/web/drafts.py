@@ -45,6 +45,23 @@ def mistakes_are_seen_before_they_are_saved(page):
     assert latest(page) == version
 
 
+def a_preview_is_discarded_though_the_node_is_busy(page):
+    for is_reloaded in False, True:
+        visit(page, "tube", latest(page))
+        expect(correct(page, "shelf", "attic")).to_contain_text("Not saved yet")
+        page.evaluate(
+            """refusals => {
+                const ask = fetch;
+                window.fetch = async (path, it) =>
+                    it.method === "DELETE" && refusals-- > 0 ? new Response("", { status: 503 }) : ask(path, it);
+            }""",
+            1_000_000 if is_reloaded else 1,
+        )
+        page.reload() if is_reloaded else press(page, "Cancel")
+        until_no_draft_is_left(page)
+        page.reload()
+
+
 def only_a_change_of_its_subject_refuses_an_edit(page):
     for when, subject in [("before", "tube"), ("after", "tube"), ("before", "other"), ("after", "other")]:
         visit(page, "tube", latest(page))
@@ -194,6 +211,7 @@ def a_source_of_several_graphs_has_the_corrections_of_them_all(page):
 
 STEPS = [
     mistakes_are_seen_before_they_are_saved,
+    a_preview_is_discarded_though_the_node_is_busy,
     only_a_change_of_its_subject_refuses_an_edit,
     an_edit_is_undone_even_in_a_protected_graph,
     a_draft_shows_what_is_wrong_with_it,
