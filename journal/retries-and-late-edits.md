@@ -55,3 +55,23 @@ A rebuild changed a state in two cases.
 ## A correction that 0.5 has purged
 That purge kept no hash of the mask, so the next release brought the old value back beside the corrected one, and nothing said so. Such a patch is now judged like one whose masks this release has purged: a new value beside one that it adds is a conflict.
 A correction that only deleted has left no trace at all. The guide to upgrading says to delete that triple again.
+
+## What `erase` waits for in `nights-at-failpoints`
+That scenario's longest wait was 70 to 93 of its 120 s in CI. I guessed at the fold, and then at the archive, which pauses 5 s before it erases. The histories show that it is always one `erase`, which begins near the first fault and ends after the last.
+No single step waits long. The command makes some 30 requests in turn, and the scenario restarts all nodes a dozen times meanwhile. Each restart costs about 2 s, and so does each dead node, until it is marked as down. Four things then repeat work:
+
+| what | now |
+|---|---|
+| A draft is published while it is searched. The search began again with all drafts that had come since, so a busy job could keep it from ever ending. | It goes on with the drafts that it had listed. The search after the block finds the later ones. |
+| With tags, each search is made twice, to tell what only a tag links. | Not if the first has found nothing outside the tags, as in each later pass. |
+| A version is tagged meanwhile, and the command begins again. | Left. To search only the new tag could miss an alias that only it has. |
+| Two nodes die under one request, so the command takes that for their cause and exits with 1. The test runs it again. | Left. It keeps one bad request from ending all nodes. |
+
+| a test build on two cores, seed 1, while the machine's load was 150 to 220 | longest wait |
+|---|---|
+| before | 41 s, 55 s |
+| after | 47 s, 64 s |
+
+So the first mend removes a wait without a bound, but these runs show no gain. The wait is about as long as the faults last, and ended 14 and 19 s after the last one began.
+
+The same search refused every erasure while a draft was open whose release a later one had overtaken, which is what a refused night leaves. Such a draft cannot be read, as its difference lies on another head. But its closure still has every row that it brings, so `erase` now searches that.
