@@ -57,7 +57,7 @@ That purge kept no hash of the mask, so the next release brought the old value b
 A correction that only deleted has left no trace at all. The guide to upgrading says to delete that triple again.
 
 ## What `erase` waits for in `nights-at-failpoints`
-That scenario's longest wait was 70 to 93 of its 120 s in CI. I guessed at the fold, and then at the archive, which pauses 5 s before it erases. The histories show that it is always one `erase`, which begins near the first fault and ends after the last.
+That scenario's longest wait was 70 to 93 of its 120 s in CI. I guessed at the fold, and then at the archive, which pauses 5 s before it erases. In each of the five runs that I made it was one `erase`, which mostly begins near the first fault and ends after the last. I did not have the histories of CI.
 No single step waits long. The command makes some 30 requests in turn, and the scenario restarts all nodes a dozen times meanwhile. Each restart costs about 2 s, and so does each dead node, until it is marked as down. Four things then repeat work:
 
 | what | now |
