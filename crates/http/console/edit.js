@@ -1,6 +1,6 @@
 // Correcting or deleting an asserted triple. Each edit is a SPARQL update in a draft of its own, which is shown before it is published.
 
-import { ASSERTED, datasets, discard, freshName, get, inFull, publish, select, send, untilRun, update, values } from "./api.js";
+import { ASSERTED, datasets, discard, freshName, get, inFull, publish, rights, select, send, untilRun, update, values } from "./api.js";
 import { editCards } from "./changes.js";
 import { actions, attempt, badge, count, failure, html, note, tell, unfolding } from "./dom.js";
 import { isBlank, isResource, literal, shorten } from "./names.js";
@@ -12,7 +12,8 @@ const SUBJECT_CHANGED = "Nothing was saved, as somebody has changed this triple'
 const BUILT_ON = "Nothing was undone, as somebody has changed the same triples since.";
 const VERSION_GONE = "Nothing was saved, as the version that this page shows is no longer kept. Load this page again.";
 
-export const batchLink = (batch) => html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch);
+/** The page of a batch is closed to a reader. */
+export const batchLink = (batch) => (rights.mayWrite === false ? batch : html("a", { href: `#batch/${encodeURIComponent(batch)}` }, batch));
 
 /** What an update did, and a way to undo it. */
 function outcomeOf({ batch, version, added, deleted, still_holding: stillHolding }) {
@@ -33,7 +34,17 @@ export const keptOutcome = () => (sessionStorage.getItem("written") ? outcomeOf(
 
 /** A draft for one change. If somebody adds another to it, it is neither published nor discarded. */
 const freshDraft = () => ({ draft: freshName("edit"), count: 1 });
-const drop = (own) => discard(own).catch(console.warn);
+
+const [DISCARDING, RETRY_MS] = ["discarding ", 2000];
+
+/** The tab notes it until the node has done or refused it, since a busy node may answer only when the page has gone. */
+async function drop({ draft, count }) {
+  sessionStorage.setItem(DISCARDING + draft, count);
+  const isSettled = await discard({ draft, count }).then(() => true, (error) => error.status < 500);
+  if (isSettled) sessionStorage.removeItem(DISCARDING + draft);
+  else setTimeout(drop, RETRY_MS, { draft, count });
+}
+for (const [key, count] of Object.entries(sessionStorage)) if (key.startsWith(DISCARDING)) drop({ draft: key.slice(DISCARDING.length), count });
 
 async function undo(batch) {
   const path = `batches/${encodeURIComponent(batch)}`;
@@ -68,7 +79,7 @@ export function endPreview() {
   previewed?.place.replaceChildren();
   previewed = undefined;
 }
-for (const event of ["hashchange", "pagehide", "edited"]) addEventListener(event, endPreview);
+for (const event of ["popstate", "pagehide", "edited"]) addEventListener(event, endPreview);
 
 /** A button for a row of a table, which shows a form below it. */
 export const edit = (fact, version) => unfolding("edit", "editor", () => editor(fact.map(inFull), version));

@@ -96,7 +96,8 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
 
     let (terms, too_long): (Vec<_>, _) = terms.into_iter().partition(fits_a_request);
     change_block(&client, "block", (args.unclear, true), &terms)?;
-    waves.for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.records).map(drop))?;
+    waves
+        .for_each(|wave| change_block(&client, "block", (args.unclear, false), &wave.to_block()).map(drop))?;
     tessera_failpoints::failpoint("erase-after-block");
     let (version, mut has_more) =
         (super::run::publish(&client, false, &Progress::start(), |_| {})?.version, false);
@@ -124,6 +125,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
         );
         return erase(args, asked);
     }
+    is_whole &= super::corrections::has_no_orphans(&client)?;
     if args.no_purge {
         // This also gives each draft a base without the triples.
         let Found { live, drafts, .. } =
@@ -145,13 +147,7 @@ fn erase(args: &Args, asked: Vec<String>) -> anyhow::Result<()> {
     tessera_failpoints::failpoint("erase-after-purge");
     let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), None))?;
     check_erased(&left, &progress)?;
-    for version in tagged_versions()? {
-        let left = mentions(&client, &terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
-        ensure!(
-            left.is_empty(),
-            "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"
-        );
-    }
+    tagged_versions()?.into_iter().try_for_each(|version| check_redacted(&client, &terms, version))?;
     ensure!(
         too_long.is_empty(),
         "the triples are purged, but an alias has over 2 MiB, and no node can be asked whether it was sent again meanwhile"
@@ -237,6 +233,15 @@ fn check_erased(left: &Mentions, progress: &Progress) -> anyhow::Result<()> {
         } else {
             ". If those longer terms mean the same person, erase them too, or reword them and purge"
         }
+    );
+    Ok(())
+}
+
+fn check_redacted(client: &Client, terms: &[String], version: u64) -> anyhow::Result<()> {
+    let left = mentions(client, terms, &[], (Some(Unclear::Keep), Some(version)))?.terms.join(", ");
+    ensure!(
+        left.is_empty(),
+        "purged, but the tagged version {version} still has {left}: a graph's name or a rule has it"
     );
     Ok(())
 }

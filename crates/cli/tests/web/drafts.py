@@ -45,6 +45,23 @@ def mistakes_are_seen_before_they_are_saved(page):
     assert latest(page) == version
 
 
+def a_preview_is_discarded_though_the_node_is_busy(page):
+    for is_reloaded in False, True:
+        visit(page, "tube", latest(page))
+        expect(correct(page, "shelf", "attic")).to_contain_text("Not saved yet")
+        page.evaluate(
+            """refusals => {
+                const ask = fetch;
+                window.fetch = async (path, it) =>
+                    it.method === "DELETE" && refusals-- > 0 ? new Response("", { status: 503 }) : ask(path, it);
+            }""",
+            1_000_000 if is_reloaded else 1,
+        )
+        page.reload() if is_reloaded else press(page, "Cancel")
+        until_no_draft_is_left(page)
+        page.reload()
+
+
 def only_a_change_of_its_subject_refuses_an_edit(page):
     for when, subject in [("before", "tube"), ("after", "tube"), ("before", "other"), ("after", "other")]:
         visit(page, "tube", latest(page))
@@ -169,19 +186,39 @@ def a_correction_is_listed_with_its_reason_and_retired_once_it_is_in_conflict(pa
     expect(conflicts).to_contain_text(f"Åse saw it {MARKUP}")
     look(page, "corrections")
     press(page, "Retire")
+    press(page, "Keep it")
+    press(page, "Retire")
+    press(page, "Retire it for good")
     expect(page.locator("#outcome")).to_contain_text("the correction is retired")
     expect(conflicts).to_contain_text("None.")
     assert not sparql(page, query="ASK { :vial :rack 'lower' }")["boolean"]
 
 
+def a_source_of_several_graphs_has_the_corrections_of_them_all(page):
+    for source, graphs in [("registry", ["x:born", "x:died"]), ("clinic", ["x:seen"])]:
+        quads = "".join(f'<x:ada> <x:year> "1950" <{graph}> .\n' for graph in graphs)
+        url = f"{URL}batches/{source}?replace=true&source={source}"
+        answer = page.request.put(url, data=quads, headers={"Content-Type": "application/n-quads"})
+        assert answer.ok, answer.text()
+        for graph in graphs:
+            sparql(page, update=f'INSERT DATA {{ GRAPH <{graph}> {{ <x:ada> <x:year> "1951" }} }}')
+    page.get_by_role("link", name="Sources").click()
+    page.get_by_role("link", name="registry").first.click()
+    changes = page.locator("section", has_text="Applying").locator("td[data-heading=change]")
+    expect(changes).to_contain_text(["1951 in x:born", "1951 in x:died"])
+    expect(changes).to_have_count(2)
+
+
 STEPS = [
     mistakes_are_seen_before_they_are_saved,
+    a_preview_is_discarded_though_the_node_is_busy,
     only_a_change_of_its_subject_refuses_an_edit,
     an_edit_is_undone_even_in_a_protected_graph,
     a_draft_shows_what_is_wrong_with_it,
     a_draft_is_moved_on_and_published,
     a_correction_is_listed_with_its_reason_and_retired_once_it_is_in_conflict,
     versions_go_back_to_the_first,
+    a_source_of_several_graphs_has_the_corrections_of_them_all,
 ]
 
 main(STEPS)
