@@ -11,6 +11,7 @@ import signal
 import subprocess
 import threading
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,7 @@ from ..nights.clients import DATASET, TAGS_MAX, Clients, Event, Step
 from ..nights.dumps import NAMESPACE, Dump, row
 from ..progress import Unmet
 from ..trial import Trial
-from . import registry
+from . import guards, registry, tables
 from .follower import Follower
 
 
@@ -41,7 +42,7 @@ class Consortium(Clients):
 
     def steps(self) -> list[tuple[Step, float]]:
         writers: list[tuple[Step, float]] = [(self.lab_night, 3), (self.clinic_night, 4), (self.registry_night, 3)]
-        writers += [(self.correct, 2), (self.correct, 2), (self.write_erased_donor, 10)]
+        writers += [(self.correct, 2), (self.correct, 2), (partial(tables.night, self), 10), (self.trespass, 6)]
         operator: list[tuple[Step, float]] = [(self.erase, 50), (self.purge, 50), (self.tag, 30), (self.back_up, 30)]
         operator.append((self.delete_lost_tags, 2))
         readers: list[tuple[Step, float]] = [(self.read, 1), (self.read, 1), (self.export, 6), (self.intrude, 10)]
@@ -122,10 +123,10 @@ class Consortium(Clients):
         if dump.source != registry.NAME:
             return super().release(dump, rng, form, draft)
         batch, texts = f"{dump.source}-{dump.number}", registry.files(dump, rng.randint(3, 24), rng)
-        paths = [self._write(f"{batch}-{n}.nq" + rng.choice(["", ".gz"]), text) for n, text in enumerate(texts)]
+        paths = [self.write(f"{batch}-{n}.nq" + rng.choice(["", ".gz"]), text) for n, text in enumerate(texts)]
         ingest = ["ingest", "--source", dump.source, *(["--draft", draft] if draft else [])]
         if form == "patch":
-            patch = self._write(f"{batch}.rdfp", registry.patch(self.heads[dump.source], dump))
+            patch = self.write(f"{batch}.rdfp", registry.patch(self.heads[dump.source], dump))
             outcome = self.send([*ingest, "--id", batch, patch])
         elif form == "parts":
             parts = (["--release", batch, "--part", f"{n}/3", *paths[n::3]] for n in range(3))
@@ -139,10 +140,8 @@ class Consortium(Clients):
         return event
 
     def registry_night(self, rng: random.Random, form: str | None = None) -> None:
-        """Some nights bring a broken download first, and some an older release in a draft that the night overtakes."""
+        """Some nights overtake an older release, which waits in a draft."""
         head, chosen = self.heads[registry.NAME], form or rng.choice(["files", "parts", "parts", "patch"])
-        if rng.random() < 0.2:
-            self.send_broken_download(head, rng)
         overtaken = None
         if rng.random() < 0.25:
             older = head.following(next(self._numbers), rng, changes_blank_nodes=True)
@@ -152,35 +151,13 @@ class Consortium(Clients):
         event = self.release(dump, rng, chosen)
         if overtaken:
             if event["is_done"]:
-                outcome = self.send(["draft", "publish", overtaken])
-                self.history.add("trespass", **outcome, what="an overtaken draft", batch=f"registry-{older.number}")
+                guards.trespass(self, "an overtaken draft", f"registry-{older.number}", "draft", "publish", overtaken)
             self.send(["draft", "discard", overtaken])
         if event["is_done"] and not (not form and rng.random() < 0.15 and self.withdraw(event["batch"])):
             self.heads[registry.NAME] = dump
 
-    def send_broken_download(self, head: Dump, rng: random.Random) -> None:
-        dump = head.following(next(self._numbers), rng, changes_blank_nodes=True)
-        batch, texts = f"broken-{dump.number}", [it.encode() for it in registry.files(dump, 20, rng)]
-        contents = rng.choice([texts[:1], [*texts[1:], b""], [*texts[1:], texts[0] + b"<a> b .\n"], texts])
-        packed = [gzip.compress(it, 1) for it in contents]
-        if contents is texts:
-            packed[-1] = packed[-1][:-20]
-        paths = [self.trial.cluster.scratch / f"{batch}-{n}.nq.gz" for n in range(len(packed))]
-        for path, content in zip(paths, packed, strict=True):
-            path.write_bytes(content)
-        outcome = self.send(["ingest", "--replace", "--source", registry.NAME, "--id", batch, *map(str, paths)])
-        self.history.add("trespass", **outcome, what="a broken download", batch=batch)
-
-    def write_erased_donor(self, rng: random.Random) -> None:
-        erased = [it["donor"] for it in list(self.history.events) if it["kind"] == "erasure"]
-        for name in rng.sample(erased, min(1, len(erased))):
-            batch = f"return-{next(self._numbers)}"
-            path = self._write(f"{batch}.nt", row("cohort", "member", name) + " .\n")
-            draft = rng.choice([[], ["--draft", batch]])
-            outcome = self.send(["ingest", "--graph", NAMESPACE + "notes", "--id", batch, *draft, path])
-            self.history.add("trespass", **outcome, what="an erased donor", batch=batch)
-            if draft:
-                self.send(["draft", "discard", batch])
+    def trespass(self, rng: random.Random) -> None:
+        rng.choice(guards.ALL)(self, rng)
 
     def publish_draft(self, draft: str) -> bool:
         """If a command that was killed has published it, the next finds no draft. Its release then tells."""

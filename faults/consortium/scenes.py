@@ -9,6 +9,7 @@ from ..nights import dumps
 from ..nights import scenes as nights
 from ..progress import DEADLINE
 from ..trial import Trial
+from . import guards
 from .clients import Consortium
 
 FAILPOINTS = [
@@ -37,6 +38,7 @@ def begin(t: Trial) -> None:
     t.nights = clients = Consortium(t)
     keep_archive(t)
     clients.begin()
+    guards.set_up(clients)
     # Some followers are late, and some are not.
     clients.must("admin", "keep-changes", "10s")
     clients.start()
@@ -97,8 +99,10 @@ def conclude(t: Trial) -> None:
     clients, rng = clients_of(t), t.side_rng()
     clients.stop()
     t.ranked()
-    for step in (clients.erase, clients.write_erased_donor, clients.purge, clients.clinic_night, clients.export):
+    for step in (clients.erase, clients.purge, clients.clinic_night, clients.export):
         step(rng)
+    for careless in guards.ALL:
+        careless(clients, rng)
     clients.registry_night(rng, "parts")
     nights.look_everywhere(t)
     t.conclude()

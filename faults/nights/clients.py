@@ -109,7 +109,10 @@ class Clients:
         outcome = self.send(list(words))
         self.trial.require("progress", f"`{words[0]}` is not refused", outcome["is_done"], said=outcome["said"])
 
-    def _write(self, name: str, text: str) -> str:
+    def new_name(self, kind: str) -> str:
+        return f"{kind}-{next(self._numbers)}"
+
+    def write(self, name: str, text: str) -> str:
         path = self.trial.cluster.scratch / name
         path.write_bytes(gzip.compress(text.encode(), 1) if name.endswith(".gz") else text.encode())
         return str(path)
@@ -118,10 +121,10 @@ class Clients:
         """The `form` is "files", "parts" from three senders, or the publisher's "patch"."""
         batch, graph = f"{dump.source}-{dump.number}", NAMESPACE + dump.source
         texts = dump.files(rng.randint(3, 7), rng)
-        paths = [self._write(f"{batch}-{n}.nt" + rng.choice(["", ".gz"]), text) for n, text in enumerate(texts)]
+        paths = [self.write(f"{batch}-{n}.nt" + rng.choice(["", ".gz"]), text) for n, text in enumerate(texts)]
         replace = ["ingest", "--replace", "--graph", graph, *(["--draft", draft] if draft else [])]
         if form == "patch":
-            patch = self._write(f"{batch}.rdfp", dump.patch_from(self.heads[dump.source]))
+            patch = self.write(f"{batch}.rdfp", dump.patch_from(self.heads[dump.source]))
             outcome = self.send(["ingest", "--source", graph, "--id", batch, patch])
         elif form == "parts":
             outcome = self.send(*([*replace, "--release", batch, "--part", f"{n}/3", *paths[n::3]] for n in range(3)))

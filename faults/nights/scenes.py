@@ -116,3 +116,16 @@ def each_in_turn(t: Trial) -> None:
     nights_until_a_fold(t, rng, "patch")
     t.progress.finish(t.others(), t.progress.start_run(t.others(), rebuild=True))
     look_everywhere(t)
+
+
+def purge_beside_a_cut(t: Trial) -> None:
+    """Two workers cannot reach each other, and the releases have so many deletions that each node owns some."""
+    clients, rng = clients_of(t), t.side_rng()
+    clients.lab_night(rng, "files")
+    a, b = t.rng.sample(t.ranked()[1:], 2)
+    t.strike("two workers apart in a purge", a, b)
+    t.network.cut([a.number], [b.number])
+    clients.must("admin", "purge")
+    t.carry_on(a, b)
+    t.network.heal()
+    look_everywhere(t)
