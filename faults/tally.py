@@ -52,7 +52,7 @@ CASES: dict[str, tuple[Callable[[Event], bool], tuple[str, ...]]] = {
     "exports": (of("assertions"), ("exported",)),
     "datasets": (lambda it: answer(it) and bool(it["dataset"]), ("exact",)),
     "intrusions": (lambda it: it["kind"] == "intrusion" and it["status"] not in (None, 503), ("guarded",)),
-    "erasures": (of("erasure"), ("erased",)),
+    "erasures": (of("erasure", is_done=True), ("erased",)),
     "blocked-writes": (of("trespass", what="an erased donor"), ("refused",)),
     "disks": (lambda it: it["kind"] == "search" and it["place"] in ("a disk", "a node that is up"), ("purged",)),
     "archives": (lambda it: it["kind"] == "search" and it["place"] in ("the archive", "a later backup"), ("purged",)),

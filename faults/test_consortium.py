@@ -53,7 +53,7 @@ def history():
         "early tag": {"kind": "look", **read, "tag": "paper", "version": 1, "content": "both"},
         "early look": {"kind": "look", **read, "version": 1, "content": "both"},
         "early copy": {"kind": "copy", **step, "since": 0, "version": 1, "content": "copy-of-both"},
-        "erasure": {"kind": "erasure", "donor": "donor2x"},
+        "erasure": {"kind": "erasure", "is_done": True, "donor": "donor2x"},
         "look": {"kind": "look", **read, "version": 2, "content": "ann"},
         "late tag": {"kind": "look", **read, "tag": "paper", "version": 1, "content": "ann", "is_redacted": True},
         "copy": {"kind": "copy", **step, "since": 1, "version": 2, "content": "copy-of-ann"},

@@ -1,5 +1,6 @@
 """Holds a history of the consortium against the promises. The meaning of writes is that of the nights' checker."""
 
+import math
 from collections import Counter
 from pathlib import Path
 
@@ -10,9 +11,13 @@ from ..nights.dumps import TYPE, iri
 
 
 class Record(nights.Record):
-    """The records are those that the last cluster tells. A version that a restore has skipped is not judged."""
+    """The records are those that the last cluster tells. A version that a restore has skipped is not judged.
+
+    An erasure that has failed is a breach by itself, and counts as going on for ever.
+    """
 
     def __init__(self, events: list[Event], folder: Path) -> None:
+        events = [it | {"end": math.inf} if it["kind"] == "erasure" and not it["is_done"] else it for it in events]
         told = {it["number"]: it for it in events if it["kind"] == "record"}
         self.skipped = {number for number, it in told.items() if it["status"] == 410}
         records = [it | {"kind": "version"} for it in told.values()]

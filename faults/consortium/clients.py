@@ -236,10 +236,12 @@ class Consortium(Clients):
             found = files_with(folder, [word]) if has_any else []
             self.history.add("search", start=start, word=word, place=place, found=found)
 
+    def gone(self) -> list[str]:
+        return [*self.purged, *guards.erased_donors(self)]
+
     def back_up(self, _: random.Random) -> None:
         folder = self.trial.cluster.scratch / f"backup-{next(self._numbers)}"
-        erased = [it["donor"] for it in list(self.history.events) if it["kind"] == "erasure"]
-        gone = [*self.purged, *erased]
+        gone = self.gone()
         backup = self.history.add("backup", **self.send(["backup", str(folder)]), folder=str(folder))
         if backup["is_done"]:
             self.backups.append(backup)

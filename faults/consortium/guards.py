@@ -55,8 +55,12 @@ def send_bad_consent(clients: Clients, _: random.Random) -> None:
     clients.send(["draft", "discard", drafted])
 
 
+def erased_donors(clients: Clients) -> list[str]:
+    return [it["donor"] for it in list(clients.history.events) if it["kind"] == "erasure" and it["is_done"]]
+
+
 def send_erased_donor(clients: Clients, rng: random.Random) -> None:
-    erased = [it["donor"] for it in list(clients.history.events) if it["kind"] == "erasure"]
+    erased = erased_donors(clients)
     for name in rng.sample(erased, min(1, len(erased))):
         batch = clients.new_name("return")
         path = clients.write(f"{batch}.nt", row("cohort", "member", name) + " .\n")

@@ -116,9 +116,7 @@ def conclude(t: Trial) -> None:
 
     clients.back_up(rng)
     for folder in (*(node.data for node in t.nodes), clients.archive):
-        clients.search(
-            "the archive" if folder == clients.archive else "a disk", folder, clients.erased + clients.purged
-        )
+        clients.search("the archive" if folder == clients.archive else "a disk", folder, clients.gone())
     kept = [it for it in map(dumps.donor, range(dumps.DONORS)) if it not in clients.erased]
     t.require("the test itself", "the search finds a donor who is not erased", files_with(clients.archive, kept[:1]))
 

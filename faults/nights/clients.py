@@ -194,12 +194,13 @@ class Clients:
         """Leaves most donors alone, so that no release looks like a failed download."""
         left = [it for it in map(dumps.donor, range(0, dumps.DONORS, 3)) if it not in self.erased]
         for name in rng.sample(left, 1) if left and self.may_erase else []:
-            start = self.history.now()
+            start, is_done = self.history.now(), False
             self.erased.append(name)
             try:
                 self.must("erase", "--yes", "--grace", "0s", iri(name))
+                is_done = True
             finally:
-                self.history.add("erasure", start=start, donor=name)
+                self.history.add("erasure", start=start, donor=name, is_done=is_done)
 
     def tag(self, _: random.Random) -> None:
         """Each erasure writes every tagged version anew, so there are only a few."""
