@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from ..kinds.purges import files_with
-from ..nights.clients import DATASET, TAGS_MAX, Clients, Event, Step
+from ..nights.clients import DATASET, REFUSED, TAGS_MAX, Clients, Event, Step
 from ..nights.dumps import NAMESPACE, Dump, row
 from ..progress import Unmet
 from ..trial import Trial
@@ -34,7 +34,7 @@ class Consortium(Clients):
         self.backups: list[Event] = []
         self.purged: list[str] = []
         self.next_record = 0
-        self.may_have_lost_tags = False
+        self.may_have_lost_tags = self.has_left_the_cluster = False
         # While this is held, no command starts, and no client picks a node.
         self.gate = threading.RLock()
         self._untagging = threading.Lock()
@@ -50,9 +50,8 @@ class Consortium(Clients):
 
     def stop(self) -> None:
         """A trial that breaks off needs the records too."""
-        was_running = not self._stopped.is_set()
         super().stop()
-        if was_running:
+        if not self.has_left_the_cluster:
             with suppress(Unmet):
                 self.read_all_records()
 
@@ -71,6 +70,11 @@ class Consortium(Clients):
             self.delete_lost_tags(random.Random())
             return super().send(*commands) | {"start": outcome["start"]}
         return outcome
+
+    def _run(self, words: list[str]) -> tuple[int | None, str]:
+        """A 403 ends a command with 1, but is a refusal too."""
+        code, said = super()._run(words)
+        return REFUSED if code == 1 and "(HTTP 403)" in said else code, said
 
     def interrupt(self, share: float, rng: random.Random) -> None:
         """Kills commands. Their clients repeat them."""
@@ -141,7 +145,9 @@ class Consortium(Clients):
 
     def registry_night(self, rng: random.Random, form: str | None = None) -> None:
         """Some nights overtake an older release, which waits in a draft."""
-        head, chosen = self.heads[registry.NAME], form or rng.choice(["files", "parts", "parts", "patch"])
+        head = self.heads[registry.NAME]
+        # Only a whole release gives a source a further graph.
+        chosen = form or rng.choice(["files", "parts", "parts", *["patch"] * 2 * registry.has_readings(head)])
         overtaken = None
         if rng.random() < 0.25:
             older = head.following(next(self._numbers), rng, changes_blank_nodes=True)

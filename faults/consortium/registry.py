@@ -18,9 +18,13 @@ def graph_of(entry: list[str]) -> str:
     return NAME
 
 
+def has_readings(dump: Dump) -> bool:
+    """Every third release lacks that graph."""
+    return dump.number % 3 != 2
+
+
 def entries(dump: Dump) -> list[list[str]]:
-    """Every third release lacks the graph of readings."""
-    lacking = f"{NAME}-readings" if dump.number % 3 == 2 else None
+    lacking = None if has_readings(dump) else f"{NAME}-readings"
     placed = ((entry, graph_of(entry)) for entry in dump.entries())
     return [[f"{it} {iri(graph)}" for it in entry] for entry, graph in placed if graph != lacking]
 

@@ -120,6 +120,7 @@ def conclude(t: Trial) -> None:
     kept = [it for it in map(dumps.donor, range(dumps.DONORS)) if it not in clients.erased]
     t.require("the test itself", "the search finds a donor who is not erased", files_with(clients.archive, kept[:1]))
 
+    clients.has_left_the_cluster = True
     *earlier, newest = clients.backups
     for backup in [*rng.sample(earlier, min(len(earlier), BACKUPS_RESTORED - 1)), newest]:
         restore(t, rng.choice([1, 3]), Path(backup["folder"]), last)
