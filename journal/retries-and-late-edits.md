@@ -75,3 +75,8 @@ No single step waits long. The command makes some 30 requests in turn, and the s
 So the first mend removes a wait without a bound, but these runs show no gain. The wait is about as long as the faults last, and ended 14 and 19 s after the last one began.
 
 The same search refused every erasure while a draft was open whose release a later one had overtaken, which is what a refused night leaves. Such a draft cannot be read, as its difference lies on another head. But its closure still has every row that it brings, so `erase` now searches that.
+That first made a leak of a refusal, as an independent test showed at once: the draft may bring a value of a record whose link to the person only the older head had. So `erase` names such a draft, and ends with "purged" and not "erased" until it is discarded.
+
+## A source of quads took a failed download
+The check for a tenth asks the closure for the graph's size once an edit may have reached it. No graph has the IRI of a source of quads, so the size was 0 after any edit that names no graph, or whose graphs a purge has erased.
+Adding up the sizes would take a pass over the closure for each of up to 1,000 graphs. The release's own count now stands for as long as any of its graphs holds anything.

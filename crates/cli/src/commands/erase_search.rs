@@ -33,6 +33,8 @@ pub struct Found {
     pub drafts: Vec<(Client, Mentions)>,
     /// What a purge would keep in each tagged version.
     pub tagged: Vec<Mentions>,
+    /// The names of the drafts whose releases later ones have overtaken. They lie on heads that may lack the links to their records.
+    pub overtaken: BTreeSet<String>,
 }
 
 /// A tagged version may have a wrong link that has been corrected since. So the operator decides whether what only it links goes from
@@ -94,7 +96,7 @@ fn search_everywhere(
     let mut live = mentions(client, terms, &[], (unclear, None))?;
     tessera_failpoints::failpoint("erase-before-drafts");
     let mut wanted = BTreeSet::from_iter(terms.iter().cloned());
-    let mut records = BTreeSet::new();
+    let (mut records, mut overtaken) = (BTreeSet::new(), BTreeSet::new());
     loop {
         wanted.extend(live.terms.iter().filter(fits_a_request).cloned());
         let (asked, known, mut drafts) =
@@ -102,9 +104,12 @@ fn search_everywhere(
         for Draft { draft: name, .. } in &names {
             let draft = client.in_draft(name)?;
             let run = super::run::publish(&draft, false, &Progress::start(), |_| {});
+            // A draft whose release has been overtaken cannot be read, but its closure still has all that it brings.
+            let is_overtaken =
+                run.as_ref().is_err_and(|it| it.downcast_ref().and_then(Error::status) == Some(409));
+            overtaken.extend(is_overtaken.then(|| name.clone()));
             let found = match run {
-                // A draft whose release has been overtaken cannot be read, but its closure still has all that it brings.
-                Err(error) if error.downcast_ref().and_then(Error::status) != Some(409) => Err(error),
+                Err(error) if !is_overtaken => Err(error),
                 _ => mentions(&draft, &asked, &known, (unclear, None)),
             };
             if found.is_err()
@@ -189,7 +194,7 @@ fn search_everywhere(
         };
         let unknown = live.unknown.iter().filter(|term| !is_spelt_out(term)).cloned().collect();
         let live = Mentions { unknown, ..live };
-        return Ok(Found { live, drafts, tagged });
+        return Ok(Found { live, drafts, tagged, overtaken });
     }
 }
 

@@ -29,6 +29,7 @@ pub struct Wave {
     /// Each after its name.
     drafts: Vec<(String, Mentions)>,
     tagged: Vec<Mentions>,
+    overtaken: BTreeSet<String>,
     /// The IRIs of their records, each after the term that it belongs to.
     records: Vec<[String; 2]>,
 }
@@ -84,7 +85,7 @@ impl Wave {
         all: &BTreeSet<&String>,
         (choice, tags): (Option<Unclear>, &BTreeSet<u64>),
     ) -> anyhow::Result<Self> {
-        let Found { mut live, drafts, mut tagged } =
+        let Found { mut live, drafts, mut tagged, overtaken } =
             search(client, asked, (choice, tags), "nothing was erased")?;
         let name = |client: Client| client.draft().unwrap_or_default().to_owned();
         let mut drafts = Vec::from_iter(drafts.into_iter().map(|(client, found)| (name(client), found)));
@@ -97,7 +98,14 @@ impl Wave {
             records = take_unclear(places, choice);
             records.extend(tagged.iter_mut().flat_map(|found| take_unclear(vec![found], choice)));
         }
-        Ok(Self { asked: asked.to_vec(), live, drafts, tagged, records: records.into_iter().collect() })
+        Ok(Self {
+            asked: asked.to_vec(),
+            live,
+            drafts,
+            tagged,
+            overtaken,
+            records: records.into_iter().collect(),
+        })
     }
 
     fn every_place(&self) -> impl Iterator<Item = &Mentions> {
@@ -167,7 +175,13 @@ impl Wave {
         self.places().try_for_each(|(draft, found)| show(draft, found))?;
         self.redactions().for_each(|it| show_tagged(it, &self.live));
         self.live.records.iter().for_each(|it| eprintln!("No purge reaches {it}, which will keep the name."));
-        Ok(warn_of_what_stays(&self.live, choice))
+        for name in &self.overtaken {
+            eprintln!(
+                "warning: a later release has overtaken that of draft {name}, so it may keep values of the person's records whose links have gone. \
+                 Discard it, and run this again"
+            );
+        }
+        Ok(warn_of_what_stays(&self.live, choice) && self.overtaken.is_empty())
     }
 
     /// Whether more than was shown has come before the block, with which the cluster has this `version`. A record's new triple could not be found once

@@ -162,3 +162,19 @@ fn what_has_freed_a_graph_for_a_source_of_quads_stays_and_that_graphs_limit_hold
     let fewer = site.quad_file("feed.nq", "", &many[..many.find(" b/p100").unwrap()]);
     assert!(site.fails(FEED, &fewer).contains("would lose"));
 }
+
+#[test]
+fn a_failed_download_is_refused_after_edits_that_name_no_graph_and_after_a_purge() {
+    let site = Site::start(1);
+    let rows = |count| Vec::from_iter((0..count).map(|it| format!("g{}/p{it}", it % 4))).join(" ");
+    site.feed("", &rows(1000));
+    site.update("", "DELETE DATA { :p0 :is :here }");
+    for step in ["run", "admin purge"] {
+        site.ok(step, "");
+        assert!(site.fails(FEED, &site.quad_file("feed.nq", "", &rows(30))).contains("tenth"), "{step}");
+    }
+    site.ok("admin expect --max-loss 5%", "x:g1");
+    assert!(site.fails(FEED, &site.quad_file("feed.nq", "", &rows(500))).contains("may lose 5%"));
+    site.update("", "DROP ALL");
+    assert_eq!(site.feed("", &rows(2)), "g0/p0 g1/p1");
+}

@@ -296,9 +296,11 @@ fn a_draft_whose_release_was_overtaken_is_erased_from_too() {
     release(&["--draft", "night"], "<x:bob> <x:bed> 2 . <x:ada> <x:says> 'canary' .");
     release(&[], "<x:bob> <x:bed> 3 .");
     cluster.tessera(&["admin", "purge"]);
-    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased:");
+    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "Discard it, and run this again\npurged:");
     for word in ["x:ada", "canary"] {
-        assert_eq!(files_with(&cluster.data(0), word), Vec::<std::path::PathBuf>::new());
+        assert_eq!(files_with(&cluster.data(0), word), Vec::<PathBuf>::new());
     }
+    cluster.tessera(&["draft", "discard", "night"]);
+    assert_ends(&cluster, &["--grace", "0s", "<x:ada>"], 0, "erased:");
     assert_eq!(cluster.tessera(&["export"]).matches("x:bob").count(), 1);
 }

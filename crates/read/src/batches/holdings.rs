@@ -88,8 +88,10 @@ impl Batches {
             return self.size_as_sent(at, last.map(|it| it.1)).await;
         }
         let stored = |it: &Batch| if it.is_difference() { u64::MAX } else { stored_triples(it) };
-        let (mut base, since) =
-            last.map_or((0, 0), |(_, it)| (stored(&it).min(it.distinct_triples()), it.sequence));
+        let (of_release, since) =
+            last.as_ref().map_or((0, 0), |(_, it)| (stored(it).min(it.distinct_triples()), it.sequence));
+        let of_quads = Vec::from_iter(last.iter().flat_map(|it| it.1.source.graphs_of_quads()).cloned());
+        let mut base = of_release;
         let (shown, mut is_base_outdated, mut added) = (at.shown_through(&view), false, 0);
         let mut pages = self.versions.node.pages(view, since);
         while let Some(page) = pages.next().await? {
@@ -123,7 +125,16 @@ impl Batches {
             let (reader, graph) = (self.versions.open_in(at.catalog, None)?, at.graph.map(str::to_owned));
             let _permit = self.versions.admission.export().await?;
             reader.mark_heavy();
-            base = reader.run(move |closure| closure.size_of(graph.as_deref())).await?;
+            // No graph has the IRI of a source of quads. Its release counts for as long as any of its graphs holds anything.
+            let size = move |closure: &tessera_query::Closure| {
+                for iri in &of_quads {
+                    if closure.holds_any_in(Some(iri.as_str()).filter(|it| *it != UNNAMED_GRAPH))? {
+                        return Ok(of_release);
+                    }
+                }
+                closure.size_of(graph.as_deref())
+            };
+            base = reader.run(size).await?;
         }
         Ok(base + added)
     }
