@@ -306,6 +306,7 @@ SUITE = {
 }
 
 SCENARIOS = SUITE | {
+    "purge-apart": Scenario(5, [nights.erasure_with_two_apart], load=False, beginning=nights.prepare, ending=Trial.ranked),
     "everything": Scenario(
         7,
         PROCESSES

@@ -116,3 +116,20 @@ def each_in_turn(t: Trial) -> None:
     nights_until_a_fold(t, rng, "patch")
     t.progress.finish(t.others(), t.progress.start_run(t.others(), rebuild=True))
     look_everywhere(t)
+
+
+def erasure_with_two_apart(t: Trial) -> None:
+    """Two followers cannot reach each other. In a purge, all nodes exchange what the releases have deleted, and the terms of a tag."""
+    clients, rng = clients_of(t), t.side_rng()
+    for _ in range(3):
+        clients.lab_night(rng, "files")
+        clients.clinic_night(rng)
+    clients.tag(rng)
+    a, b = t.rng.sample(t.ranked()[1:], 2)
+    t.strike("two apart in a purge", a, b)
+    t.network.cut([a.number], [b.number])
+    clients.erase(rng)
+    for node in t.nodes:
+        purges.is_erased(t, "a node that is up", node.data, clients.erased)
+    t.network.heal()
+    look_everywhere(t)

@@ -282,6 +282,12 @@ async fn mentions(
     Query(MentionsOptions { unclear, tagged }): Query<MentionsOptions>,
     Json(terms): Json<Vec<crate::blocking::TermOrRecord>>,
 ) -> Result<Response, Problem> {
+    // Its segments may be lost, and are then waited for only as long as it has a tag.
+    if let Some(version) = tagged
+        && !uploads.node.catalog().await?.settings.tags().values().any(|it| *it == version)
+    {
+        return Err(Problem::new(StatusCode::GONE, format!("version {version} has no tag")));
+    }
     let terms = tessera_read::Sought { tagged, ..crate::blocking::sought(&uploads, terms).await? };
     Ok((
         [(CONTENT_TYPE, "application/json")],

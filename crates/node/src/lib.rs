@@ -6,6 +6,7 @@
 mod allowed_service;
 mod clock;
 mod config;
+mod connected;
 pub mod counters;
 pub mod data_directory;
 mod error;

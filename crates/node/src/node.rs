@@ -90,6 +90,7 @@ impl Node {
             at_attempt: Default::default(),
         });
         node.tell_weight_of_catalog();
+        node.answer_who_is_silent();
         node.spawn("clock", node.clone().keep_time());
         _ = opened.set(Arc::downgrade(&node));
         Ok(node)
@@ -133,7 +134,7 @@ impl Node {
         Ok(self.consensus.propose(command).boxed().await?)
     }
 
-    /// Makes a call whose reply may be an error in words. Gives up once the catalog has that node down.
+    /// Makes a call whose reply may be an error in words. Gives up once that node is down or out of reach.
     pub async fn call_while_up<C, T>(&self, to: NodeId, request: &C, time_max: Duration) -> Result<T, Error>
     where
         C: tessera_peer::Call<Reply = Result<T, String>>,
@@ -142,7 +143,7 @@ impl Node {
         catalog.members.nodes().get(&to).ok_or_else(|| Error::unavailable("a node has been removed"))?;
         let addressee = tessera_consensus::addressee(&catalog, to);
         drop(catalog);
-        let reply = self.while_up(to, self.network.call(&addressee, request, time_max)).await?;
+        let reply = self.while_reachable(to, self.network.call(&addressee, request, time_max)).await?;
         reply.map_err(Error::unavailable)?.map_err(Error::unavailable)
     }
 

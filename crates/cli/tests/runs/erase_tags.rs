@@ -224,6 +224,11 @@ fn a_purge_fails_once_the_holders_of_a_tag_are_gone_and_runs_go_on() {
     pair.into_iter().for_each(|node| cluster.start_node(node, &[]));
     cluster.wait_ready();
     assert_eq!(exported(&cluster, "paper"), rows);
+    // An erasure waits for a version only while that has a tag.
+    cluster.tessera(&["tag", "paper", "--delete"]);
+    let search =
+        || cluster.send(0, "POST", "/admin/mentions?tagged=1", "application/json", r#"["<x:adaline>"]"#);
+    assert_eq!(retried(search).status, 410);
 }
 
 #[test]

@@ -49,18 +49,20 @@ pub(crate) fn start(uploads: &Arc<Uploads>) {
 async fn keep_rewriting(uploads: Arc<Uploads>) {
     let consensus = &uploads.node.consensus;
     let (mut catalogs, mut leadership) = (consensus.watch(), consensus.leadership());
+    let mut failed_run = None;
     loop {
         _ = catalogs.wait_for(|catalog| catalog.purge_to_rewrite().is_some()).await;
         _ = leadership.wait_for(Option::is_some).await;
         let catalog = consensus.local();
         let Some(purge) = catalog.purge_to_rewrite() else { continue };
         let rewritten = tokio::select! {
-            rewritten = rewrite(&uploads, &catalog, purge) => rewritten,
+            rewritten = rewrite(&uploads, &catalog, purge, failed_run == Some(purge.run)) => rewritten,
             () = async { _ = catalogs.wait_for(|now| now.purge_to_rewrite() != Some(purge)).await } => Ok(()),
             () = async { _ = leadership.wait_for(Option::is_none).await } => Ok(()),
         };
         if let Err(error) = rewritten {
             tracing::warn!(run = purge.run, %error, "cannot rewrite the batches of a purge yet");
+            failed_run = Some(purge.run);
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
@@ -102,7 +104,13 @@ async fn wait_for_followers(node: &Node, catalog: &Catalog) -> Result<(), Error>
     Ok(())
 }
 
-async fn rewrite(uploads: &Uploads, catalog: &Arc<Catalog>, purge: &Purge) -> Result<(), Error> {
+/// If a try `has_failed`, two nodes may be cut apart.
+async fn rewrite(
+    uploads: &Uploads,
+    catalog: &Arc<Catalog>,
+    purge: &Purge,
+    has_failed: bool,
+) -> Result<(), Error> {
     wait_for_followers(&uploads.node, catalog).await?;
     if purge.found.is_some_and(|found| found < catalog.latest().version) {
         let mut catalogs = uploads.node.consensus.watch();
@@ -115,7 +123,11 @@ async fn rewrite(uploads: &Uploads, catalog: &Arc<Catalog>, purge: &Purge) -> Re
         (NewFiles::new(uploads, catalog, job.id()), catalog.inputs.ledger().volumes.to_vec());
     let mut rewriter =
         Rewriter { files, job: job.id(), catalog, through, volumes, open: BTreeMap::new(), masks };
-    Box::pin(rewriter.take_out_dead_rows()).await?;
+    let nodes = match has_failed {
+        true => uploads.node.connected_nodes(catalog).await,
+        false => Vec::from_iter(catalog.usable_nodes()),
+    };
+    Box::pin(rewriter.take_out_dead_rows(nodes)).await?;
     let graphs = Arc::new(rewriter.erase_sources().await?);
 
     let old = catalog.inputs.batches().iter().filter(|(id, batch)| {

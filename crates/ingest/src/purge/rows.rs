@@ -60,10 +60,9 @@ impl Plan {
 }
 
 impl Rewriter<'_> {
-    /// Makes as many passes as the removals need to fit in memory. Only the last writes.
-    pub(super) async fn take_out_dead_rows(&mut self) -> Result<(), Error> {
+    /// Makes as many passes as the removals need to fit in memory. Only the last writes. The `owners` share the work.
+    pub(super) async fn take_out_dead_rows(&mut self, owners: Vec<NodeId>) -> Result<(), Error> {
         let (node, plan) = (&self.files.uploads.node, self.plan().await?);
-        let owners = Vec::from_iter(self.catalog.usable_nodes());
         // No attempt runs before the batches are rewritten, so the memory for reasoning is free.
         let mut work = Work {
             job: self.job,

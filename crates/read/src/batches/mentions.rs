@@ -356,7 +356,7 @@ async fn in_any_batch(
         let request = FindTerms { terms: terms.clone(), inside: inside.clone(), chunks };
         let to = node.consensus.latest_addressee(catalog, holder);
         let call = node.network.call(&to, &request, TIME_MAX);
-        node.while_up(holder, call).await??
+        node.while_reachable(holder, call).await??
     };
     let found: Result<_, FileError> = scatter(files.iter().copied(), search).await;
     let (mut all, mut lists) = (BTreeSet::new(), Vec::new());
@@ -380,7 +380,7 @@ fn literals(
         let lost = || QueryError::Unavailable(format!("no node that is up has file {}", request.chunk.file));
         let holder = finder(&catalog, request.chunk.file).ok_or_else(lost)?;
         let to = node.consensus.latest_addressee(&catalog, holder);
-        let call = async { node.while_up(holder, node.network.call(&to, request, TIME_MAX)).await?? };
+        let call = async { node.while_reachable(holder, node.network.call(&to, request, TIME_MAX)).await?? };
         let reply = runtime.block_on(cancelled.run_until_cancelled(call)).ok_or(QueryError::Cancelled)?;
         reply.map_err(|error: FileError| QueryError::Unavailable(error.to_string()))
     };

@@ -130,7 +130,7 @@ async fn mentions_in(
         let request = Find { facts: facts.clone(), chunks, graphs: graphs.cloned() };
         let to = node.consensus.latest_addressee(catalog, holder);
         let call = node.network.call(&to, &request, TIME_MAX);
-        node.while_up(holder, call).await??
+        node.while_reachable(holder, call).await??
     };
     let found = scatter(files, search).await.map_err(|it: FileError| Error::Unavailable(it.to_string()))?;
     Ok(chunks

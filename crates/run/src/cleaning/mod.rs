@@ -39,7 +39,7 @@ async fn keep_cleaning(node: Arc<Node>) {
         let work = async {
             let job = node.consensus.open(Purpose::Merge).await?;
             let cleaned = match tries < TRIES_MAX || what.is_for_tag {
-                true => Some(clean(&node, &*node.catalog().await?, what, job.id()).await?),
+                true => Some(clean(&node, &*node.catalog().await?, (what, tries > 0), job.id()).await?),
                 false => None,
             };
             tessera_failpoints::failpoint("purge-after-cleaning");
@@ -98,20 +98,25 @@ impl Crew<'_> {
     }
 }
 
+/// If a try `has_failed`, two nodes may be cut apart.
 async fn clean(
     node: &Node,
     catalog: &Catalog,
-    what: ToClean,
+    (what, has_failed): (ToClean, bool),
     job: tessera_catalog::JobId,
 ) -> Result<Cleaned, Error> {
     let closure =
         catalog.kept_closure(what.closure).ok_or_else(|| Error::unavailable("it has been dropped"))?;
     let (count, mut loads) = (closure.partitions.len(), BTreeMap::<NodeId, usize>::new());
-    let (mut shares, mut keepers) = (Vec::new(), Vec::new());
+    let (mut shares, mut keepers, mut apart) = (Vec::new(), Vec::new(), BTreeSet::new());
+    if has_failed {
+        let connected = node.connected_nodes(catalog).await;
+        apart.extend(catalog.usable_nodes().into_iter().filter(|it| !connected.contains(it)));
+    }
     for (partition, segments) in closure.partitions.iter().enumerate() {
         let segments = segments.iter().filter_map(|id| catalog.label(*id)).collect();
         shares.push(Share { job, partition, partitions: count, segments });
-        keepers.push(choose_keepers(node, catalog, closure, partition, &mut loads)?);
+        keepers.push(choose_keepers((node, catalog), closure, partition, &apart, &mut loads)?);
     }
     let crew = Crew { node, shares, workers: keepers.iter().map(|it| it[0]).collect() };
     let columns = Arc::new(BTreeSet::from_iter(crew.for_each(Columns).await?.into_iter().flatten()));
@@ -152,14 +157,18 @@ async fn clean(
 }
 
 /// The worker of a `partition`, and then the nodes that are to have its other copies. `loads` counts each worker's partitions.
+/// The nodes that are `apart` from some others get a copy only if it takes them.
 fn choose_keepers(
-    node: &Node,
-    catalog: &Catalog,
+    (node, catalog): (&Node, &Catalog),
     closure: &ClosureFiles,
     partition: usize,
+    apart: &BTreeSet<NodeId>,
     loads: &mut BTreeMap<NodeId, usize>,
 ) -> Result<Vec<NodeId>, Error> {
     let (mut keepers, slow) = (catalog.servers(closure, partition as u32), node.consensus.slow_nodes());
+    if keepers.iter().any(|it| !apart.contains(it)) {
+        keepers.retain(|it| !apart.contains(it));
+    }
     let share = closure.partitions.len().div_ceil(catalog.usable_nodes().len().max(1));
     // Its owner comes first among equals, and has it in its page cache.
     keepers.sort_by_key(|it| (slow.contains(it), loads.get(it).map_or(0, |load| load / share)));
@@ -169,6 +178,7 @@ fn choose_keepers(
     let mut others = Vec::from_iter(catalog.usable_nodes().into_iter().filter(|it| !keepers.contains(it)));
     let turn = partition % others.len().max(1);
     others.rotate_left(turn);
+    others.sort_by_key(|it| apart.contains(it));
     for other in others {
         keepers.extend((!catalog.keeps_partition(keepers.iter().copied())).then_some(other));
     }
