@@ -43,6 +43,9 @@ All 414 ran against f4307264, and 376 passed at once. Another 11 passed once the
 | eight `client-python-*` | **Not run,** for want of a built package. |
 | `input-failed-import-pass-is-ignored`, `consensus-large-catalog-slow-links` | **No verdict.** The first finds no child process to kill, and the second did not fill its catalog in time on a crowded machine. |
 
+They ran again against e0b35b16, on three crowded cores. Of the 414, 393 passed, the eight of Python among them. Apart from two `load-*`, which gave no verdict for want of a fourth core, the others are those of this table.
+Nine of them were copied and adapted to the options and the output of 0.6, and then passed.
+
 ## The mends, and what was built beside them
 Each was tried as soon as it landed, or in its author's build just before, on one to six nodes of one machine. No graph had over 600,000 triples.
 Most cases were written by hand. Random histories held corrected blank nodes against a model, and the states of corrections against a cluster that never folds.

@@ -21,4 +21,9 @@ Answers now wait until the pointer is up, for at most 2 s.
 **A second race.** With the node stopped for up to 7 s, one more run of two left a draft behind. The node answered 503 to the `DELETE` that a reload had sent, and nobody was there to send it again.
 The tab now notes such a draft until the node has discarded it or refused to, and tries again, also after a reload. A tab that is closed at that moment still leaves its draft in the list.
 
-**Tests.** `a_preview_is_discarded_though_the_node_is_busy` in `drafts.py`. `a_page_goes_together_with_its_address` and `a_late_answer_does_not_take_a_button_from_under_the_pointer`, in `outcomes.py`.
+**A third.** One run of `outcomes.py` left the page Query while it was being made, and that page then failed for good. YASGUI stores the id of its first tab, and then the content, and cannot start from only the id.
+The first tab is now added after `tabs.js` has taken over the storing.
+
+**Left.** A node that is stopped for several seconds may answer a write with 503. The console shows that and waits for another click, so a browser test would fail. That was 1 of 4 runs with stops of up to 7 s, and none of 4 with up to 3 s.
+
+**Tests.** `a_window_that_is_closed_at_any_moment_leaves_whole_tabs` in `windows.py`, and `a_preview_is_discarded_though_the_node_is_busy` in `drafts.py`. `a_page_goes_together_with_its_address` and `a_late_answer_does_not_take_a_button_from_under_the_pointer`, in `outcomes.py`.

@@ -155,6 +155,8 @@ function create() {
   const yasgui = new Yasgui(holder, {
     requestConfig: { endpoint: new URL("sparql", location).href },
     populateFromUrl: false,
+    // YASGUI would store the first tab's id before its content, and could never start again from a storage that has only the id.
+    autoAddOnInit: false,
     persistencyExpire: 0,
     endpointCatalogueOptions: { getData: () => [] },
     yasqe: { value: declared(EXAMPLES["Some facts"]), editorHeight: "220px" },
@@ -163,6 +165,7 @@ function create() {
   });
   const unsaved = html("div", {});
   keepTabs(yasgui, (error) => unsaved.replaceChildren(error ? failure({ message: `The browser cannot keep these tabs: ${error.message}` }) : ""));
+  if (yasgui.persistentConfig.getTabs().length === 0) yasgui.addTab(true);
   const view = html("select", { "aria-label": "What to see" }, Object.keys(VIEWS).map((name) => html("option", {}, name)));
   view.addEventListener("change", () => yasgui.getTab()?.setRequestConfig({ args: VIEWS[view.value] }));
   function showView(tab) {

@@ -99,6 +99,21 @@ def the_queries_of_two_windows_are_kept(browser):
     assert kept_queries(browser) == [f"ASK {{ ?{name} ?p ?o }}" for name in ["one3", "other1", "other3"]]
 
 
+def a_window_that_is_closed_at_any_moment_leaves_whole_tabs(browser):
+    browser.add_init_script("""{
+        const { setItem } = Storage.prototype;
+        window.written = [];
+        Storage.prototype.setItem = function (key, value) {
+            if (value.includes?.("tabConfig")) written.push(JSON.parse(value).val);
+            setItem.call(this, key, value);
+        };
+    }""")
+    page = window(browser, "query")
+    write(page, "ASK {}")
+    written = page.evaluate("written")
+    assert written and all(set(it["tabs"]) <= it["tabConfig"].keys() for it in written), written
+
+
 def open_pages_show_the_news(browser):
     insert(browser, "<e:tube> a <e:Material> . <e:Material> owl:disjointWith <e:Process>")
     contradictions, browse, graphs, term = (
@@ -168,6 +183,7 @@ def main():
         for step in (
             a_link_runs_its_own_query,
             the_queries_of_two_windows_are_kept,
+            a_window_that_is_closed_at_any_moment_leaves_whole_tabs,
             open_pages_show_the_news,
             lost_batches_are_shown,
             a_silent_node_makes_its_state_unknown,
